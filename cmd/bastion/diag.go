@@ -21,7 +21,7 @@ func (conn *connector) diagClient() (*diag.Client, error) {
 		return nil, err
 	}
 	creds, err := conn.credentials()
-	diagClient := &diag.Client{Addrs: strings.Split(cell, ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}
+	diagClient := &diag.Client{Addrs: strings.Split(cell, ","), Dial: creds.ClientDialer(wire.DialerFrom(nil)), CellID: conn.cellID}
 	if conn.as != "" {
 		diagClient.Principal = &pb.Principal{Name: conn.as}
 	}
@@ -37,7 +37,9 @@ func withDiagClient[T any](conn *connector, use func(context.Context, *diag.Clie
 	defer diagClient.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
-	return use(ctx, diagClient)
+	result, err = use(ctx, diagClient)
+	conn.cellID = diagClient.CellID
+	return result, err
 }
 
 func (conn *connector) ask(q *pb.Question) (*pb.Diagnostics, error) {

@@ -26,6 +26,8 @@ type connector struct {
 	as       string        // the principal to act as, in the clear
 	timeout  time.Duration // of reaching the cell, and of each operation
 	lease    time.Duration // zero for the cell's own
+
+	cellID uint64 // of the cell that a question has found; later questions and an operator's tasks keep to it (P13)
 }
 
 // addresses returns the cell's addresses, or says how to give them.

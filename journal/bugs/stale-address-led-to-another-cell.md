@@ -53,7 +53,7 @@ Tests: `TestServersBehindANameDecideItsVote`, `TestStrayWithAMasterDoesNotCastAH
 If no server of the right cell answers in time, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.
 To refuse would keep every caller with such a list out of a sound cell for good, where any one address is promised to be enough. Only a name for the cell, apart from its addresses, can tell the two cases apart, and certificates are that.
 
-A load balancer, or a dialer of the caller's own, does not say what is behind an address, so a stray there can cast that vote. `bastion sessions` and the other questions for the master change nothing, and still ask the first server that answers.
+A load balancer, or a dialer of the caller's own, does not say what is behind an address, so a stray there can cast that vote.
 
 ## Test
 

@@ -85,7 +85,7 @@ func (c Console) data(gather view) http.Handler {
 		if err == nil {
 			ctx, cancel := context.WithTimeout(r.Context(), c.Timeout)
 			defer cancel()
-			viewer := &diag.Client{Addrs: []string{c.Cell}, Dial: c.Dial, Principal: principal}
+			viewer := &diag.Client{Addrs: []string{c.Cell}, Dial: c.Dial, Principal: principal, InProcess: true}
 			defer viewer.Close()
 			result, err = gather(ctx, viewer, r)
 		}

@@ -28,6 +28,8 @@ const (
 var (
 	errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
 	errNoCell   = pb.Errorf(pb.Code_OVERLOADED, "the server that answered has yet to join a cell; give --cell the addresses of the members")
+
+	errOtherCell = pb.Errorf(pb.Code_OVERLOADED, "the server that answered is of another cell than at first; correct --cell")
 )
 
 // An unsentError ended an attempt before that had asked the cell for any change.
@@ -40,6 +42,7 @@ type Cell struct {
 	Addrs       string             // of any of its replicas or proxies, with commas
 	Credentials *trust.Credentials // an administrator's; nil in the clear
 	Progress    Progress
+	ID          uint64 // unless it is zero, no other cell is acted on, wherever the addresses lead
 }
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
@@ -123,6 +126,7 @@ func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
 }
 
 // retry makes attempts, each with a fresh status, until one succeeds or the cell says no.
+// It keeps to the first cell that it finds, since a stray may alone answer later (P13).
 func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
 	var last error
 	kind := bastion.ErrUnavailable // until a request may have arrived
@@ -134,8 +138,14 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 			}
 			break
 		}
-		if !c.mayActOn(status) {
+		id := pb.ParseCellID(status.CellID)
+		c.ID = cmp.Or(c.ID, id)
+		if !c.mayActOn(status) || id == 0 && c.ID != 0 {
 			last = errNoCell
+			continue
+		}
+		if id != c.ID {
+			last = errOtherCell
 			continue
 		}
 		if err = attempt(status); !isTransient(err) {

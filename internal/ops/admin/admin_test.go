@@ -1,12 +1,16 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,4 +151,62 @@ func TestCommandThatTimesOutGivesTheCellsLastReason(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "the real reason") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Between two attempts the address passes to another cell, which then has all the votes.
+func TestCommandKeepsToTheCellThatItFoundFirst(t *testing.T) {
+	t.Parallel()
+	var cells [2]*testcell.Cell
+	for i := range cells {
+		cell, err := testcell.Start(1, replica.Config{})
+		must(t, err)
+		t.Cleanup(func() { must(t, cell.Close()) })
+		_, err = cell.AwaitHealthy()
+		must(t, err)
+		cells[i] = cell
+	}
+	ctx, cancel := context.WithCancel(withLongTimeout(t))
+	defer cancel()
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer ln.Close()
+	var passed atomic.Bool
+	go func() {
+		for strayAnswers := 0; strayAnswers < 2; { // the second shows that the command has dealt with the first
+			near, err := ln.Accept()
+			if err != nil {
+				return
+			}
+			to := cells[0]
+			if passed.Load() {
+				to, strayAnswers = cells[1], strayAnswers+1
+			}
+			forward(near, to.Addrs())
+		}
+		cancel()
+	}()
+
+	var first string
+	err = Cell{Addrs: ln.Addr().String()}.retry(ctx, func(status bastion.Status) error {
+		if first = cmp.Or(first, status.CellID); status.CellID != first {
+			t.Errorf("it went from cell %s to cell %s", first, status.CellID)
+		}
+		passed.Store(true)
+		return unsentError{errNoMaster}
+	})
+	if !errors.Is(err, bastion.ErrUnavailable) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// forward carries a connection to an address until the caller hangs up.
+func forward(near net.Conn, addr string) {
+	defer near.Close()
+	far, err := net.Dial("tcp", addr)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go func() { _, _ = io.Copy(near, far) }()
+	_, _ = io.Copy(far, near)
 }

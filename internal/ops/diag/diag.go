@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -35,6 +36,10 @@ type Client struct {
 	Addrs     []string // of any replicas or proxies
 	Dial      wire.Dialer
 	Principal *pb.Principal // who is asking, unless a certificate says
+	// CellID is the only cell that is asked (P13). If it is zero, the addresses vote before the first question, and that sets it.
+	CellID uint64
+	// InProcess spares the vote, if Dial leads to the caller's own proxy.
+	InProcess bool
 
 	conn     *wire.Conn
 	attempts uint64
@@ -43,6 +48,9 @@ type Client struct {
 
 // Ask tries, through failovers, until it has the master's answer or ctx ends.
 func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, error) {
+	if err := c.findCell(ctx); err != nil {
+		return nil, err
+	}
 	var last error
 	for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
 		reply, err := c.attempt(ctx, q)
@@ -61,6 +69,21 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 		}
 	}
 	return nil, fmt.Errorf("%w: no master has answered (last attempt: %v)", bastion.ErrUnavailable, last) //nolint:errorlint // only the first gives the kind
+}
+
+// findCell learns which cell the addresses mean, as any new client does, since one of them may have passed to another.
+func (c *Client) findCell(ctx context.Context) error {
+	for c.CellID == 0 && !c.InProcess {
+		status, err := bastion.FetchStatus(ctx, strings.Join(c.Addrs, ","), bastion.WithDialer(c.Dial))
+		if err != nil {
+			return err
+		}
+		c.CellID = pb.ParseCellID(status.CellID)
+		if c.CellID == 0 && !clock.Sleep(ctx, retryPause) {
+			return fmt.Errorf("%w: the server that answered has yet to join a cell", bastion.ErrUnavailable)
+		}
+	}
+	return nil
 }
 
 func (c *Client) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error) {
@@ -136,7 +159,11 @@ func (c *Client) connect(ctx context.Context) (conn net.Conn, err error) {
 func (c *Client) dial(ctx context.Context, addrs []string, place int) dialResult {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	conn, welcome, err := wire.Dial(ctx, c.Dial, addrs[place%len(addrs)], &pb.Hello{Principal: c.Principal})
+	conn, welcome, err := wire.Dial(ctx, c.Dial, addrs[place%len(addrs)], &pb.Hello{CellId: c.CellID, Principal: c.Principal})
+	if err == nil && c.CellID != 0 && welcome.CellId != c.CellID { // in an earlier release, one that has joined no cell lets anybody in
+		_ = conn.Close()
+		conn, err = nil, errors.New("the server that answered is not of this cell")
+	}
 	return dialResult{place, conn, welcome, err}
 }
 
