@@ -29,11 +29,11 @@ The given addresses vote (`wire.CellVote`, and `_core/vote.py` in Python). Each 
   To wait longer for every list would bring a start beside two hung members, given by name, to the 5 s of P10.
 - A Go client kept the name of a server that had joined no cell, and then refused its own. It now takes a name only with an id, as Python does.
 - A proxy that had joined no cell [refused callers in a stray's name](../runs/testing-clients-847fe01.md), so that a candidate gave up for good. It now tells a caller of another name only that it has yet to reach its cell.
-  A client of an earlier release can still take the stray's name from it.
-- While its vote was pending, a proxy showed the stray's cell as healthy. It now shows no master, though it may list the stray's members.
+- While its vote was pending, a proxy showed the stray's cell as healthy. It then showed no master, but still gave out the stray's name and members, and for good if the stray kept it from joining.
+  It now gives out none until a cell has won the vote (`cellSearch.toShow`). Till then, and in a tie, its status says only that it has yet to reach its cell, and its log says where each address leads.
 
 Tests: `TestNearStrayDoesNotOutvoteSlowMembers`, `TestNearStrayDoesNotTakeANewProxyFromSlowMembers`, `TestClientKeepsNoNameFromAServerWithNoCell`,
-`TestProxyWithNoCellRefusesNobodyForGoodInAStraysName` and `TestNewProxyShowsNoMasterWhileItsVoteIsPending`.
+`TestProxyWithNoCellRefusesNobodyForGoodInAStraysName`, `TestNewProxyShowsNoMasterWhileItsVoteIsPending` and `TestNewProxyGivesOutNoStraysNameOrMembers`.
 
 ## A stray behind a host name
 

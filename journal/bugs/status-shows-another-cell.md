@@ -11,7 +11,7 @@ A relay with no cell id believed every report.
 
 ## Fix
 
-- A new proxy presumes that its cell is the one that its given addresses lead to, and shows only that one. So its status is still of use during an outage. If they lead to several, it presumes none.
+- A new proxy presumes that its cell is the one that its given addresses lead to, and shows only that one. So its status is still of use during an outage. If they lead to several, it presumes none, and [lists only the members of one that wins their vote](stale-address-led-to-another-cell.md).
 - A server that has no such id keeps to the members that it was given. It shows a replica of any cell as `unverified`, with that cell's id, and shows no master. Its own row still says why it has not joined.
 - "No master" would mislead in turn. So `bastion status` says that the server has yet to join a cell, and `FetchStatus` first tries its other addresses for one that has.
 

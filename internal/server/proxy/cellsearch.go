@@ -27,6 +27,10 @@ type cellSearch struct {
 	voteEnds map[uint64]time.Time // by a cell's id, when the given addresses have had time to contradict a server of it that has a master
 	behind   []string             // the servers that have been called on for a host name's vote
 	unasked  []string             // those of them that have yet to be greeted
+
+	firstAnswer time.Time   // zero until there has been one
+	roundEnded  bool        // one that had an answer has ended, so every given address has had its turn
+	shown       *pb.Welcome // whose name and members the proxy last gave out
 }
 
 // A target is an address, and the cell that it must lead to. The id is zero for one that votes.
@@ -133,7 +137,30 @@ func (s *cellSearch) endVoteBy(id uint64, t time.Time) {
 	}
 }
 
-// presumed returns the answer whose members status is to show, and their cell's id.
+// toShow returns the answer whose name and members the proxy is to give out until it joins, and the id to presume.
+// It returns nil until some cell has won the vote, and while none does, since they could be a stray's (P13).
+func (s *cellSearch) toShow() (*pb.Welcome, uint64) {
+	first, id := s.presumed()
+	allAsked := func(w *pb.Welcome) bool { return s.roundEnded || time.Since(s.firstAnswer) >= s.vote.Patience(w, 0) }
+	hasWon := func(w *pb.Welcome) bool {
+		return w.GetCellId() != 0 && (s.vote.IsSettled(w) || allAsked(w) && s.vote.Check(w) == nil)
+	}
+	candidates := slices.Concat(s.met, []*pb.Welcome{s.shown}) // a host name may have just led to a stray
+	switch i := slices.IndexFunc(candidates, hasWon); {
+	case i >= 0:
+		s.shown = candidates[i]
+	case first != nil && first.CellId == 0 && allAsked(first):
+		s.shown = first
+	default:
+		s.shown = nil
+	}
+	if s.shown.GetCellId() != id {
+		id = 0
+	}
+	return s.shown, id
+}
+
+// presumed returns the first answer from a cell, or else the first of all, and that cell's id.
 // That is zero if the given addresses that have answered lead to no cell, or to several.
 // It is also zero for a server that has a master and has not been joined, or a stray's cell could pass for a healthy one of ours.
 func (s *cellSearch) presumed() (shown *pb.Welcome, id uint64) {

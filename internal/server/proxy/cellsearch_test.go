@@ -20,27 +20,32 @@ import (
 // A world says what a greeting of an address comes to, and how long it takes, if it begins so long after the search. A server with no answer is down.
 type world func(addr string, at time.Duration) (*pb.Welcome, time.Duration)
 
+// dialer returns the way into the world, whose time begins now.
+func (w world) dialer() wire.Dialer {
+	began := time.Now()
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		welcome, takes := w(addr, time.Since(began))
+		if !clock.Sleep(ctx, takes) || welcome == nil {
+			return nil, errors.New("no answer")
+		}
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			if wire.ReadMessage(far, &pb.Hello{}) == nil {
+				_ = wire.WriteMessage(far, welcome) // the proxy may have left
+			}
+		}()
+		return near, nil
+	}
+}
+
 // join returns the cell that a new proxy joins within 20 s, or zero, and when.
 func (w world) join(t *testing.T, given string) (id uint64, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		dial := func(ctx context.Context, addr string) (net.Conn, error) {
-			welcome, takes := w(addr, time.Since(began))
-			if !clock.Sleep(ctx, takes) || welcome == nil {
-				return nil, errors.New("no answer")
-			}
-			near, far := net.Pipe()
-			go func() {
-				defer far.Close()
-				if wire.ReadMessage(far, &pb.Hello{}) == nil {
-					_ = wire.WriteMessage(far, welcome) // the proxy may have left
-				}
-			}()
-			return near, nil
-		}
-		newCellSearch(strings.Fields(given)).run(ctx, dial, func(g greeting) {
+		newCellSearch(strings.Fields(given)).run(ctx, w.dialer(), func(g greeting) {
 			if g.err == nil {
 				id = g.welcome.CellId
 			}
@@ -273,6 +278,46 @@ func TestNewProxyShowsNoMasterWhileItsVoteIsPending(t *testing.T) {
 	search.accept(target{addr: "x"}, wire.Server{}, server(2, true, "x y z"))
 	if _, id := search.presumed(); id != 0 {
 		t.Errorf("it shows the status of cell %d", id)
+	}
+}
+
+// The stray answers at once, and the members after 0.5 s. None of them has a master.
+func TestNewProxyGivesOutNoStraysNameOrMembers(t *testing.T) {
+	ours := server(1, false, "a b c")
+	for _, stray := range []*pb.Welcome{server(2, true, "x y z"), server(2, false, "x y z"), server(0, false, "x y z")} {
+		for given, want := range map[string]*pb.Welcome{"x a b": ours, "x a b hung": ours, "x a": nil, "a hung hung2": ours, "a down down2": ours} {
+			if stray.CellId == 0 && want == nil {
+				want = ours // it has no vote
+			} else if stray.CellId != 0 && given == "x a b hung" {
+				want = nil // two of four are no majority
+			}
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				search := newCellSearch(strings.Fields(given))
+				search.run(ctx, world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
+					switch addr[0] {
+					case 'x':
+						return stray, time.Millisecond
+					case 'h':
+						return nil, time.Hour
+					case 'd':
+						return nil, time.Millisecond
+					}
+					return ours, 500 * time.Millisecond
+				}).dialer(), func(g greeting) {
+					if g.local == nil {
+						return
+					}
+					if shown, _ := search.toShow(); shown != nil && shown.CellId != 1 {
+						t.Errorf("given %s, it gives out the members of cell %d", given, shown.CellId)
+					}
+				})
+				if search.shown.GetCellId() != want.GetCellId() {
+					t.Errorf("given %s, in the end it shows %v", given, search.shown)
+				}
+			})
+		}
 	}
 }
 

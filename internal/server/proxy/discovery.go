@@ -58,8 +58,12 @@ func (p *Proxy) takeAnswer(search *cellSearch, g greeting, advertise string) {
 	p.relay.Register(p.registration(advertise, g.local))
 	if g.err == nil {
 		p.join(g.welcome.Cell, g.welcome.CellId, g.welcome.Replicas)
-	} else if shown, id := search.presumed(); p.cell == "" || id != p.caller.CellID {
-		p.presume(shown.Cell, id, shown.Replicas)
+		return
+	}
+	before := search.shown
+	shown, id := search.toShow()
+	if p.cell == "" || id != p.caller.CellID || shown.GetCellId() != before.GetCellId() || shown == nil {
+		p.presume(shown.GetCell(), id, shown.GetReplicas())
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 type round struct {
 	began      time.Time
 	unanswered int
+	answered   bool     // some server has let us in
 	withMaster []uint64 // the cells of the servers that have had one
 }
 
@@ -98,12 +99,17 @@ func (s *cellSearch) take(g greeting) error {
 		err = fmt.Errorf("%s is not a server of this cell", g.to.addr)
 	}
 	if err == nil {
+		g.round.answered = true
+		if s.firstAnswer.IsZero() {
+			s.firstAnswer = time.Now()
+		}
 		if err = s.mayJoin(g.welcome, g.round); err != nil {
 			err = fmt.Errorf("%s: %w", g.to.addr, err)
 		}
 	}
 	g.round.unanswered += len(s.unasked) - 1 // they are greeted in this round
 	if g.round.unanswered == 0 {
+		s.roundEnded = s.roundEnded || g.round.answered
 		for _, id := range g.round.withMaster {
 			s.endVoteBy(id, time.Now())
 		}
