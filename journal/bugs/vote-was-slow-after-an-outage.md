@@ -26,6 +26,9 @@ From far away, a Go or Python client whose addresses are mostly hung still takes
 
 `TestVoteTellsAnOutageFromDistance`, `TestVoteIsShortIfTheSecondGreetingFails`, `TestNewProxyDoesNotTakeAnOutageForDistance` and `TestNewProxyJoinsSoonAfterAnOutageBesideHungServers`.
 
+The last was later run against the search as it was before the fix, and failed in 52 of its 70 cases, with waits of up to 10 s.
+Neither test of the proxy failed if its vote ended by the first answer, and not by the quickest. `TestNewProxyEndsItsVoteByTheQuickestGreeting` does.
+
 ## Cost
 
 A client that must collect votes makes one more handshake if the first took over 0.1 s. If that one hangs, it is given a quarter longer than the first took. A new proxy makes a handshake with every given address, where one was often enough.

@@ -185,6 +185,20 @@ func TestNewProxyDoesNotTakeAnOutageForDistance(t *testing.T) {
 	}
 }
 
+// The server thaws, and answers the oldest of the waiting greetings first. That one says nothing about distance.
+func TestNewProxyEndsItsVoteByTheQuickestGreeting(t *testing.T) {
+	const outage = 3900 * time.Millisecond
+	id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+		if addr == "hung" {
+			return nil, time.Hour
+		}
+		return server(1, true, ""), max(outage-at, time.Millisecond) + at/1000
+	}).join(t, "hung a")
+	if id != 1 || took > outage+2500*time.Millisecond {
+		t.Errorf("it joined cell %d after %v", id, took)
+	}
+}
+
 func TestNearStrayDoesNotTakeANewProxyFromSlowMembers(t *testing.T) {
 	id, _ := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
 		if addr == "x" {
