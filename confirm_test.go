@@ -90,6 +90,7 @@ func TestWhichCellANewClientUses(t *testing.T) {
 		{"a member is down", "a:1,b:1,x:1", servers{"a:1": ours, "x:1": stray}, 1},
 		{"the members are full", "a:1,b:1,x:1", servers{"a:1": full, "b:1": full, "x:1": stray}, 0},
 		{"two strays are outvoted", "a:1,b:1,c:1,x:1,y:1", servers{"a:1": ours, "b:1": ours, "c:1": ours, "x:1": stray, "y:1": stray}, 1},
+		{"so are three", "a:1,b:1,c:1,d:1,x:1,y:1,z:1", servers{"a:1": ours, "b:1": ours, "c:1": ours, "d:1": ours, "x:1": stray, "y:1": stray, "z:1": stray}, 1},
 		{"there is a tie", "a:1,x:1,x:1", servers{"a:1": ours, "x:1": stray}, 0},
 		{"most addresses are gone for good", "a:1,old:1,old:2", servers{"a:1": ours}, 1},
 	} {
@@ -252,6 +253,49 @@ func TestServersBehindANameDecideItsVote(t *testing.T) {
 			}
 		})
 	}
+}
+
+// believesStrays reports whether a client believes the first server of a name, which stands for so many strays and then so many members.
+func believesStrays(t *testing.T, strays, members int) (believed bool) {
+	synctest.Test(t, func(t *testing.T) {
+		stray, s, first := serverOf("prod", 2, ""), servers{}, wire.Server{Others: strays + members - 1}
+		for i, w := range slices.Concat(slices.Repeat([]*pb.Welcome{stray}, strays), slices.Repeat([]*pb.Welcome{serverOf("prod", 1, "")}, members)) {
+			addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}), 1)
+			s[addr.String()], first.All = w, append(first.All, addr)
+		}
+		first.Addr = first.All[0]
+		k, err := newConnector("name:1", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+			return welcoming(s[addr], 0), nil
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &attempt{addr: "name:1", began: time.Now(), result: dialResult{addr: "name:1", server: first, welcome: stray}}
+		k.confirm(t.Context(), []*attempt{a})
+		believed = a.err == nil
+	})
+	return believed
+}
+
+func TestMinorityOfStraysDoesNotWinAHostNamesVote(t *testing.T) {
+	for strays := 1; strays <= 4; strays++ {
+		for members := strays; strays+members <= 9; members++ {
+			if believesStrays(t, strays, members) {
+				t.Errorf("it believed %d strays beside %d members", strays, members)
+			}
+		}
+	}
+}
+
+// The first three answers of a name with 200 sound proxies are just the same.
+func TestKnownIssueThreeStraysWinAmongTenServers(t *testing.T) {
+	believed := believesStrays(t, 3, 7)
+	knownbug.Expect(t, func() error {
+		if believed {
+			return errors.New("it used the strays' cell, though most of the name's servers were its own")
+		}
+		return nil
+	})
 }
 
 func TestClientKeepsNoNameFromAServerWithNoCell(t *testing.T) {

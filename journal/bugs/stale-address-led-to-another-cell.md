@@ -16,7 +16,7 @@ The first answer was believed, though the other addresses would have contradicte
 The given addresses vote (`wire.CellVote`, and `_core/vote.py` in Python). Each counts for the last cell that it led to, even by a refusal. A server is believed, and its addresses learned, in any of these cases:
 
 - Most of the addresses lead to its cell.
-- None disagrees, and three agree.
+- None disagrees, three agree, and there are ten or more.
 - None disagrees, and it has a master and lists all that have yet to vote. So a caller that is given the members makes no extra connection, even if some are down.
 - All have been asked, and none disagrees. A silent one is given a second, and twice what the server took.
 - All have been asked, and its cell has a majority with the silent ones that it lists, if it has a master.
@@ -39,14 +39,19 @@ Tests: `TestNearStrayDoesNotOutvoteSlowMembers`, `TestNearStrayDoesNotTakeANewPr
 
 The first server that a name led to cast the name's vote. On the real programs, with a stray first among a name's addresses, the Go client, the Python client and the proxy all used the stray's cell.
 
-Now a name's servers decide its vote among themselves, by the rules above. At most five are asked, each at its IP address. All are of one family, so that a machine with IPv4 and IPv6 counts once.
+Now a name's servers decide its vote among themselves, by the rules above. All are asked if there are up to nine, and otherwise five, each at its IP address. All are of one family, so that a machine with IPv4 and IPv6 counts once.
 The name still has one vote: with one for each server, a single stale name for a whole cell would outvote two right addresses.
 A new proxy also begins each round with another of a name's servers. It used to greet the same hung one for 4 s.
 
-It costs up to two more handshakes for a name whose servers are near and well, and none in Go or Python if the cell lists their IP addresses. It costs a second or two if half of them are silent.
-A name that leads to one stray and one member is a tie, and the caller waits. Three strays among the five that are asked, or among the first three to answer, still win.
+It costs two to four more handshakes for a name whose servers are near and well, and none in Go or Python if the cell lists their IP addresses. It costs a second or two if half of them are silent.
+A name that leads to one stray and one member is a tie, and the caller waits.
 
-Tests: `TestServersBehindANameDecideItsVote`, `TestStrayWithAMasterDoesNotCastAHostNamesVote` and `test_the_servers_behind_a_name_decide_its_vote`.
+At first any three that agreed settled a vote, so a stray cell of three could beat a cell of five, behind a name or in a list. Now a cell needs a majority of up to nine.
+That costs one more handshake for six or seven servers that the cell does not list, and two for eight or nine. Among ten or more, three strays that are asked first still win (`TestKnownIssueThreeStraysWinAmongTenServers`).
+Their answers are just those of three sound proxies, which list only a few of the others, so only more greetings could tell. Any sample is beaten by enough strays,
+and a majority of a name with 200 proxies would cost every new client 101 handshakes where it makes three. If strays are the majority, nothing tells them from the right cell.
+
+Tests: `TestServersBehindANameDecideItsVote`, `TestMinorityOfStraysDoesNotWinAHostNamesVote`, `TestStrayWithAMasterDoesNotCastAHostNamesVote` and `test_the_servers_behind_a_name_decide_its_vote`.
 
 ## What stays open
 

@@ -91,6 +91,7 @@ class ConnectorTest(unittest.TestCase):
         for given, behind, want in (  # the name leads to the first, and None is silent
             ("name:1", {"1.0.0.1": stray, "1.0.0.2": ours, "1.0.0.3": ours}, 1),
             ("name:1", {"1.0.0.1": stray, "::1": stray, "1.0.0.2": ours, "1.0.0.3": ours}, 1),
+            ("name:1", {f"1.0.0.{i}": stray if i < 3 else ours for i in range(8)}, 1),
             ("name:1", {"1.0.0.1": stray, "1.0.0.2": ours}, None),
             ("name:1", {"1.0.0.1": ours, "1.0.0.2": None, "1.0.0.3": None}, 1),
             ("name:1", {f"1.0.0.{i}": ours for i in range(200)}, 1),

@@ -74,7 +74,7 @@ class HostsTest(unittest.TestCase):
     def test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled(self):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         self.patch(_hosts, "_failed_at", {})
-        self.patch(vote, "MAX_VOTERS_PER_NAME", 1)  # as for a client that has a session, since only one handshake will ever succeed
+        self.patch(vote, "_choose_voters", lambda *_: [])  # as for a client that has a session, since only one handshake will ever succeed
         cell, accepted = self.cell(), []
 
         def answer_the_first_once_there_are_two(sock):

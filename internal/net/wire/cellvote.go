@@ -8,6 +8,7 @@ package wire
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -15,11 +16,14 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// enoughAgreement is how many given addresses settle the vote if none disagrees. It spares a caller with a long list many handshakes.
-const enoughAgreement = 3
+// MaxVotersPerName is the most servers behind a host name, or addresses in a list, among which a cell needs a majority.
+// Among more, that would cost every caller too many handshakes, so a sample decides.
+const MaxVotersPerName = 9
 
-// MaxVotersPerName is how many of a host name's servers are asked. Two strays among them are outvoted.
-const MaxVotersPerName = 5
+const (
+	sampledVoters   = 5 // how many are asked of a name that has more servers. Two strays among them are outvoted.
+	enoughAgreement = 3 // how many addresses of a longer list settle the vote, if none disagrees
+)
 
 // A CellVote finds which cell a list of addresses means. It is not safe for concurrent use.
 type CellVote struct {
@@ -56,8 +60,13 @@ func chooseVoters(earlier []string, server Server) (voters []string) {
 			voters, family = append(voters, addr.String()), addr
 		}
 	}
-	for _, addr := range server.All {
-		if len(voters) < MaxVotersPerName && addr.Addr().Is4() == family.Addr().Is4() && !slices.Contains(voters, addr.String()) {
+	servers := slices.DeleteFunc(slices.Clone(server.All), func(a netip.AddrPort) bool { return a.Addr().Is4() != family.Addr().Is4() })
+	most := MaxVotersPerName
+	if len(servers) > most {
+		most = sampledVoters
+	}
+	for _, addr := range servers {
+		if len(voters) < most && !slices.Contains(voters, addr.String()) {
 			voters = append(voters, addr.String())
 		}
 	}
@@ -93,7 +102,8 @@ func (v *CellVote) HasVoted(addr string) bool { return v.cells[addr] != 0 }
 // IsSettled reports whether a server's cell is the one that is meant, without a word from the addresses that have yet to vote.
 func (v *CellVote) IsSettled(w *pb.Welcome) bool {
 	agree, named, disagree := v.count(w, false)
-	return 2*agree > len(v.given) || disagree == 0 && (agree >= enoughAgreement || agree+named == len(v.given))
+	isEnough := len(v.given) > MaxVotersPerName && agree >= enoughAgreement
+	return 2*agree > len(v.given) || disagree == 0 && (isEnough || agree+named == len(v.given))
 }
 
 // Patience returns how long the other addresses have to contradict a server whose greeting took so long, since it may be

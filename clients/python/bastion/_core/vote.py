@@ -13,8 +13,9 @@ from . import messages
 from .addresses import ONLY_SERVER, Server
 from .protocol import SECOND
 
-ENOUGH_AGREEMENT = 3  # so many settle the vote if none disagrees, which spares a client with a long list many handshakes
-MAX_VOTERS_PER_NAME = 5  # two strays among so many are outvoted
+MAX_VOTERS = 9  # a cell needs a majority of up to so many addresses or servers. Among more, a sample spares handshakes.
+SAMPLED_VOTERS = 5  # so many are asked of a name that has more servers. Two strays among them are outvoted.
+ENOUGH_AGREEMENT = 3  # so many addresses of a longer list settle the vote, if none disagrees
 PATIENCE = SECOND  # how long an address may be silent before the vote goes on without it
 
 
@@ -78,7 +79,8 @@ class CellVote:
                 named += 1
         if all_asked:  # those that are silent may be gone for good
             return not disagree or 2 * (agree + named) > len(voters)
-        return 2 * agree > len(voters) or (not disagree and (agree >= ENOUGH_AGREEMENT or agree + named == len(voters)))
+        is_enough = len(voters) > MAX_VOTERS and agree >= ENOUGH_AGREEMENT
+        return 2 * agree > len(voters) or (not disagree and (is_enough or agree + named == len(voters)))
 
 
 def _choose_voters(earlier: list[str], server: Server) -> list[str]:
@@ -88,7 +90,9 @@ def _choose_voters(earlier: list[str], server: Server) -> list[str]:
     """
     addresses = [_join(address) for address in server.all]
     in_order = [a for a in addresses if a in earlier] + [a for a in addresses if a not in earlier]
-    voters = [a for a in in_order if a.startswith("[") == in_order[0].startswith("[")][:MAX_VOTERS_PER_NAME]
+    voters = [a for a in in_order if a.startswith("[") == in_order[0].startswith("[")]
+    if len(voters) > MAX_VOTERS:
+        return voters[:SAMPLED_VOTERS]
     return voters if len(voters) > 1 else []
 
 
