@@ -364,3 +364,18 @@ func TestKnownIssueStrayThatAloneAnswersIsBelieved(t *testing.T) {
 		return nil
 	})
 }
+
+// The dialer goes round three servers, as a load balancer does, and begins with the stray.
+func TestKnownIssueStrayCastsTheVoteOfAClientsOwnDialer(t *testing.T) {
+	behind := []*pb.Welcome{serverOf("prod", 2, ""), serverOf("prod", 1, ""), serverOf("prod", 1, "")}
+	var dials atomic.Int64
+	id, _, _ := servers{}.firstCell(t, "cell:1", func(context.Context, string) (net.Conn, error) {
+		return welcoming(behind[(dials.Add(1)-1)%3], 0), nil
+	})
+	knownbug.Expect(t, func() error {
+		if id == 2 {
+			return errors.New("it used the cell of the first server that the dialer chose")
+		}
+		return nil
+	})
+}

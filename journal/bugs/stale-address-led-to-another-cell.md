@@ -53,17 +53,36 @@ and a majority of a name with 200 proxies would cost every new client 101 handsh
 
 Tests: `TestServersBehindANameDecideItsVote`, `TestMinorityOfStraysDoesNotWinAHostNamesVote`, `TestStrayWithAMasterDoesNotCastAHostNamesVote` and `test_the_servers_behind_a_name_decide_its_vote`.
 
+## A stray behind a load balancer
+
+A load balancer, NAT or a dialer of the caller's own does not say what is behind an address. Beside other addresses, its one vote can at worst make a tie. But if it is the only address, the first server that it chose decided.
+
+No rule is sound here. A balancer may keep each caller with one server, or choose only servers that are ready while the right cell is down. Every answer that the caller can get is then the stray's,
+just as if that were a sound cell behind NAT, which it must use. More greetings help only if the balancer spreads them. We built that for the Go client, and simulated 1,000 starts for each figure, with one stray among five servers:
+
+| more greetings | wrong, if chosen in turn | at random | by the caller's address |
+|---|---|---|---|
+| 0 | 20% | 20% | 20% |
+| 2 | 0 | 8% | 20% |
+| 4 | 0, but 20% met the stray first every time, and never started | 4% | 20% |
+| 8 | 0 | 2% | 20% |
+
+**Clients and commands do without.** It would multiply by three to nine the handshakes of every fleet that starts behind a balancer, and add one greeting's time to each start, and it would still be wrong too often to rely on.
+
+**A new proxy does it,** since proxies are few, and each keeps its cell for life. If it is given one address, and the server there does not list that as a member's, nine more greetings decide the vote (`CellVote.Resample`).
+They are made at once, so they cost one greeting's time, or about a second if most go unanswered. They are repeated in each round until it joins. Test: `TestNewProxyOutvotesAStrayBehindALoadBalancer`.
+
 ## What stays open
 
 If no server of the right cell answers in time, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.
 To refuse would keep every caller with such a list out of a sound cell for good, where any one address is promised to be enough. Only a name for the cell, apart from its addresses, can tell the two cases apart, and certificates are that.
 
-A load balancer, or a dialer of the caller's own, does not say what is behind an address, so a stray there can cast that vote.
+A stray behind a load balancer can still cast its vote, as above. So can three strays among ten or more servers.
 
 ## Test
 
 `TestWhichCellANewClientUses`, `TestWhichCellANewProxyJoins` and `test_a_new_client_uses_the_cell_that_most_of_its_addresses_lead_to`. `TestVoteCostsAnOrdinaryStartLittle` guards what the fix must not break.
-`TestKnownIssueStrayThatAloneAnswersIsBelieved`, `TestKnownIssueNearStrayOutvotesVerySlowMembers` and `TestKnownIssueStrayWithAMasterCastsALoadBalancersVote` are expected to fail.
+`TestKnownIssueStrayThatAloneAnswersIsBelieved`, `TestKnownIssueNearStrayOutvotesVerySlowMembers`, `TestKnownIssueStrayWithAMasterCastsALoadBalancersVote` and `TestKnownIssueStrayCastsTheVoteOfAClientsOwnDialer` are expected to fail.
 
 The proxy's test used to require that it join a member that has a master beside a stray that has none. It now forbids that, since a stray with a master beside a member with none looks the same.
 

@@ -51,6 +51,24 @@ func (v *CellVote) Note(addr string, server Server, w *pb.Welcome) {
 	}
 }
 
+// Resample follows Note. If an address is the only one, and not a member's, it may be a load balancer's.
+// Its vote is then decided by several more greetings, for each of which Behind has an address. Those must be dialled by Dialable.
+// That outvotes a stray only if the balancer spreads them, and costs too much for clients, which are many.
+func (v *CellVote) Resample(addr string, w *pb.Welcome) {
+	if !slices.Equal(v.given, []string{addr}) || v.behind[addr] != nil || w.GetCellId() == 0 || listsReplica(w, addr) {
+		return
+	}
+	for i := range MaxVotersPerName {
+		v.behind[addr] = append(v.behind[addr], fmt.Sprintf("%s#%d", addr, i+1))
+	}
+}
+
+// Dialable returns the address to dial for a voter.
+func Dialable(voter string) string {
+	addr, _, _ := strings.Cut(voter, "#")
+	return addr
+}
+
 // chooseVoters returns which of a name's servers vote, or nil if it has only one. They are of one family, so that
 // no machine counts twice. The earlier choice stands as far as the name still leads there.
 func chooseVoters(earlier []string, server Server) (voters []string) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -261,13 +262,44 @@ func strayBehindAName(t *testing.T) {
 	}
 }
 
-// A load balancer does not say what is behind it.
+// inTurn is a load balancer that begins with the first of its servers. One with no answer is hung.
+func inTurn(servers ...*pb.Welcome) world {
+	var greetings atomic.Int64
+	return func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
+		if addr != "balancer" {
+			return nil, time.Millisecond
+		}
+		if w := servers[int(greetings.Add(1)-1)%len(servers)]; w != nil {
+			return w, time.Millisecond
+		}
+		return nil, time.Hour
+	}
+}
+
+func TestNewProxyOutvotesAStrayBehindALoadBalancer(t *testing.T) {
+	ours, stray := server(1, true, "a b c"), server(2, true, "x y z")
+	for _, c := range []struct {
+		name   string
+		behind []*pb.Welcome
+		within time.Duration
+	}{
+		{"a stray is first of three", []*pb.Welcome{stray, ours, ours}, 10 * time.Millisecond},
+		{"two are first of five", []*pb.Welcome{stray, stray, ours, ours, ours}, 10 * time.Millisecond},
+		{"there is only one server", []*pb.Welcome{ours}, 10 * time.Millisecond},
+		{"most are hung", []*pb.Welcome{ours, nil, nil, nil, nil}, 1500 * time.Millisecond},
+	} {
+		if id, took := inTurn(c.behind...).join(t, "balancer"); id != 1 || took > c.within {
+			t.Errorf("%s: it joined cell %d after %v", c.name, id, took)
+		}
+	}
+}
+
+// The balancer keeps each caller with one server. This is all that the proxy sees, too, of a sound cell behind NAT.
 func TestKnownIssueStrayWithAMasterCastsALoadBalancersVote(t *testing.T) {
-	search, r := newCellSearch([]string{"balancer"}), &round{began: time.Now(), unanswered: 1}
-	err := search.take(greeting{to: target{addr: "balancer"}, round: r, welcome: server(2, true, "")})
+	id, _ := inTurn(server(2, true, "x y z")).join(t, "balancer")
 	knownbug.Expect(t, func() error {
-		if err == nil {
-			return errors.New("it joined the cell of the first server that the balancer chose")
+		if id == 2 {
+			return errors.New("it joined the cell of the server that the balancer chose")
 		}
 		return nil
 	})

@@ -81,7 +81,7 @@ func greet(ctx context.Context, dial wire.Dialer, g greeting, ended chan<- greet
 	dialing, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
 	var nc net.Conn
-	nc, g.welcome, g.server, g.err = wire.DialServer(wire.InTurn(dialing), dial, g.to.addr, &pb.Hello{})
+	nc, g.welcome, g.server, g.err = wire.DialServer(wire.InTurn(dialing), dial, wire.Dialable(g.to.addr), &pb.Hello{})
 	if g.err == nil {
 		g.local = nc.LocalAddr()
 		_ = nc.Close() // we have had all that we came for
@@ -99,6 +99,8 @@ func (s *cellSearch) take(g greeting) error {
 		err = fmt.Errorf("%s is not a server of this cell", g.to.addr)
 	}
 	if err == nil {
+		s.vote.Resample(g.to.addr, g.welcome)
+		s.noteNewVoters()
 		g.round.answered = true
 		if s.firstAnswer.IsZero() {
 			s.firstAnswer = time.Now()
