@@ -21,7 +21,7 @@ Tests then showed it for an evicted session, and for a lock that is still held a
 3. The error of a claim that may have created its file, and has been in the queue, is `ErrUnknownOutcome` too: in Go, in Python and at the gateway.
 
 `election.Campaign` is still two changes, a directory and a claim, as its documentation says, and a quota can refuse either. `election.Lead` tries them again.
-`bastion lock -w` is three claims. The one that waits makes the file, which stays if the command then exits 1 because the lock is still busy.
+`bastion lock -w` is three claims. The one that waits makes the file, which stays if the command then exits 1 because the lock is still busy. That is [as flock(1) does, and no bug](../runs/leads.md#bastion-lock--w-exits-1-and-leaves-the-file-that-it-made).
 
 ## Fixes that were rejected
 

@@ -49,3 +49,11 @@ and of `847fe015` alike, and at 1.2 and 1.3 GB even to `bastion ls`. A holder th
 ## A chunked `PUT` with a wrong `Content-Length`
 
 Over HTTP/1.1 it is applied, with the whole of its body. That is no bug: RFC 9112 has chunks override the length, and nothing that was sent is lost. The documentation had seemed to promise a refusal, and now says this.
+
+## `bastion lock -w` exits 1 and leaves the file that it made
+
+It does, if the name is busy and yet has no file: its node was deleted while locked, or the cell has just been restored. That is no bug. The command promises to create PATH if need be and to work as flock(1),
+which creates its file before it asks for the lock and never removes it. Exit 1 says that the lock was busy and the job did not run, and both are true.
+
+The alternatives are worse. Only a node has a queue, so a waiter without one would have to poll, and would lose its turn. To delete the file afterwards could take it from another waiter, or from a holder that has come to use it.
+`bastion lock -n` joins no queue, and creates nothing if it is refused.
