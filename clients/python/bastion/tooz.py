@@ -102,6 +102,13 @@ class _Membership(NamedTuple):
     client: Client  # with whose session it joined. If that has been replaced, the next heartbeat joins again.
 
 
+class _Caller(threading.local):
+    """What one thread has done with a lock object."""
+
+    has_acquired = False
+    releasing: Lock | None = None  # the grant of a release that has had no answer, and which it may repeat
+
+
 class BastionLock(locking.Lock):
     """A tooz lock. Each acquire is a claimant of its own, so it is not reentrant, and threads may share one."""
 
@@ -110,15 +117,16 @@ class BastionLock(locking.Lock):
         self._path, self._driver = path, driver
         # Each with the thread that asked for it, oldest first. There are several if they are shared, or if some have been lost.
         self._grants: dict[Lock, threading.Thread] = {}
+        self._caller = _Caller()
 
     def _callers_grants(self) -> list[Lock]:
-        """Return the grants that this thread asked for or, if there are none, those of all threads.
+        """Return the grants that this thread asked for or, if it has never had one, those of all threads.
 
-        A thread whose grant was lost with a session must not take for its own one that another has had since.
+        A thread whose grant was released, or lost with a session, must not take for its own one that another has had since.
         Nor must a forked worker take its parent's.
         """
         grants = {lock: thread for lock, thread in self._grants.copy().items() if not lock._driver.forked}
-        return [lock for lock, thread in grants.items() if thread is threading.current_thread()] or list(grants)
+        return [lock for lock, thread in grants.items() if thread is threading.current_thread() or not self._caller.has_acquired]
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
         wait, limit = utils.convert_blocking(blocking)
@@ -134,14 +142,19 @@ class BastionLock(locking.Lock):
                     return False
                 raise
         self._grants[lock] = threading.current_thread()
+        self._caller.has_acquired, self._caller.releasing = True, None
         return True
 
     def release(self) -> bool:
-        """Return false if the lock was not held, or was lost with its session."""
-        for lock in reversed(self._callers_grants()):
-            if self._grants.pop(lock, None):  # or else another thread is releasing it
-                return self._release(lock)
-        return False
+        """Return false if the lock was not held, or was lost with its session. After an error, the thread's next call is for the same grant."""
+        lock = self._caller.releasing
+        if lock is None or lock._driver.forked:
+            # If a grant has gone from the table, another thread is releasing it.
+            lock = next((lock for lock in reversed(self._callers_grants()) if self._grants.pop(lock, None)), None)
+        self._caller.releasing = lock
+        released = lock is not None and self._release(lock)
+        self._caller.releasing = None
+        return released
 
     def _release(self, lock: Lock) -> bool:
         deadline = self._driver._deadline()

@@ -334,7 +334,36 @@ class ToozTest(unittest.TestCase):
             self.assertTrue(other.submit(lock.acquire).result())
             self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, lost, False))
             self.assertTrue(other.submit(lock.is_still_owner).result())
-        self.assertTrue(lock.release())  # a thread with no grant of its own may release another's
+        self.assertFalse(lock.release())  # as at the end of a with block
+        with futures.ThreadPoolExecutor(1) as third:
+            self.assertTrue(third.submit(lock.release).result())  # a thread that never had a grant may release another's
+
+    def test_a_thread_that_released_a_lock_neither_owns_nor_releases_the_next_grant(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as other:
+            self.assertTrue(lock.acquire() and lock.release() and other.submit(lock.acquire).result())
+            self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, None, False))
+            self.assertTrue(other.submit(lock.release).result())
+
+    def test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant(self):
+        from tooz import coordination
+
+        driver, release = self.start(b"a"), bastion.Lock.release
+
+        def unconfirmed(lock, timeout):
+            release(lock, timeout)
+            raise bastion.UnknownOutcome("the cell has yet to confirm the release")
+
+        for own in True, False:
+            with self.subTest(own=own), futures.ThreadPoolExecutor(1) as other:
+                lock = driver.get_lock(str(own))
+                self.assertTrue(lock.acquire() if own else other.submit(lock.acquire).result())
+                with mock.patch.object(bastion.Lock, "release", unconfirmed):
+                    self.assertRaises(coordination.OperationTimedOut, lock.release)
+                self.assertTrue(other.submit(lock.acquire).result())
+                self.assertTrue(lock.release())
+                self.assertTrue(other.submit(lock.is_still_owner).result())
+                self.assertTrue(other.submit(lock.release).result())
 
     def test_a_forked_worker_takes_locks_of_its_own_and_leaves_its_parent_alone(self):
         driver = self.start(b"a")
