@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -93,7 +94,7 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 					known, voters = append(known, addr), append(voters, addr)
 				}
 			}
-		case <-after(time.Until(askedAt.Add(wait))):
+		case <-clock.After(time.Until(askedAt.Add(wait))):
 			if len(voters) == 0 && len(results) == 0 {
 				return ctx.Err()
 			}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
@@ -29,7 +30,7 @@ func (r scriptedReplica) dial(ctx context.Context, addr string) (net.Conn, error
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(r.connect):
+	case <-clock.After(r.connect):
 	}
 	near, far := net.Pipe()
 	go r.serve(far, addr)
@@ -59,7 +60,11 @@ func (r scriptedReplica) serve(nc net.Conn, addr string) {
 	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	for f := new(pb.ClientFrame); conn.Receive(f) == nil; f = new(pb.ClientFrame) {
 		if f.Ping {
-			time.AfterFunc(r.frame, func() { send(&pb.ServerFrame{Pong: true}) })
+			if pong := func() { send(&pb.ServerFrame{Pong: true}) }; r.frame > 0 {
+				time.AfterFunc(r.frame, pong)
+			} else {
+				go pong() // a timer that is already due is not safe: see clock.After
+			}
 		}
 		if len(f.Requests) > 0 && r.hasMaster() {
 			send(&pb.ServerFrame{Replies: []*pb.Reply{{Id: f.Requests[0].Id, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 )
 
@@ -146,13 +147,13 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 	if r.patient != nil {
 		r.stalled = make(chan *attempt)
 	}
-	next := after(0)
+	next := clock.After(0)
 	for latest := (*attempt)(nil); len(r.running) > 0 || r.mayStart(ctx); {
 		select {
 		case <-next:
 			next = nil
 			if r.isProbing() {
-				next = after(connectStagger)
+				next = clock.After(connectStagger)
 				continue
 			}
 			if slices.Contains(r.running, latest) && !r.isWon() {
@@ -160,14 +161,14 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 			}
 			if r.mayStart(ctx) {
 				latest = r.startNext(ctx)
-				next = after(r.pause())
+				next = clock.After(r.pause())
 			}
 		case a := <-r.stalled:
 			r.giveWay(a)
 		case a := <-r.ended:
 			finished = r.finish(a, finished)
 			if a == latest && len(r.queue.untried)+len(r.retrying) > 0 {
-				next = after(0)
+				next = clock.After(0)
 			}
 		}
 	}
@@ -175,18 +176,6 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 		finished = append(finished, cmp.Or(r.standIn, r.winner))
 	}
 	return finished
-}
-
-// after is like time.After. But under testing/synctest and the race detector, Go 1.26 can crash
-// when a goroutine selects on a timer's channel that is already due: see journal/flakes.md.
-func after(d time.Duration) <-chan struct{} {
-	due := make(chan struct{})
-	if d <= 0 {
-		close(due)
-	} else {
-		time.AfterFunc(d, func() { close(due) })
-	}
-	return due
 }
 
 func (r *race) isWon() bool {

@@ -149,4 +149,8 @@ In the last row a master that was much slower than its followers handed over, as
 
 Two of twenty runs of the client's tests of hung servers died with SIGSEGV, inside the race detector. Under `testing/synctest`, Go 1.26 runs every timer of a bubble in one context of the race detector.
 A goroutine that selects on a timer which is already due runs that timer itself, perhaps while another thread is running the bubble's others. The client did so at the start of each connection attempt.
-It now waits on plain channels there (`after` in `race.go`). No test was changed.
+It now waits on plain channels there (`clock.After`). No test was changed.
+
+To find the other places, we ran every test that uses `testing/synctest` with a copy of Go's runtime (`go test -overlay`) that printed the caller whenever a goroutine ran a timer itself.
+That happens in `maybeRunChan`, and in `modify` for an `AfterFunc` or a `Reset` that is already due. It showed a new proxy's rounds of greetings, the pacing of a snapshot, the sleep of the lab's drivers, and two timers of the client's scripted replica.
+None of those now makes a timer that is already due, and nor does `clock.Sleep`. Their timing is as it was.

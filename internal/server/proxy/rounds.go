@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -44,22 +45,21 @@ func (s *cellSearch) run(ctx context.Context, dial wire.Dialer, report func(gree
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ended, next := make(chan greeting), time.NewTimer(0)
-	defer next.Stop()
+	ended, next := make(chan greeting), clock.After(0)
 	var latest *round
 	var pause time.Duration
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-next.C:
+		case <-next:
 			targets := s.targets()
 			r := &round{began: time.Now(), unanswered: len(targets)}
 			for _, to := range targets {
 				running.Go(func() { greet(ctx, dial, greeting{to: to, round: r}, ended) })
 			}
 			latest, pause = r, roundPause*time.Duration(min(len(targets), 4))
-			next.Reset(longestRound + pause)
+			next = clock.After(longestRound + pause)
 		case g := <-ended:
 			g.err = s.take(g)
 			report(g)
@@ -71,7 +71,7 @@ func (s *cellSearch) run(ctx context.Context, dial wire.Dialer, report func(gree
 			}
 			s.unasked = nil
 			if g.round == latest && latest.unanswered == 0 {
-				next.Reset(pause)
+				next = clock.After(pause)
 			}
 		}
 	}

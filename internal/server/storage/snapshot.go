@@ -113,9 +113,11 @@ func (c *chunkWriter) pace(ctx context.Context, n int) error {
 	}
 	wait := max(time.Until(c.notBefore), 0)
 	c.notBefore = time.Now().Add(wait + time.Duration(int64(n)*int64(time.Second)/c.bytesPerSecond))
-	select {
-	case <-time.After(wait):
-	case <-ctx.Done():
+	if wait > 0 { // a timer that is already due is not safe: see clock.After
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err()
 }

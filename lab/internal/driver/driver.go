@@ -101,6 +101,9 @@ func inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) 
 
 // sleep returns false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 { // a timer that is already due is not safe: see clock.After
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 		return true
