@@ -29,9 +29,12 @@ func TestBudgetsFitTheMachine(t *testing.T) {
 	}
 }
 
-func checkConnections(memory int) error {
+// untrimmedConnectionBytes takes the place of ConnectionBytes outside Linux, where what package tls keeps is neither freed nor charged.
+const untrimmedConnectionBytes = 128 * kib
+
+func checkConnections(memory, connectionBytes int) error {
 	s := Proxy(memory)
-	if sum := s.forProxy() + s.Clients()*ConnectionBytes; sum > memory {
+	if sum := s.forProxy() + s.Clients()*connectionBytes; sum > memory {
 		return fmt.Errorf("a proxy with %d MiB can be made to hold %d", memory/mib, sum/mib)
 	}
 	return nil
@@ -39,7 +42,15 @@ func checkConnections(memory int) error {
 
 func TestConnectionsFitALargeProxy(t *testing.T) {
 	for memory := 2560 * mib; memory <= 256*gib; memory += 512 * mib {
-		if err := checkConnections(memory); err != nil {
+		if err := checkConnections(memory, ConnectionBytes); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestConnectionsFitALargeProxyOutsideLinux(t *testing.T) {
+	for memory := 6 * gib; memory <= 256*gib; memory += gib {
+		if err := checkConnections(memory, untrimmedConnectionBytes); err != nil {
 			t.Error(err)
 		}
 	}
@@ -55,5 +66,6 @@ func TestConnectionsFitALargeReplica(t *testing.T) {
 }
 
 func TestConnectionsFitASmallProxy(t *testing.T) {
-	knownbug.Expect(t, func() error { return checkConnections(gib) })
+	knownbug.Expect(t, func() error { return checkConnections(gib, ConnectionBytes) })
+	knownbug.Expect(t, func() error { return checkConnections(4*gib, untrimmedConnectionBytes) })
 }
