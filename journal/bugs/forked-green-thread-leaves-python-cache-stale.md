@@ -16,8 +16,8 @@ It read invalidations and acknowledged them, so the cell believed that the paren
 The driver checks that it is in its own process before it reads from the connection, and again before it writes. A copy ends, and neither
 shuts the socket down nor touches the selector, which it shares with the parent. The same program then had no stale read in four runs.
 
-Left as it is: a fork in the middle of a handshake copies the green thread that is dialling, which can take one frame meant for the parent.
-It acknowledges nothing. This was not reproduced. And with Python 3.11, eventlet prints a `KeyError` in the child as the copy ends.
+A fork in the middle of a handshake also copied the green thread that was dialling, which could have taken a frame meant for the parent. That was never reproduced,
+and handshakes [now run on the driver's thread](python-hung-dials-took-every-thread.md), behind the same check. With Python 3.11, eventlet prints a `KeyError` in the child as the copy ends.
 
 ## Test
 

@@ -19,7 +19,7 @@ The driver's own record of its groups and terms used the name as given, and omit
 Names are recorded as bytes, and a join of unknown outcome is recorded. A leave waits for a heartbeat's write. A replacement that finds the coordinator stopped closes its session.
 A wait for either mutex ends at the driver's timeout.
 
-Left as it is: a heartbeat's write that has itself timed out can still take effect after a leave that raised `MemberNotJoined`. This was not reproduced.
+A heartbeat's write that had itself timed out could still take effect after a leave. That was [mended later](tooz-rejoin-that-timed-out-undid-a-leave.md).
 
 ## Test
 

@@ -8,8 +8,8 @@ Reviews had noted each of these, from reading or from one sighting. Each was the
 | Out-of-date lists support a copy of a member at its old address. | [Fixed](../bugs/empty-replica-cannot-move.md), for a member that still runs. |
 | A key and its certificate are renamed separately. | [Fixed](../bugs/interrupted-renewal-leaves-no-usable-key.md). |
 | From incarnation 32, numbers in JSON pass 2^53. | [Fixed](../bugs/json-numbers-are-rounded.md). |
-| After a restart or a snapshot, claims in their lock-delay are charged to nobody. | Real, and open: see the README. |
-| Footprints leave out the records of locks. | Real, and open: see the README. |
+| After a restart or a snapshot, claims in their lock-delay are charged to nobody. | [Fixed](../bugs/delayed-claims-lose-their-principal.md) from cell version 3. For earlier versions, see the README. |
+| Footprints leave out the records of locks. | [Fixed](../bugs/records-of-locks-outgrow-the-cap.md) from cell version 3. For what remains, see the README. |
 | Reading and forgetting new names escapes a quota of writes. | No bug: see below. |
 | Answers of up to 4 KiB are never shed. | [Fixed](../bugs/small-answers-fill-a-link.md). |
 | Clients stay with the proxy of a replica whose system calls crawl. | Not shown. With 2 to 60 ms added to each reading of its clock, 12 writers on that proxy waited for 2.6 s at most, in 12 trials. |
