@@ -46,7 +46,7 @@ test pauses the driver at that place.
 ## Dialling
 
 The Go client has one mechanism for reconnecting, one for a search, one for a move and one for a dial that a firewall drops. Here a pure `Connector` does all four by one rule: an attempt that is
-slow is not given up, the next begins beside it, and the first to be welcomed wins. The wait is 0.2 s while there is no TCP connection, and from 1 s upwards during a handshake. Its first form
+slow is not given up, the next begins beside it, and the first to be welcomed wins. The wait is 0.2 s while there is no TCP connection, and 1 s during a handshake. Its first form
 waited 1 s in both cases, which would have kept a firewalled client from its proxy for over 5 s.
 
 ## Forks

@@ -59,6 +59,7 @@ On the real programs the replica stayed well with 185, 200, 215 and 240 MiB take
 **A test that was loosened.** When the smaller files were undone, `TestOldValuesDoNotFillADiskThatHasNoRoomForACopy` went from files at 40% of the disk to 48%. It also lost its store that had been rewritten before,
 and its check that a store under half is not full. The code does not meet the earlier test: at 40% the disk gets 55 to 57% full, just over the test's limit, and at 48% the store ends as full in about half of the runs.
 With the change that is described next it passed at 40%, but at 60% a store that had been rewritten filled 77% of the disk, where 75 is allowed.
+The earlier test is now kept as an expected failure, `TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove`.
 
 ## Still open
 
@@ -71,6 +72,8 @@ A snapshot is received beside the old store. So a replica whose disk cannot hold
 `TestSnapshotFitsADiskThatHoldsOneCopyOfTheFiles`. On the real programs that happened with 160 MiB for 90 MiB of files, after 12 s away under load. It could drop its store first, but a crash would then leave it with a disk that has lost data,
 and the cell with one fewer from which to recover (P7). Replicas that did so together could lose every copy but the master's. We left that choice to the operator, and have not tried it.
 
-A blob file is moved only if its live values take at most half of the free room, and a compaction writes files of 32 MiB or more. So a disk with less than twice that free may keep such a file until most of it is old.
+A blob file is moved only if its live values take at most half of the free room, and a compaction writes files of 32 MiB or more. So a disk with less than twice that free may keep such a file until most of it is old:
+`TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove`. Smaller files are the fix that failed above. Its likely cause has been mended, but only the real programs showed that failure, so it needs long runs of them first.
 
-A disk that has no room at all, because another program took the last of it or an earlier release filled it, also needs an operator to free some.
+A disk that has no room at all, because another program took the last of it or an earlier release filled it, also needs an operator to free some: `TestKnownIssueStoreWithNoRoomAtAllKeepsItsOldValues`.
+A file that is kept in reserve, and deleted then, has not been tried. The other program could take that room too, and an earlier release would take the file for a stranger's.

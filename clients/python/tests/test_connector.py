@@ -10,6 +10,8 @@ from bastion._core.connector import Connector
 from bastion._core.monitor import Search
 from bastion._core.protocol import NEVER, SECOND, Code
 
+from . import knownbug
+
 OURS = m.Welcome(cell="cell", cell_id=1, replicas=[m.Address("r:1")])
 OTHER = m.Welcome(cell="cell", cell_id=2, error=m.Error(Code.INVALID, "this is another cell"))
 
@@ -202,15 +204,25 @@ class ConnectorTest(unittest.TestCase):
                     self.connector.failed(address, ConnectionRefusedError())
             self.assertEqual(isinstance(self.connector.refusal, errors.Invalid), gives_up)
 
-    def test_a_slow_handshake_is_given_a_second_and_goes_on_beside_the_next(self):
+    def begin_slow_handshakes(self):
+        """Return the addresses of seven handshakes that are not answered, and how many seconds after the first each began."""
         self.start(*(f"p{i}:1" for i in range(7)))
         addresses, times = [], []
         for _ in range(7):
             addresses.append(self.dial())
             times.append(self.now / SECOND)
             self.connector.reached(self.now, addresses[-1])
-        self.assertEqual([round(time - times[0], 3) for time in times], [0, 1, 2, 3, 4, 5, 6])
+        return addresses, [round(time - times[0], 3) for time in times]
+
+    def test_a_slow_handshake_is_given_a_second_and_goes_on_beside_the_next(self):
+        addresses, times = self.begin_slow_handshakes()
+        self.assertEqual(times, [0, 1, 2, 3, 4, 5, 6])
         self.assertEqual([self.answer(address) for address in addresses], [True] + [False] * 6)
+
+    def test_known_issue_a_client_whose_handshakes_are_all_slow_does_not_slow_down(self):
+        _, times = self.begin_slow_handshakes()
+        with knownbug.expect(self):
+            self.assertEqual(times, [0, 1, 2, 3, 4, 5.5, 7.75])
 
     def test_a_hung_server_is_waited_for_once_though_it_has_a_name_and_a_number(self):
         self.start("one:1", "two:1", "10.0.0.1:1", "10.0.0.2:1")

@@ -7,10 +7,12 @@ import unittest
 from unittest import mock
 
 import bastion
-from bastion import _connection, _hosts
+from bastion import _connection, _hosts, _link
 from bastion._core import messages as m
-from bastion._core import vote
+from bastion._core import connector, vote
+from bastion._core.protocol import SECOND
 
+from . import knownbug
 from .cell import PATIENCE, eventually
 from .test_driver import FakeCell, Listener
 
@@ -87,6 +89,52 @@ class HostsTest(unittest.TestCase):
         for listener in listeners:
             self.addCleanup(listener.stop)
         self.connect(self.host("all", *(listener.address for listener in listeners)))
+
+    def connect_by_a_name_of_two_servers(self, take):
+        """Connect a new client, with its vote. The servers give each connection to a function, one at a time."""
+        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
+        self.patch(_hosts, "_failed_at", {})
+        for module in _link, connector:
+            self.patch(module, "HANDSHAKE_WAIT", SECOND // 20)
+        mutex = threading.Lock()
+
+        def take_in_turn(sock):
+            self.addCleanup(sock.close)
+            with mutex:
+                take(sock)
+
+        listeners = [Listener(take_in_turn) for _ in range(2)]
+        for listener in listeners:
+            self.addCleanup(listener.stop)
+        return self.connect(self.host("all", *(listener.address for listener in listeners)))
+
+    def test_a_new_client_connects_by_a_name_though_every_handshake_is_slow(self):
+        cell, waiting = self.cell(), []
+
+        def answer_each_once_the_next_has_come(sock):
+            waiting.append(sock)
+            if len(waiting) == 2:
+                cell.take(waiting.pop(0))
+
+        self.connect_by_a_name_of_two_servers(answer_each_once_the_next_has_come)
+
+    def test_known_issue_a_new_client_hangs_up_on_a_sound_server_while_its_name_votes(self):
+        cell, accepted, hung_up = self.cell(), [], threading.Event()
+
+        def serve(sock):
+            if sock is accepted[0]:
+                cell.serve(sock)
+                hung_up.set()
+            elif hung_up.wait(PATIENCE):  # by then the bug has shown
+                cell.serve(sock)
+
+        def answer_only_the_first(sock):
+            accepted.append(sock)
+            threading.Thread(target=serve, args=[sock], daemon=True).start()
+
+        self.connect_by_a_name_of_two_servers(answer_only_the_first)
+        with knownbug.expect(self):
+            self.assertFalse(hung_up.is_set())
 
     @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
     def test_a_slow_answer_joins_the_dial_of_an_old_address_that_is_silent(self):

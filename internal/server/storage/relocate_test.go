@@ -37,29 +37,98 @@ func (s *smallStore) hasWhatWasWritten() bool {
 	return maps.Equal(got.contents, s.want)
 }
 
+// newRewrittenStore is newCrowdedStore, but the store was last rewritten when its disk was larger. So its values are in one file.
+func newRewrittenStore(t *testing.T, files int, percent int64) *smallStore {
+	s := newCrowdedStore(t, files, percent)
+	s.live.reclaimer.rewriting.Store(true)
+	check(errors.Join(s.Sync(), s.live.compactAll(t.Context())))
+	s.live.reclaimer.rewriting.Store(false)
+	s.maintain()
+	return s
+}
+
+// overwrite returns an error if old values come to take over 15% of the disk, of which the files take the given percentage.
+func (s *smallStore) overwrite(files int, percent int64) error {
+	for i := range files {
+		s.write(s.rng.IntN(files), false)
+		if i%4 != 3 {
+			continue
+		}
+		for range 2 {
+			s.maintain()
+		}
+		if used := s.capacity - s.space().Free; used*100 > s.capacity*(percent+15) {
+			return fmt.Errorf("after %d overwrites of files that take %d%% of the disk, it is %d%% full", i, percent, used*100/s.capacity)
+		}
+	}
+	return nil
+}
+
 // The other replicas have room, so overwrites keep coming, though no copy of this store fits beside it.
 func TestOldValuesDoNotFillADiskThatHasNoRoomForACopy(t *testing.T) {
 	for _, percent := range []int64{48, 60} {
 		synctest.Test(t, func(t *testing.T) {
 			const files = 64
 			s := newCrowdedStore(t, files, percent)
-			for i := range files {
-				s.write(s.rng.IntN(files), false)
-				if i%4 != 3 {
-					continue
-				}
-				for range 2 {
-					s.maintain()
-				}
-				if used := s.capacity - s.space().Free; used*100 > s.capacity*(percent+15) {
-					t.Fatalf("after %d overwrites of files that take %d%% of the disk, it is %d%% full", i, percent, used*100/s.capacity)
-				}
+			if err := s.overwrite(files, percent); err != nil {
+				t.Fatal(err)
 			}
 			if room := s.maintain(); percent > 50 && !room.Full || !s.hasWhatWasWritten() {
 				t.Errorf("with files that take %d%% it has %+v, or other contents", percent, room)
 			}
 		})
 	}
+}
+
+// A blob file is freed only if its live values fit in half of the free room, and a rewrite makes large ones.
+func TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove(t *testing.T) {
+	var failures []error
+	for _, percent := range []int64{40, 60} { // the first fails narrowly, and the second whatever the timing of compactions
+		synctest.Test(t, func(t *testing.T) {
+			const files = 64
+			s := newRewrittenStore(t, files, percent)
+			failures = append(failures, s.overwrite(files, percent))
+			if room := s.maintain(); room.Full != (percent > 50) {
+				failures = append(failures, fmt.Errorf("with files that take %d%% it has %+v", percent, room))
+			}
+			if !s.hasWhatWasWritten() {
+				t.Errorf("with files that take %d%% it has other contents", percent)
+			}
+		})
+	}
+	knownbug.Expect(t, func() error { return errors.Join(failures...) })
+}
+
+// To remove old values takes some room, so a store that has none cannot, however little of it is live.
+func TestKnownIssueStoreWithNoRoomAtAllKeepsItsOldValues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 64
+		s := newRewrittenStore(t, files, 20)
+		for i := range files {
+			if i%8 != 0 {
+				s.write(i, true)
+			}
+		}
+		s.maintain() // the disk is still large, so it keeps the old values
+		s.capacity -= s.space().Free
+		if live := int64(len(s.want)) * largeValue; live > s.space().FileBytes() {
+			t.Fatalf("files of %d bytes are too many for %+v", live, s.space())
+		}
+		for range 10 {
+			s.maintain()
+		}
+		knownbug.Expect(t, func() error {
+			if room := s.maintain(); room.Full {
+				return fmt.Errorf("with files that take an eighth of its disk it has %+v", room)
+			}
+			return nil
+		})
+		s.capacity += s.capacity / 4 // as an operator would
+		s.maintain()
+		if room := s.maintain(); room.Full || !s.hasWhatWasWritten() {
+			t.Errorf("once it has been given room it has %+v, or other contents", room)
+		}
+	})
 }
 
 func TestFullStoreKeepsTheRoomToRemoveOldValues(t *testing.T) {

@@ -1,0 +1,8 @@
+"""Marks a check as expected to fail, because the bug that it shows is still open. Each has an entry under "Known issues" in the README."""
+
+import unittest
+
+
+def expect(test: unittest.TestCase):
+    """Return a context in which an assertion must fail. Unlike with unittest.expectedFailure, a set-up that goes wrong still fails the test."""
+    return test.assertRaises(AssertionError, msg='if the bug is fixed, make this an ordinary test and remove its entry from "Known issues"')
