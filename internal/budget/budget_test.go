@@ -65,6 +65,15 @@ func TestConnectionsFitALargeReplica(t *testing.T) {
 	}
 }
 
+func TestConnectionsFitALargeReplicaOutsideLinux(t *testing.T) {
+	for memory := 17 * gib; memory <= 256*gib; memory += 512 * mib {
+		s := Replica(memory)
+		if sum := s.forReplica() + s.Clients()*untrimmedConnectionBytes; sum > memory {
+			t.Errorf("a replica with %d MiB can be made to hold %d", memory/mib, sum/mib)
+		}
+	}
+}
+
 func TestConnectionsFitASmallProxy(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkConnections(gib, ConnectionBytes) })
 	knownbug.Expect(t, func() error { return checkConnections(4*gib, untrimmedConnectionBytes) })

@@ -29,7 +29,7 @@ A hostile connection now keeps at most 36 KiB that is not charged. Connections o
 `TestHostileConnectionsKeepLittleThatIsNotCharged` in `net/wire` weighs the heap, and also checks that an honest idle connection is charged nothing. `TestALargeHelloTakesTwoPlaces` is beside it.
 
 The tests of the budgets then counted 36 KiB for a connection, where they had counted 128. On Linux the first test above holds the code to that same constant.
-Elsewhere nothing does, so `TestConnectionsFitALargeProxyOutsideLinux` keeps the earlier test as it was.
+Elsewhere nothing does, so `TestConnectionsFitALargeProxyOutsideLinux` keeps the earlier test as it was, and a replica has one like it.
 
 On the real programs, with a proxy that was told it had 512 MiB and three cores in all, each client wrote 20 KB at the same moment and then stayed idle. There was one run of each. No write failed, and no connection was evicted.
 
