@@ -92,7 +92,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-failover](runs/review-failover.md) | an independent attack on the last changes for failover and memory, and four seeds of the simulator that failed |
 | [sweep-failover](runs/sweep-failover.md) | the 23 failures in a sweep of 40,000 seeds, and the two oracles that were wrong |
 | [review-changed-tests-2](runs/review-changed-tests-2.md) | an independent check of the fault tests that changed after that, and one oracle that had become weaker |
-| [two-cores](runs/two-cores.md) | why two tests failed on two cores |
+| [two-cores](runs/two-cores.md) | why two tests failed on two cores, and a whole run that passed |
 | [python](runs/python.md) | torture of the Python client, whole and sabotaged |
 | [review-python](runs/review-python.md) | an independent attack on the Python client, and a check of the fault tests that changed about then |
 | [review-last-tests](runs/review-last-tests.md) | an independent check of the last fault tests that changed, and two that had become weaker |

@@ -53,3 +53,16 @@ No one of those took over a sixth of the master's CPU, and we found nothing chea
 
 With these changes, one run of `make test` on two cores took 33 minutes, of which `lab/promises` took 14 and the hostile tenant under 2. Every test of a cell passed.
 The one failure was in `lab/mutants`, where two patches no longer applied to code that was then being changed. They were mended, and that package passes. The whole was not run again.
+
+## A whole run that passed
+
+At `bcd812be`, `make test` ran once under `taskset` on two cores, without the race detector. **All 66 packages that have tests passed, in 34 minutes.** Nothing was run again, and no test was changed for it.
+Other work was assigned to the machine's other cores, and the load average was about 100 at the end. One run does not show that the tests above can no longer fail.
+
+| the slowest packages | seconds |
+|---|---|
+| `lab/promises` | 688 |
+| `cmd/bastion` | 315 |
+| `lab/cmd/bastion-lab` | 270 |
+| `internal/core/consensus` | 205 |
+| `lab/hostile` | 163 |
