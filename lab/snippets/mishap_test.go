@@ -15,20 +15,24 @@ import (
 
 // standIns take the place of the program and of systemd, and note what is done in the file $DONE.
 // A command fails if $FAIL matches it, and a machine does not answer if it is $DOWN.
+// In place of a process there is a link, which names the cell that its configuration had when it started.
 const standIns = `
 	export DONE=$PWD/done FAIL=nothing
 	did() { [[ ! "$*" =~ $FAIL ]] && echo "$*" >>$DONE; }
-	make() { did make; }; sleep() { :; }; ready() { :; }; systemctl() { did systemctl "$@"; }; runuser() { did "${@:7}"; }
+	make() { did make; }; sleep() { :; }; ready() { :; }; runuser() { did "${@:7}"; }
+	eval "plain_$(declare -f systemctl)"; systemctl() { { [[ $1 == is-active ]] || did systemctl "$@"; } && plain_systemctl "$@"; }
+	running() { [[ -L $1 ]]; }; stop_process() { rm -f $1; }
+	start_process() { ln -s "cell $(sed -n 's/^cell\(-name\)\?: //p' $ROOT/etc/bastion/${1#bastion-}.yaml)" $2; }
 	bastion() {
 		did "$@" || return
 		case $1 in
-		status) echo "cell prod: master r1; it can take 2 more failures"; printf '%s master\n' ${LISTED-r1 r5} ;;
+		status) echo "${ANSWERS:-$(readlink machines/r1/bastion-replica.pid || echo cell prod)}: master r1; it can take 2 more failures"; printf '%s master\n' ${LISTED-r1 r5} ;;
 		backup) echo backup >$2 ;;
 		certs) [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
 		esac
 	}
 	on() { [[ $1 != "$DOWN" ]] && ssh "root@$1" "$2" || return 255; }
-	export -f did
+	export -f did plain_systemctl
 	mkdir -p bin certs/{authority/issued,r1,r2,r3,r4,r5,r6,p1}
 	for folder in certs/*; do echo old | tee $folder/{ca.crt,tls.crt,revoked} >/dev/null; done
 	cat >bin/bastion <<-'END'
@@ -134,6 +138,59 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 		done := typeIn(t, start+salvaged+"on r1 'mkdir /var/lib/bastion/bad.1800000000'; sed -i s/prod.1/prod.10/ Restore.sh; job Restore")
 		if strings.Count(done, "--incarnation 10") != 2 {
 			t.Errorf("it does this:\n%s", done)
+		}
+	})
+}
+
+// A replica that is running keeps to its cell, whatever its configuration has come to say.
+func TestRunbookDoesNotSucceedWhileAnotherCellRuns(t *testing.T) {
+	t.Parallel()
+	const (
+		start = `REPLICAS='r1 r2'; echo >prod.backup
+			for m in r1 r2; do send_program $m; send_config $m; on $m 'mkdir /var/lib/bastion/prod'; enable_unit $m bastion-replica; done; send_program p1
+			after() { eval "first_$(declare -f $1)"; eval "$1() { first_$1 \"\$@\" && { $2; }; }"; } # FUNCTION COMMANDS
+			wake() { on $1 'systemctl start bastion-replica'; }
+			`
+		report = `; echo "exit $?," $(readlink machines/r?/*.pid) $(sed -n 's/^cell-name:/then/p' machines/r?/etc/bastion/replica.yaml) >$DONE`
+		// The exit status, the cells that run, and those that a restart would open.
+		restored  = "exit 0, cell prod.1 cell prod.1 then prod.1 then prod.1\n"
+		untouched = "exit 1, cell prod cell prod then prod then prod\n"
+	)
+	for what, c := range map[string]struct{ script, want string }{
+		"the machines boot after the stop":    {"after stop_all 'on r1 boot; on r2 boot'; job Restore", restored},
+		"a machine boots before it restores":  {"after send_config 'on r2 boot'; job Restore", restored},
+		"the machines boot after the restore": {"job Restore && rm machines/*/*.pid && on r1 boot && on r2 boot", restored},
+		"a tool starts the old cell":          {"after stop_all 'each wake r1 r2'; job Restore", untouched},
+		"it does so once the copies are made": {"after salvage_all 'each wake r1 r2'; job Salvage", untouched},
+		"it does so at the last moment":       {"after record_cell 'wake r2'; job Restore", "exit 1, cell prod.1 cell prod then prod.1 then prod.1\n"},
+		"the last step is typed alone":        {"restore_all prod.backup prod.1", untouched},
+		"the old cell runs outside systemd":   {"ANSWERS='cell prod'; job Restore", "exit 1" + restored[len("exit 0"):]},
+		"a cell is installed over another":    {"CELL=other; job Install", untouched},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			if got := typeIn(t, start+c.script+report); got != c.want {
+				t.Errorf("got  %swant %s", got, c.want)
+			}
+		})
+	}
+	t.Run("a disk is replaced with an old name in CELL", func(t *testing.T) {
+		t.Parallel()
+		if done := typeIn(t, start+"CELL=prod.1 send_config r2; >$DONE; job Replace a disk && did succeeded"); done != "" {
+			t.Errorf("it does this:\n%s", done)
+		}
+	})
+	t.Run("a replica is started while its disk is replaced", func(t *testing.T) {
+		t.Parallel()
+		const mishap = `mv() { [[ $1 != -T ]] || { systemctl start bastion-replica; ln -sfn 'the old disk' $ROOT/bastion-replica.pid; }; command mv "$@"; }; export -f mv; `
+		if got := typeIn(t, start+mishap+"job Replace a disk"+report); got != "exit 0"+untouched[len("exit 1"):] {
+			t.Errorf("got %s", got)
+		}
+	})
+	t.Run("a proxy is added again with other addresses", func(t *testing.T) {
+		t.Parallel()
+		if got := typeIn(t, "job Add a proxy; addresses() { echo 10.0.0.6:7400; }; job Add a proxy; readlink machines/p1/*.pid >$DONE"); got != "cell 10.0.0.6:7400\n" {
+			t.Errorf("the proxy runs with %s", got)
 		}
 	})
 }
