@@ -157,7 +157,7 @@ name differs from the old or the new only in a number at its end.
 No session, lock or ephemeral file survives. The new cell serves reads at once, but waits out the
 longest leases that the old cell could have granted: writes wait 8 seconds, and locks 3 minutes.
 'bastion status' shows how much is left.`,
-		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod2", 1),
+		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod.1", 1),
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			cfg.Logger = g.out.logger()

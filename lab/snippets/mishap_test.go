@@ -122,6 +122,10 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 		"the last step is typed by hand":      {"CELL=prod.2;", "restore_all prod.backup prod.1"},
 		"restore would refuse the number":     {"sed -i s/prod.1/prod.99999/ Restore.sh;", "job Restore"},
 		"the number is a date":                {"sed -i s/prod.1/prod.20270106/ Restore.sh;", "job Restore"},
+		"the name has no number":              {"sed -i s/prod.1/prod2/ Restore.sh;", "job Restore"},
+		"a salvage's name has none":           {"sed -i s/prod.2/prod2/ Salvage.sh;", "job Salvage"},
+		"a shortened cell's name has none":    {"sed -i s/prod.3/prod2/ An*.sh;", "job An entry that cannot be applied"},
+		"the name does not fit certificates":  {"sed -i s/prod.1/prod2.1/ Restore.sh;", "job Restore"},
 		"a restored cell is installed again":  {allIsLost + "CELL=prod.2;", "job Install"},
 		"a cell that was lost is installed":   {allIsLost + "job Install; " + allIsLost, "job Install"},
 		"an old configuration would be given": {"CELL=prod.2 send_config r2;", "send_config r2 && did sent"},
@@ -140,6 +144,21 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 			t.Errorf("it does this:\n%s", done)
 		}
 	})
+}
+
+func TestRunbookTakesNoStrayNameForAnIncarnation(t *testing.T) {
+	t.Parallel()
+	const start = "REPLICAS='r1 r2'; echo >prod.backup; each send_program r1 r2 p1; "
+	done := typeIn(t, start+"on r2 'cd /var/lib/bastion && mkdir core.54321 core.7 prod.bak.2027 prod.54321'; send_config r2 && job Restore")
+	if strings.Count(done, "--incarnation 1") != 2 {
+		t.Errorf("it does this:\n%s", done)
+	}
+	// This one could be a cell's, so the operator must judge it.
+	for _, job := range []string{"job Restore", "send_config r2"} {
+		if said := typeIn(t, start+"on r2 'mkdir /var/lib/bastion/prod.2027'; "+job+" 2>>$DONE"); !strings.Contains(said, "prod.2027 in r2:") {
+			t.Errorf("%s does not name the directory:\n%s", job, said)
+		}
+	}
 }
 
 // A replica that is running keeps to its cell, whatever its configuration has come to say.
