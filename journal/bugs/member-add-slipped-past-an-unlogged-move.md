@@ -29,3 +29,15 @@ This is a wait and not a proof: a master that hears none of the lists for that l
 ## Cost
 
 An add just after an election takes that much longer.
+
+## Still open
+
+Independent testing got the add through in eight cells of eight. The master had moved, and its only live follower had kept its address and was restarted every 0.9 to 1.5 s.
+By our reading, that follower answers over the master's own connection at once, but never runs long enough to send its list to the master's new address.
+In all eight the replacement finished, and the cell survived a handover to the newcomer and the loss of the former master.
+
+We tried having a master refuse whenever its own list has it at an address that the log lacks. But one list proves nothing: it may only spell the address in another way, and then it is never logged.
+Such a master refused every addition to a sound cell (`TestMasterWhoseListAloneDiffersAddsAMember`), which is worse.
+To refuse only once a majority has been heard to agree was not tried. It would leave the same gap for a master that is elected during the restarts.
+
+Test: `TestKnownIssueMasterThatHearsNoListsAddsAMemberDuringAMove`.

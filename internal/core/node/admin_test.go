@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestRemovalIsNotAcknowledgedBeforeItIsFlushed(t *testing.T) {
@@ -277,5 +279,49 @@ func TestMasterAddsNobodyJustAfterTheListsOfAMoveHaveLapsed(t *testing.T) {
 	reply := master.administer(&pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}, KnowsLearners: true})
 	if !strings.Contains(reply.Error.GetMessage(), "has been moved") {
 		t.Errorf("the answer is %v", reply)
+	}
+}
+
+// A follower that kept its address answers a moved master at once, but sends it no list until its own lists have settled.
+// If it keeps restarting they never do, so the master keeps its majority and hears no list.
+func TestKnownIssueMasterThatHearsNoListsAddsAMemberDuringAMove(t *testing.T) {
+	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:2"}, &pb.Address{Name: "c", Addr: "c:2"})
+	heard := ""
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if len(m.Addresses) > 0 && m.From != heard {
+			return nil
+		}
+		return m
+	}
+	master := c.awaitMaster()
+	heard = c.namesExcept(master)[0] // the third never says where it is, so the move cannot be logged
+	c.run(3 * time.Second)
+	add := &pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}, KnowsLearners: true}
+	if reply := master.administer(add); !strings.Contains(reply.Error.GetMessage(), "has been moved") {
+		t.Fatalf("while it hears the lists, the answer is %v", reply)
+	}
+	heard = ""
+	c.run(5 * time.Second)
+	knownbug.Expect(t, func() error {
+		if reply := master.administer(add); !strings.Contains(reply.Error.GetMessage(), "has been moved") {
+			return fmt.Errorf("the answer is %v", reply)
+		}
+		return nil
+	})
+}
+
+// One member's list proves nothing. It may only spell that member's address in another way, and then is never logged.
+func TestMasterWhoseListAloneDiffersAddsAMember(t *testing.T) {
+	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:2"}, &pb.Address{Name: "c", Addr: "c:2"})
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if len(m.Addresses) > 0 {
+			m.Addresses = []*pb.Address{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}
+		}
+		return m
+	}
+	master := c.awaitMaster()
+	c.run(5 * time.Second)
+	if err := master.node.AddMember(c.now, "d", "d:1"); err != nil {
+		t.Error(err)
 	}
 }
