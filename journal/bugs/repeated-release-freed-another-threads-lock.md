@@ -3,22 +3,26 @@
 ## How it showed
 
 Independent testing of the real programs found it, in 4 runs of 4. Threads A and B shared a lock object. A's `release` timed out in an outage of 2.5 s, and went on, so B was granted the lock.
-A called `release` again, which released B's grant. Another process then got the lock while B was working. Any second release did the same, such as the end of a `with` block, and `is_still_owner` told A of B's grant.
+A called `release` again, which released B's grant. Another process then got the lock while B was working. The end of a `with` block did the same after a release inside it.
 
 ## Cause
 
-A thread with no grant of its own was given those of all threads, so that one thread could release what another had acquired. A's first call had already taken its own grant out of the table.
+A thread with no grant of its own is given those of all threads, so that one thread can release what another has acquired. A's first call had already taken its own grant out of the table.
 
 ## Fix
 
-Only a thread that has never acquired the object is given the grants of others. And each thread remembers a release that had no answer, and its next call repeats that one.
+Each thread remembers a release that had no answer, and its next call repeats that one. And a thread that is in a `with` block is given only its own grants.
+
+The first fix gave others' grants only to a thread that had never acquired the object. Independent testing showed that it broke sound programs with no fault at all:
+a loop that acquired and released through `asyncio.to_thread` was stuck within seven rounds. It was undone. So a spare `release` outside a block can still free another thread's grant.
+That is just what a pool's release looks like, and tooz's interface leaves its effect undefined.
 
 ## Test
 
-`test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant` and `test_a_thread_that_released_a_lock_neither_owns_nor_releases_the_next_grant`. The first case no longer shows it.
-`test_a_thread_that_lost_a_lock_neither_owns_nor_releases_the_grant_of_another` had required the bug in its last line. It now forbids it, and has a third thread release the grant.
+`test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant` and `test_a_block_whose_lock_was_released_neither_owns_nor_releases_the_next_grant`.
+`test_threads_take_turns_to_acquire_and_release_for_each_other` fails with the first fix. The first case no longer shows the bug.
 
 ## Cost
 
-A pool whose threads take turns to acquire and release one long-lived object can now leave the lock held, since `release` returns false. Nothing tells that from a second release, and to hold a lock too long is the smaller harm.
-A thread that only releases for others must repeat a release that timed out, or its next one is taken for that repeat.
+A release that times out must be repeated, or the thread's next one is taken for that repeat, returns true, and leaves its grant held. Nothing tells the two apart, and to hold a lock too long is the smaller harm.
+That is a known issue, with the test `test_known_issue_the_release_after_one_that_timed_out_frees_no_other_grant`.

@@ -102,11 +102,10 @@ class _Membership(NamedTuple):
     client: Client  # with whose session it joined. If that has been replaced, the next heartbeat joins again.
 
 
-class _Caller(threading.local):
-    """What one thread has done with a lock object."""
+class _Unanswered(threading.local):
+    """The grant of a thread's release that has had no answer, and which it may repeat."""
 
-    has_acquired = False
-    releasing: Lock | None = None  # the grant of a release that has had no answer, and which it may repeat
+    lock: Lock | None = None
 
 
 class BastionLock(locking.Lock):
@@ -117,16 +116,34 @@ class BastionLock(locking.Lock):
         self._path, self._driver = path, driver
         # Each with the thread that asked for it, oldest first. There are several if they are shared, or if some have been lost.
         self._grants: dict[Lock, threading.Thread] = {}
-        self._caller = _Caller()
+        self._blocks: list[threading.Thread] = []  # the thread of each with block that is open
+        self._unanswered = _Unanswered()
 
     def _callers_grants(self) -> list[Lock]:
-        """Return the grants that this thread asked for or, if it has never had one, those of all threads.
+        """Return the grants that this thread asked for or, if there are none, those of all threads.
 
-        A thread whose grant was released, or lost with a session, must not take for its own one that another has had since.
-        Nor must a forked worker take its parent's.
+        A thread whose grant was lost with a session must not take for its own one that another has had since.
+        Nor must one that has released its grant inside a with block, nor a forked worker take its parent's.
         """
         grants = {lock: thread for lock, thread in self._grants.copy().items() if not lock._driver.forked}
-        return [lock for lock, thread in grants.items() if thread is threading.current_thread() or not self._caller.has_acquired]
+        own = [lock for lock, thread in grants.items() if thread is threading.current_thread()]
+        return own if own or threading.current_thread() in self._blocks else list(grants)
+
+    def __enter__(self, *args: Any, **kwargs: Any) -> "BastionLock":
+        super().__enter__(*args, **kwargs)
+        self._blocks.append(threading.current_thread())
+        return self
+
+    def __exit__(self, *raised: object) -> None:
+        try:
+            if self._callers_grants():
+                self._unanswered.lock = None  # the end of a block repeats nothing
+                self.release()
+        finally:
+            try:
+                self._blocks.remove(threading.current_thread())
+            except ValueError:  # another thread began the block
+                del self._blocks[:1]
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
         wait, limit = utils.convert_blocking(blocking)
@@ -142,18 +159,18 @@ class BastionLock(locking.Lock):
                     return False
                 raise
         self._grants[lock] = threading.current_thread()
-        self._caller.has_acquired, self._caller.releasing = True, None
+        self._unanswered.lock = None
         return True
 
     def release(self) -> bool:
         """Return false if the lock was not held, or was lost with its session. After an error, the thread's next call is for the same grant."""
-        lock = self._caller.releasing
+        lock = self._unanswered.lock
         if lock is None or lock._driver.forked:
             # If a grant has gone from the table, another thread is releasing it.
             lock = next((lock for lock in reversed(self._callers_grants()) if self._grants.pop(lock, None)), None)
-        self._caller.releasing = lock
+        self._unanswered.lock = lock
         released = lock is not None and self._release(lock)
-        self._caller.releasing = None
+        self._unanswered.lock = None
         return released
 
     def _release(self, lock: Lock) -> bool:

@@ -13,6 +13,7 @@ import bastion
 from bastion import _clock, election
 from bastion._core.protocol import SECOND
 
+from . import knownbug
 from .cell import PATIENCE, Cell, eventually, needs_cell
 
 
@@ -334,36 +335,66 @@ class ToozTest(unittest.TestCase):
             self.assertTrue(other.submit(lock.acquire).result())
             self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, lost, False))
             self.assertTrue(other.submit(lock.is_still_owner).result())
-        self.assertFalse(lock.release())  # as at the end of a with block
-        with futures.ThreadPoolExecutor(1) as third:
-            self.assertTrue(third.submit(lock.release).result())  # a thread that never had a grant may release another's
+        self.assertTrue(lock.release())  # a thread with no grant of its own may release another's
 
-    def test_a_thread_that_released_a_lock_neither_owns_nor_releases_the_next_grant(self):
+    def test_a_block_whose_lock_was_released_neither_owns_nor_releases_the_next_grant(self):
         lock = self.start(b"a").get_lock(b"lock")
         with futures.ThreadPoolExecutor(1) as other:
-            self.assertTrue(lock.acquire() and lock.release() and other.submit(lock.acquire).result())
-            self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, None, False))
-            self.assertTrue(other.submit(lock.release).result())
+            with lock:
+                self.assertTrue(lock.release() and other.submit(lock.acquire).result())
+                self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, None, False))
+            self.assertTrue(other.submit(lock.is_still_owner).result())
+        self.assertTrue(lock.release())
 
-    def test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant(self):
+    def test_threads_take_turns_to_acquire_and_release_for_each_other(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as a, futures.ThreadPoolExecutor(1) as b:
+            for take, give in (lock.__enter__, lambda: lock.__exit__(None, None, None)), (lock.acquire, lock.release):
+                for taker, giver in (a, b), (b, a):
+                    self.assertTrue(taker.submit(take).result())
+                    giver.submit(give).result()
+                    self.assertFalse(taker.submit(lock.is_still_owner).result())
+
+    @contextlib.contextmanager
+    def release_timing_out(self):
         from tooz import coordination
 
-        driver, release = self.start(b"a"), bastion.Lock.release
+        release = bastion.Lock.release
 
         def unconfirmed(lock, timeout):
             release(lock, timeout)
             raise bastion.UnknownOutcome("the cell has yet to confirm the release")
 
+        with self.assertRaises(coordination.OperationTimedOut), mock.patch.object(bastion.Lock, "release", unconfirmed):
+            yield
+
+    def test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant(self):
+        driver = self.start(b"a")
         for own in True, False:
             with self.subTest(own=own), futures.ThreadPoolExecutor(1) as other:
                 lock = driver.get_lock(str(own))
                 self.assertTrue(lock.acquire() if own else other.submit(lock.acquire).result())
-                with mock.patch.object(bastion.Lock, "release", unconfirmed):
-                    self.assertRaises(coordination.OperationTimedOut, lock.release)
+                with self.release_timing_out():
+                    lock.release()
                 self.assertTrue(other.submit(lock.acquire).result())
                 self.assertTrue(lock.release())
                 self.assertTrue(other.submit(lock.is_still_owner).result())
                 self.assertTrue(other.submit(lock.release).result())
+
+    def test_a_block_releases_its_shared_grant_though_the_release_of_an_inner_one_timed_out(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with lock(shared=True), self.release_timing_out(), lock(shared=True):
+            pass
+        self.assertFalse(lock.is_still_owner())
+
+    def test_known_issue_the_release_after_one_that_timed_out_frees_no_other_grant(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        self.assertTrue(lock.acquire(shared=True) and lock.acquire(shared=True))
+        with self.release_timing_out():
+            lock.release()
+        lock.release()
+        with knownbug.expect(self):
+            self.assertFalse(lock.is_still_owner())
 
     def test_a_forked_worker_takes_locks_of_its_own_and_leaves_its_parent_alone(self):
         driver = self.start(b"a")
