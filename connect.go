@@ -137,7 +137,7 @@ func (k *connector) runRace(ctx context.Context, secret uint64) (finished []*att
 		handshakeTimeout: grownTimeout(k.handshakeTimeouts - hungServers),
 		retry:            k.book.round(),
 	}
-	if r.handshakeTimeout > dialTimeout && time.Now().After(k.crowdedUntil) {
+	if r.handshakeTimeout == maxDialTimeout && time.Now().After(k.crowdedUntil) {
 		r.patient = &k.patient
 	}
 	finished = r.run(ctx)

@@ -2,10 +2,12 @@ package bastion
 
 // A server that has hung still accepts connections, and then says nothing. So does one that is only slow, for which
 // the time that a handshake may take grows to 8 s. If each hung server then had all that time to itself, two of them would
-// outlast a session whose cell was serving again (P10). So once that time has grown, only one silent handshake
+// outlast a session whose cell was serving again (P10). So once that time has grown in full, only one silent handshake
 // at a time gets all of it, and goes on beside the others. Those are given up as soon as they fall silent.
 //
 // That makes more handshakes, which would turn a storm of reconnections into a collapse. So none gives way while any server seems crowded.
+// A crowded server can also be silent for several seconds, and a client that leaves sooner never learns that it is alive.
+// That is why none gives way until the time has grown in full, which takes 24 s of timeouts: about half of a grace period.
 
 import (
 	"context"
@@ -14,8 +16,9 @@ import (
 )
 
 // stallAfter is how long a handshake may wait for its server before it gives way, beyond two round trips.
-// A crowded server lets a hello wait for 0.7 s, and must not then do the work for a client that has left.
-const stallAfter = time.Second
+// A crowded server lets a hello wait for 0.7 s once it has read it, and must not then do the work for a client that has left.
+// With one second, storms lasted longer: see journal/bugs/hung-servers-outlasted-sessions-after-an-outage.md.
+const stallAfter = 2 * time.Second
 
 // crowdLasts is how long a sign of a crowd counts. It outlasts the next handshake, which may give another.
 const crowdLasts = 2 * maxDialTimeout

@@ -289,46 +289,76 @@ func waitAfterOutage(t *testing.T, outage time.Duration, proxies wire.Dialer) (l
 	return late
 }
 
-// longestWaitAfterOutages tries outages of up to a minute.
-func longestWaitAfterOutages(t *testing.T, proxies wire.Dialer) (longest time.Duration) {
+// longestWaitAfterOutages tries outages of up to a minute. It also returns the longest wait without counting the first
+// 24 s from an outage's start, in which no handshake gives way and no session is near its end.
+func longestWaitAfterOutages(t *testing.T, proxies wire.Dialer) (longest, onceGrown time.Duration) {
 	for outage := 5 * time.Second; outage < time.Minute; outage += 170 * time.Millisecond {
-		longest = max(longest, waitAfterOutage(t, outage, proxies))
+		late := waitAfterOutage(t, outage, proxies)
+		longest, onceGrown = max(longest, late), max(onceGrown, late-max(0, handshakesGrowFor-outage))
 	}
-	return longest
+	return longest, onceGrown
 }
 
-func TestClientSoonPassesServersThatAreStillHungAfterAnOutage(t *testing.T) {
-	if longest := longestWaitAfterOutages(t, refuse); longest > 3100*time.Millisecond {
-		t.Errorf("it connected up to %v after an outage", longest)
-	}
-}
+// handshakesGrowFor is how long a client's servers must be silent before a handshake may take maxDialTimeout.
+const handshakesGrowFor = 24 * time.Second
 
-func TestKnownIssueManyHungProxiesCostASecondEachAfterAnOutage(t *testing.T) {
-	longest := longestWaitAfterOutages(t, nil)
-	if longest > 10*time.Second { // a session then still outlasts any outage of a grace period
-		t.Fatalf("it connected up to %v after an outage", longest)
-	}
+// expectWaitOver marks it as a known issue that a client connects later than limit after an outage.
+func expectWaitOver(t *testing.T, limit, longest time.Duration) {
+	t.Helper()
 	knownbug.Expect(t, func() error {
-		if longest > 5*time.Second {
-			return fmt.Errorf("it connected up to %v after an outage", longest)
+		if longest > limit {
+			return fmt.Errorf("it connected up to %v after an outage, and not within %v", longest, limit)
 		}
 		return nil
 	})
 }
 
+// Each of the two hung replicas costs 2 s, where a whole handshake would cost 8.
+func TestClientPassesServersThatAreStillHungAfterALongOutage(t *testing.T) {
+	if _, longest := longestWaitAfterOutages(t, refuse); longest > 6100*time.Millisecond {
+		t.Errorf("it connected up to %v after an outage", longest)
+	}
+}
+
+func TestKnownIssueHungReplicasDelayAClientAfterAnOutage(t *testing.T) {
+	longest, _ := longestWaitAfterOutages(t, refuse)
+	expectWaitOver(t, 3100*time.Millisecond, longest)
+}
+
+func TestKnownIssueManyHungProxiesDelayAClientAfterAnOutage(t *testing.T) {
+	longest, onceGrown := longestWaitAfterOutages(t, nil)
+	if onceGrown > 20*time.Second { // 2 s each, and not 8
+		t.Fatalf("it connected up to %v after a long outage", onceGrown)
+	}
+	expectWaitOver(t, 4700*time.Millisecond, longest)
+	expectWaitOver(t, 10*time.Second, longest) // within that, a session would outlast any outage of a grace period
+}
+
 func TestKnownIssueHungServersCostLongerBesideOneThatHangsUp(t *testing.T) {
-	longest := longestWaitAfterOutages(t, hangUp)
-	knownbug.Expect(t, func() error {
-		if longest > 5*time.Second {
-			return fmt.Errorf("it connected up to %v after an outage", longest)
+	_, onceGrown := longestWaitAfterOutages(t, hangUp)
+	expectWaitOver(t, 5*time.Second, onceGrown)
+}
+
+// In a storm, hellos wait for seconds before a server reads them, so it gives no sign of a crowd to a client that leaves early.
+func TestNoHandshakeGivesWayAtServersThatAreSilentForSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int64
+		k := connectorAmong(t, func(string) bool { return false }, func(_ context.Context, addr string) (net.Conn, error) {
+			dials.Add(1)
+			answers := make(chan struct{})
+			time.AfterFunc(7*time.Second, func() { close(answers) })
+			return frozenUntil(addr, answers), nil
+		})
+		defer k.succeeded()
+		if connectUntilAnswered(t, k); dials.Load() > 9 { // four of 1 s, and then each is half as long again
+			t.Errorf("it took %d dials", dials.Load())
 		}
-		return nil
 	})
 }
 
 // Handshakes have grown long, and a hung server has the patient place. The next must still not be given up for being crowded or far away.
 func TestCrowdedOrFarServerIsNotTakenToHaveHung(t *testing.T) {
-	for roundTrip, answer := range map[time.Duration]time.Duration{0: 900 * time.Millisecond, 600 * time.Millisecond: 1500 * time.Millisecond} {
+	for roundTrip, answer := range map[time.Duration]time.Duration{0: 1900 * time.Millisecond, 600 * time.Millisecond: 2500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var dials atomic.Int64
 			k, err := newConnector("balancer:1", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
@@ -373,7 +403,7 @@ func TestNoHandshakeGivesWayWhileServersSeemCrowded(t *testing.T) {
 
 // The only sound server needs 3 s to answer. It must get them, beside hung servers and one that answers at once but is of no use.
 func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
-	for range 50 {
+	for i := range 100 {
 		synctest.Test(t, func(t *testing.T) {
 			k := connectorAmong(t, func(addr string) bool { return addr == "replica:0" }, func(_ context.Context, addr string) (net.Conn, error) {
 				answers := make(chan struct{})
@@ -382,6 +412,7 @@ func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
 				}
 				return frozenUntil(addr, answers), nil
 			})
+			k.handshakeTimeouts = i % 2 * 20 // half begin with handshakes that have grown in full
 			defer k.succeeded()
 			for began := time.Now(); connectUntilAnswered(t, k) == "replica:0"; time.Sleep(2 * time.Second) {
 				if time.Since(began) > 45*time.Second {
@@ -392,29 +423,37 @@ func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
 	}
 }
 
-// Only the patient handshake can succeed, so the two hung servers must not have it time after time.
-func TestHungServersDoNotKeepThePatientPlace(t *testing.T) {
-	var longest time.Duration
+// longestStartAtSlowServers has a client connect to five servers, of which two are hung and the others take so long to answer.
+func longestStartAtSlowServers(t *testing.T, answer time.Duration, earlierTimeouts int) (longest time.Duration) {
 	for range 300 {
 		synctest.Test(t, func(t *testing.T) {
 			k, err := newConnector("r:0,r:1,r:2,r:3,r:4", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
 				answers := make(chan struct{})
 				if addr >= "r:2" {
-					time.AfterFunc(1200*time.Millisecond, func() { close(answers) })
+					time.AfterFunc(answer, func() { close(answers) })
 				}
 				return frozenUntil(addr, answers), nil
 			})}))
 			if err != nil {
 				t.Fatal(err)
 			}
+			k.handshakeTimeouts = earlierTimeouts
 			defer k.succeeded()
 			began := time.Now()
 			connectUntilAnswered(t, k)
 			longest = max(longest, time.Since(began))
 		})
 	}
-	if longest > 12*time.Second {
+	return longest
+}
+
+func TestHungServersDoNotKeepThePatientPlace(t *testing.T) {
+	if longest := longestStartAtSlowServers(t, 1200*time.Millisecond, 0); longest > 12*time.Second {
 		t.Errorf("it took up to %v", longest)
+	}
+	// Only the patient handshake can succeed, so the two hung servers must not have it time after time.
+	if longest := longestStartAtSlowServers(t, stallAfter+200*time.Millisecond, 20); longest > 32*time.Second {
+		t.Errorf("with handshakes that had grown in full, it took up to %v", longest)
 	}
 }
 
