@@ -11,7 +11,9 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -24,8 +26,10 @@ const stallAfter = 2 * time.Second
 const crowdLasts = 2 * maxDialTimeout
 
 // showsCrowd reports whether the server hung up in the handshake, or began it and then took too long. One that has hung does neither.
+// But if that one is killed, its kernel resets the connection. So a reset counts only if the server had spoken.
 func (a *attempt) showsCrowd() bool {
-	return a.connected && a.err != nil && a.result.welcome.GetError() == nil && (!a.timedOut() || a.heard.Load())
+	mayHaveHung := a.timedOut() || errors.Is(a.err, syscall.ECONNRESET)
+	return a.connected && a.err != nil && a.result.welcome.GetError() == nil && (!mayHaveHung || a.heard.Load())
 }
 
 // watch returns a connection that notes whether the server has spoken, and tells the attempt's race if it does not.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -316,6 +317,20 @@ func expectWaitOver(t *testing.T, limit, longest time.Duration) {
 // Each of the two hung replicas costs 2 s, where a whole handshake would cost 8.
 func TestClientPassesServersThatAreStillHungAfterALongOutage(t *testing.T) {
 	if _, longest := longestWaitAfterOutages(t, refuse); longest > 6100*time.Millisecond {
+		t.Errorf("it connected up to %v after an outage", longest)
+	}
+}
+
+// A resetConn leads to a server that was killed with the hello unread.
+type resetConn struct{ net.Conn }
+
+func (resetConn) Read([]byte) (int, error) {
+	return 0, &net.OpError{Op: "read", Err: syscall.ECONNRESET}
+}
+
+func TestKilledServerIsNotTakenForACrowdedOne(t *testing.T) {
+	reset := func(_ context.Context, addr string) (net.Conn, error) { return resetConn{frozenUntil(addr, nil)}, nil }
+	if _, longest := longestWaitAfterOutages(t, reset); longest > 6100*time.Millisecond {
 		t.Errorf("it connected up to %v after an outage", longest)
 	}
 }
