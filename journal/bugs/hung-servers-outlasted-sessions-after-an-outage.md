@@ -11,35 +11,45 @@ The time that a handshake may take grows to 8 s through an outage, because it ma
 
 ## Fix
 
-Once that time has grown, a handshake gives way when it has waited for its server for a second and two round trips (`patient.go`). One such handshake at a time goes on beside the later ones, with all its time, so a server that is only slow is still reached.
+Once that time has grown to the full 8 s, which takes 24 s of timeouts, a handshake gives way when it has waited for its server for 2 s and two round trips (`patient.go`). One such handshake at a time goes on beside the later ones, with all its time, so a server that is only slow is still reached.
 The others are given up. Only waits for the server count, so a client that is slow itself still makes one handshake at a time.
 
 The handshake that goes on is kept until some connection has been of use, or else a server that answers at once and has no master would end it every time. It is dropped if its hello has gone out of date, as when a session has been opened since.
 
 No handshake gives way for 16 s after a server has shown a crowd, by hanging up in a handshake, or by beginning one and taking too long. A hung server does neither.
+A reset from a server that has not spoken does not count, since that is what a frozen server's kernel sends when it is killed.
 
-**Two earlier forms of the fix were worse than the bug.** The first waited only 0.4 s, and took no notice of crowds. In [independent testing](../runs/testing-handshakes-and-restores.md), 4,000 clients in TLS came back to servers that shared half a processor, and about 3,400 lost their sessions, where none had before.
+**Three earlier forms of the fix were worse than the bug.** The first waited only 0.4 s, and took no notice of crowds. In [independent testing](../runs/testing-handshakes-and-restores.md), 4,000 clients in TLS came back to servers that shared half a processor, and about 3,400 lost their sessions, where none had before.
 And with a round trip of 0.45 s every sound server looked silent, so that 5 sessions of 100 were lost. The second waited a second, which cured that, but the storm still cost 975 sessions in one run of two.
 
 [Independent testing](../runs/testing-the-vote-by-name.md) of the third form found that two hung servers could have the patient handshake time after time, so that sound ones which needed 1.2 s were not reached for 30 s.
-A server whose patient handshake has failed now lets its next turn go by (`TestHungServersDoNotKeepThePatientPlace`).
+A server whose patient handshake has failed now lets its next turn go by (`TestHungServersDoNotKeepThePatientPlace`). On the real programs, the longest of 80 starts fell from 30 s to 13.
 
-**What stays open.** Each hung server still costs a second, so if six proxies stay hung beside two replicas, a client can wait for 8 s. And beside a server that seems crowded, a hung one can again cost 8 s.
-A frozen server that is killed seems so too. In [further testing](../runs/testing-storms-again.md), that cost 1 or 2 sessions of 60 after an outage of 44 s, where `847fe015` lost about 24.
+The third form gave way after a second, as soon as the time had begun to grow. [Further testing](../runs/testing-storms-again.md) suggested that it still made storms worse, and [runs side by side](../runs/storms-and-hung-servers.md) bore that out.
+It dialled more than `847fe015` in 22 runs of 26, and in five it lost sessions, up to 1,825 of 4,000, where that client lost none. The reverse never happened, though near collapse either could lose more.
+A starved server is silent for seconds, so clients that left after one never saw a sign of a crowd, and it did the work for them all the same.
+To let such a sign count for longer did not help. A wait of 2 s alone helped in part. So now nothing gives way in the first 24 s, by when a client in a storm has nearly always heard from a server, and the wait is 2 s.
 
-**The fix may still make storms worse.** In that testing, on a machine at load averages of 100 to 670, the new client did worse in 7 pairs of 9, and once lost 2,497 sessions where the old lost none.
-A client that never gives way lost as many in another run, so that is not shown to be the fix's doing. It has yet to be measured on a quiet machine, as has a wait of 2 s.
+The third form also took a frozen server that was killed for a crowd. When three of five frozen replicas were restarted, it lost 61 sessions of 360 in six runs, `847fe015` lost 155, and the present form none.
+
+**What stays open.** After an outage of less than 24 s, the first bug's waits are back: up to 13 s beside two hung replicas. No session is near its end by then.
+Later each hung server costs 2 s, so if six proxies stay hung beside two replicas, a client can wait for 16 s, and a few sessions can be lost. And beside a server that seems crowded, a hung one can again cost 8 s.
 
 To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
 
 The Python client already let a slow handshake go on beside the next, but waited longer and longer before it began that next one. It now always waits a second.
 The servers of one host name were tried strictly in turn, and now overlap too.
 
-In the cases that first showed the bug, no session was then lost, and the longest wait was 2.6 s. That storm lost no session, and took about as long as with `847fe015` beside it. At a round trip of 0.45 s no session was lost, and the longest wait fell from 19 s to 8. With a wrong MTU in TLS it fell from 17 s to 1.8.
+In the case that first showed the bug, with outages of each length from 40 to 52 s, no session of 780 was lost and the longest wait was 4.3 s. `847fe015` lost 136.
+With the third form, the longest wait at a round trip of 0.45 s fell from 19 s to 8, and with a wrong MTU in TLS from 17 s to 1.8. Those two cases were not run again, and gain nothing now in an outage's first 24 s.
 
 ## Test
 
-`TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestKnownIssueManyHungProxiesCostASecondEachAfterAnOutage` and `TestKnownIssueHungServersCostLongerBesideOneThatHangsUp` are expected to fail.
+`TestClientPassesServersThatAreStillHungAfterALongOutage`, `TestKilledServerIsNotTakenForACrowdedOne`, and for storms `TestNoHandshakeGivesWayAtServersThatAreSilentForSeconds`.
+
+The tests of what was undone are expected to fail, with their workloads and limits unchanged: `TestKnownIssueHungReplicasDelayAClientAfterAnOutage` (3.1 s) and `TestKnownIssueManyHungProxiesDelayAClientAfterAnOutage` (4.7 s and 10 s).
+The second is the first form's test. An independent review found that its limit had been eased from 4.7 s to 5 when it became an expected failure, and put that back. `TestKnownIssueHungServersCostLongerBesideOneThatHangsUp` is expected to fail too.
+
 `TestNoHandshakeGivesWayWhileServersSeemCrowded`, `TestCrowdedOrFarServerIsNotTakenToHaveHung`, `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
 
 For Python, `test_replicas_that_are_still_hung_after_an_outage_are_soon_passed` and `test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled`.
@@ -47,7 +57,10 @@ An older test required the growing wait, and now requires the fixed one.
 
 ## Cost
 
-A client whose servers are all silent begins up to one handshake a second, where it began one in 8 s. A Go client has two open at once, and a Python client up to six.
+A Go client whose servers have all been silent for 24 s begins one handshake in 2 s, where it began one in 8 s, and has two open at once. A Python client begins one a second, and has up to six open.
+
+So a storm that follows a freeze of all servers for over 24 s is still a little worse than with `847fe015`. In 16 runs with the wait of 2 s it took about a fifth more dials, and ended half a second later.
+After a freeze of 41 s, two runs of six lost 6 and 13 sessions of 2,000, where `847fe015` lost none. Beside hung servers, that client lost up to half of its sessions, so the fix is kept.
 
 ## Python's tests
 

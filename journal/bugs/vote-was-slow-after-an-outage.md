@@ -36,4 +36,5 @@ A client that must collect votes makes one more handshake if the first took over
 ## Later
 
 [Independent testing](../runs/testing-the-vote-by-name.md) showed that the second greeting went to a host name, and so often to another server that was hung, whereupon a good answer was thrown away. It now goes to the same server (`TestSecondGreetingGoesToTheSameServerOfAName`).
+On [the real programs](../runs/storms-and-hung-servers.md#new-clients-at-slow-servers-with-two-of-five-hung), that took the case from 31 s to 18.
 It also showed that with greetings of 2 s the vote takes a start past a command's default timeout. That is a known issue.
