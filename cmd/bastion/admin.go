@@ -141,10 +141,8 @@ of it runs elsewhere, acknowledged writes may be lost and a lock may be granted 
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, names []string) error {
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
-				for _, name := range names {
-					if err := cell.Vouch(ctx, name); err != nil {
-						return fmt.Errorf("%s: %w", name, err)
-					}
+				if err := cell.Vouch(ctx, names...); err != nil {
+					return err
 				}
 				return g.out.print(map[string][]string{"vouched": names}, fmt.Sprintf("vouched for %d of the replicas\n", len(names)))
 			})

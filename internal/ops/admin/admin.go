@@ -95,16 +95,30 @@ func (c Cell) Evict(ctx context.Context, session uint64) error {
 	return c.askMaster(ctx, &pb.AdminRequest{Evict: session})
 }
 
-// Vouch tells a replica that its disk has forgotten nothing. If that is not
-// so, acknowledged writes may be lost.
-func (c Cell) Vouch(ctx context.Context, name string) error {
-	return c.retry(ctx, func(status bastion.Status) error {
-		if statusOf(status, name).Addr == "" && mayBeOutOfDate(status) {
-			return unsentError{pb.Errorf(pb.Code_OVERLOADED, "the server that answered knows no replica %q, but reaches too few others to be sure", name)}
+// Vouch tells each replica in turn that its disk has forgotten nothing. If that is not
+// so, acknowledged writes may be lost. An error names the replica at which it stopped.
+func (c Cell) Vouch(ctx context.Context, names ...string) error {
+	// One status serves for them all, since beside a silent address each can take seconds.
+	err := c.retry(ctx, func(status bastion.Status) error {
+		for ; len(names) > 0; names = names[1:] {
+			if err := c.vouch(ctx, status, names[0]); err != nil {
+				return err
+			}
 		}
-		_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
-		return err
+		return nil
 	})
+	if err != nil && len(names) > 0 {
+		return fmt.Errorf("%s: %w", names[0], err)
+	}
+	return err
+}
+
+func (c Cell) vouch(ctx context.Context, status bastion.Status, name string) error {
+	if statusOf(status, name).Addr == "" && mayBeOutOfDate(status) {
+		return unsentError{pb.Errorf(pb.Code_OVERLOADED, "the server that answered knows no replica %q, but reaches too few others to be sure", name)}
+	}
+	_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
+	return err
 }
 
 // mayBeOutOfDate reports whether a status may come from a server that has missed a change of members.

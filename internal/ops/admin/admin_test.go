@@ -123,6 +123,40 @@ func TestVouchDoesNotBelieveAnOldListOfMembers(t *testing.T) {
 	}
 }
 
+// Only a request for status goes to the given address. The names are so many that a few retries do not matter.
+func TestVouchDoesNotFetchAStatusForEachName(t *testing.T) {
+	t.Parallel()
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	_, err = cell.AwaitHealthy()
+	must(t, err)
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer ln.Close()
+	var calls atomic.Int64
+	go func() {
+		for near, err := ln.Accept(); err == nil; near, err = ln.Accept() {
+			calls.Add(1)
+			far, err := net.Dial("tcp", cell.Addrs())
+			if err != nil {
+				_ = near.Close()
+				continue
+			}
+			go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+		}
+	}()
+	names := slices.Repeat([]string{cell.Configs[0].Name}, 50)
+	err = Cell{Addrs: ln.Addr().String()}.Vouch(withLongTimeout(t), append(names, "nobody")...)
+	if err == nil || !strings.HasPrefix(err.Error(), "nobody: ") {
+		t.Errorf("it must stop at the last name, but ends with %v", err)
+	}
+	if n := int(calls.Load()); n >= len(names) {
+		t.Errorf("it called the given address %d times", n)
+	}
+}
+
 func TestEmptyReplicasDoNotConfirmAListOfMembers(t *testing.T) {
 	status := bastion.Status{Replicas: []bastion.ReplicaStatus{{State: "candidate", Applied: 9}, {State: "unproven"}, {State: "unreachable"}}}
 	if !mayBeOutOfDate(status) {
