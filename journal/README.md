@@ -128,6 +128,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [reproductions-847fe01](runs/reproductions-847fe01.md) | every script that first showed a bug, run again: no lost data and no wrong answer |
 | [recorded-check-041e005](runs/recorded-check-041e005.md) | the promises, checked after those fixes: no wrong answer, and long waits on an overloaded machine |
 | [storms-and-hung-servers](runs/storms-and-hung-servers.md) | forms of the Go client's fix for hung servers, side by side in storms of reconnections: the third was worse than no fix |
+| [waits-on-an-overloaded-machine](runs/waits-on-an-overloaded-machine.md) | those waits, traced: starvation, and two bugs |
 | [recorded-check-bcd812b](runs/recorded-check-bcd812b.md) | the recorded check on ten more seeds |
 | [testing-large-stores](runs/testing-large-stores.md) | an attempt to break the rewrite of a large store, with no find |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |

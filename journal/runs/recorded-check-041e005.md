@@ -31,6 +31,7 @@ Thirteen of the failures were among the 17 seeds of the first batch, which made 
 **These waits were not traced, and no earlier release ran beside them as a control.** Overload is the likely cause, but that is not shown.
 Seed 141002 resembles the known issues of a slow master that stays and of a `Dial` beside two narrow replicas. Seeds 141001, 141003 and 141006 have the faults of the known issue that each hung server costs a second. No known issue describes the rest.
 In 140019 a replica was twice elected soon after it had restarted, and calls got through only about 4.5 s later. A slow replay of its log would explain that, and is a lead.
+They have [since been traced](waits-on-an-overloaded-machine.md).
 
 ### The stale reads in seed 140010 are the judge's error
 

@@ -9,9 +9,11 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// At this pace the audits go round 2 GB in half a million files in ten minutes.
+// AuditEvery is the least time between two audits of one master.
+const AuditEvery = 200 * time.Millisecond
+
+// At that pace the audits go round 2 GB in half a million files in ten minutes.
 const (
-	auditEvery    = 200 * time.Millisecond
 	auditSessions = 64
 	auditWork     = 2048 // see state.Session.AuditWork
 )
@@ -27,7 +29,7 @@ func (a *auditor) isDue(now clock.Instant) bool { return now >= a.nextAt }
 
 // next returns the audit that is due.
 func (a *auditor) next(now clock.Instant) *pb.Audit {
-	a.nextAt = now.Add(auditEvery)
+	a.nextAt = now.Add(AuditEvery)
 	tokens := a.nextSessions()
 	if len(tokens) == 0 {
 		a.lastSession = math.MaxUint64

@@ -28,6 +28,47 @@ func TestIdleStoreIsFlushedNowAndThen(t *testing.T) {
 	}
 }
 
+// A logKeeper is a replica whose log outlasts a restart.
+type logKeeper struct {
+	*replica
+	disk consensus.Disk
+}
+
+func (k *logKeeper) Write(w consensus.Write) {
+	k.disk.Entries = append(k.disk.Entries, w.Entries...)
+	k.replica.Write(w)
+}
+
+// restart loses all that the store has not flushed, which must be everything.
+func (k *logKeeper) restart() {
+	var err error
+	k.state, k.inbox = state.New(), nil
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	cfg := node.Config{Consensus: consensus.Config{Name: k.name, Seed: uint64(k.now)}, Leases: leases}
+	if k.node, err = node.New(k.now, cfg, k.disk, k.state, k); err != nil {
+		k.t.Fatal(err)
+	}
+	k.node.Durable(k.disk.Position.Index)
+	k.awaitMaster()
+}
+
+// Otherwise each start has more to replay, and if that replica is elected the cell waits for it.
+func TestStoreIsFlushedThoughItsReplicaKeepsRestarting(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 1)
+	at, err := consensus.Found([]consensus.Member{{Name: "a", Addr: "a:1"}}, "a", 0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	k := &logKeeper{c.replicas[0], consensus.Disk{Position: at, BaseIndex: at.Index, BaseTerm: at.Term}}
+	for run, want := range []int{0, 0, 1} {
+		k.restart()
+		if c.run(12 * time.Second); k.flushes != want {
+			t.Fatalf("%d flushes were asked for in %d runs of 12 s, want %d", k.flushes, run+1, want)
+		}
+	}
+}
+
 func TestStoreThatFlushesItselfIsLeftAlone(t *testing.T) {
 	c := newCellOf(t, 1)
 	r := c.awaitMaster()

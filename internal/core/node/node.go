@@ -287,6 +287,9 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		}
 	}
 	if batch.Audit != nil {
+		if e.Index <= n.commits.replayed {
+			n.saves.flushes.replayed += master.AuditEvery
+		}
 		n.audit(now, e, batch.Audit)
 	}
 }

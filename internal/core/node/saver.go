@@ -63,6 +63,9 @@ type flushTimer struct {
 	durable uint64        // how far the store is flushed
 	seen    uint64        // what that was at since
 	since   clock.Instant // when it last advanced, was up to date, or was asked to advance
+	// replayed is the time of log that this run has replayed, and not yet asked to flush. It counts
+	// too, or a replica that kept restarting would never flush, and would have more to replay each time.
+	replayed time.Duration
 }
 
 // due reports whether to flush a store that has been saved up to an index.
@@ -70,9 +73,9 @@ func (t *flushTimer) due(now clock.Instant, saved uint64) bool {
 	if t.durable != t.seen || t.durable >= saved {
 		t.seen, t.since = t.durable, now
 	}
-	if now.Sub(t.since) < flushWithin {
+	if now.Sub(t.since)+t.replayed < flushWithin {
 		return false
 	}
-	t.since = now
+	t.since, t.replayed = now, 0
 	return true
 }
