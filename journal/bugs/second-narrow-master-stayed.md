@@ -37,8 +37,14 @@ In scripted cells of three, five and seven whose links were all narrow, with loa
 - If the first master is quick again as a follower, and the second is slow within 2 s, the followers see just what a load would show them, and stay quiet.
   `TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered` shows that. To compare the links' widths with the load would tell the two apart, and has not been tried.
 - A `Dial` can [wait at each narrow replica in turn](dial-waits-at-each-narrow-replica.md), though a sound master has taken over.
-- In one of 20 later trials, on crowded cores, the second master resigned only after 4.7 s, though the first was still narrow. A `Dial` and five HTTP `PUT`s then waited for just over 5 s. Why it stayed is not known, and no test shows it.
-  The logs of that run (seed 131102) show that the first master stepped down because too few replicas answered it, and the second because of complaints. They do not record who complained when, or whether the master was ignoring complaints because it was busy.
+- On crowded cores, the second master twice stayed for about 5 s though the first was still narrow, and calls waited for longer (seeds 131102 and 141002). Those logs do not say who complained when.
+  In 49 traced trials on two cores it stayed for up to 3.7 s, and never ignored a complaint because it was busy. Two things took the time:
+  - The first complaint usually reached it 2 s after its link narrowed, since complaints wait in that link's queue, and are lost in it.
+  - A follower that hears no heartbeat for an election timeout forgets its master, and with it how slow that was (`peerHealth.checkMaster`). Its next replies then withdraw its complaint, and the renewal must cross the link again.
+    That happened in 15 of the 17 stays of over 2 s in which it was traced. `TestKnownIssueSlowMasterStaysWhileItsHeartbeatsStallInTurn` shows it.
+
+  We tried keeping the suspicion while no master is known, which passes that test. The second master then stayed for 3 s or more in 1 of 48 trials, against 11 of 49, and for at most 3.0 s. The two did not run side by side.
+  It was left out. It gains under a second, and a flood also stalls heartbeats, so it might let one depose a master (P11). That was not measured.
 
 ## Test
 

@@ -52,9 +52,18 @@ Even with the first form, the master resigned over slow pings as the first snaps
 
 It has not been tried to apply the first form only after a follower has lost a snapshot to a change of master. The follower would have to tell the next sender so.
 
+## The master resigns between two snapshots
+
+Snapshots that fill the master's link make it slow to answer every follower's pings. In a cell of five, the two sound followers' complaints are no majority, and the complaint of one that is being sent a snapshot does not count.
+It counts once that snapshot is installed, though the other still fills the link.
+
+The master cannot tell that from a fault in its link. To ignore complaints while it sends any snapshot would leave a sick master in place for as long as that takes, which can be minutes, and would break P10.
+The resignation only delays a spare replica, so it has been left.
+
 ## Test
 
 `TestKnownIssueSnapshotOverflowsANarrowLinksQueue` is expected to fail. It shows the overflow on a model of the link, and not the election.
+`TestKnownIssueMasterResignsBetweenTwoSnapshots` is expected to fail too, and shows the resignation.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -159,6 +160,36 @@ func TestKnownIssueFollowerNeverCatchesUpUnderAFlood(t *testing.T) {
 			}
 		}
 		return errors.New("the follower has installed four snapshots, and has not caught up")
+	})
+}
+
+// The snapshots are what makes the master slow, but a follower's complaint counts as soon as it has installed its own.
+func TestKnownIssueMasterResignsBetweenTwoSnapshots(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1, 5)
+	for _, r := range c.replicas {
+		r.cfg.LogBytes = smallLog
+	}
+	c.start(c.replicas...)
+	master := c.settle()
+	behind := c.except(master)[:2]
+	c.crash(behind...)
+	c.write(master, 200)
+	isSentTo := func(r *replica) bool { return master.node.leader != nil && master.node.streams[r.name] }
+	for i, r := range behind {
+		c.streamTime = time.Duration(i+1) * 3 * time.Second
+		r.start()
+		c.await("the stream begins", func() bool { return isSentTo(r) })
+	}
+	c.delays[master.name] = slowDelay
+	if c.within(2*time.Second, func() bool { return master.node.leader == nil }) {
+		c.fail("it resigned before the first snapshot was installed")
+	}
+	knownbug.Expect(t, func() error {
+		if c.await("the last stream ends", func() bool { return !isSentTo(behind[1]) }); master.node.leader == nil {
+			return fmt.Errorf("it resigned with %d of 2 snapshots installed", c.installs)
+		}
+		return nil
 	})
 }
 
