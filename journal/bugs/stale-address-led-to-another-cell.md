@@ -31,6 +31,8 @@ The given addresses vote (`wire.CellVote`, and `_core/vote.py` in Python). Each 
 - A proxy that had joined no cell [refused callers in a stray's name](../runs/testing-clients-847fe01.md), so that a candidate gave up for good. It now tells a caller of another name only that it has yet to reach its cell.
 - While its vote was pending, a proxy showed the stray's cell as healthy. It then showed no master, but still gave out the stray's name and members, and for good if the stray kept it from joining.
   It now gives out none until a cell has won the vote (`cellSearch.toShow`). Till then, and in a tie, its status says only that it has yet to reach its cell, and its log says where each address leads.
+  `TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell` had waited for a tied proxy to name some cell, which was this bug. It now waits until that proxy has heard both cells.
+  Since the vote came in, that proxy had never joined before the replacement, so the test now has a second one that has.
 
 Tests: `TestNearStrayDoesNotOutvoteSlowMembers`, `TestNearStrayDoesNotTakeANewProxyFromSlowMembers`, `TestClientKeepsNoNameFromAServerWithNoCell`,
 `TestProxyWithNoCellRefusesNobodyForGoodInAStraysName`, `TestNewProxyShowsNoMasterWhileItsVoteIsPending` and `TestNewProxyGivesOutNoStraysNameOrMembers`.

@@ -179,6 +179,13 @@ func (c *cell) configure(r *process) {
 }
 
 func (c *cell) addProxy(flags ...string) *process {
+	p := c.launchProxy(flags...)
+	eventually(c.t, p.name+" answers", func() bool { return status(p).Cell != "" })
+	return p
+}
+
+// launchProxy is addProxy without the wait.
+func (c *cell) launchProxy(flags ...string) *process {
 	p := c.newProcess("p")
 	p.program = c.replicas[0].program
 	if c.tls {
@@ -186,7 +193,6 @@ func (c *cell) addProxy(flags ...string) *process {
 	}
 	p.args = slices.Concat([]string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}, c.certsFlag(p.name), flags)
 	p.start()
-	eventually(c.t, p.name+" answers", func() bool { return status(p).Cell != "" })
 	c.proxies = append(c.proxies, p)
 	return p
 }

@@ -169,16 +169,26 @@ func TestClientsLeaveAProxyThatIsCutOff(t *testing.T) {
 	got(client.Write(ctx, "/f", nil)).ok(t) // at the replica
 }
 
-// The proxy was also given an address at which another cell of the same name answers (P13).
+// The proxies were also given an address at which another cell answers (P13).
+// One joined before that cell came up. The other was still waiting, since its addresses tied.
 func TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell(t *testing.T) {
 	s := roomy
 	s.size = 1
 	ctx, c, other := parallel(t), startCell(t, s), startCell(t, s)
 	old, next := c.replicas[0], c.newProcess("r")
 	got(c.dial().Write(ctx, "/f", []byte("ours"))).ok(t)
-	proxy := c.addProxy("--cell", addrs(old, other.replicas[0], next))
+	given := addrs(old, other.replicas[0], next)
+	other.replicas[0].stop()
+	joined := c.addProxy("--cell", given)
+	eventually(t, "the proxy has joined", func() bool { return status(joined).Master == old.name })
+	other.replicas[0].start()
+	other.settle()
+	tied := c.launchProxy("--cell", given)
+	tied.logs(old.addr + " is of cell")
+	tied.logs(other.replicas[0].addr + " is of cell")
 	// A paused proxy would find news of the change in its sockets, were they not closed first.
-	proxy.pause()
+	joined.pause()
+	tied.pause()
 	old.stop()
 	old.start()
 
@@ -191,9 +201,11 @@ func TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell(t *testing.T) {
 	old.stop()
 	c.settle()
 
-	proxy.resume()
-	eventually(t, "the proxy has found the new master", func() bool { return status(proxy).Master == next.name })
-	equal(t, "the file", read(ctx, c.dialAt(proxy.addr, only(proxy)).Fetch, "/f").ok(t).Data, "ours")
+	for _, proxy := range []*process{joined, tied} {
+		proxy.resume()
+		eventually(t, "the proxy has found the new master", func() bool { return status(proxy).Master == next.name })
+		equal(t, "the file", read(ctx, c.dialAt(proxy.addr, only(proxy)).Fetch, "/f").ok(t).Data, "ours")
+	}
 }
 
 // move stops the cell, and gives some of its replicas new addresses.
