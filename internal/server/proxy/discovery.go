@@ -13,19 +13,22 @@ import (
 // as it runs (P13), so it waits for an answer from a server that has a master,
 // and whose cell the given addresses vote for. Until then it serves only status.
 func (p *Proxy) discover(given []string, advertise string) {
-	search, began, warned := newCellSearch(given), time.Now(), false
+	search, quietSince, logged := newCellSearch(given), time.Now(), ""
 	search.run(p.ctx, p.dialer, func(g greeting) {
 		if g.local != nil {
 			p.step(func() { p.takeAnswer(search, g, advertise) })
 		}
-		if g.err != nil && !warned && time.Since(began) > warnAfter {
-			p.log.Warn("cannot reach the cell; still trying", "error", g.err, "given", strings.Join(search.answers(), "; "))
-			warned = true
+		if g.err == nil || time.Since(quietSince) <= warnAfter {
+			return
+		}
+		if answers := strings.Join(search.answers(), "; "); answers != logged {
+			p.log.Warn("cannot reach the cell; still trying", "error", g.err, "given", answers)
+			quietSince, logged = time.Now(), answers
 		}
 	})
 }
 
-// warnAfter is how long a new proxy searches before it logs why.
+// warnAfter is how long a new proxy searches before it logs why, and the least time until it logs a change.
 const warnAfter = 2500 * time.Millisecond
 
 // rediscoverEvery is how often a proxy with no master asks at one of the addresses that it was given.
