@@ -104,6 +104,46 @@ func TestWhichCellANewClientUses(t *testing.T) {
 	}
 }
 
+func TestServersWithNoCellVoteAgainstAnotherThanTheyAwait(t *testing.T) {
+	ours, empty := serverOf("prod", 1, "a:1 b:1 c:1"), serverOf("prod", 0, "a:1 b:1 c:1")
+	restored, newcomer, unjoined := serverOf("prod.1", 0, "a:1 b:1 c:1"), serverOf("prod", 0, "a:1 old:1 d:1"), &pb.Welcome{}
+	survivor := serverOf("prod", 2, "a:1 b:1 c:1")
+	survivor.NoMaster = true
+	for _, c := range []struct {
+		name, given string
+		servers     servers
+		want        uint64
+	}{
+		{"a stray has another name", "a:1,b:1,c:1,x:1", servers{"a:1": empty, "b:1": empty, "x:1": serverOf("test", 2, "a:1 x:1")}, 0},
+		{"a stray has other members", "a:1,b:1,c:1,x:1", servers{"a:1": empty, "x:1": serverOf("prod", 2, "x:1")}, 0},
+		{"a cell is being restored", "a:1,b:1,c:1", servers{"a:1": restored, "b:1": restored, "c:1": survivor}, 0},
+		{"members have been wiped", "a:1,b:1,c:1", servers{"a:1": ours, "b:1": empty, "c:1": empty}, 1},
+		{"a newcomer has an old list", "a:1,d:1", servers{"a:1": ours, "d:1": newcomer}, 1},
+		{"proxies have joined no cell", "a:1,p:1,p:2", servers{"a:1": ours, "p:1": unjoined, "p:2": unjoined}, 1},
+		{"the stray has no cell", "a:1,b:1,x:1", servers{"a:1": ours, "x:1": serverOf("test", 0, "x:1 y:1 z:1")}, 1},
+	} {
+		for _, fault := range []wire.Dialer{refuse, hang} {
+			for range 5 { // the addresses are shuffled
+				if id, _, _ := c.servers.firstCell(t, c.given, fault); id != c.want {
+					t.Fatalf("%s: it used cell %d, want %d", c.name, id, c.want)
+				}
+			}
+		}
+	}
+}
+
+// This is all that the client sees, too, of a cell of one that is about to grow to three.
+func TestKnownIssueStrayAtAFoundersAddressIsBelieved(t *testing.T) {
+	empty := serverOf("prod", 0, "a:1 b:1 c:1")
+	id, _, _ := servers{"a:1": empty, "b:1": empty, "c:1": serverOf("prod", 2, "c:1")}.firstCell(t, "a:1,b:1,c:1", refuse)
+	knownbug.Expect(t, func() error {
+		if id != 0 {
+			return fmt.Errorf("while its own cell was being founded, it used cell %d", id)
+		}
+		return nil
+	})
+}
+
 func TestVoteCostsAnOrdinaryStartLittle(t *testing.T) {
 	ours, proxies := serverOf("prod", 1, "a:1 b:1 c:1"), servers{}
 	for i := range 4 {

@@ -74,6 +74,19 @@ just as if that were a sound cell behind NAT, which it must use. More greetings 
 **A new proxy does it,** since proxies are few, and each keeps its cell for life. If it is given one address, and the server there does not list that as a member's, nine more greetings decide the vote (`CellVote.Resample`).
 They are made at once, so they cost one greeting's time, or about a second if most go unanswered. They are repeated in each round until it joins. Test: `TestNewProxyOutvotesAStrayBehindALoadBalancer`.
 
+## A stray beside a cell that is being founded
+
+Independent testing of the real programs gave callers five members and one stray, while four members awaited the fifth. Go, Python and the proxy all wrote to the stray's cell.
+A replica has no id until its cell is founded or restored, and an answer without one counted as silence.
+
+Such a server still tells the name and members that it was given. It now votes against any cell that has another name, or none of those members. It votes for none, and is asked again each time.
+A newcomer or a wiped replica shares its cell's name and some member, so it changes nothing. Nor does a proxy that gives out no name.
+
+The cost is that an empty stray can tie the vote, as any other can. A stray that has both the name and one member's address still wins (`TestKnownIssueStrayAtAFoundersAddressIsBelieved`).
+To require more shared members would keep callers from a cell of one whose two newcomers have yet to be added.
+
+Tests: `TestServersWithNoCellVoteAgainstAnotherThanTheyAwait`, `TestStrayDoesNotTakeANewProxyFromACellThatIsBeingFounded` and `test_servers_with_no_cell_vote_against_another_than_they_await`.
+
 ## What stays open
 
 If no server of the right cell answers in time, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.

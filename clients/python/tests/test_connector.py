@@ -88,6 +88,22 @@ class ConnectorTest(unittest.TestCase):
                 self.assertEqual(self.first_cell(order, servers, refuses), want, order)
                 self.assertTrue(want is None or self.now < 4 * SECOND)
 
+    def test_servers_with_no_cell_vote_against_another_than_they_await(self):
+        def server(name, cell_id, members):
+            return m.Welcome(cell=name, cell_id=cell_id, replicas=[m.Address(address) for address in members.split()])
+
+        ours, empty = server("prod", 1, "a:1 b:1 c:1"), server("prod", 0, "a:1 b:1 c:1")
+        for given, servers, want in (
+            ("a:1 b:1 c:1 x:1", {"a:1": empty, "b:1": empty, "x:1": server("test", 2, "a:1 x:1")}, None),
+            ("a:1 b:1 c:1 x:1", {"a:1": empty, "x:1": server("prod", 2, "x:1")}, None),
+            ("a:1 b:1 c:1", {"a:1": ours, "b:1": empty, "c:1": empty}, 1),
+            ("a:1 d:1", {"a:1": ours, "d:1": server("prod", 0, "a:1 old:1 d:1")}, 1),
+            ("a:1 p:1 p:2", {"a:1": ours, "p:1": m.Welcome(), "p:2": m.Welcome()}, 1),
+            ("a:1 b:1 x:1", {"a:1": ours, "x:1": server("test", 0, "x:1 y:1 z:1")}, 1),
+        ):
+            for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
+                self.assertEqual(self.first_cell(order, servers, refuses), want, order)
+
     def test_the_servers_behind_a_name_decide_its_vote(self):
         ours, stray = m.Welcome(cell="cell", cell_id=1), m.Welcome(cell="cell", cell_id=2)
         for given, behind, want in (  # the name leads to the first, and None is silent

@@ -5,6 +5,9 @@ package wire
 //
 // A host name has one vote, or a single stale name could outvote all the rest. If it stands for several servers,
 // those decide how it is cast, by the same rules.
+//
+// A server that has no cell yet, such as a member of one that is being founded, votes for none.
+// But it votes against any cell that cannot be the one that it awaits.
 
 import (
 	"fmt"
@@ -27,35 +30,64 @@ const (
 
 // A CellVote finds which cell a list of addresses means. It is not safe for concurrent use.
 type CellVote struct {
-	given  []string
-	cells  map[string]uint64   // by address, the last cell that it led to
-	behind map[string][]string // for each given name that has several servers, the addresses of those that vote
+	given    []string
+	cells    map[string]uint64      // by address, the last cell that it led to
+	behind   map[string][]string    // for each given name that has several servers, the addresses of those that vote
+	awaiting map[string]*pb.Welcome // by address, its last answer if that had no cell's id
 }
 
 // NewCellVote starts a vote in which each address counts once.
 func NewCellVote(given []string) *CellVote {
-	return &CellVote{given: slices.Compact(slices.Sorted(slices.Values(given))), cells: map[string]uint64{}, behind: map[string][]string{}}
+	return &CellVote{
+		given: slices.Compact(slices.Sorted(slices.Values(given))),
+		cells: map[string]uint64{}, behind: map[string][]string{}, awaiting: map[string]*pb.Welcome{},
+	}
 }
 
 // Note counts a server's answer, which may be a refusal or nil. A vote stands while its address is silent.
 func (v *CellVote) Note(addr string, server Server, w *pb.Welcome) {
-	if w.GetCellId() == 0 {
+	if tellsNothing(w) {
 		return
 	}
-	v.cells[addr] = w.CellId
+	v.cast(addr, w)
 	if server.Addr.IsValid() {
-		v.cells[server.Addr.String()] = w.CellId
+		v.cast(server.Addr.String(), w)
 	}
 	if slices.Contains(v.given, addr) {
 		v.behind[addr] = chooseVoters(v.behind[addr], server)
 	}
 }
 
+// tellsNothing reports whether an answer has no part in the vote. A caller that is refused for the name in its hello knows that much already.
+func tellsNothing(w *pb.Welcome) bool {
+	return w.GetCellId() == 0 && (w.GetCell() == "" || w.GetError().GetCode() == pb.Code_INVALID)
+}
+
+func (v *CellVote) cast(addr string, w *pb.Welcome) {
+	v.cells[addr], v.awaiting[addr] = w.CellId, nil
+	if w.CellId == 0 {
+		v.awaiting[addr] = w
+	}
+}
+
+// awaitsAnother reports whether a server that has no cell yet, if there is one, awaits another cell than w's.
+// A newcomer or a wiped replica has its cell's name, and some of its members, though the list may be old.
+func awaitsAnother(empty, w *pb.Welcome) bool {
+	if empty == nil {
+		return false
+	}
+	if w.Cell != "" && w.Cell != empty.Cell {
+		return true
+	}
+	isShared := func(r *pb.Address) bool { return listsReplica(w, r.Addr) }
+	return len(empty.Replicas) > 0 && len(w.Replicas) > 0 && !slices.ContainsFunc(empty.Replicas, isShared)
+}
+
 // Resample follows Note. If an address is the only one, and not a member's, it may be a load balancer's.
 // Its vote is then decided by several more greetings, for each of which Behind has an address. Those must be dialled by Dialable.
 // That outvotes a stray only if the balancer spreads them, and costs too much for clients, which are many.
 func (v *CellVote) Resample(addr string, w *pb.Welcome) {
-	if !slices.Equal(v.given, []string{addr}) || v.behind[addr] != nil || w.GetCellId() == 0 || listsReplica(w, addr) {
+	if !slices.Equal(v.given, []string{addr}) || v.behind[addr] != nil || tellsNothing(w) || listsReplica(w, addr) {
 		return
 	}
 	for i := range MaxVotersPerName {
@@ -111,10 +143,10 @@ func (v *CellVote) within(name string) *CellVote {
 	if v.behind[name] == nil {
 		return nil
 	}
-	return &CellVote{given: v.behind[name], cells: v.cells}
+	return &CellVote{given: v.behind[name], cells: v.cells, awaiting: v.awaiting}
 }
 
-// HasVoted reports whether an address has led to some cell.
+// HasVoted reports whether an address has led to some cell. One that awaits its cell is worth asking again.
 func (v *CellVote) HasVoted(addr string) bool { return v.cells[addr] != 0 }
 
 // IsSettled reports whether a server's cell is the one that is meant, without a word from the addresses that have yet to vote.
@@ -160,8 +192,12 @@ func (v *CellVote) Check(w *pb.Welcome) error {
 	}
 	var votes []string
 	for _, addr := range slices.Concat(v.given, v.Behind()) {
-		if v.HasVoted(addr) && v.behind[addr] == nil {
+		switch {
+		case v.behind[addr] != nil:
+		case v.HasVoted(addr):
 			votes = append(votes, addr+" is of cell "+pb.CellID(v.cells[addr]))
+		case awaitsAnother(v.awaiting[addr], w):
+			votes = append(votes, fmt.Sprintf("%s awaits another cell, called %q", addr, v.awaiting[addr].Cell))
 		}
 	}
 	return fmt.Errorf("the addresses given lead to different cells (%s); correct them", strings.Join(votes, ", "))
@@ -184,7 +220,7 @@ func (v *CellVote) count(w *pb.Welcome, allAsked bool) (agree, named, disagree i
 		switch {
 		case v.cells[addr] == w.CellId:
 			agree++
-		case v.HasVoted(addr):
+		case v.HasVoted(addr), awaitsAnother(v.awaiting[addr], w):
 			disagree++
 		case isListed && !w.NoMaster: // without a master its lists may be of any age
 			named++

@@ -103,6 +103,24 @@ func TestWhichCellANewProxyJoins(t *testing.T) {
 	}
 }
 
+// The cell is founded after 5 s. Till then its members have no id.
+func TestStrayDoesNotTakeANewProxyFromACellThatIsBeingFounded(t *testing.T) {
+	empty, stray := server(0, false, "a b c"), server(2, true, "x")
+	empty.Cell, stray.Cell = "prod", "prod"
+	id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+		switch {
+		case addr == "x":
+			return stray, time.Millisecond
+		case at < 5*time.Second:
+			return empty, 2 * time.Millisecond
+		}
+		return server(1, true, "a b c"), 2 * time.Millisecond
+	}).join(t, "x a b c")
+	if id != 1 || took > 6*time.Second {
+		t.Errorf("it joined cell %d after %v", id, took)
+	}
+}
+
 // One given address is of cell 1, which has no master. Each server is down, empty, or cut off from its cell,
 // and may change from one to another during the first round. The only master is cell 2's, and every server names it.
 func TestNoServerWithoutAMasterLeadsANewProxyToAnotherCell(t *testing.T) {

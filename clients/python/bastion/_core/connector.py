@@ -153,7 +153,7 @@ class Connector:
         """
         if not gave_way:
             self._ended(address)
-        self._vote.ended(address, welcome.cell_id, server)
+        self._vote.ended(address, welcome, server)
         other_cell = self.book.is_other_cell(welcome)
         error = to_error(welcome.error) if welcome.error else None
         if other_cell or (error and not isinstance(error, errors.Overloaded)):

@@ -5,6 +5,9 @@ to another cell. So it does not believe the first server that answers, but lets 
 
 A host name has one vote, or a single stale name could outvote all the rest. If it stands for several servers,
 those decide how it is cast, by the same rules.
+
+A server that has no cell yet, such as a member of one that is being founded, votes for none.
+But it votes against any cell that cannot be the one that it awaits.
 """
 
 from collections.abc import Collection
@@ -23,6 +26,7 @@ class CellVote:
     def __init__(self, given: list[str]) -> None:
         self._given = set(given)
         self._cells: dict[str, int] = {}  # by address, the last cell that it led to
+        self._awaiting: dict[str, messages.Welcome] = {}  # by address, its last answer if that had no cell's id
         self._behind: dict[str, list[str]] = {}  # for each given name that has several servers, the addresses of those that vote
         self._silent_at: dict[str, int] = {}  # by address, when we stop waiting for its vote
         self._now = 0
@@ -32,17 +36,35 @@ class CellVote:
         for address in addresses:
             self._silent_at.setdefault(address, now + PATIENCE)
 
-    def ended(self, address: str, cell_id: int = 0, server: Server = ONLY_SERVER) -> None:
+    def ended(self, address: str, welcome: messages.Welcome | None = None, server: Server = ONLY_SERVER) -> None:
         """Note the end of an attempt. A vote stands while its address is silent."""
         self._silent_at[address] = 0
-        if cell_id and (address in self._given or address in self.behind()):
-            if not self._cells:  # those that failed or were silent until now may have been in an outage
+        if welcome and (welcome.cell_id or welcome.cell) and (address in self._given or address in self.behind()):
+            if welcome.cell_id and not self._cells:  # those that failed or were silent until now may have been in an outage
                 self._silent_at = {}
-            self._cells[address] = cell_id
+            self._cast(address, welcome)
             if server.resolved:
-                self._cells[_join(server.resolved)] = cell_id
+                self._cast(_join(server.resolved), welcome)
             if address in self._given:
                 self._behind[address] = _choose_voters(self._behind.get(address, []), server)
+
+    def _cast(self, address: str, welcome: messages.Welcome) -> None:
+        if welcome.cell_id:
+            self._cells[address] = welcome.cell_id
+            self._awaiting.pop(address, None)
+        else:
+            self._awaiting[address] = welcome
+            self._cells.pop(address, None)
+
+    def _awaits_another(self, address: str, welcome: messages.Welcome) -> bool:
+        """Report whether an address led to a server that has no cell yet, and awaits another than this one.
+
+        A newcomer or a wiped replica has its cell's name, and some of its members, though the list may be old.
+        """
+        if not (empty := self._awaiting.get(address)):
+            return False
+        awaited, members = {r.addr for r in empty.replicas}, {r.addr for r in welcome.replicas}
+        return welcome.cell not in ("", empty.cell) or bool(awaited and members and awaited.isdisjoint(members))
 
     def behind(self) -> list[str]:
         """Return the addresses of the servers that vote for a host name, but for any that was given too."""
@@ -61,8 +83,10 @@ class CellVote:
             return "the other addresses have yet to say which cell they lead to"
         if self._wins(self._given, welcome, all_asked=True):
             return ""
-        votes = ", ".join(f"{a} is of cell {self._cells[a]:016x}" for a in sorted(voters) if a in self._cells and not self._behind.get(a))
-        return f"the addresses given lead to different cells ({votes}); correct them"
+        servers = [a for a in sorted(voters) if not self._behind.get(a)]
+        votes = [f"{a} is of cell {self._cells[a]:016x}" for a in servers if a in self._cells]
+        votes += [f'{a} awaits another cell, called "{self._awaiting[a].cell}"' for a in servers if self._awaits_another(a, welcome)]
+        return f"the addresses given lead to different cells ({', '.join(votes)}); correct them"
 
     def _wins(self, voters: Collection[str], welcome: messages.Welcome, *, all_asked: bool) -> bool:
         # Without a master, a server's lists may be of any age.
@@ -73,7 +97,7 @@ class CellVote:
             cells = {self._cells[a] for a in servers or [address] if a in self._cells}
             if welcome.cell_id in cells and (not servers or self._wins(servers, welcome, all_asked=all_asked)):
                 agree += 1
-            elif cells - {welcome.cell_id}:
+            elif cells - {welcome.cell_id} or any(self._awaits_another(a, welcome) for a in servers or [address]):
                 disagree += 1
             elif address in listed and not servers:
                 named += 1
