@@ -74,6 +74,11 @@ just as if that were a sound cell behind NAT, which it must use. More greetings 
 **A new proxy does it,** since proxies are few, and each keeps its cell for life. If it is given one address, and the server there does not list that as a member's, nine more greetings decide the vote (`CellVote.Resample`).
 They are made at once, so they cost one greeting's time, or about a second if most go unanswered. They are repeated in each round until it joins. Test: `TestNewProxyOutvotesAStrayBehindALoadBalancer`.
 
+At first only the latest nine answers counted. While our cell had no master the vote was held five times a second, and the stray had to win only once.
+In independent testing of the real programs, with one stray among five servers chosen at random, 11 of 12 proxies joined it in an outage of 10 s. Now a cell must also lead in the last 200 answers (`CellVote.isOutsampled`).
+The cost falls on a proxy that is waiting while one cell replaces another behind the balancer. It needs up to 100 answers from the new one, which takes 2.5 s, or 15 s or more if a server there is hung.
+Tests: `TestStrayBehindALoadBalancerDoesNotWinByARunOfLuck` and `TestNewProxyJoinsACellThatReplacesAnotherBehindALoadBalancer`.
+
 ## A stray beside a cell that is being founded
 
 Independent testing of the real programs gave callers five members and one stray, while four members awaited the fifth. Go, Python and the proxy all wrote to the stray's cell.

@@ -26,6 +26,9 @@ const MaxVotersPerName = 9
 const (
 	sampledVoters   = 5 // how many are asked of a name that has more servers. Two strays among them are outvoted.
 	enoughAgreement = 3 // how many addresses of a longer list settle the vote, if none disagrees
+	// keptSamples is how many of a load balancer's answers count. Fewer would let a stray win by luck in a long outage,
+	// and more would keep a proxy longer from a cell that has replaced another.
+	keptSamples = 200
 )
 
 // A CellVote finds which cell a list of addresses means. It is not safe for concurrent use.
@@ -34,6 +37,7 @@ type CellVote struct {
 	cells    map[string]uint64      // by address, the last cell that it led to
 	behind   map[string][]string    // for each given name that has several servers, the addresses of those that vote
 	awaiting map[string]*pb.Welcome // by address, its last answer if that had no cell's id
+	samples  []*pb.Welcome          // the latest answers to the greetings of Resample, from every round
 }
 
 // NewCellVote starts a vote in which each address counts once.
@@ -52,6 +56,9 @@ func (v *CellVote) Note(addr string, server Server, w *pb.Welcome) {
 	v.cast(addr, w)
 	if server.Addr.IsValid() {
 		v.cast(server.Addr.String(), w)
+	}
+	if addr != Dialable(addr) {
+		v.samples = append(v.samples[max(0, len(v.samples)+1-keptSamples):], w)
 	}
 	if slices.Contains(v.given, addr) {
 		v.behind[addr] = chooseVoters(v.behind[addr], server)
@@ -87,12 +94,30 @@ func awaitsAnother(empty, w *pb.Welcome) bool {
 // Its vote is then decided by several more greetings, for each of which Behind has an address. Those must be dialled by Dialable.
 // That outvotes a stray only if the balancer spreads them, and costs too much for clients, which are many.
 func (v *CellVote) Resample(addr string, w *pb.Welcome) {
-	if !slices.Equal(v.given, []string{addr}) || v.behind[addr] != nil || tellsNothing(w) || listsReplica(w, addr) {
+	if !slices.Equal(v.given, []string{addr}) || tellsNothing(w) {
+		return
+	}
+	if v.behind[addr] != nil || listsReplica(w, addr) {
+		v.samples = nil // no more will come to take their place
 		return
 	}
 	for i := range MaxVotersPerName {
 		v.behind[addr] = append(v.behind[addr], fmt.Sprintf("%s#%d", addr, i+1))
 	}
+}
+
+// isOutsampled reports whether a load balancer has led elsewhere at least as often as to a server's cell.
+// While our cell has no master the vote is held again and again, and a stray would in the end win a round of it by luck.
+func (v *CellVote) isOutsampled(w *pb.Welcome) bool {
+	var with, against int
+	for _, sample := range v.samples {
+		if sample.CellId == w.CellId {
+			with++
+		} else if sample.CellId != 0 || awaitsAnother(sample, w) {
+			against++
+		}
+	}
+	return against > 0 && against >= with
 }
 
 // Dialable returns the address to dial for a voter.
@@ -206,6 +231,9 @@ func (v *CellVote) Check(w *pb.Welcome) error {
 // count sorts the given addresses by their votes. Named are those that have not voted, and that the server lists as its cell's.
 // Until all have been asked, a name with several servers agrees only if their own vote is settled.
 func (v *CellVote) count(w *pb.Welcome, allAsked bool) (agree, named, disagree int) {
+	if v.isOutsampled(w) { // the load balancer is the only address
+		return 0, 0, 1
+	}
 	for _, addr := range v.given {
 		if name := v.within(addr); name != nil {
 			switch with, _, against := name.count(w, allAsked); {

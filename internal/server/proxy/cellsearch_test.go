@@ -312,6 +312,48 @@ func TestNewProxyOutvotesAStrayBehindALoadBalancer(t *testing.T) {
 	}
 }
 
+// For 10 s our servers have no master, or no cell. Of every 100 greetings, the balancer sends the last 20 to the stray.
+func TestStrayBehindALoadBalancerDoesNotWinByARunOfLuck(t *testing.T) {
+	const outage = 10 * time.Second
+	empty := server(0, false, "a b c")
+	empty.Cell = "prod"
+	for _, ours := range []*pb.Welcome{server(1, false, "a b c"), empty} {
+		var greetings atomic.Int64
+		id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+			switch {
+			case addr != "balancer":
+				return nil, time.Millisecond
+			case at >= outage:
+				return server(1, true, "a b c"), time.Millisecond
+			case greetings.Add(1)%100 >= 80:
+				return server(2, true, "x y z"), time.Millisecond
+			}
+			return ours, time.Millisecond
+		}).join(t, "balancer")
+		if id != 1 || took > outage+time.Second {
+			t.Errorf("beside servers of cell %d, it joined cell %d after %v", ours.CellId, id, took)
+		}
+	}
+}
+
+func TestNewProxyJoinsACellThatReplacesAnotherBehindALoadBalancer(t *testing.T) {
+	const replaced = 10 * time.Second
+	for _, members := range []string{"a b c", "balancer b c"} { // the address may become a member's own
+		id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+			switch {
+			case addr != "balancer":
+				return nil, time.Millisecond
+			case at < replaced:
+				return server(1, false, "a b c"), time.Millisecond
+			}
+			return server(2, true, members), time.Millisecond
+		}).join(t, "balancer")
+		if id != 2 || took > replaced+3*time.Second {
+			t.Errorf("with members %s, it joined cell %d after %v", members, id, took)
+		}
+	}
+}
+
 // The balancer keeps each caller with one server. This is all that the proxy sees, too, of a sound cell behind NAT.
 func TestKnownIssueStrayWithAMasterCastsALoadBalancersVote(t *testing.T) {
 	id, _ := inTurn(server(2, true, "x y z")).join(t, "balancer")
