@@ -338,6 +338,19 @@ func TestKnownIssueThreeStraysWinAmongTenServers(t *testing.T) {
 	})
 }
 
+// This is all that the client sees, too, of three strays beside one member that is up and three that are down.
+func TestKnownIssueStrayBesideDeadServersKeepsAClientFromItsCell(t *testing.T) {
+	ours := serverOf("prod", 1, "")
+	s := servers{"a:1": ours, "b:1": ours, "c:1": ours, "x:1": serverOf("prod", 2, "")}
+	id, _, _ := s.firstCell(t, "a:1,b:1,c:1,dead:1,dead:2,dead:3,x:1", refuse)
+	knownbug.Expect(t, func() error {
+		if id != 1 {
+			return errors.New("it has not started, though three of the four servers that answer are its own")
+		}
+		return nil
+	})
+}
+
 func TestClientKeepsNoNameFromAServerWithNoCell(t *testing.T) {
 	k, err := newConnector("a:1,x:1", newOptions(nil))
 	if err != nil {

@@ -55,6 +55,17 @@ and a majority of a name with 200 proxies would cost every new client 101 handsh
 
 Tests: `TestServersBehindANameDecideItsVote`, `TestMinorityOfStraysDoesNotWinAHostNamesVote`, `TestStrayWithAMasterDoesNotCastAHostNamesVote` and `test_the_servers_behind_a_name_decide_its_vote`.
 
+### What the majority cost
+
+Independent testing of the real programs found two costs of needing a majority of up to nine.
+
+Python waited a second for each hung address in turn, so with six of nine hung every start took 6 to 9 s. In a list of six to nine it now asks the rest side by side once it has a candidate, as Go does.
+The same test then took 2.3 to 5.8 s, with a median of 4.0, against up to 6.1 s with a median of 4.1 before the majority was needed. Slow members still have a second each against one or two strays.
+Against three they have only a second from when each was dialled. Tests: `test_a_new_client_does_not_wait_for_each_hung_address_in_turn` and `test_slow_members_beside_a_stray_have_a_second_each`.
+
+Three sound servers beside three dead ones and a stray have no majority, so every caller waits. They used to win if they were asked first. That stays open (`TestKnownIssueStrayBesideDeadServersKeepsAClientFromItsCell`).
+The answers are just those of three strays beside one member, so any rule that ended the wait would send writes to another cell.
+
 ## A stray behind a load balancer
 
 A load balancer, NAT or a dialer of the caller's own does not say what is behind an address. Beside other addresses, its one vote can at worst make a tie. But if it is the only address, the first server that it chose decided.

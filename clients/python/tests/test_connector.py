@@ -104,6 +104,39 @@ class ConnectorTest(unittest.TestCase):
             for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
                 self.assertEqual(self.first_cell(order, servers, refuses), want, order)
 
+    def first_cell_in_time(self, servers):
+        """Return the first cell that a new client would use, and when. Each server connects at once, and answers after so many seconds."""
+        given = {f"s{i}:1": server for i, server in enumerate(servers)}
+        self.start(*given)
+        self.book.given, began, due = list(given), self.now, {}
+        while self.now < began + 20 * SECOND:
+            if address := self.connector.next_address(self.now, has_session=False):
+                self.connector.reached(self.now, address)
+                due[address] = self.now + int(given[address][1] * SECOND)
+            elif due and min(due.values()) <= self.now:
+                del due[address := min(due, key=due.get)]
+                if self.answer(address, m.Welcome(cell="cell", cell_id=given[address][0])):
+                    return given[address][0], (self.now - began) / SECOND
+            else:
+                self.now = min([self.connector.deadline(), *due.values()])
+        return None, 20
+
+    def test_a_new_client_does_not_wait_for_each_hung_address_in_turn(self):
+        well, hung = (1, 0), (1, 3600)
+        for servers, within in ([well] * 3 + [hung] * 6, 2.5), ([hung, well, hung] * 3, 3.5), ([well, hung] * 4, 2.5):
+            cell, took = self.first_cell_in_time(servers)
+            self.assertEqual(cell, 1)
+            self.assertLess(took, within, servers)
+
+    def test_slow_members_beside_a_stray_have_a_second_each(self):
+        for strays in 1, 2:
+            self.assertEqual(self.first_cell_in_time([(2, 0)] * strays + [(1, 4.5)] * 5)[0], 1)
+
+    def test_known_issue_a_new_client_waits_for_each_hung_address_until_one_answers(self):
+        _, took = self.first_cell_in_time([(1, 3600)] * 6 + [(1, 0)] * 3)
+        with knownbug.expect(self):
+            self.assertLess(took, 5)
+
     def test_the_servers_behind_a_name_decide_its_vote(self):
         ours, stray = m.Welcome(cell="cell", cell_id=1), m.Welcome(cell="cell", cell_id=2)
         for given, behind, want in (  # the name leads to the first, and None is silent

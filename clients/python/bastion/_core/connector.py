@@ -118,8 +118,9 @@ class Connector:
 
         A server may be known both by name and by number. If it is keeping one attempt waiting, the other gets no more time.
         """
-        # The servers that vote for a name are few, and are asked side by side.
-        is_voter = not self._has_session and not self.book.has_cell() and address in self._vote.behind()
+        # The servers that vote for a name are few, and are asked side by side. So is the rest of a list of several.
+        is_new = not self._has_session and not self.book.has_cell()
+        is_voter = is_new and (address in self._vote.behind() or self._vote.hurry(now, address))
         if peer not in self._peers.values() and not is_voter:
             self._handshakes[address] = now + HANDSHAKE_WAIT
         if peer:

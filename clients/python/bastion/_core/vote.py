@@ -29,6 +29,7 @@ class CellVote:
         self._awaiting: dict[str, messages.Welcome] = {}  # by address, its last answer if that had no cell's id
         self._behind: dict[str, list[str]] = {}  # for each given name that has several servers, the addresses of those that vote
         self._silent_at: dict[str, int] = {}  # by address, when we stop waiting for its vote
+        self._hurried: dict[str, int] = {}  # by address, when it connected, if it is being asked beside the next
         self._now = 0
 
     def dialling(self, now: int, addresses: set[str]) -> None:
@@ -36,9 +37,22 @@ class CellVote:
         for address in addresses:
             self._silent_at.setdefault(address, now + PATIENCE)
 
+    def hurry(self, now: int, address: str) -> bool:
+        """Report whether to dial the next address without waiting for this one's handshake.
+
+        That is so once there is a candidate, in a list where it takes more than ENOUGH_AGREEMENT to settle the vote.
+        """
+        needs_more = 2 * ENOUGH_AGREEMENT <= len(self._given) <= MAX_VOTERS
+        if not needs_more or not self._cells or address in self._cells or address not in self._given:
+            return False
+        if self._silent_at.get(address):
+            self._hurried[address] = now
+        return True
+
     def ended(self, address: str, welcome: messages.Welcome | None = None, server: Server = ONLY_SERVER) -> None:
         """Note the end of an attempt. A vote stands while its address is silent."""
         self._silent_at[address] = 0
+        self._hurried.pop(address, None)
         if welcome and (welcome.cell_id or welcome.cell) and (address in self._given or address in self.behind()):
             if welcome.cell_id and not self._cells:  # those that failed or were silent until now may have been in an outage
                 self._silent_at = {}
@@ -79,7 +93,8 @@ class CellVote:
         if self._wins(self._given, welcome, all_asked=False):
             return ""
         voters = [*self._given, *self.behind()]
-        if any(a not in self._cells and (a not in self._silent_at or self._now < self._silent_at[a]) for a in voters):
+        is_awaited = any(a not in self._cells and (a not in self._silent_at or self._now < self._silent_at[a]) for a in voters)
+        if is_awaited or self._is_hasty(welcome):
             return "the other addresses have yet to say which cell they lead to"
         if self._wins(self._given, welcome, all_asked=True):
             return ""
@@ -87,6 +102,12 @@ class CellVote:
         votes = [f"{a} is of cell {self._cells[a]:016x}" for a in servers if a in self._cells]
         votes += [f'{a} awaits another cell, called "{self._awaiting[a].cell}"' for a in servers if self._awaits_another(a, welcome)]
         return f"the addresses given lead to different cells ({', '.join(votes)}); correct them"
+
+    def _is_hasty(self, welcome: messages.Welcome) -> bool:
+        """Report whether few agree, and those that were hurried have yet to have a second each. They may be slow members."""
+        if not self._hurried or sum(self._cells.get(address) == welcome.cell_id for address in self._given) >= ENOUGH_AGREEMENT:
+            return False
+        return self._now < min(self._hurried.values()) + PATIENCE * len(self._hurried)
 
     def _wins(self, voters: Collection[str], welcome: messages.Welcome, *, all_asked: bool) -> bool:
         # Without a master, a server's lists may be of any age.
