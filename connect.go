@@ -21,6 +21,7 @@ import (
 const (
 	dialTimeout    = time.Second // for a connection, and again for its handshake; each grows if it proves too short
 	maxDialTimeout = 8 * time.Second
+	maxFarTimeout  = 3 * time.Second // the most that a handshake gets for its distance: see race.timeoutOnceHeard
 	// hungServers is how many handshakes may time out before the client suspects that it is slow itself.
 	hungServers = 3
 	minBackoff  = 25 * time.Millisecond // after a round, doubled up to maxBackoff
@@ -79,6 +80,9 @@ type dialer struct {
 	principal *pb.Principal
 	cell      string // the name that it first heard; it will talk to no other
 	cellID    uint64 // likewise that of the cell which opened its session; zero until then
+	// roundTrip is the least time that any server has taken to speak, in a handshake that succeeded; zero until one has.
+	// It is not the latest, because crowded servers speak late too, and must not be taken to be far away.
+	roundTrip time.Duration
 }
 
 // A dialResult is a server's answer to a hello.
@@ -135,6 +139,7 @@ func (k *connector) runRace(ctx context.Context, secret uint64) (finished []*att
 		queue:            &k.round,
 		connectTimeout:   grownTimeout(k.connectTimeouts),
 		handshakeTimeout: grownTimeout(k.handshakeTimeouts - hungServers),
+		roundTrip:        k.roundTrip,
 		retry:            k.book.round(),
 	}
 	if r.handshakeTimeout == maxDialTimeout && time.Now().After(k.crowdedUntil) {
@@ -164,6 +169,9 @@ func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, err
 	}
 	for _, a := range finished {
 		k.noteResult(a.result, a.err)
+		if a.err == nil && (k.roundTrip == 0 || a.heardAfter < k.roundTrip) {
+			k.roundTrip = max(a.heardAfter, time.Nanosecond)
+		}
 	}
 	last := finished[len(finished)-1]
 	switch {

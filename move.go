@@ -54,7 +54,7 @@ func (k *connector) startMove(ctx context.Context, asked *pb.Move, latest *move,
 func (c dialer) dialFirst(ctx context.Context, to addressQueue, secret uint64, good func(dialResult) bool) dialResult {
 	dial := func(ctx context.Context, addr string) (dialResult, error) { return c.dial(ctx, addr, secret) }
 	for len(to.untried) > 0 && ctx.Err() == nil {
-		r := &race{dial: dial, queue: &to, connectTimeout: dialTimeout, handshakeTimeout: dialTimeout}
+		r := &race{dial: dial, queue: &to, connectTimeout: dialTimeout, handshakeTimeout: dialTimeout, roundTrip: c.roundTrip}
 		r.run(ctx)
 		switch {
 		case r.winner == nil || r.winner.err != nil:

@@ -63,8 +63,8 @@ func (c *watchedConn) Read(p []byte) (int, error) {
 		}).Stop()
 	}
 	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.attempt.heard.Store(true)
+	if n > 0 && !c.attempt.heard.Swap(true) {
+		c.attempt.onHeard()
 	}
 	return n, err
 }

@@ -103,6 +103,7 @@ type race struct {
 	dial                             func(ctx context.Context, addr string) (dialResult, error)
 	queue                            *addressQueue
 	connectTimeout, handshakeTimeout time.Duration
+	roundTrip                        time.Duration // as in dialer
 	// retry is tried again and again, briefly, while only a long connectTimeout keeps the race going.
 	// TCP's own retries grow further apart than a server that has come back may be kept waiting.
 	retry []string
@@ -130,6 +131,7 @@ type attempt struct {
 	cancel  context.CancelCauseFunc
 	stalled chan<- *attempt // nil unless it may have to give way
 	heard   atomic.Bool     // its server has sent something
+	onHeard func()          // called when it first does
 	gaveWay bool            // it was ended before its time, or is a standIn
 	report  chan *attempt   // where it is sent when it ends, and nil from then on; the race's lock guards it
 
@@ -138,6 +140,8 @@ type attempt struct {
 	err       error
 	remote    string // the address that it connected to, as resolved
 	connected bool   // it won the race, though its handshake may have failed
+
+	heardAfter time.Duration // from its connection, if heard is set
 }
 
 // run returns the attempts that came to an end of their own, with the winner last if there was one.
@@ -216,14 +220,28 @@ func (r *race) startNext(ctx context.Context) *attempt {
 	return r.start(ctx, a, dialTimeout)
 }
 
+// timeoutOnceHeard returns how long a handshake may take in all, if its server first spoke so long after the connection.
+// In TLS it needs two round trips, and it gets three. That changes nothing unless the client has always been far from its servers.
+func (r *race) timeoutOnceHeard(after time.Duration) time.Duration {
+	return max(r.handshakeTimeout, min(3*min(after, r.roundTrip), maxFarTimeout))
+}
+
 func (r *race) start(ctx context.Context, a *attempt, connectTimeout time.Duration) *attempt {
-	ctx, release := context.WithTimeout(ctx, connectTimeout+r.handshakeTimeout) // for a dialer that plans by its deadline
+	ctx, release := context.WithTimeout(ctx, connectTimeout+r.timeoutOnceHeard(r.roundTrip)) // for a dialer that plans by its deadline
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	a.began, a.stalled, a.report = time.Now(), r.stalled, r.ended
 	timer := time.AfterFunc(connectTimeout, func() { a.cancel(errSilent) })
+	var connectedAt time.Time
 	var connected context.CancelFunc = func() {
 		if ctx.Err() == nil && r.mayHandshake(a) {
+			connectedAt = time.Now()
 			timer.Reset(r.handshakeTimeout)
+		}
+	}
+	a.onHeard = func() {
+		a.heardAfter = time.Since(connectedAt)
+		if timeout := r.timeoutOnceHeard(a.heardAfter); timeout > r.handshakeTimeout {
+			timer.Reset(timeout - a.heardAfter)
 		}
 	}
 	r.mu.Lock()
