@@ -111,6 +111,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	connector.cellID = wire.ErrandOf(ctx).CellID
 	return open(ctx, cell, o, connector)
 }
 

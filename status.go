@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -57,6 +59,11 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 	if err != nil {
 		return Status{}, err
 	}
+	errand := wire.ErrandOf(ctx)
+	k.cellID = errand.CellID
+	if errand.OnlyVote {
+		raceGreetings(k)
+	}
 	var last error
 	for {
 		status, err := fetchStatus(ctx, k)
@@ -74,6 +81,16 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 			return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), last) //nolint:errorlint // only the first gives the kind
 		}
 	}
+}
+
+// raceGreetings lets the first greeting win each race, and not the first connection, and allows it 2.25 s from the start.
+// So neither hung servers nor slow ones are waited for in turn. It makes too many handshakes for clients, which are many.
+func raceGreetings(k *connector) {
+	dial := k.transport
+	k.transport = func(ctx context.Context, addr string) (net.Conn, error) {
+		return dial(wire.InTurn(context.WithValue(ctx, onConnectKey{}, nil)), addr)
+	}
+	k.connectTimeouts = 2
 }
 
 // preferJoined tries the rest of the round for a server that has joined a cell, since one that has not can say little.
@@ -95,6 +112,9 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 	}
 	conn := l.conn
 	defer conn.Close()
+	if id := l.welcome.CellId; id != 0 && wire.ErrandOf(ctx).OnlyVote {
+		return Status{CellID: pb.CellID(id)}, nil
+	}
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Status: true}}}, false)
 	deadline := time.Now().Add(statusTimeout)

@@ -26,7 +26,7 @@ func (conn *connector) operate(task func(context.Context, admin.Cell) error) err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
-	return task(ctx, admin.Cell{Addrs: cell, Credentials: creds, ID: conn.cellID})
+	return task(ctx, admin.Cell{Addrs: cell, Credentials: creds, ID: &conn.cellID})
 }
 
 func (g *globals) handover() *cobra.Command {

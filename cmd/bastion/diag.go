@@ -15,16 +15,24 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// diagClient finds the cell, within a --timeout of its own, unless an earlier step has.
 func (conn *connector) diagClient() (*diag.Client, error) {
 	cell, _, err := conn.dialOptions()
 	if err != nil {
 		return nil, err
 	}
 	creds, err := conn.credentials()
+	if err != nil {
+		return nil, err
+	}
 	diagClient := &diag.Client{Addrs: strings.Split(cell, ","), Dial: creds.ClientDialer(wire.DialerFrom(nil)), CellID: conn.cellID}
 	if conn.as != "" {
 		diagClient.Principal = &pb.Principal{Name: conn.as}
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
+	defer cancel()
+	err = diagClient.FindCell(ctx)
+	conn.cellID = diagClient.CellID
 	return diagClient, err
 }
 
@@ -37,9 +45,7 @@ func withDiagClient[T any](conn *connector, use func(context.Context, *diag.Clie
 	defer diagClient.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
-	result, err = use(ctx, diagClient)
-	conn.cellID = diagClient.CellID
-	return result, err
+	return use(ctx, diagClient)
 }
 
 func (conn *connector) ask(q *pb.Question) (*pb.Diagnostics, error) {
@@ -58,6 +64,9 @@ An administrator sees each session's principal and address. Others see only its 
 		Example: "  bastion holders /storage/primary",
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
+			if err := pb.CheckPath(args[0]); err != nil { // before the cell is sought
+				return err
+			}
 			lock, err := withDiagClient(g.conn, func(ctx context.Context, diagClient *diag.Client) (*pb.LockClaims, error) {
 				return diagClient.Lock(ctx, args[0], func() (bastion.LockInfo, error) {
 					return once(g.conn, func(ctx context.Context, c *bastion.Client) (bastion.LockInfo, error) {

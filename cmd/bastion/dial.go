@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
 )
 
 // closeTimeout is how long a command waits to close a session that no longer matters.
@@ -27,7 +28,7 @@ type connector struct {
 	timeout  time.Duration // of reaching the cell, and of each operation
 	lease    time.Duration // zero for the cell's own
 
-	cellID uint64 // of the cell that a question has found; later questions and an operator's tasks keep to it (P13)
+	cellID uint64 // of the cell that a question or an operator's task has found; every later step keeps to it (P13)
 }
 
 // addresses returns the cell's addresses, or says how to give them.
@@ -72,7 +73,7 @@ func (conn *connector) dial(ctx context.Context) (*bastion.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
-	c, err := bastion.Dial(ctx, cell, opts...)
+	c, err := bastion.Dial(wire.WithErrand(ctx, wire.Errand{CellID: conn.cellID}), cell, opts...)
 	if err == nil && conn.lease != 0 && c.SessionLease() != conn.lease {
 		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a lease of %v, and has granted %v\n", conn.lease, c.SessionLease())
 	}

@@ -16,7 +16,7 @@ The command fetched a status for each name, and each fetch holds the [addresses'
 One status serves for all the names. Another is fetched only after an attempt fails, and the command then goes on from that name. So it also keeps to one cell from the first name to the last.
 
 Commands that must watch the cell change, such as `handover`, still fetch a status at each step. With such a list `handover` took up to 7.3 s.
-To keep the vote's result between fetches would spare them that. We have not tried it.
+They have since come to [vote only once](questions-were-answered-by-another-cell.md#what-the-first-fix-missed).
 
 ## Test
 

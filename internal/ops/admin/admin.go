@@ -42,7 +42,9 @@ type Cell struct {
 	Addrs       string             // of any of its replicas or proxies, with commas
 	Credentials *trust.Credentials // an administrator's; nil in the clear
 	Progress    Progress
-	ID          uint64 // unless it is zero, no other cell is acted on, wherever the addresses lead
+	// ID is shared by the steps of one command. The first to find the cell sets it. From then on the addresses
+	// have no vote, and no other cell is acted on (P13). If it is nil, each method finds the cell for itself.
+	ID *uint64
 }
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
@@ -142,10 +144,15 @@ func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
 // retry makes attempts, each with a fresh status, until one succeeds or the cell says no.
 // It keeps to the first cell that it finds, since a stray may alone answer later (P13).
 func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
+	kept := cmp.Or(c.ID, new(uint64))
 	var last error
 	kind := bastion.ErrUnavailable // until a request may have arrived
 	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
-		status, err := bastion.FetchStatus(ctx, c.Addrs, bastion.WithDialer(c.dialer()))
+		status, err := bastion.FetchStatus(wire.WithErrand(ctx, wire.Errand{CellID: *kept}), c.Addrs, bastion.WithDialer(c.dialer()))
+		if *kept != 0 && errors.Is(err, bastion.ErrInvalid) { // a load balancer may lead to ours next time
+			last = errOtherCell
+			continue
+		}
 		if err != nil {
 			if last == nil {
 				return err
@@ -153,13 +160,9 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 			break
 		}
 		id := pb.ParseCellID(status.CellID)
-		c.ID = cmp.Or(c.ID, id)
-		if !c.mayActOn(status) || id == 0 && c.ID != 0 {
+		*kept = cmp.Or(*kept, id)
+		if !c.mayActOn(status) || id != *kept { // only a server that has joined no cell answers a hello that names another
 			last = errNoCell
-			continue
-		}
-		if id != c.ID {
-			last = errOtherCell
 			continue
 		}
 		if err = attempt(status); !isTransient(err) {

@@ -48,7 +48,7 @@ type Client struct {
 
 // Ask tries, through failovers, until it has the master's answer or ctx ends.
 func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, error) {
-	if err := c.findCell(ctx); err != nil {
+	if err := c.FindCell(ctx); err != nil {
 		return nil, err
 	}
 	var last error
@@ -71,8 +71,10 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 	return nil, fmt.Errorf("%w: no master has answered (last attempt: %v)", bastion.ErrUnavailable, last) //nolint:errorlint // only the first gives the kind
 }
 
-// findCell learns which cell the addresses mean, as any new client does, since one of them may have passed to another.
-func (c *Client) findCell(ctx context.Context) error {
+// FindCell learns which cell the addresses mean, as any new client does, since one of them may have passed to another.
+// Ask does so if need be, but within the question's own time.
+func (c *Client) FindCell(ctx context.Context) error {
+	ctx = wire.WithErrand(ctx, wire.Errand{OnlyVote: true})
 	for c.CellID == 0 && !c.InProcess {
 		status, err := bastion.FetchStatus(ctx, strings.Join(c.Addrs, ","), bastion.WithDialer(c.Dial))
 		if err != nil {

@@ -3,7 +3,9 @@ package diag_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,13 +15,17 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/diag"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // cells gives the id of the cell at each address. The others are down.
 type cells map[string]uint64
 
 // dial leads to a server that lists one session, whose number is its cell's id.
-func (c cells) dial(_ context.Context, addr string) (net.Conn, error) {
+func (c cells) dial(_ context.Context, addr string) (net.Conn, error) { return c.dialSlow(addr, 0) }
+
+// dialSlow is dial to a server that takes a while to greet.
+func (c cells) dialSlow(addr string, greeting time.Duration) (net.Conn, error) {
 	id := c[addr]
 	if id == 0 {
 		return nil, errors.New("connection refused")
@@ -31,6 +37,7 @@ func (c cells) dial(_ context.Context, addr string) (net.Conn, error) {
 		if wire.ReadMessage(far, hello) != nil {
 			return
 		}
+		time.Sleep(greeting)
 		welcome.Error = wire.CheckCell(welcome, hello)
 		if wire.WriteMessage(far, welcome) != nil || wire.ReadMessage(far, f) != nil || len(f.Requests) == 0 {
 			return
@@ -70,5 +77,43 @@ func TestStrayAnswersNoQuestion(t *testing.T) {
 		c = &diag.Client{Addrs: []string{"x:1", "a:1"}, Dial: world.dial} // a tie
 		_, err = askedCell()
 		expect.Is(t, err, bastion.ErrUnavailable)
+	})
+}
+
+// askSlowServers puts a question, within the default timeout, to servers that take 1.5 s to greet, or are hung if so named.
+func askSlowServers(t *testing.T, addrs string) (took time.Duration) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for the servers to end
+		c := &diag.Client{Addrs: strings.Split(addrs, ","), Dial: func(_ context.Context, addr string) (net.Conn, error) {
+			if strings.HasPrefix(addr, "hung") {
+				return cells{addr: 1}.dialSlow(addr, time.Minute)
+			}
+			return cells{addr: 1}.dialSlow(addr, 1500*time.Millisecond)
+		}}
+		defer c.Close()
+		began := time.Now()
+		if _, err := c.Sessions(t.Context(), 10*time.Second, "", 1); err != nil {
+			t.Errorf("%s: %v", addrs, err)
+		}
+		took = time.Since(began)
+	})
+	return took
+}
+
+func TestQuestionIsAnsweredInTimeBySlowServers(t *testing.T) {
+	for _, addrs := range []string{"a:1", "a:1,b:1,c:1", "a:1,b:1,c:1,d:1,e:1", "hung:1,hung:2,a:1,b:1,c:1"} {
+		askSlowServers(t, addrs)
+	}
+}
+
+// Without the vote it took 1.9 s.
+func TestKnownIssueQuestionWaitsForTheVotesOfHungServers(t *testing.T) {
+	took := askSlowServers(t, "hung:1,hung:2,a:1")
+	knownbug.Expect(t, func() error {
+		if took > 5*time.Second {
+			return fmt.Errorf("it was answered after %v", took)
+		}
+		return nil
 	})
 }
