@@ -11,18 +11,23 @@ A thread with no grant of its own is given those of all threads, so that one thr
 
 ## Fix
 
-Each thread remembers a release that had no answer, and its next call repeats that one. And a thread that is in a `with` block is given only its own grants.
+A grant stays in the table until its release has been answered, and until its `with` block has ended. So its thread still has one of its own, and any other takes an unanswered grant before a held one.
+Threads are told apart by a thread-local value, since eventlet gives all bare greenlets one `current_thread`.
 
 The first fix gave others' grants only to a thread that had never acquired the object. Independent testing showed that it broke sound programs with no fault at all:
 a loop that acquired and released through `asyncio.to_thread` was stuck within seven rounds. It was undone. So a spare `release` outside a block can still free another thread's grant.
 That is just what a pool's release looks like, and tooz's interface leaves its effect undefined.
 
+The second fix kept a list of the threads that were in blocks, and one unanswered release for each thread. Independent testing showed that blocks which ended on another thread of a pool could then release nothing,
+and that a repeat on another thread still freed the next grant. The present fix keeps all of that in the one table.
+
 ## Test
 
 `test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant` and `test_a_block_whose_lock_was_released_neither_owns_nor_releases_the_next_grant`.
-`test_threads_take_turns_to_acquire_and_release_for_each_other` fails with the first fix. The first case no longer shows the bug.
+`test_threads_take_turns_to_acquire_and_release_for_each_other` fails with the first fix, and `test_shared_blocks_that_end_on_other_threads_leave_nothing_held` and `test_a_release_is_repeated_on_another_thread_of_a_pool` with the second. The first case no longer shows the bug.
 
 ## Cost
 
-A release that times out must be repeated, or the thread's next one is taken for that repeat, returns true, and leaves its grant held. Nothing tells the two apart, and to hold a lock too long is the smaller harm.
+A release that times out must be repeated, or a later one may be taken for that repeat, returns true, and leaves its grant held. Nothing tells the two apart, and to hold a lock too long is the smaller harm.
 That is a known issue, with the test `test_known_issue_the_release_after_one_that_timed_out_frees_no_other_grant`.
+So is a repeat that a pool runs on the very thread that has acquired the lock since, which frees that grant: `test_known_issue_a_release_that_is_repeated_on_the_next_holders_thread_frees_its_grant`.

@@ -6,6 +6,7 @@ has an election in "leaders". docs/python.md says how the driver differs from ot
 """
 
 import contextlib
+import enum
 import functools
 import os
 import threading
@@ -102,10 +103,16 @@ class _Membership(NamedTuple):
     client: Client  # with whose session it joined. If that has been replaced, the next heartbeat joins again.
 
 
-class _Unanswered(threading.local):
-    """The grant of a thread's release that has had no answer, and which it may repeat."""
+class _Stage(enum.Enum):
+    HELD = enum.auto()  # or lost with its session
+    UNANSWERED = enum.auto()  # its release has failed, and may be repeated
+    RELEASED = enum.auto()  # and is kept only until its with block ends
 
-    lock: Lock | None = None
+
+class _Grant(NamedTuple):
+    caller: object  # stands for the thread that asked for it
+    stage: _Stage = _Stage.HELD
+    in_block: bool = False  # a with block took it, and has yet to end
 
 
 class BastionLock(locking.Lock):
@@ -114,36 +121,39 @@ class BastionLock(locking.Lock):
     def __init__(self, name: Name, path: str, driver: "BastionDriver") -> None:
         super().__init__(name)
         self._path, self._driver = path, driver
-        # Each with the thread that asked for it, oldest first. There are several if they are shared, or if some have been lost.
-        self._grants: dict[Lock, threading.Thread] = {}
-        self._blocks: list[threading.Thread] = []  # the thread of each with block that is open
-        self._unanswered = _Unanswered()
+        # Oldest first. There are several if they are shared, or if some have been lost. A thread takes one out to release it.
+        self._grants: dict[Lock, _Grant] = {}
+        self._local = threading.local()  # unlike current_thread, it tells all of eventlet's green threads apart
 
-    def _callers_grants(self) -> list[Lock]:
-        """Return the grants that this thread asked for or, if there are none, those of all threads.
+    def _caller(self) -> object:
+        return vars(self._local).setdefault("caller", object())
 
-        A thread whose grant was lost with a session must not take for its own one that another has had since.
-        Nor must one that has released its grant inside a with block, nor a forked worker take its parent's.
+    def _callers_grants(self, in_block: bool = False) -> list[tuple[Lock, _Grant]]:
+        """Return the grants that this thread asked for, newest first. If there are none, return those of all threads, with the held ones last.
+
+        A thread whose grant was lost or released must not take for its own one that another has had since.
+        Nor must a forked worker take its parent's.
         """
-        grants = {lock: thread for lock, thread in self._grants.copy().items() if not lock._driver.forked}
-        own = [lock for lock, thread in grants.items() if thread is threading.current_thread()]
-        return own if own or threading.current_thread() in self._blocks else list(grants)
+        grants = [(lock, g) for lock, g in reversed(self._grants.copy().items()) if not lock._driver.forked and (g.in_block or not in_block)]
+        own = [(lock, g) for lock, g in grants if g.caller is self._caller()]
+        return own or sorted(grants, key=lambda pair: pair[1].stage is _Stage.HELD)
 
     def __enter__(self, *args: Any, **kwargs: Any) -> "BastionLock":
         super().__enter__(*args, **kwargs)
-        self._blocks.append(threading.current_thread())
+        self._grants[self._local.latest] = _Grant(self._caller(), in_block=True)
         return self
 
     def __exit__(self, *raised: object) -> None:
-        try:
-            if self._callers_grants():
-                self._unanswered.lock = None  # the end of a block repeats nothing
-                self.release()
-        finally:
-            try:
-                self._blocks.remove(threading.current_thread())
-            except ValueError:  # another thread began the block
-                del self._blocks[:1]
+        """End one block. In a pool it may have begun on another thread."""
+        for lock, _ in self._callers_grants(in_block=True):
+            if grant := self._grants.pop(lock, None):
+                latest = getattr(self._local, "latest", lock)
+                is_retaken = grant.caller is self._caller() and grant.stage is not _Stage.HELD and self._grants.get(latest) == _Grant(grant.caller)
+                if is_retaken and self._grants.pop(latest, None):  # the block released its lock, and acquired it again
+                    lock, grant = latest, _Grant(grant.caller)
+                if grant.stage is not _Stage.RELEASED:
+                    self._settle(lock, grant._replace(in_block=False))
+                return
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
         wait, limit = utils.convert_blocking(blocking)
@@ -158,19 +168,25 @@ class BastionLock(locking.Lock):
                 if wait or isinstance(e, errors.Busy):
                     return False
                 raise
-        self._grants[lock] = threading.current_thread()
-        self._unanswered.lock = None
+        self._grants[lock], self._local.latest = _Grant(self._caller()), lock
         return True
 
     def release(self) -> bool:
-        """Return false if the lock was not held, or was lost with its session. After an error, the thread's next call is for the same grant."""
-        lock = self._unanswered.lock
-        if lock is None or lock._driver.forked:
-            # If a grant has gone from the table, another thread is releasing it.
-            lock = next((lock for lock in reversed(self._callers_grants()) if self._grants.pop(lock, None)), None)
-        self._unanswered.lock = lock
-        released = lock is not None and self._release(lock)
-        self._unanswered.lock = None
+        """Return false if the lock was not held, or was lost with its session. After an error, the next call is for the same grant."""
+        for lock, seen in self._callers_grants():
+            if seen.stage is not _Stage.RELEASED and (grant := self._grants.pop(lock, None)):  # or else another thread is releasing it
+                return self._settle(lock, grant)
+        return False
+
+    def _settle(self, lock: Lock, grant: _Grant) -> bool:
+        """Release a grant that has been taken out of the table, and put back what later calls must know."""
+        try:
+            released = self._release(lock)
+        except BaseException:
+            self._grants[lock] = grant._replace(stage=_Stage.UNANSWERED)
+            raise
+        if grant.in_block:
+            self._grants[lock] = grant._replace(stage=_Stage.RELEASED)
         return released
 
     def _release(self, lock: Lock) -> bool:
@@ -187,7 +203,7 @@ class BastionLock(locking.Lock):
         return True
 
     def is_still_owner(self) -> bool:
-        return any(lock.held for lock in self._callers_grants())
+        return any(lock.held for lock, _ in self._callers_grants())
 
     @property
     def acquired(self) -> bool:
@@ -196,7 +212,7 @@ class BastionLock(locking.Lock):
     @property
     def sequencer(self) -> Sequencer | None:
         """The proof of the caller's latest grant, for fencing. Tooz's interface has nothing like it."""
-        return next((lock.sequencer for lock in reversed(self._callers_grants())), None)
+        return next((lock.sequencer for lock, grant in self._callers_grants() if grant.stage is _Stage.HELD), None)
 
 
 class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):

@@ -355,6 +355,40 @@ class ToozTest(unittest.TestCase):
                     giver.submit(give).result()
                     self.assertFalse(taker.submit(lock.is_still_owner).result())
 
+    def test_shared_blocks_that_end_on_other_threads_leave_nothing_held(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as a, futures.ThreadPoolExecutor(1) as b:
+            for thread in a, b:
+                thread.submit(lock.__enter__, shared=True).result()
+            lock.__exit__(None, None, None)
+            b.submit(lock.__exit__, None, None, None).result()
+        self.assertFalse(lock.is_still_owner())
+
+    def test_a_block_releases_a_lock_that_it_has_taken_again(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with lock:
+            self.assertTrue(lock.release() and lock.acquire())
+        self.assertTrue(lock.acquire(blocking=False))
+
+    def test_a_release_is_repeated_on_another_thread_of_a_pool(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as holder, futures.ThreadPoolExecutor(1) as other:
+            self.assertTrue(lock.acquire())
+            with self.release_timing_out():
+                lock.release()
+            self.assertTrue(holder.submit(lock.acquire).result() and other.submit(lock.release).result())
+            self.assertTrue(holder.submit(lock.is_still_owner).result())
+
+    def test_known_issue_a_release_that_is_repeated_on_the_next_holders_thread_frees_its_grant(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        self.assertTrue(lock.acquire())
+        with self.release_timing_out():
+            lock.release()
+        self.assertTrue(lock.acquire())  # for another task of a pool
+        lock.release()
+        with knownbug.expect(self):
+            self.assertTrue(lock.is_still_owner())
+
     @contextlib.contextmanager
     def release_timing_out(self):
         from tooz import coordination
