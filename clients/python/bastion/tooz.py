@@ -140,16 +140,17 @@ class BastionLock(locking.Lock):
 
     def __enter__(self, *args: Any, **kwargs: Any) -> "BastionLock":
         super().__enter__(*args, **kwargs)
-        self._grants[self._local.latest] = _Grant(self._caller(), in_block=True)
+        if latest := getattr(self._local, "latest", None):  # a test may have replaced acquire
+            self._grants[latest] = _Grant(self._caller(), in_block=True)
         return self
 
     def __exit__(self, *raised: object) -> None:
         """End one block. In a pool it may have begun on another thread."""
         for lock, _ in self._callers_grants(in_block=True):
             if grant := self._grants.pop(lock, None):
-                latest = getattr(self._local, "latest", lock)
+                latest: Lock = getattr(self._local, "latest", lock)
                 is_retaken = grant.caller is self._caller() and grant.stage is not _Stage.HELD and self._grants.get(latest) == _Grant(grant.caller)
-                if is_retaken and self._grants.pop(latest, None):  # the block released its lock, and acquired it again
+                if is_retaken and self._grants.pop(latest, None) is not None:  # the block released its lock, and acquired it again
                     lock, grant = latest, _Grant(grant.caller)
                 if grant.stage is not _Stage.RELEASED:
                     self._settle(lock, grant._replace(in_block=False))
