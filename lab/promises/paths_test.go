@@ -201,8 +201,19 @@ func TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell(t *testing.T) {
 	old.stop()
 	c.settle()
 
+	// For several turns of the addresses, only the other cell answers.
+	next.stop()
+	joined.resume()
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if s := status(joined); s.Cell == other.name || slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.Addr == other.replicas[0].addr }) {
+			t.Fatalf("the proxy has believed the other cell: %+v", s)
+		}
+	}
+	next.start()
+	c.settle()
+
+	tied.resume()
 	for _, proxy := range []*process{joined, tied} {
-		proxy.resume()
 		eventually(t, "the proxy has found the new master", func() bool { return status(proxy).Master == next.name })
 		equal(t, "the file", read(ctx, c.dialAt(proxy.addr, only(proxy)).Fetch, "/f").ok(t).Data, "ours")
 	}
