@@ -181,7 +181,7 @@ func TestRunbookDoesNotSucceedWhileAnotherCellRuns(t *testing.T) {
 		"the machines boot after the restore": {"job Restore && rm machines/*/*.pid && on r1 boot && on r2 boot", restored},
 		"a tool starts the old cell":          {"after stop_all 'each wake r1 r2'; job Restore", untouched},
 		"it does so once the copies are made": {"after salvage_all 'each wake r1 r2'; job Salvage", untouched},
-		"it does so at the last moment":       {"after record_cell 'wake r2'; job Restore", "exit 1, cell prod.1 cell prod then prod.1 then prod.1\n"},
+		"it does so at the last moment":       {"after record_cell 'wake r2'; job Restore", "exit 1, cell prod then prod.1 then prod.1\n"},
 		"the last step is typed alone":        {"restore_all prod.backup prod.1", untouched},
 		"the old cell runs outside systemd":   {"ANSWERS='cell prod'; job Restore", "exit 1" + restored[len("exit 0"):]},
 		"a cell is installed over another":    {"CELL=other; job Install", untouched},
@@ -210,6 +210,37 @@ func TestRunbookDoesNotSucceedWhileAnotherCellRuns(t *testing.T) {
 		t.Parallel()
 		if got := typeIn(t, "job Add a proxy; addresses() { echo 10.0.0.6:7400; }; job Add a proxy; readlink machines/p1/*.pid >$DONE"); got != "cell 10.0.0.6:7400\n" {
 			t.Errorf("the proxy runs with %s", got)
+		}
+	})
+}
+
+// Once any replica of the new cell has been started, the backup may lack what that cell has acknowledged.
+func TestRunbookDoesNotRestoreOverACellThatItLeftUnfinished(t *testing.T) {
+	t.Parallel()
+	const (
+		start = "REPLICAS='r1 r2'; echo >prod.backup; each send_program r1 r2 p1; "
+		again = "; FAIL=nothing DOWN= ANSWERS=; ready() { :; }; >$DONE; sed -i s/prod.1/prod.2/ Restore.sh; job Restore"
+		// As in a new shell, CELL is out of date.
+		finish = "; cp $DONE again; CELL=prod; finish_restore && may_restore prod.2 && echo $(cat again) $CELL, $(readlink machines/r?/*.pid) >$DONE"
+	)
+	for what, mishap := range map[string]string{
+		"the proxy does not answer": "DOWN=p1 job Restore",
+		"a replica is not ready":    "ready() { [[ $1 != r2 ]]; }; job Restore",
+		"status fails":              "FAIL=^status job Restore",
+		"the shell is lost":         `(enable_unit() { on $1 "systemctl start $2"; exit; }; job Restore)`,
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			if done := typeIn(t, start+mishap+again+finish); done != "verify prod.backup prod.1, cell prod.1 cell prod.1\n" {
+				t.Errorf("it does this:\n%s", done)
+			}
+		})
+	}
+	t.Run("an earlier failure starts nothing, and can be restored over", func(t *testing.T) {
+		t.Parallel()
+		const mishap = `runuser() { [[ $ROOT$* != *r2*'incarnation 1'* ]]; }; job Restore; finish_restore; grep enable $DONE && exit`
+		if done := typeIn(t, start+mishap+again+" && echo $CELL >$DONE"); done != "prod.2\n" {
+			t.Errorf("it does this:\n%s", done)
 		}
 	})
 }
