@@ -19,9 +19,13 @@ We do not also ask for a label in the directory, since a damaged one may have lo
 
 The three jobs that restore refuse, before they stop anything, a name that is not the old one with a dot and a number. The example is now `prod.1`.
 
+Our first form of that check took the old name to be `CELL` without its number. Independent testing showed that a cell installed as `dc.1` could then not be restored:
+`dc.1.2` was refused, and `dc.2`, which its certificates do not fit, stopped the cell and left replicas that could not start. No data was lost.
+The check now goes by the name in the administrator's certificate too, as a replica goes by its own. It reads that file itself, so that a restore does not need the authority's key.
+
 ## Test
 
-`TestRunbookTakesNoStrayNameForAnIncarnation`, `TestRunbookNeverGoesBackToAnEarlierIncarnation`.
+`TestRunbookTakesNoStrayNameForAnIncarnation`, `TestRunbookNeverGoesBackToAnEarlierIncarnation`, `TestRunbookRestoresACellThatWasInstalledWithANumberInItsName`.
 
 ## Cost
 

@@ -33,8 +33,9 @@ const standIns = `
 	}
 	on() { [[ $1 != "$DOWN" ]] && ssh "root@$1" "$2" || return 255; }
 	export -f did plain_systemctl
-	mkdir -p bin certs/{authority/issued,r1,r2,r3,r4,r5,r6,p1}
+	mkdir -p bin certs/{authority/issued,admin,r1,r2,r3,r4,r5,r6,p1}
 	for folder in certs/*; do echo old | tee $folder/{ca.crt,tls.crt,revoked} >/dev/null; done
+	certify() { base64 <<<"bastion://$1/admin/admin" >certs/admin/tls.crt; }; certify prod
 	cat >bin/bastion <<-'END'
 		#!/bin/bash
 		did "$ROOT $*" && echo backup && echo "It ends at term 1, index 2.$REPORT" >&2
@@ -126,6 +127,8 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 		"a salvage's name has none":           {"sed -i s/prod.2/prod2/ Salvage.sh;", "job Salvage"},
 		"a shortened cell's name has none":    {"sed -i s/prod.3/prod2/ An*.sh;", "job An entry that cannot be applied"},
 		"the name does not fit certificates":  {"sed -i s/prod.1/prod2.1/ Restore.sh;", "job Restore"},
+		"the certificates have the number":    {"CELL=prod.1; certify prod.1;", "job Salvage"},
+		"only a twice numbered one remembers": {"CELL=prod.1; certify prod.1; on r2 'mkdir /var/lib/bastion/prod.1.3';", "restore_all prod.backup prod.1.2"},
 		"a restored cell is installed again":  {allIsLost + "CELL=prod.2;", "job Install"},
 		"a cell that was lost is installed":   {allIsLost + "job Install; " + allIsLost, "job Install"},
 		"an old configuration would be given": {"CELL=prod.2 send_config r2;", "send_config r2 && did sent"},
@@ -144,6 +147,14 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 			t.Errorf("it does this:\n%s", done)
 		}
 	})
+}
+
+func TestRunbookRestoresACellThatWasInstalledWithANumberInItsName(t *testing.T) {
+	t.Parallel()
+	const start = "REPLICAS=r1 CELL=dc.1; certify dc.1; echo >prod.backup; each send_program r1 p1; "
+	if done := typeIn(t, start+"restore_all prod.backup dc.1.2 && stop_all && restore_all prod.backup dc.1.3 && echo $CELL >$DONE"); done != "dc.1.3\n" {
+		t.Errorf("it does this:\n%s", done)
+	}
 }
 
 func TestRunbookTakesNoStrayNameForAnIncarnation(t *testing.T) {
