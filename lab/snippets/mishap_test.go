@@ -122,6 +122,7 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 		"only a configuration remembers":      {"CELL=prod.4 send_config r2;", "job Restore"},
 		"the last step is typed by hand":      {"CELL=prod.2;", "restore_all prod.backup prod.1"},
 		"restore would refuse the number":     {"sed -i s/prod.1/prod.99999/ Restore.sh;", "job Restore"},
+		"the number is zero":                  {"sed -i s/prod.1/prod.0/ Restore.sh;", "job Restore"},
 		"the number is a date":                {"sed -i s/prod.1/prod.20270106/ Restore.sh;", "job Restore"},
 		"the name has no number":              {"sed -i s/prod.1/prod2/ Restore.sh;", "job Restore"},
 		"a salvage's name has none":           {"sed -i s/prod.2/prod2/ Salvage.sh;", "job Salvage"},
@@ -196,6 +197,8 @@ func TestRunbookDoesNotSucceedWhileAnotherCellRuns(t *testing.T) {
 		"the last step is typed alone":        {"restore_all prod.backup prod.1", untouched},
 		"the old cell runs outside systemd":   {"ANSWERS='cell prod'; job Restore", "exit 1" + restored[len("exit 0"):]},
 		"a cell is installed over another":    {"CELL=other; job Install", untouched},
+		"one replica is installed alone":      {"CELL=other; job Install; install_replica r1", untouched},
+		"another answers after an install":    {"stop_all; ANSWERS='cell prod' CELL=other; job Install", "exit 1, cell other cell other then other then other\n"},
 	} {
 		t.Run(what, func(t *testing.T) {
 			t.Parallel()
@@ -298,6 +301,14 @@ const noteSyncs = `
 	}
 	export -f sync mv
 `
+
+func TestRunbookSyncsThatAReplicaIsDisabledBeforeItStopsIt(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `sync() { [[ $* != *multi-user.target.wants* ]] || did sync; }; stop_replica r1`)
+	if done != "systemctl disable bastion-replica\nsync\nsystemctl stop bastion-replica\n" {
+		t.Errorf("it does this:\n%s", done)
+	}
+}
 
 func TestRunbookLeavesNothingThatAPowerCutCouldEmpty(t *testing.T) {
 	t.Parallel()
