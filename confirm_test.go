@@ -104,9 +104,17 @@ func TestWhichCellANewClientUses(t *testing.T) {
 	}
 }
 
+// emptyReplica returns the answer of a replica that has no cell yet.
+func emptyReplica(name, members string) *pb.Welcome {
+	w := serverOf(name, 0, members)
+	w.Replica = "r"
+	return w
+}
+
 func TestServersWithNoCellVoteAgainstAnotherThanTheyAwait(t *testing.T) {
-	ours, empty := serverOf("prod", 1, "a:1 b:1 c:1"), serverOf("prod", 0, "a:1 b:1 c:1")
-	restored, newcomer, unjoined := serverOf("prod.1", 0, "a:1 b:1 c:1"), serverOf("prod", 0, "a:1 old:1 d:1"), &pb.Welcome{}
+	ours, empty := serverOf("prod", 1, "a:1 b:1 c:1"), emptyReplica("prod", "a:1 b:1 c:1")
+	restored, newcomer, unjoined := emptyReplica("prod.1", "a:1 b:1 c:1"), emptyReplica("prod", "a:1 old:1 d:1"), &pb.Welcome{}
+	misled := serverOf("old", 0, "a:1 b:1 c:1")
 	survivor := serverOf("prod", 2, "a:1 b:1 c:1")
 	survivor.NoMaster = true
 	for _, c := range []struct {
@@ -115,12 +123,14 @@ func TestServersWithNoCellVoteAgainstAnotherThanTheyAwait(t *testing.T) {
 		want        uint64
 	}{
 		{"a stray has another name", "a:1,b:1,c:1,x:1", servers{"a:1": empty, "b:1": empty, "x:1": serverOf("test", 2, "a:1 x:1")}, 0},
-		{"a stray has other members", "a:1,b:1,c:1,x:1", servers{"a:1": empty, "x:1": serverOf("prod", 2, "x:1")}, 0},
 		{"a cell is being restored", "a:1,b:1,c:1", servers{"a:1": restored, "b:1": restored, "c:1": survivor}, 0},
 		{"members have been wiped", "a:1,b:1,c:1", servers{"a:1": ours, "b:1": empty, "c:1": empty}, 1},
 		{"a newcomer has an old list", "a:1,d:1", servers{"a:1": ours, "d:1": newcomer}, 1},
+		{"a newcomer lists only itself", "a:1,d:1", servers{"a:1": ours, "d:1": emptyReplica("prod", "d:1")}, 1},
+		{"a wiped member spells the list differently", "a:1,c:1", servers{"a:1": ours, "c:1": emptyReplica("prod", "a.test:1 b.test:1 c.test:1")}, 1},
+		{"proxies repeat an old name", "a:1,p:1,p:2", servers{"a:1": ours, "p:1": misled, "p:2": misled}, 1},
 		{"proxies have joined no cell", "a:1,p:1,p:2", servers{"a:1": ours, "p:1": unjoined, "p:2": unjoined}, 1},
-		{"the stray has no cell", "a:1,b:1,x:1", servers{"a:1": ours, "x:1": serverOf("test", 0, "x:1 y:1 z:1")}, 1},
+		{"the stray has no cell", "a:1,b:1,x:1", servers{"a:1": ours, "x:1": emptyReplica("test", "x:1 y:1 z:1")}, 1},
 	} {
 		for _, fault := range []wire.Dialer{refuse, hang} {
 			for range 5 { // the addresses are shuffled
@@ -132,10 +142,10 @@ func TestServersWithNoCellVoteAgainstAnotherThanTheyAwait(t *testing.T) {
 	}
 }
 
-// This is all that the client sees, too, of a cell of one that is about to grow to three.
-func TestKnownIssueStrayAtAFoundersAddressIsBelieved(t *testing.T) {
-	empty := serverOf("prod", 0, "a:1 b:1 c:1")
-	id, _, _ := servers{"a:1": empty, "b:1": empty, "c:1": serverOf("prod", 2, "c:1")}.firstCell(t, "a:1,b:1,c:1", refuse)
+// This is all that the client sees, too, of a cell of one with newcomers that spell its address differently.
+func TestKnownIssueStrayOfTheSameNameIsBelievedDuringFounding(t *testing.T) {
+	empty := emptyReplica("prod", "a:1 b:1 c:1")
+	id, _, _ := servers{"a:1": empty, "b:1": empty, "x:1": serverOf("prod", 2, "x:1")}.firstCell(t, "a:1,b:1,c:1,x:1", refuse)
 	knownbug.Expect(t, func() error {
 		if id != 0 {
 			return fmt.Errorf("while its own cell was being founded, it used cell %d", id)

@@ -95,13 +95,20 @@ Tests: `TestStrayBehindALoadBalancerDoesNotWinByARunOfLuck` and `TestNewProxyJoi
 Independent testing of the real programs gave callers five members and one stray, while four members awaited the fifth. Go, Python and the proxy all wrote to the stray's cell.
 A replica has no id until its cell is founded or restored, and an answer without one counted as silence.
 
-Such a server still tells the name and members that it was given. It now votes against any cell that has another name, or none of those members. It votes for none, and is asked again each time.
-A newcomer or a wiped replica shares its cell's name and some member, so it changes nothing. Nor does a proxy that gives out no name.
+Such a replica still tells the name that it was given. It now votes against any cell that has another name. It votes for none, and is asked again each time.
+A newcomer or a wiped replica has its cell's name, so it changes nothing.
 
-The cost is that an empty stray can tie the vote, as any other can. A stray that has both the name and one member's address still wins (`TestKnownIssueStrayAtAFoundersAddressIsBelieved`).
-To require more shared members would keep callers from a cell of one whose two newcomers have yet to be added.
+The first rule was wider, and independent testing of the real programs found three faults in it:
 
-Tests: `TestServersWithNoCellVoteAgainstAnotherThanTheyAwait`, `TestStrayDoesNotTakeANewProxyFromACellThatIsBeingFounded` and `test_servers_with_no_cell_vote_against_another_than_they_await`.
+- It also objected to a cell with none of the replica's members. But a newcomer may list only itself, or use host names where its cell has addresses. That blocked new callers, `member add` and `vouch`. Members no longer count.
+- An answer with no id erased its address's vote, so a wiped member broke a tie for the stray. Now the vote stands.
+- Proxies with no cell objected too, by a name that they had heard, and kept each other from a restored cell for good. Now only a replica objects.
+  Its objection ends when a greeting fails, or empty replicas that were stopped for a restore would do the same.
+
+The cost is that an empty stray can tie the vote, as any other can. A stray of the same name still wins (`TestKnownIssueStrayOfTheSameNameIsBelievedDuringFounding`), as does any stray while all the founders are silent.
+
+Tests: `TestServersWithNoCellVoteAgainstAnotherThanTheyAwait`, `TestStrayDoesNotTakeANewProxyFromACellThatIsBeingFounded`, `TestNewProxyBesideServersThatHaveNoCell`,
+`test_servers_with_no_cell_vote_against_another_than_they_await` and `test_a_vote_outlasts_a_wipe_but_an_objection_ends_with_its_replica`.
 
 ## What stays open
 

@@ -9,6 +9,7 @@ from bastion._core.addresses import AddressBook, Server
 from bastion._core.connector import Connector
 from bastion._core.monitor import Search
 from bastion._core.protocol import NEVER, SECOND, Code
+from bastion._core.vote import CellVote
 
 from . import knownbug
 
@@ -90,12 +91,14 @@ class ConnectorTest(unittest.TestCase):
 
     def test_servers_with_no_cell_vote_against_another_than_they_await(self):
         def server(name, cell_id, members):
-            return m.Welcome(cell=name, cell_id=cell_id, replicas=[m.Address(address) for address in members.split()])
+            return m.Welcome(cell=name, cell_id=cell_id, replica="r", replicas=[m.Address(address) for address in members.split()])
 
         ours, empty = server("prod", 1, "a:1 b:1 c:1"), server("prod", 0, "a:1 b:1 c:1")
         for given, servers, want in (
             ("a:1 b:1 c:1 x:1", {"a:1": empty, "b:1": empty, "x:1": server("test", 2, "a:1 x:1")}, None),
-            ("a:1 b:1 c:1 x:1", {"a:1": empty, "x:1": server("prod", 2, "x:1")}, None),
+            ("a:1 d:1", {"a:1": ours, "d:1": server("prod", 0, "d:1")}, 1),
+            ("a:1 c:1", {"a:1": ours, "c:1": server("prod", 0, "a.test:1 b.test:1 c.test:1")}, 1),
+            ("a:1 p:1 p:2", {"a:1": ours, "p:1": m.Welcome(cell="old"), "p:2": m.Welcome(cell="old")}, 1),
             ("a:1 b:1 c:1", {"a:1": ours, "b:1": empty, "c:1": empty}, 1),
             ("a:1 d:1", {"a:1": ours, "d:1": server("prod", 0, "a:1 old:1 d:1")}, 1),
             ("a:1 p:1 p:2", {"a:1": ours, "p:1": m.Welcome(), "p:2": m.Welcome()}, 1),
@@ -103,6 +106,27 @@ class ConnectorTest(unittest.TestCase):
         ):
             for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
                 self.assertEqual(self.first_cell(order, servers, refuses), want, order)
+
+    def test_a_vote_outlasts_a_wipe_but_an_objection_ends_with_its_replica(self):
+        empty, other = m.Welcome(cell="prod", replica="r"), m.Welcome(cell="prod.1", cell_id=2)
+        for answers, candidate, wins in (
+            ([m.Welcome(cell="prod", cell_id=1), empty], m.Welcome(cell="prod", cell_id=2), False),
+            ([empty], other, False),
+            ([empty, None], other, True),
+            ([empty, m.Welcome()], other, True),
+        ):
+            vote = CellVote(["a:1", "b:1"])
+            vote.ended("b:1", candidate)
+            for answer in answers:
+                vote.ended("a:1", answer)
+            self.assertEqual(not vote.objection(candidate), wins, answers)
+
+    def test_known_issue_a_stray_of_the_same_name_is_believed_during_founding(self):
+        empty = m.Welcome(cell="prod", replica="r", replicas=[m.Address("a:1"), m.Address("b:1")])
+        stray = m.Welcome(cell="prod", cell_id=2, replicas=[m.Address("x:1")])
+        used = self.first_cell(["a:1", "b:1", "x:1"], {"a:1": empty, "b:1": empty, "x:1": stray}, refuses=True)
+        with knownbug.expect(self):
+            self.assertIsNone(used)
 
     def first_cell_in_time(self, servers):
         """Return the first cell that a new client would use, and when. Each server connects at once, and answers after so many seconds."""

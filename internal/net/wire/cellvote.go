@@ -6,8 +6,8 @@ package wire
 // A host name has one vote, or a single stale name could outvote all the rest. If it stands for several servers,
 // those decide how it is cast, by the same rules.
 //
-// A server that has no cell yet, such as a member of one that is being founded, votes for none.
-// But it votes against any cell that cannot be the one that it awaits.
+// A replica that has no cell yet, such as a member of one that is being founded, votes for none.
+// But it votes against any cell of another name, for as long as it answers so.
 
 import (
 	"fmt"
@@ -36,7 +36,7 @@ type CellVote struct {
 	given    []string
 	cells    map[string]uint64      // by address, the last cell that it led to
 	behind   map[string][]string    // for each given name that has several servers, the addresses of those that vote
-	awaiting map[string]*pb.Welcome // by address, its last answer if that had no cell's id
+	awaiting map[string]*pb.Welcome // by address, its last answer, if that was from a replica with no cell
 	samples  []*pb.Welcome          // the latest answers to the greetings of Resample, from every round
 }
 
@@ -49,8 +49,11 @@ func NewCellVote(given []string) *CellVote {
 }
 
 // Note counts a server's answer, which may be a refusal or nil. A vote stands while its address is silent.
+// An objection does not, since a replica that has no cell may well be stopped for good when its cell is restored.
 func (v *CellVote) Note(addr string, server Server, w *pb.Welcome) {
 	if tellsNothing(w) {
+		delete(v.awaiting, addr)
+		delete(v.awaiting, server.Addr.String())
 		return
 	}
 	v.cast(addr, w)
@@ -65,29 +68,25 @@ func (v *CellVote) Note(addr string, server Server, w *pb.Welcome) {
 	}
 }
 
-// tellsNothing reports whether an answer has no part in the vote. A caller that is refused for the name in its hello knows that much already.
+// tellsNothing reports whether an answer has no part in the vote. A proxy that has no cell only repeats a name that it has heard.
+// A caller that is refused for the name in its hello knows that much already.
 func tellsNothing(w *pb.Welcome) bool {
-	return w.GetCellId() == 0 && (w.GetCell() == "" || w.GetError().GetCode() == pb.Code_INVALID)
+	return w.GetCellId() == 0 && (w.GetReplica() == "" || w.GetCell() == "" || w.GetError().GetCode() == pb.Code_INVALID)
 }
 
 func (v *CellVote) cast(addr string, w *pb.Welcome) {
-	v.cells[addr], v.awaiting[addr] = w.CellId, nil
 	if w.CellId == 0 {
-		v.awaiting[addr] = w
+		v.awaiting[addr] = w // an earlier vote stands, since the replica may have lost its disk
+		return
 	}
+	v.cells[addr] = w.CellId
+	delete(v.awaiting, addr)
 }
 
-// awaitsAnother reports whether a server that has no cell yet, if there is one, awaits another cell than w's.
-// A newcomer or a wiped replica has its cell's name, and some of its members, though the list may be old.
+// awaitsAnother reports whether a replica that has no cell yet, if there is one, awaits another cell than w's.
+// Its list of members is no evidence: a newcomer or a wiped replica may list only itself, or spell the others differently.
 func awaitsAnother(empty, w *pb.Welcome) bool {
-	if empty == nil {
-		return false
-	}
-	if w.Cell != "" && w.Cell != empty.Cell {
-		return true
-	}
-	isShared := func(r *pb.Address) bool { return listsReplica(w, r.Addr) }
-	return len(empty.Replicas) > 0 && len(w.Replicas) > 0 && !slices.ContainsFunc(empty.Replicas, isShared)
+	return empty != nil && w.Cell != "" && w.Cell != empty.Cell
 }
 
 // Resample follows Note. If an address is the only one, and not a member's, it may be a load balancer's.

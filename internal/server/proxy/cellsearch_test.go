@@ -106,7 +106,7 @@ func TestWhichCellANewProxyJoins(t *testing.T) {
 // The cell is founded after 5 s. Till then its members have no id.
 func TestStrayDoesNotTakeANewProxyFromACellThatIsBeingFounded(t *testing.T) {
 	empty, stray := server(0, false, "a b c"), server(2, true, "x")
-	empty.Cell, stray.Cell = "prod", "prod"
+	empty.Cell, empty.Replica, stray.Cell = "prod", "r", "test"
 	id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
 		switch {
 		case addr == "x":
@@ -118,6 +118,37 @@ func TestStrayDoesNotTakeANewProxyFromACellThatIsBeingFounded(t *testing.T) {
 	}).join(t, "x a b c")
 	if id != 1 || took > 6*time.Second {
 		t.Errorf("it joined cell %d after %v", id, took)
+	}
+}
+
+// The servers change after 5 s. Those that are not listed are down.
+func TestNewProxyBesideServersThatHaveNoCell(t *testing.T) {
+	type servers map[string]*pb.Welcome
+	called := func(cell, replica string, w *pb.Welcome) *pb.Welcome {
+		w.Cell, w.Replica = cell, replica
+		return w
+	}
+	empty, misled := called("prod", "r", server(0, false, "a b c")), called("prod", "", server(0, false, "a b c"))
+	ours, stray := called("prod", "r", server(1, false, "a b d")), called("prod", "r", server(2, true, "c"))
+	restored := called("prod.1", "r", server(3, true, "a d e"))
+	for _, c := range []struct {
+		name          string
+		before, after servers
+		want          uint64
+	}{
+		{"a member that ties with a stray is wiped", servers{"a": ours, "c": stray}, servers{"a": empty, "c": stray}, 0},
+		{"proxies repeat the name from before a restore", servers{"a": empty, "b": misled, "c": misled}, servers{"a": restored, "b": misled, "c": misled}, 3},
+		{"empty replicas are stopped for a restore", servers{"a": empty, "b": empty, "c": empty}, servers{"a": restored}, 3},
+	} {
+		joined, _ := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+			if at < 5*time.Second {
+				return c.before[addr], time.Millisecond
+			}
+			return c.after[addr], time.Millisecond
+		}).join(t, "a b c")
+		if joined != c.want {
+			t.Errorf("%s: it joined cell %d, want %d", c.name, joined, c.want)
+		}
 	}
 }
 
@@ -315,8 +346,8 @@ func TestNewProxyOutvotesAStrayBehindALoadBalancer(t *testing.T) {
 // For 10 s our servers have no master, or no cell. Of every 100 greetings, the balancer sends the last 20 to the stray.
 func TestStrayBehindALoadBalancerDoesNotWinByARunOfLuck(t *testing.T) {
 	const outage = 10 * time.Second
-	empty := server(0, false, "a b c")
-	empty.Cell = "prod"
+	empty, stray := server(0, false, "a b c"), server(2, true, "x y z")
+	empty.Cell, empty.Replica, stray.Cell = "prod", "r", "test"
 	for _, ours := range []*pb.Welcome{server(1, false, "a b c"), empty} {
 		var greetings atomic.Int64
 		id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
@@ -326,7 +357,7 @@ func TestStrayBehindALoadBalancerDoesNotWinByARunOfLuck(t *testing.T) {
 			case at >= outage:
 				return server(1, true, "a b c"), time.Millisecond
 			case greetings.Add(1)%100 >= 80:
-				return server(2, true, "x y z"), time.Millisecond
+				return stray, time.Millisecond
 			}
 			return ours, time.Millisecond
 		}).join(t, "balancer")

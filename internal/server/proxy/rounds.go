@@ -95,6 +95,9 @@ func greet(ctx context.Context, dial wire.Dialer, g greeting, ended chan<- greet
 // take returns nil if the proxy is to join the cell of the server that has answered.
 func (s *cellSearch) take(g greeting) error {
 	err := g.err
+	if err != nil {
+		s.vote.Note(g.to.addr, g.server, nil)
+	}
 	if err == nil && !s.accept(g.to, g.server, g.welcome) {
 		err = fmt.Errorf("%s is not a server of this cell", g.to.addr)
 	}

@@ -135,7 +135,7 @@ class Connector:
         """Note an attempt that made no connection."""
         if not gave_way:
             self._ended(address)
-        self._vote.ended(address)
+        self._vote.ended(address, None, server)
         self._note_failure(address, server, error, other_cell=False)
 
     def _count_answer(self, address: str) -> None:

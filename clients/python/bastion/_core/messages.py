@@ -244,6 +244,7 @@ class Hello:
 class Welcome:
     error: Error | None = optional(1, Error)
     cell: str = scalar(2, "string")
+    replica: str = scalar(3, "string")
     replicas: list[Address] = repeated(4, Address)
     addr: str = scalar(5, "string")
     proxies: list[str] = repeated(6, "string")

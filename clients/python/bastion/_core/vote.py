@@ -6,8 +6,8 @@ to another cell. So it does not believe the first server that answers, but lets 
 A host name has one vote, or a single stale name could outvote all the rest. If it stands for several servers,
 those decide how it is cast, by the same rules.
 
-A server that has no cell yet, such as a member of one that is being founded, votes for none.
-But it votes against any cell that cannot be the one that it awaits.
+A replica that has no cell yet, such as a member of one that is being founded, votes for none.
+But it votes against any cell of another name, for as long as it answers so.
 """
 
 from collections.abc import Collection
@@ -26,7 +26,7 @@ class CellVote:
     def __init__(self, given: list[str]) -> None:
         self._given = set(given)
         self._cells: dict[str, int] = {}  # by address, the last cell that it led to
-        self._awaiting: dict[str, messages.Welcome] = {}  # by address, its last answer if that had no cell's id
+        self._awaiting: dict[str, messages.Welcome] = {}  # by address, its last answer, if that was from a replica with no cell
         self._behind: dict[str, list[str]] = {}  # for each given name that has several servers, the addresses of those that vote
         self._silent_at: dict[str, int] = {}  # by address, when we stop waiting for its vote
         self._hurried: dict[str, int] = {}  # by address, when it connected, if it is being asked beside the next
@@ -50,10 +50,17 @@ class CellVote:
         return True
 
     def ended(self, address: str, welcome: messages.Welcome | None = None, server: Server = ONLY_SERVER) -> None:
-        """Note the end of an attempt. A vote stands while its address is silent."""
+        """Note the end of an attempt. A vote stands while its address is silent.
+
+        An objection does not, since a replica that has no cell may well be stopped for good when its cell is restored.
+        A proxy that has no cell makes none, since it only repeats a name that it has heard.
+        """
         self._silent_at[address] = 0
         self._hurried.pop(address, None)
-        if welcome and (welcome.cell_id or welcome.cell) and (address in self._given or address in self.behind()):
+        self._awaiting.pop(address, None)
+        if server.resolved:
+            self._awaiting.pop(_join(server.resolved), None)
+        if welcome and (welcome.cell_id or (welcome.cell and welcome.replica)) and (address in self._given or address in self.behind()):
             if welcome.cell_id and not self._cells:  # those that failed or were silent until now may have been in an outage
                 self._silent_at = {}
             self._cast(address, welcome)
@@ -65,20 +72,16 @@ class CellVote:
     def _cast(self, address: str, welcome: messages.Welcome) -> None:
         if welcome.cell_id:
             self._cells[address] = welcome.cell_id
-            self._awaiting.pop(address, None)
         else:
-            self._awaiting[address] = welcome
-            self._cells.pop(address, None)
+            self._awaiting[address] = welcome  # an earlier vote stands, since the replica may have lost its disk
 
     def _awaits_another(self, address: str, welcome: messages.Welcome) -> bool:
-        """Report whether an address led to a server that has no cell yet, and awaits another than this one.
+        """Report whether an address has led to no cell, but to a replica that awaits another than this one.
 
-        A newcomer or a wiped replica has its cell's name, and some of its members, though the list may be old.
+        Its list of members is no evidence: a newcomer or a wiped replica may list only itself, or spell the others differently.
         """
-        if not (empty := self._awaiting.get(address)):
-            return False
-        awaited, members = {r.addr for r in empty.replicas}, {r.addr for r in welcome.replicas}
-        return welcome.cell not in ("", empty.cell) or bool(awaited and members and awaited.isdisjoint(members))
+        empty = self._awaiting.get(address)
+        return empty is not None and address not in self._cells and welcome.cell not in ("", empty.cell)
 
     def behind(self) -> list[str]:
         """Return the addresses of the servers that vote for a host name, but for any that was given too."""
