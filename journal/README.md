@@ -131,6 +131,14 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [waits-on-an-overloaded-machine](runs/waits-on-an-overloaded-machine.md) | those waits, traced: starvation, and two bugs |
 | [recorded-check-bcd812b](runs/recorded-check-bcd812b.md) | the recorded check on ten more seeds |
 | [testing-large-stores](runs/testing-large-stores.md) | an attempt to break the rewrite of a large store, with no find |
+| [recorded-check-bcd812b-again](runs/recorded-check-bcd812b-again.md) | the recorded check with more kinds of fault: no wrong answer |
+| [testing-clients-bcd812b](runs/testing-clients-bcd812b.md) | clients and connectors: a tooz release, and slow and far servers |
+| [testing-operators-tools-bcd812b](runs/testing-operators-tools-bcd812b.md) | the operator's tools: a restore beside the old cell |
+| [testing-stray-fixes](runs/testing-stray-fixes.md) | an attack on the fixes for strays, and on the first for tooz |
+| [testing-runbook-and-tooz-fixes](runs/testing-runbook-and-tooz-fixes.md) | an attack on the fixes to the runbook, and on the second for tooz |
+| [testing-second-stray-fixes](runs/testing-second-stray-fixes.md) | an attack on the second fixes for strays |
+| [testing-dial-fixes](runs/testing-dial-fixes.md) | an attack on when a handshake gives way |
+| [testing-the-flush-fix](runs/testing-the-flush-fix.md) | an attack on the earlier flush, with no find, and a review of the judge |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |
