@@ -139,6 +139,21 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-second-stray-fixes](runs/testing-second-stray-fixes.md) | an attack on the second fixes for strays |
 | [testing-dial-fixes](runs/testing-dial-fixes.md) | an attack on when a handshake gives way |
 | [testing-the-flush-fix](runs/testing-the-flush-fix.md) | an attack on the earlier flush, with no find, and a review of the judge |
+| [testing-third-tooz-fix](runs/testing-third-tooz-fix.md) | an attack on the third fix for tooz, and on the second to the runbook |
+| [recorded-check-730c5ee](runs/recorded-check-730c5ee.md) | the recorded check after the last fix, at `730c5ee9` |
+| [recorded-check-c540377](runs/recorded-check-c540377.md) | the record of clients' requests, checked against the promises at `c540377` |
+| [review-of-replaced-tests](runs/review-of-replaced-tests.md) | an independent review of seven changes to tests, and an attempt to break two fixes |
+| [testing-clients-847fe01](runs/testing-clients-847fe01.md) | independent testing of the clients and connectors, a third time |
+| [testing-clients-and-tools-fixes](runs/testing-clients-and-tools-fixes.md) | an independent attempt to break four commits |
+| [testing-creating-claims](runs/testing-creating-claims.md) | independent testing of the screening of claims (e8382f3f), at a122bcb0 |
+| [testing-handshakes-and-restores](runs/testing-handshakes-and-restores.md) | independent testing of six fixes |
+| [testing-http-and-tls-fixes](runs/testing-http-and-tls-fixes.md) | testing the fixes to HTTP framing, stalled masters, TLS buffers and idle locks |
+| [testing-operators-tools-a-third-time](runs/testing-operators-tools-a-third-time.md) | a third independent test of the operator's tools |
+| [testing-operators-tools-again](runs/testing-operators-tools-again.md) | a second independent test of the operator's tools |
+| [testing-refusals-and-fragments](runs/testing-refusals-and-fragments.md) | independent testing of certain refusals, fragments on a proxy's link, and the handshake queue |
+| [testing-room-and-doubt-fixes](runs/testing-room-and-doubt-fixes.md) | independent testing of the second fixes to witnesses, removals, the log's room and full proxies |
+| [testing-storms-again](runs/testing-storms-again.md) | independent testing of the third form of stalled handshakes |
+| [testing-the-vote-by-name](runs/testing-the-vote-by-name.md) | testing the vote among host names and slow servers |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |

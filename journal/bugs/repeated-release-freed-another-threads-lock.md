@@ -19,7 +19,11 @@ a loop that acquired and released through `asyncio.to_thread` was stuck within s
 That is just what a pool's release looks like, and tooz's interface leaves its effect undefined.
 
 The second fix kept a list of the threads that were in blocks, and one unanswered release for each thread. Independent testing showed that blocks which ended on another thread of a pool could then release nothing,
-and that a repeat on another thread still freed the next grant. The present fix keeps all of that in the one table.
+and that a repeat on another thread still freed the next grant. The third kept all of that in the one table.
+
+[Independent testing](../runs/testing-third-tooz-fix.md) of the third found that a block's end could leave the lock held, such as after a lost session or under `ExitStack.push`, and two older ways in which it freed the next holder's grant.
+So a grant now stays in the table while it is being released, a lost one no longer counts as held, and a block that takes its lock again passes its mark to the new grant.
+The tests of those are the others in `test_tooz.py` whose names begin `test_a_block`, and `test_an_exit_stack_releases_a_lock_that_was_pushed`.
 
 ## Test
 
@@ -31,3 +35,4 @@ and that a repeat on another thread still freed the next grant. The present fix 
 A release that times out must be repeated, or a later one may be taken for that repeat, returns true, and leaves its grant held. Nothing tells the two apart, and to hold a lock too long is the smaller harm.
 That is a known issue, with the test `test_known_issue_the_release_after_one_that_timed_out_frees_no_other_grant`.
 So is a repeat that a pool runs on the very thread that has acquired the lock since, which frees that grant: `test_known_issue_a_release_that_is_repeated_on_the_next_holders_thread_frees_its_grant`.
+A block that has released its lock frees nothing more at its end, even if it meant to, and one that is never ended keeps its thread from releasing for others: `test_known_issue_a_block_that_has_released_its_lock_leaves_another_grant_held`.

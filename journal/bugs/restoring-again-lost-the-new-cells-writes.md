@@ -25,3 +25,8 @@ We chose not to ask the new cell whether it has a master. One that has none now 
 ## Cost
 
 If the new cell cannot be made to serve, the operator must remove the file by hand, and salvage that cell. The file is only in the checkout that ran the job, so it does not stop a restore from another.
+
+## In another checkout
+
+[Independent testing](../runs/testing-third-tooz-fix.md) then followed the page from another checkout, which has no `unfinished`, restored again, and lost a write. The page now says which checkout counts, and what to do if it is lost.
+That part is advice, and has no test: a job cannot tell it from a deliberate second restore.

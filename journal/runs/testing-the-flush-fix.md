@@ -47,7 +47,7 @@ So the present test is stricter than the earlier one. It misses the second fault
 The proposed addition stops the new member and resumes the proxy, so that for 3 s only the other cell answers. Nobody but its author has checked it.
 
 No failure by timing was seen. With 8 or 16 copies on one or two cores, the present test passed 80 times, and with the addition 88 times.
-Eight more runs failed together when the tester's shell exited and the paused proxies got SIGHUP; the later runs had sessions of their own.
+Eight more runs failed together when the shell that ran them exited and the paused proxies got SIGHUP; the later runs had sessions of their own.
 By reading, one hazard is left, which the earlier test had too: if the first replica alone is silent for over 2 s as the second proxy starts, that proxy joins the other cell.
 
 ## Not tried

@@ -105,6 +105,7 @@ class _Membership(NamedTuple):
 
 class _Stage(enum.Enum):
     HELD = enum.auto()  # or lost with its session
+    RELEASING = enum.auto()
     UNANSWERED = enum.auto()  # its release has failed, and may be repeated
     RELEASED = enum.auto()  # and is kept only until its with block ends
 
@@ -115,15 +116,25 @@ class _Grant(NamedTuple):
     in_block: bool = False  # a with block took it, and has yet to end
 
 
+def _is_live(lock: Lock, grant: _Grant) -> bool:
+    """Return whether a grant is neither given up nor lost. One in jeopardy may yet be held."""
+    return grant.stage is _Stage.HELD and not isinstance(lock._error(), (errors.Expired, errors.Closed))
+
+
 class BastionLock(locking.Lock):
     """A tooz lock. Each acquire is a claimant of its own, so it is not reentrant, and threads may share one."""
 
     def __init__(self, name: Name, path: str, driver: "BastionDriver") -> None:
         super().__init__(name)
         self._path, self._driver = path, driver
-        # Oldest first. There are several if they are shared, or if some have been lost. A thread takes one out to release it.
+        # Oldest first. There are several if they are shared, or if some have been lost.
         self._grants: dict[Lock, _Grant] = {}
+        self._mutexes: dict[int, threading.Lock] = {}
         self._local = threading.local()  # unlike current_thread, it tells all of eventlet's green threads apart
+
+    def _mutex(self) -> threading.Lock:
+        """Return what guards changes of the table. A forked worker has its own, since a thread of the parent may have held that."""
+        return self._mutexes.setdefault(os.getpid(), threading.Lock())
 
     def _caller(self) -> object:
         return vars(self._local).setdefault("caller", object())
@@ -134,27 +145,41 @@ class BastionLock(locking.Lock):
         A thread whose grant was lost or released must not take for its own one that another has had since.
         Nor must a forked worker take its parent's.
         """
-        grants = [(lock, g) for lock, g in reversed(self._grants.copy().items()) if not lock._driver.forked and (g.in_block or not in_block)]
+        grants = [(lock, g) for lock, g in reversed(self._grants.copy().items()) if not lock._driver.forked]
+        grants = [(lock, g) for lock, g in grants if g.in_block or not (in_block or g.stage is _Stage.RELEASING)]
         own = [(lock, g) for lock, g in grants if g.caller is self._caller()]
-        return own or sorted(grants, key=lambda pair: pair[1].stage is _Stage.HELD)
+        return own or sorted(grants, key=lambda pair: _is_live(*pair))
 
     def __enter__(self, *args: Any, **kwargs: Any) -> "BastionLock":
-        super().__enter__(*args, **kwargs)
-        if latest := getattr(self._local, "latest", None):  # a test may have replaced acquire
-            self._grants[latest] = _Grant(self._caller(), in_block=True)
+        self._local.entering = True
+        try:
+            super().__enter__(*args, **kwargs)
+        finally:
+            self._local.entering = False
         return self
 
     def __exit__(self, *raised: object) -> None:
-        """End one block. In a pool it may have begun on another thread."""
-        for lock, _ in self._callers_grants(in_block=True):
-            if grant := self._grants.pop(lock, None):
-                latest: Lock = getattr(self._local, "latest", lock)
-                is_retaken = grant.caller is self._caller() and grant.stage is not _Stage.HELD and self._grants.get(latest) == _Grant(grant.caller)
-                if is_retaken and self._grants.pop(latest, None) is not None:  # the block released its lock, and acquired it again
-                    lock, grant = latest, _Grant(grant.caller)
-                if grant.stage is not _Stage.RELEASED:
-                    self._settle(lock, grant._replace(in_block=False))
+        """End one block. In a pool it may have begun on another thread, and under ExitStack.push with a plain acquire."""
+        with self._mutex():
+            blocks, grants = self._callers_grants(in_block=True), self._callers_grants()
+            own = [(lock, g) for lock, g in blocks + grants if g.caller is self._caller() and (g.in_block or _is_live(lock, g))]
+            if not grants:
                 return
+            lock, grant = (own or blocks or grants)[0]
+            self._end_block(lock, grant)
+            if grant.stage in (_Stage.RELEASING, _Stage.RELEASED):
+                return
+            self._set_stage(lock, _Stage.RELEASING)
+        self._settle(lock)
+
+    def _end_block(self, lock: Lock, grant: _Grant) -> None:
+        self._grants[lock] = grant._replace(in_block=False)
+        self._set_stage(lock, grant.stage)
+
+    def _set_stage(self, lock: Lock, stage: _Stage) -> None:
+        grant = self._grants[lock] = self._grants[lock]._replace(stage=stage)
+        if stage is _Stage.RELEASED and not grant.in_block:
+            del self._grants[lock]
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
         wait, limit = utils.convert_blocking(blocking)
@@ -169,25 +194,32 @@ class BastionLock(locking.Lock):
                 if wait or isinstance(e, errors.Busy):
                     return False
                 raise
-        self._grants[lock], self._local.latest = _Grant(self._caller()), lock
+        with self._mutex():
+            in_block = getattr(self._local, "entering", False)
+            for earlier, grant in self._callers_grants(in_block=True)[:1]:
+                if not in_block and grant.caller is self._caller() and not _is_live(earlier, grant):  # the block takes its lock again
+                    in_block = True
+                    self._end_block(earlier, grant if grant.stage is _Stage.RELEASING else grant._replace(stage=_Stage.RELEASED))
+            self._grants[lock] = _Grant(self._caller(), in_block=in_block)
         return True
 
     def release(self) -> bool:
         """Return false if the lock was not held, or was lost with its session. After an error, the next call is for the same grant."""
-        for lock, seen in self._callers_grants():
-            if seen.stage is not _Stage.RELEASED and (grant := self._grants.pop(lock, None)):  # or else another thread is releasing it
-                return self._settle(lock, grant)
-        return False
+        with self._mutex():
+            lock = next((lock for lock, g in self._callers_grants() if g.stage in (_Stage.HELD, _Stage.UNANSWERED)), None)
+            if lock is None:
+                return False
+            self._set_stage(lock, _Stage.RELEASING)
+        return self._settle(lock)
 
-    def _settle(self, lock: Lock, grant: _Grant) -> bool:
-        """Release a grant that has been taken out of the table, and put back what later calls must know."""
+    def _settle(self, lock: Lock) -> bool:
+        stage = _Stage.UNANSWERED
         try:
             released = self._release(lock)
-        except BaseException:
-            self._grants[lock] = grant._replace(stage=_Stage.UNANSWERED)
-            raise
-        if grant.in_block:
-            self._grants[lock] = grant._replace(stage=_Stage.RELEASED)
+            stage = _Stage.RELEASED
+        finally:
+            with self._mutex():
+                self._set_stage(lock, stage)
         return released
 
     def _release(self, lock: Lock) -> bool:

@@ -370,6 +370,56 @@ class ToozTest(unittest.TestCase):
             self.assertTrue(lock.release() and lock.acquire())
         self.assertTrue(lock.acquire(blocking=False))
 
+    def test_a_block_releases_a_lock_that_it_took_again_after_its_session_was_lost(self):
+        driver = self.start(b"a")
+        with driver.get_lock(b"lock") as lock:
+            self.lose_session(driver)
+            self.assertTrue(lock.acquire())
+        self.assertTrue(lock.acquire(blocking=False))
+
+    def test_an_exit_stack_releases_a_lock_that_was_pushed(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with contextlib.ExitStack() as stack:
+            self.assertTrue(lock.acquire())
+            stack.push(lock)
+        self.assertTrue(lock.acquire(blocking=False))
+
+    def test_a_block_that_lost_its_lock_and_ends_on_another_thread_frees_no_other(self):
+        driver = self.start(b"a")
+        lock = driver.get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as first, futures.ThreadPoolExecutor(1) as second:
+            first.submit(lock.__enter__).result()
+            self.lose_session(driver)
+            second.submit(lock.__enter__).result()
+            lock.__exit__(None, None, None)
+            self.assertTrue(second.submit(lock.is_still_owner).result())
+
+    def test_a_block_that_ends_while_another_thread_releases_for_it_frees_no_other(self):
+        lock, release = self.start(b"a").get_lock(b"lock"), bastion.Lock.release
+        released, ended = threading.Event(), threading.Event()
+
+        def slowly(lock, timeout):
+            release(lock, timeout)
+            if not released.is_set():
+                released.set()
+                ended.wait(PATIENCE)
+
+        with futures.ThreadPoolExecutor(1) as worker, futures.ThreadPoolExecutor(1) as second:
+            with mock.patch.object(bastion.Lock, "release", slowly), lock:
+                releasing = worker.submit(lock.release)
+                self.assertTrue(released.wait(PATIENCE))
+                second.submit(lock.__enter__).result()
+            ended.set()
+            self.assertTrue(releasing.result() and second.submit(lock.is_still_owner).result())
+
+    def test_known_issue_a_block_that_has_released_its_lock_leaves_another_grant_held(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as other:
+            with lock:
+                self.assertTrue(lock.release() and other.submit(lock.acquire).result())  # for this block
+            with knownbug.expect(self):
+                self.assertFalse(lock.is_still_owner())
+
     def test_a_release_is_repeated_on_another_thread_of_a_pool(self):
         lock = self.start(b"a").get_lock(b"lock")
         with futures.ThreadPoolExecutor(1) as holder, futures.ThreadPoolExecutor(1) as other:
