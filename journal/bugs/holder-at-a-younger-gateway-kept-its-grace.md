@@ -14,9 +14,11 @@ A gateway stamps with the age of its process, so none of a younger one's counted
 A KeepAlive also counts as new if it was stamped a whole lease after the first that came through the present proxy. Both stamps are then from one clock. The rule still needs a whole lease of the master's own time,
 which is what the model relies on, since that does not compare stamps at all. The lock in that case now moves after 2.5 s.
 
+At first that held for every KeepAlive, and [let a client's old ones end a grace period](overtaken-keepalives-ended-a-grace-period.md). It now holds only for a gateway's.
+
 ## Test
 
-The script `contact_other_clock`. Its second case, and a mutant, show that a slow backlog of old KeepAlives still ends no grace period.
+The script `contact_other_clock`. Its later cases, and mutants, show that a slow backlog of old KeepAlives still ends no grace period.
 
 ## Cost
 

@@ -249,6 +249,10 @@ var table = []mutant{
 		in("master/contact.go", " || now.Sub(lease.earlier.until) < t.grantedLength(sess)", "")},
 	{"contact", "so does a slow backlog of old ones", script("contact_other_clock"),
 		in("master/contact.go", "stamp-lease.earlier.stamp) >= t.grantedLength(sess)", "stamp-lease.earlier.stamp) > 0")},
+	{"contact", "so do a client's overtaken ones, if stamped a lease apart", script("contact_other_clock"),
+		in("master/contact.go", "lease.earlier.stamp >= pb.GatewayOrigin", "lease.earlier.stamp != pb.GatewayOrigin")},
+	{"contact", "a session is never back at a younger gateway", script("contact_other_clock"),
+		in("master/contact.go", "lease.earlier.stamp >= pb.GatewayOrigin", "lease.earlier.stamp == pb.GatewayOrigin")},
 	{"contact", "stalls keep a dead holder for ever", script("contact_dead_holder"),
 		in("master/expiry.go", "min(wait, d.latest)", "wait")},
 

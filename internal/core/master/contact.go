@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A contact is the last lease that a session was granted through one streak.
@@ -94,13 +95,14 @@ func (e *expiry) endContact(now clock.Instant, sess *state.Session, lease *sessi
 // noteContact takes a KeepAlive before it is answered. Newest says that its stamp is above all that have been heard.
 //
 // A session that has moved to a gateway whose clock reads less than the last one's has no newest stamp for a long
-// time. So a KeepAlive counts as new, too, if it was stamped a whole lease after the first of its contact.
+// time. So a gateway's KeepAlive counts as new, too, if it was stamped a whole lease after the first of its contact.
+// A client's own does not: it has one clock, so a stamp that has been overtaken is certainly old.
 func (t *sessionTable) noteContact(now clock.Instant, sess *state.Session, via *heartbeatStreak, stamp int64, newest bool) {
 	switch lease := t.of(sess); {
 	case via != lease.streak:
 		t.expiry.endContact(now, sess, lease, stamp)
 	case lease.earlier == nil || now.Sub(lease.earlier.until) < t.grantedLength(sess):
-	case newest || time.Duration(stamp-lease.earlier.stamp) >= t.grantedLength(sess):
+	case newest, lease.earlier.stamp >= pb.GatewayOrigin && time.Duration(stamp-lease.earlier.stamp) >= t.grantedLength(sess):
 		lease.earlier = nil
 	}
 }

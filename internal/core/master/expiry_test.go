@@ -85,10 +85,13 @@ func (c *cell) runLeases(verb string, args []string) bool {
 	case "other-proxy":
 		c.otherProxy, c.overhear = true, func(*pb.Downlink) {}
 		c.master.LinkUp(c.now, otherLink)
-	case "late-keepalive": // the other proxy delivers one that the master cannot tell from a new one, unless a stamp is given
+	case "late-keepalive", "gateway-keepalive": // the other proxy delivers one that the master cannot tell from a new one, unless a stamp is given
 		cl, stamp := c.client(args[0]), int64(c.now)
 		if len(args) > 1 {
 			stamp = int64(c.duration(args[1]))
+		}
+		if verb == "gateway-keepalive" {
+			stamp += pb.GatewayOrigin
 		}
 		c.fromOtherProxy(&pb.Uplink{KeepAlives: &pb.KeepAlives{Sessions: []uint64{pb.Token(cl.session.Secret(), cl.who)}, Stamps: []int64{stamp}}})
 	case "grace": // for the next master

@@ -45,7 +45,7 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 	began := clock.Now()
 	// The proxy gives us whatever comes for the session, such as the answer to an earlier call.
 	answers := func(f *pb.ServerFrame) bool {
-		sentAt := clock.Instant(f.GetRenewal().GetKeepAlive())
+		sentAt := clock.Instant(f.GetRenewal().GetKeepAlive() - pb.GatewayOrigin)
 		return f.GetEnded() || f != nil && began <= sentAt && sentAt <= clock.Now()
 	}
 	var last *pb.ServerFrame
@@ -58,7 +58,7 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 		if !answers(turn.last) {
 			err = s.converse(ctx, exchange{
 				session: r.Session,
-				ask:     func() *pb.ClientFrame { return &pb.ClientFrame{KeepAlive: int64(clock.Now())} },
+				ask:     func() *pb.ClientFrame { return &pb.ClientFrame{KeepAlive: pb.GatewayOrigin + int64(clock.Now())} },
 				answers: func(f *pb.ServerFrame) bool { turn.last = f; return answers(f) },
 			})
 		}
