@@ -43,6 +43,7 @@ type connector struct {
 	greeting greeting // of the latest race
 	// crowdedUntil is how long no handshake gives way, because a server has shown that it is alive but has too many.
 	crowdedUntil time.Time
+	nearEnd      bool // the session has less than lastStretch left
 	dialedAfresh bool // a vote has been broken off for want of a second greeting
 
 	// These count from when a connection was last of use.
@@ -142,7 +143,7 @@ func (k *connector) runRace(ctx context.Context, secret uint64) (finished []*att
 		roundTrip:        k.roundTrip,
 		retry:            k.book.round(),
 	}
-	if r.handshakeTimeout == maxDialTimeout && time.Now().After(k.crowdedUntil) {
+	if k.mayGiveWay(r.handshakeTimeout) {
 		r.patient = &k.patient
 	}
 	finished = r.run(ctx)

@@ -138,6 +138,7 @@ func (d *driver) stayConnected(ctx context.Context, k *connector, giveUp func(er
 	defer close(d.stopped)
 	defer k.patient.drop()
 	for ctx.Err() == nil {
+		k.nearEnd = d.isNearEnd()
 		l, err := k.connect(ctx, d.secret())
 		if err == nil && l.welcome.CellId == 0 {
 			l.conn.Close()
@@ -154,6 +155,13 @@ func (d *driver) stayConnected(ctx context.Context, k *connector, giveUp func(er
 			l = d.useConnection(ctx, l, k, asked)
 		}
 	}
+}
+
+// isNearEnd reports whether a few hung servers could now outlast the session.
+func (d *driver) isNearEnd() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.Secret() != 0 && d.session.GraceLeft(clock.Now()) < lastStretch
 }
 
 func (d *driver) secret() uint64 {

@@ -7,7 +7,7 @@ package bastion
 //
 // That makes more handshakes, which would turn a storm of reconnections into a collapse. So none gives way while any server seems crowded.
 // A crowded server can also be silent for several seconds, and a client that leaves sooner never learns that it is alive.
-// That is why none gives way until the time has grown in full, which takes 24 s of timeouts: about half of a grace period.
+// That is why none gives way until the time has grown in full, which takes 24 s of timeouts, or the session is near its end.
 
 import (
 	"context"
@@ -24,6 +24,17 @@ const stallAfter = 2 * time.Second
 
 // crowdLasts is how long a sign of a crowd counts. It outlasts the next handshake, which may give another.
 const crowdLasts = 2 * maxDialTimeout
+
+// lastStretch is how near its end a session must be for handshakes to give way before their time has grown in full.
+// It is enough for a whole handshake at each of two hung replicas, and for one more. With the default lease and grace
+// period it begins 33 s after the last renewal, by when a client in a storm has nearly always seen a sign of the crowd.
+const lastStretch = 3 * maxDialTimeout
+
+// mayGiveWay reports whether a handshake that is allowed so long gives way if it stalls.
+func (k *connector) mayGiveWay(timeout time.Duration) bool {
+	isCostly := timeout == maxDialTimeout || k.nearEnd && timeout > stallAfter
+	return isCostly && time.Now().After(k.crowdedUntil)
+}
 
 // showsCrowd reports whether the server hung up in the handshake, or began it and then took too long. One that has hung does neither.
 // But if that one is killed, its kernel resets the connection. So a reset counts only if the server had spoken.

@@ -291,7 +291,7 @@ func waitAfterOutage(t *testing.T, outage time.Duration, proxies wire.Dialer) (l
 }
 
 // longestWaitAfterOutages tries outages of up to a minute. It also returns the longest wait without counting the first
-// 24 s from an outage's start, in which no handshake gives way and no session is near its end.
+// 24 s from an outage's start, in which no handshake gives way unless the session is near its end: see outage_test.go.
 func longestWaitAfterOutages(t *testing.T, proxies wire.Dialer) (longest, onceGrown time.Duration) {
 	for outage := 5 * time.Second; outage < time.Minute; outage += 170 * time.Millisecond {
 		late := waitAfterOutage(t, outage, proxies)
@@ -350,7 +350,8 @@ func TestKnownIssueManyHungProxiesDelayAClientAfterAnOutage(t *testing.T) {
 }
 
 func TestKnownIssueHungServersCostLongerBesideOneThatHangsUp(t *testing.T) {
-	_, onceGrown := longestWaitAfterOutages(t, hangUp)
+	longest, onceGrown := longestWaitAfterOutages(t, hangUp)
+	expectWaitOver(t, 5*time.Second, longest)
 	expectWaitOver(t, 5*time.Second, onceGrown)
 }
 
@@ -416,6 +417,23 @@ func TestNoHandshakeGivesWayWhileServersSeemCrowded(t *testing.T) {
 	})
 }
 
+// A handshake that gave way did not have all its time, so it does not show that the time was too short.
+func TestHandshakeThatGivesWayDoesNotCountAsATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := connectorAmong(t, func(string) bool { return false }, func(_ context.Context, addr string) (net.Conn, error) {
+			return frozenUntil(addr, nil), nil
+		})
+		k.handshakeTimeouts = 20
+		defer k.succeeded()
+		for range 2 { // one takes the patient place, and the other is given up
+			_, _ = k.connect(t.Context(), 1)
+		}
+		if k.handshakeTimeouts != 20 {
+			t.Errorf("it counted %d timeouts", k.handshakeTimeouts-20)
+		}
+	})
+}
+
 // The only sound server needs 3 s to answer. It must get them, beside hung servers and one that answers at once but is of no use.
 func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
 	for i := range 100 {
@@ -467,7 +485,8 @@ func TestHungServersDoNotKeepThePatientPlace(t *testing.T) {
 		t.Errorf("it took up to %v", longest)
 	}
 	// Only the patient handshake can succeed, so the two hung servers must not have it time after time.
-	if longest := longestStartAtSlowServers(t, stallAfter+200*time.Millisecond, 20); longest > 32*time.Second {
+	// And when it does succeed it must end the race at once.
+	if longest := longestStartAtSlowServers(t, stallAfter+200*time.Millisecond, 20); longest > 23*time.Second {
 		t.Errorf("with handshakes that had grown in full, it took up to %v", longest)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // answering returns a connection to a server that answers one hello.
@@ -249,4 +250,47 @@ func TestAClientDoesNotMoveToAProxyThatHasNoMaster(t *testing.T) {
 		}
 		from.Close()
 	}
+}
+
+// searchPastTwoProxies searches once a second, as a session does whose proxy is cut off, and returns what it has found after five.
+// The best other proxy is cut off too, the next has the given fault, and every replica has a master.
+func searchPastTwoProxies(t *testing.T, fault wire.Dialer) (addr string) {
+	synctest.Test(t, func(t *testing.T) {
+		k, err := newConnector("proxy:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			time.Sleep(10 * time.Millisecond)
+			if addr == "proxy:3" {
+				return fault(ctx, addr)
+			}
+			return answering(addr, addr != "proxy:2"), nil
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Proxies: []string{"proxy:2", "proxy:3"}, Replicas: fiveReplicas()}})
+		near, _ := net.Pipe()
+		s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1", remote: "proxy:1"}}
+		defer s.from.conn.Close()
+		for range 5 {
+			s.do(session.SearchMaster, 1)
+			time.Sleep(time.Second)
+		}
+		if found := s.end(); found.conn != nil {
+			addr = found.addr
+			found.conn.Close()
+		}
+	})
+	return addr
+}
+
+// A wrong MTU stalls a handshake in TLS just as a hung server does.
+func TestKnownIssueSearchesKeepStallingAtTheSameServer(t *testing.T) {
+	if searchPastTwoProxies(t, refuse) == "" {
+		t.Fatal("it found no replica, though no handshake stalled")
+	}
+	knownbug.Expect(t, func() error {
+		if searchPastTwoProxies(t, hang) == "" {
+			return errors.New("five searches in 5 s found none of five replicas that had a master")
+		}
+		return nil
+	})
 }

@@ -28,11 +28,11 @@ A server whose patient handshake has failed now lets its next turn go by (`TestH
 The third form gave way after a second, as soon as the time had begun to grow. [Further testing](../runs/testing-storms-again.md) suggested that it still made storms worse, and [runs side by side](../runs/storms-and-hung-servers.md) bore that out.
 It dialled more than `847fe015` in 22 runs of 26, and in five it lost sessions, up to 1,825 of 4,000, where that client lost none. The reverse never happened, though near collapse either could lose more.
 A starved server is silent for seconds, so clients that left after one never saw a sign of a crowd, and it did the work for them all the same.
-To let such a sign count for longer did not help. A wait of 2 s alone helped in part. So now nothing gives way in the first 24 s, by when a client in a storm has nearly always heard from a server, and the wait is 2 s.
+To let such a sign count for longer did not help. A wait of 2 s alone helped in part. So now, unless the session is near its end, nothing gives way in the first 24 s of timeouts, by when a client in a storm has nearly always heard from a server, and the wait is 2 s.
 
 The third form also took a frozen server that was killed for a crowd. When three of five frozen replicas were restarted, it lost 61 sessions of 360 in six runs, `847fe015` lost 155, and the present form none.
 
-**What stays open.** After an outage of less than 24 s, the first bug's waits are back: up to 13 s beside two hung replicas. No session is near its end by then.
+**What stays open.** After an outage of less than 24 s, the first bug's waits are back: up to 13 s beside two hung replicas. We took it that no session is near its end by then. [That was wrong](hung-servers-outlasted-sessions-near-their-end.md), and handshakes now also give way when one is.
 Later each hung server costs 2 s, so if six proxies stay hung beside two replicas, a client can wait for 16 s, and a few sessions can be lost. And beside a server that seems crowded, a hung one can again cost 8 s.
 
 To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
@@ -41,7 +41,7 @@ The Python client already let a slow handshake go on beside the next, but waited
 The servers of one host name were tried strictly in turn, and now overlap too.
 
 In the case that first showed the bug, with outages of each length from 40 to 52 s, no session of 780 was lost and the longest wait was 4.3 s. `847fe015` lost 136.
-With the third form, the longest wait at a round trip of 0.45 s fell from 19 s to 8, and with a wrong MTU in TLS from 17 s to 1.8. Those two cases were not run again, and gain nothing now in an outage's first 24 s.
+With the third form, the longest wait at a round trip of 0.45 s fell from 19 s to 8, and with a wrong MTU in TLS from 17 s to 1.8. Those two cases were not run again, and gain nothing now in an outage's first 24 s, unless the session is near its end.
 
 ## Test
 
