@@ -25,6 +25,9 @@ and that a repeat on another thread still freed the next grant. The third kept a
 So a grant now stays in the table while it is being released, a lost one no longer counts as held, and a block that takes its lock again passes its mark to the new grant.
 The tests of those are the others in `test_tooz.py` whose names begin `test_a_block`, and `test_an_exit_stack_releases_a_lock_that_was_pushed`.
 
+[That form was tested too](../runs/testing-final-fixes.md). It gave other threads a lost grant ahead of the one that replaced it, and its mutex could deadlock a signal handler. Both are mended:
+`test_another_thread_is_given_the_grant_that_replaced_a_lost_one`, `test_a_signal_handler_releases_in_the_middle_of_a_call`.
+
 ## Test
 
 `test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant` and `test_a_block_whose_lock_was_released_neither_owns_nor_releases_the_next_grant`.

@@ -129,12 +129,12 @@ class BastionLock(locking.Lock):
         self._path, self._driver = path, driver
         # Oldest first. There are several if they are shared, or if some have been lost.
         self._grants: dict[Lock, _Grant] = {}
-        self._mutexes: dict[int, threading.Lock] = {}
+        self._mutexes: dict[int, threading.RLock] = {}
         self._local = threading.local()  # unlike current_thread, it tells all of eventlet's green threads apart
 
-    def _mutex(self) -> threading.Lock:
+    def _mutex(self) -> "threading.RLock":
         """Return what guards changes of the table. A forked worker has its own, since a thread of the parent may have held that."""
-        return self._mutexes.setdefault(os.getpid(), threading.Lock())
+        return self._mutexes.setdefault(os.getpid(), threading.RLock())  # a signal handler may release
 
     def _caller(self) -> object:
         return vars(self._local).setdefault("caller", object())
@@ -148,7 +148,7 @@ class BastionLock(locking.Lock):
         grants = [(lock, g) for lock, g in reversed(self._grants.copy().items()) if not lock._driver.forked]
         grants = [(lock, g) for lock, g in grants if g.in_block or not (in_block or g.stage is _Stage.RELEASING)]
         own = [(lock, g) for lock, g in grants if g.caller is self._caller()]
-        return own or sorted(grants, key=lambda pair: _is_live(*pair))
+        return own or sorted(grants, key=lambda pair: _is_live(*pair) if in_block else pair[1].stage is _Stage.HELD)
 
     def __enter__(self, *args: Any, **kwargs: Any) -> "BastionLock":
         self._local.entering = True
@@ -177,9 +177,10 @@ class BastionLock(locking.Lock):
         self._set_stage(lock, grant.stage)
 
     def _set_stage(self, lock: Lock, stage: _Stage) -> None:
-        grant = self._grants[lock] = self._grants[lock]._replace(stage=stage)
-        if stage is _Stage.RELEASED and not grant.in_block:
-            del self._grants[lock]
+        if grant := self._grants.get(lock):  # or else a signal handler has just released it
+            self._grants[lock] = grant._replace(stage=stage)
+            if stage is _Stage.RELEASED and not grant.in_block:
+                self._grants.pop(lock, None)
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
         wait, limit = utils.convert_blocking(blocking)

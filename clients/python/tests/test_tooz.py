@@ -377,6 +377,24 @@ class ToozTest(unittest.TestCase):
             self.assertTrue(lock.acquire())
         self.assertTrue(lock.acquire(blocking=False))
 
+    def test_another_thread_is_given_the_grant_that_replaced_a_lost_one(self):
+        driver = self.start(b"a")
+        lock = driver.get_lock(b"lock")
+        self.assertTrue(lock.acquire())
+        self.lose_session(driver)
+        self.assertTrue(lock.acquire())
+        with futures.ThreadPoolExecutor(1) as other:
+            self.assertEqual(other.submit(lambda: lock.sequencer).result(), lock.sequencer)
+            self.assertTrue(other.submit(lock.release).result())
+
+    def test_a_signal_handler_releases_in_the_middle_of_a_call(self):
+        lock = self.start(b"a").get_lock(b"lock")
+        self.assertTrue(lock.acquire())
+        with lock._mutex():
+            self.assertTrue(lock._mutex().acquire(blocking=False), "the handler would wait for ever")
+            lock._mutex().release()
+            self.assertTrue(lock.release())
+
     def test_an_exit_stack_releases_a_lock_that_was_pushed(self):
         lock = self.start(b"a").get_lock(b"lock")
         with contextlib.ExitStack() as stack:

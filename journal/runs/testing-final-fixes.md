@@ -1,0 +1,1 @@
+# Independent testing of the last fixes
