@@ -39,3 +39,5 @@ A release that times out must be repeated, or a later one may be taken for that 
 That is a known issue, with the test `test_known_issue_the_release_after_one_that_timed_out_frees_no_other_grant`.
 So is a repeat that a pool runs on the very thread that has acquired the lock since, which frees that grant: `test_known_issue_a_release_that_is_repeated_on_the_next_holders_thread_frees_its_grant`.
 A block that has released its lock frees nothing more at its end, even if it meant to, and one that is never ended keeps its thread from releasing for others: `test_known_issue_a_block_that_has_released_its_lock_leaves_another_grant_held`.
+
+A release on a third thread for a grant that was lost still frees the next one. To take the lost grant first was tried, and left a lock held that had been acquired again: `test_known_issue_a_release_for_a_lost_grant_on_a_third_thread_frees_the_next`.

@@ -395,6 +395,17 @@ class ToozTest(unittest.TestCase):
             lock._mutex().release()
             self.assertTrue(lock.release())
 
+    def test_known_issue_a_release_for_a_lost_grant_on_a_third_thread_frees_the_next(self):
+        driver = self.start(b"a")
+        lock = driver.get_lock(b"lock")
+        with futures.ThreadPoolExecutor(1) as first, futures.ThreadPoolExecutor(1) as second:
+            self.assertTrue(first.submit(lock.acquire).result())
+            self.lose_session(driver)
+            self.assertTrue(second.submit(lock.acquire).result())
+            lock.release()  # for the first
+            with knownbug.expect(self):
+                self.assertTrue(second.submit(lock.is_still_owner).result())
+
     def test_an_exit_stack_releases_a_lock_that_was_pushed(self):
         lock = self.start(b"a").get_lock(b"lock")
         with contextlib.ExitStack() as stack:
