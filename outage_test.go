@@ -165,3 +165,17 @@ func TestSessionThatIsYetToOpenIsNotNearItsEnd(t *testing.T) {
 		t.Error("a fleet that starts at crowded servers would hurry its handshakes")
 	}
 }
+
+// The time for a handshake grows only as handshakes time out, and the hung servers take their share of each length.
+// About one session in six is lost, by the order in which it tries the servers.
+func TestKnownIssueVerySlowServersBesideHungOnesOutlastASession(t *testing.T) {
+	o := outage{lease: 3 * time.Second, grace: pb.DefaultGrace, answer: 5500 * time.Millisecond}
+	knownbug.Expect(t, func() error {
+		for turn := range 500 {
+			if outlasts, _ := o.run(t, turn%5); !outlasts {
+				return fmt.Errorf("a session was lost beside three servers that answer in %v", o.answer)
+			}
+		}
+		return nil
+	})
+}
