@@ -74,6 +74,7 @@ type prober struct {
 	toMaster   probedPath // it is large from a large probe until a small one is answered
 	lateMaster slowMasterDetector
 	checkAt    clock.Instant
+	wasSilent  bool // the master has answered no ping for absentAfter, and none promptly since
 
 	askedUntil   clock.Instant            // the master's commits are taken to be held up until then
 	patientUntil clock.Instant            // see recoveryTime
@@ -100,7 +101,7 @@ func (p *prober) probe(now clock.Instant, master string) {
 	}
 	p.checkAt = now.Add(pingEvery)
 	if p.lateMaster.term != p.self.term {
-		p.master, p.toMaster = master, probedPath{}
+		p.master, p.toMaster, p.wasSilent = master, probedPath{}, false
 	}
 	p.lateMaster.weigh(now, *p.cfg, master, p.self.term, p.toMaster.delay(now)-p.margin(), p.peers.paths.usualTrip(master))
 
@@ -125,6 +126,10 @@ func (p *prober) probe(now clock.Instant, master string) {
 // late probe lengthens the pause only a little, so that the next fault is soon noticed.
 func (p *prober) probeMaster(now clock.Instant, master Member) {
 	way, bytes := &p.toMaster, smallProbeBytes
+	if p.regainsMaster(now) && len(way.unanswered) > 0 { // those were lost with the pings, and say nothing of their size
+		p.send(now, master, way, p.smallBytes(), 0)
+		way.nextAt = now.Add(masterProbeEvery)
+	}
 	if now < way.nextAt {
 		return
 	}
@@ -137,6 +142,21 @@ func (p *prober) probeMaster(now clock.Instant, master Member) {
 		way.large, bytes = true, largeProbeBytes
 	}
 	p.send(now, master, way, bytes, max(masterProbeEvery, masterPauseFactor*min(way.roundTrip, way.average)))
+}
+
+// regainsMaster reports, once for each silence, that the master answers pings again. They
+// must be prompt, so that a full link on which they come and go gets no more probes for it.
+func (p *prober) regainsMaster(now clock.Instant) bool {
+	pings := p.peers.paths[p.master]
+	switch {
+	case pings == nil:
+	case pings.delay(now) >= absentAfter:
+		p.wasSilent = true
+	case p.wasSilent && pings.roundTrip != 0 && pings.delay(now) <= p.cfg.slowLimit():
+		p.wasSilent = false
+		return true
+	}
+	return false
 }
 
 func (p *prober) probeOther(now clock.Instant, other Member, way *probedPath) {

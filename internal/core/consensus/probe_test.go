@@ -479,6 +479,40 @@ func TestEndOfAFaultOfTheWholeNetworkDeposesNobody(t *testing.T) {
 	}
 }
 
+// afterAFollowersCut loses all that one follower of three sends, for long enough that its probes
+// become rare. It calls then with the cut just ended, at each point of the pause between two probes.
+func afterAFollowersCut(t *testing.T, then func(c *cell, master, other *replica)) {
+	t.Helper()
+	for lasts := 8 * time.Second; lasts < 8*time.Second+maxProbePause; lasts += time.Second {
+		c, master, rest := quietCell(t, 3)
+		c.intercept = func(m *pb.PeerMessage) bool { return m.From == rest[0].name }
+		c.wantNoElection(lasts)
+		c.intercept = nil
+		then(c, master, rest[1])
+	}
+}
+
+// A complaint of the first follower would count for the second too.
+func TestProbesThatAFollowerLostWhileItWasCutOffDeposeNobody(t *testing.T) {
+	t.Parallel()
+	afterAFollowersCut(t, func(c *cell, master, other *replica) {
+		c.wantNoElection(time.Second)
+		c.blocked[[2]string{other.name, master.name}] = true
+		c.wantNoElection(maxProbePause)
+	})
+}
+
+func TestFollowerThatWasCutOffSoonNoticesAWrongMTU(t *testing.T) {
+	t.Parallel()
+	for _, later := range []time.Duration{0, 300 * time.Millisecond} {
+		afterAFollowersCut(t, func(c *cell, master, _ *replica) {
+			c.wantNoElection(later)
+			c.dropLarge(c.except(master), []*replica{master})
+			c.wantSuccessor(master, 2*time.Second, "calls of real size")
+		})
+	}
+}
+
 func TestMasterWhoseFaultOutlastsTheNetworksHandsOver(t *testing.T) {
 	t.Parallel()
 	c, master, rest := quietCell(t, 5)
