@@ -131,10 +131,14 @@ func (o *operator) startEmpty(r *replica) bool {
 	if !o.world.allowsImage(r, image{}) {
 		return false
 	}
+	o.wipeAndStart(r)
+	return true
+}
+
+func (o *operator) wipeAndStart(r *replica) {
 	r.crash(true)
 	r.insert(image{})
 	o.install(r)
-	return true
 }
 
 // install runs a replica at its member's address.

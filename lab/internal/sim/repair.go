@@ -174,9 +174,19 @@ func (rp *repairer) restartMember(member string) bool {
 		rp.stopBadStrays()
 		if !rp.world.memberHistory.members.has(member) {
 			rp.vouchInPlaceOf(member)
+		} else if rp.isForgottenLearner(member) {
+			rp.operator.wipeAndStart(rp.operator.directoryFor(member, false))
 		}
 	}
 	return true
+}
+
+// isForgottenLearner reports whether a member was added and has still not been started, long into the calm of a cell that serves.
+// Its empty disk counts against every earlier member of its name, and once the cell has shrunk that may
+// never be allowed for. But P13 counts such a disk only until it is added, so the operator starts it.
+func (rp *repairer) isForgottenLearner(member string) bool {
+	m := rp.world.memberHistory.members.find(member)
+	return m.Learner && !rp.world.memberHistory.adopted[m.ID] && rp.world.master() != nil && rp.now-rp.calmAt > 5*noMasterTimeout
 }
 
 // vouchInPlaceOf takes the other course that status gives, when a removed member that it awaits cannot be started

@@ -68,6 +68,14 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 	}
 }
 
+// In the first, a follower complained of probes that it had lost while it was cut off. In the
+// others, the simulated operator never started a member that he had added before the cell shrank.
+func TestSeedsThatHaveFailedToBeLive(t *testing.T) {
+	for _, seed := range []uint64{9522865, 9526530, 9538437} {
+		Sweep(t.Context(), seed, seed, 1, func(v *Violation) { t.Error(v) })
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint64]bool{}
 	for seed := range uint64(8) {
