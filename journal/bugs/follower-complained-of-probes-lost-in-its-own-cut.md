@@ -3,7 +3,7 @@
 ## How it showed
 
 The simulator found it, in liveness seed 9522865 at `96c98fb7`. One replica of three could send nothing for 13.5 s. About 2 s after that had ended, the master stopped hearing the other follower.
-A second later it resigned, saying that "calls of real size were not getting through". They were. The handover took 7 ms, and nothing was lost. It has not been tried on the real programs.
+A second later it resigned, saying that "calls of real size were not getting through". They were. The handover took 7 ms, and nothing was lost. [Independent testing](../runs/testing-the-probe-fix.md) then showed it on the real programs in 11 trials of 21, and in none of 21 with the fix.
 
 ## Cause
 

@@ -504,7 +504,7 @@ func TestProbesThatAFollowerLostWhileItWasCutOffDeposeNobody(t *testing.T) {
 
 func TestFollowerThatWasCutOffSoonNoticesAWrongMTU(t *testing.T) {
 	t.Parallel()
-	for _, later := range []time.Duration{0, 300 * time.Millisecond} {
+	for _, later := range []time.Duration{0, 300 * time.Millisecond, 3 * time.Second} {
 		afterAFollowersCut(t, func(c *cell, master, _ *replica) {
 			c.wantNoElection(later)
 			c.dropLarge(c.except(master), []*replica{master})
