@@ -161,7 +161,7 @@ func (p *proxy) accept(e *end, who *pb.Principal, secret uint64) {
 func (p *proxy) refuse(e *end, f *pb.ClientFrame) {
 	if p.now < p.refusingTill {
 		for _, r := range f.Requests {
-			p.ledger.unrefused[sending{e.peer.owner, r.Id}]--
+			e.peer.owner.ledger.unrefused[sending{e.peer.owner, r.Id}]-- // the client's cell may not be the proxy's
 			e.send(&pb.ServerFrame{Replies: []*pb.Reply{{Id: r.Id, Error: refusal}}, NoRoom: true}, false)
 		}
 		f.Requests = nil
