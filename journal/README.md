@@ -157,6 +157,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-final-fixes](runs/testing-final-fixes.md) | an attack on the last fixes to the vote and to dialling |
 | [testing-gateways-stamps](runs/testing-gateways-stamps.md) | an attack on the mark in gateways' stamps, with no find |
 | [testing-the-probe-fix](runs/testing-the-probe-fix.md) | an attack on the last fix to probes, and on the last for tooz |
+| [recorded-check-final](runs/recorded-check-final.md) | the recorded check after the last fix |
+| [reproductions-final](runs/reproductions-final.md) | every original reproduction, after the last fix |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |
