@@ -80,3 +80,34 @@ A starved machine is the likely cause, but we did not isolate it. No run of `a02
 
 This one ran by itself, with no control, on a quiet machine. It had no violation, lost session or leader, failed operation or unprovoked election.
 The p99 of changes was 86 ms in the worst second and 14.7 ms otherwise. But the drivers lagged here too, by 300 ms at p99, and so the p99 of reads was 435 ms.
+
+## Again, at `0a145a4`
+
+This compares `a02c09d` with `0a145a4`, alternately and each with its own lab, on a machine of the same kind. Nothing was tuned, and these are all the runs.
+**None had a violation, a lost session or leader, a failed operation or an unprovoked election. Reads are slower in the new code, and in its second run some took over half a second.**
+
+| | `a02c09d` | `0a145a4` |
+|---|---|---|
+| p99 of changes in the worst second | 132, 110, 251 | 95, 113, 102 |
+| steady p99 of changes | 13.9, 15.5, 17.1 | 16.5, 17.3, 18.9 |
+| p50 of writes | 4.71, 5.11, 5.10 | 5.34, 5.66, 5.98 |
+| p50 of reads | 0.61, 0.68, 0.68 | 0.83, 0.91, 0.93 |
+| p99 of reads | 3.5, 3.8, 3.8 | 4.5, 7.8, 5.4 |
+| p99.9 of reads | 6.9, 7.5, 7.5 | 8.5, **520**, 11.1 |
+| p99 of reads in the worst second | 5.7, 5.4, 6.6 | 8.2, **642**, 12.1 |
+| p99 of the drivers' own lag | 2.7, 3.0, 2.9 | 3.6, 5.6, 4.4 |
+| longest wait for a silent cacher | 4,534, 4,535, 4,539 | 2,223, 2,223, 2,384 |
+| servers' CPU, s | 543, 548, 544 | 561, 571, 594 |
+| servers' memory, MiB | 13,514, 12,401, 12,399 | 7,979, 8,026, 8,127 |
+| time that the virtual CPUs waited for the host, s | 6, 16, 9 | 8, 25, 55 |
+
+The servers use 35% less memory, and the longest wait for a silent cacher is halved. The ranges of the changes' p99 overlap, both steady and in the worst second, so neither shows a gain or a loss.
+
+Every run of the new code was worse than every run of the old in the p50 of reads (by 34%, between the middle runs), their p99 (44%), the p50 of writes (11%) and the servers' CPU (5%).
+The new code's runs waited longer for their host, and the two labs differ, so these runs cannot say how much of that is due to the fixes.
+The host is unlikely to explain it all: the first run of the new code waited only 8 s, and was slower too.
+
+In the second run of the new code the slowest read took 676 ms, against 84 to 92 ms in the other five. No write was slower for it at p99.9.
+We did not find the cause, and did not keep the figures for each second, so we cannot say whether it fell at a fault, or whether it is the drivers' lag seen above.
+
+In the third run of the new code, one read of 26.3 million neither completed nor failed. That is how the lab counts a call of a session that it silenced on purpose; we did not trace this one.
