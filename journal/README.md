@@ -159,6 +159,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-the-probe-fix](runs/testing-the-probe-fix.md) | an attack on the last fix to probes, and on the last for tooz |
 | [recorded-check-final](runs/recorded-check-final.md) | the recorded check after the last fix |
 | [reproductions-final](runs/reproductions-final.md) | every original reproduction, after the last fix |
+| [last-checks](runs/last-checks.md) | the simulator, torture and the workloads at full size, after the last fix |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |

@@ -7,11 +7,11 @@ At `0a145a44`, seed 9611791 broke P8: a client was told that a change had failed
 ## Cause
 
 The change was sent once, and a full proxy dropped it and said so. Its caller then gave up, and was rightly told that it had had no effect.
-The oracle counts each sending in the ledger of the client's cell, and takes off each one that a proxy drops. But the simulator had led this client to another cell's proxy, which took it off in that cell's ledger.
+The oracle counts each sending in the ledger of the client's cell, and takes off each one that a proxy drops. But the simulator had led this client to a proxy from the other cell's machines, which had joined the client's cell, and that took it off in the other ledger.
 
 ## Fix
 
-A dropped sending is taken off in the client's ledger. The rule is unchanged, and so is everything in a seed with one cell.
+A dropped sending is taken off in the client's ledger. The rule is unchanged, and so is everything in a seed with one cell. An independent review found the oracle as strict as before.
 
 ## Test
 
