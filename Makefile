@@ -17,7 +17,7 @@ test:
 	cd lab && go test -count=1 -timeout=30m -p $$(go run ./internal/packagelimit) $(TESTFLAGS) ./...
 
 # The commit of the previous release. Its newest cell version must be older than this one's.
-PREVIOUS_RELEASE = a02c09d3b05942b463c011fe8abcac9d53259b77
+PREVIOUS_RELEASE = b30bd03c9a1538090916dca51250d1fbc27faad3
 upgrade-test:
 	lab/promises/upgrade-from.sh $(PREVIOUS_RELEASE)
 

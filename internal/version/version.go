@@ -11,14 +11,14 @@ import (
 // Cell is the range of cell versions that this program can run. A cell's version
 // is kept in its log. It fixes what entries mean, what an audit hashes and what
 // is written to disk, so that replicas of different releases behave alike (V1).
-var Cell = Range{Oldest: 1, Newest: 3}
+var Cell = Range{Oldest: 1, Newest: 4}
 
 // Each protocol is versioned by itself, and agreed on for each connection. Version
 // 1 of those between servers is that of the programs that had no cell version.
 var (
-	ClientProtocol = Range{Oldest: 1, Newest: 1} // a client to a proxy or a replica
-	ProxyProtocol  = Range{Oldest: 2, Newest: 2} // a proxy to a replica
-	PeerProtocol   = Range{Oldest: 2, Newest: 2} // a replica to a replica, snapshots included
+	ClientProtocol = Range{Oldest: 1, Newest: 2} // a client to a proxy or a replica
+	ProxyProtocol  = Range{Oldest: 2, Newest: 3} // a proxy to a replica
+	PeerProtocol   = Range{Oldest: 2, Newest: 3} // a replica to a replica, snapshots included
 	AdminProtocol  = Range{Oldest: 2, Newest: 2} // an operator's command to a replica
 )
 
