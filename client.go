@@ -136,7 +136,7 @@ func (c *Client) Redial(ctx context.Context) (*Client, error) {
 		return nil, err
 	}
 	connector.dialer, connector.book = c.connector.dialer, c.connector.book.clone()
-	return open(ctx, c.cell, c.options, connector)
+	return open(ctx, c.cell, c.options, connector) // mutant:identity-Redial
 }
 
 // open returns a session that is Safe. One that took longer than a lease to open begins in

@@ -143,7 +143,7 @@ func (l *Lock) Release(ctx context.Context) error {
 func (l *Lock) startRelease() {
 	l.release.Do(func() {
 		l.driver.step(func(now clock.Instant) {
-			l.driver.contexts.end(l, ErrReleased)
+			l.driver.contexts.end(l, ErrReleased) // mutant:L3-startRelease
 			l.driver.session.Release(now, l.claim, func(err error) {
 				l.releaseErr = err
 				close(l.released)

@@ -65,7 +65,7 @@ func (x *lockContext) Err() error {
 
 func (x *lockContext) checkLease() {
 	if x.Context.Err() == nil && clock.Now() >= clock.Instant(x.safeUntil.Load()) {
-		x.cancel(ErrJeopardy)
+		x.cancel(ErrJeopardy) // mutant:L3-checkLease
 	}
 }
 

@@ -125,7 +125,7 @@ func (k candidate) runSessionAndClose(ctx context.Context, c *bastion.Client) (e
 // run calls serve, unless leadership is in doubt already. It reports whether
 // serve's context had ended by the time that it returned.
 func (k candidate) run(ctx context.Context, term *Term) (interrupted bool, err error) {
-	ctx, cancel := term.Context(context.WithValue(ctx, clientKey{}, term.client))
+	ctx, cancel := term.Context(context.WithValue(ctx, clientKey{}, term.client)) // mutant:L3-run
 	defer cancel()
 	if ctx.Err() == nil {
 		err = k.serve(ctx, term.Sequencer())

@@ -30,7 +30,7 @@ func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 
 // LessDrift is how long to count here to be sure that d has not yet passed
 // on another machine.
-func LessDrift(d time.Duration) time.Duration { return d - d/margin }
+func LessDrift(d time.Duration) time.Duration { return d - d/margin } // mutant:L2-LessDrift
 
 // PlusDrift is how long to count here to be sure that d has passed on
 // another machine.

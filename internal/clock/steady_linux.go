@@ -30,7 +30,7 @@ type kernelClocks struct {
 func (k kernelClocks) suspended() time.Duration {
 	for {
 		before, boot, after := k.monotonic(), k.boot(), k.monotonic()
-		if after-before <= tolerance {
+		if after-before <= tolerance { // mutant:L2-suspended
 			return boot - after
 		}
 	}
@@ -56,7 +56,7 @@ func (c *steadyClock) elapsed(skew time.Duration) time.Duration {
 	if (skew - time.Duration(c.skew.Load())).Abs() > tolerance {
 		c.measure(skew)
 	}
-	return c.kernel.raw() - c.rawAtStart + time.Duration(c.slept.Load())
+	return c.kernel.raw() - c.rawAtStart + time.Duration(c.slept.Load()) // mutant:L2-elapsed
 }
 
 func (c *steadyClock) measure(skew time.Duration) {

@@ -34,7 +34,7 @@ func DiffListings(from, to []*DirEntry) []*ListingEdit {
 }
 
 func sameEntry(a, b *DirEntry) bool {
-	return a.Name == b.Name && a.Dir == b.Dir && a.Ephemeral == b.Ephemeral
+	return a.Name == b.Name && a.Dir == b.Dir && a.Ephemeral == b.Ephemeral // mutant:edits-sameEntry
 }
 
 // EditListing returns a copy of a listing with the edits applied. It reports false if they do not fit the listing.
@@ -46,7 +46,7 @@ func EditListing(from []*DirEntry, edits []*ListingEdit) ([]*DirEntry, bool) {
 	for _, e := range edits {
 		room += len(e.Insert)
 	}
-	entries := append(make([]*DirEntry, 0, room), from...)
+	entries := append(make([]*DirEntry, 0, room), from...) // mutant:edits-EditListing
 	for _, e := range edits {
 		end := uint64(e.At) + uint64(e.Remove)
 		if end > uint64(len(entries)) {

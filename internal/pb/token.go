@@ -18,6 +18,6 @@ func Token(secret uint64, p *Principal) uint64 {
 		return secret
 	}
 	in := binary.BigEndian.AppendUint64(make([]byte, 0, 64), secret)
-	sum := sha256.Sum256(append(append(in, byte(p.Role)), p.Name...))
+	sum := sha256.Sum256(append(append(in, byte(p.Role)), p.Name...)) // mutant:A4-Token
 	return binary.BigEndian.Uint64(sum[:])
 }

@@ -82,7 +82,7 @@ func TestOnlyAFailureIsACatch(t *testing.T) {
 	for want, body := range map[outcome]string{passed: "return d - d/20", failed: "return d", unbuilt: "return", crashed: "panic(d)"} {
 		t.Run(string(want), func(t *testing.T) {
 			t.Parallel()
-			if got, said := c.run(t, in("clock/clock.go", "return d - d/margin", body).Flag(t, repository)); got != want {
+			if got, said := c.run(t, overlayFlag(t, edit("L2-LessDrift", "return d - d/margin", body))); got != want {
 				t.Errorf("the test %s:\n%s", got, said)
 			}
 		})

@@ -4,5 +4,13 @@
 //	make mutants                          each against its directed test
 //	make mutants MUTANTFLAGS=-seeds=1000  and against the simulator too
 //
-// table_test.go lists them. A plain go test only sees that the patches still apply.
+// table_test.go lists them, each with its rule and the test that catches it. A
+// mutant names no file. It names a marker, which is a comment at the end of the
+// line that keeps the rule, and so moves with that line:
+//
+//	if acks.Epoch != epoch { // mutant:C7-acknowledge
+//
+// Prefer skip, never and always, which do not depend on how the line is written.
+// edit replaces some of its text. A plain go test only sees that every mutation
+// fits its line, and that every marker is used.
 package mutants

@@ -4,15 +4,11 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"os"
 	"os/exec"
-	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/bastion/lab/internal/overlay"
 	"github.com/tallowmere/bastion/lab/internal/sim"
 )
 
@@ -35,15 +31,10 @@ var unsimulated = []string{"S2", "R1", "V1", "V2", "V3", "V4", "revocation"}
 type mutant struct {
 	rule, what string
 	catcher    catcher
-	patch      overlay.Patch
+	mutation   mutation
 }
 
 func (m mutant) name() string { return m.rule + "/" + m.what }
-
-// in makes a patch of a file in internal.
-func in(file, old, instead string) overlay.Patch {
-	return overlay.Patch{File: path.Join(packageDir(path.Dir(file)), path.Base(file)), Old: old, New: instead}
-}
 
 func optIn(t *testing.T) {
 	if !*build {
@@ -57,20 +48,8 @@ func TestTableIsCurrent(t *testing.T) {
 			t.Errorf("no mutant breaks %s", rule)
 		}
 	}
-	guarantees, err := os.ReadFile(filepath.Join(repository, "docs/guarantees.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, m := range table {
-		t.Run(m.name(), func(t *testing.T) {
-			m.patch.Flag(t, repository)
-			_, row, _ := strings.Cut(string(guarantees), "\n| "+m.rule+" |")
-			row, _, _ = strings.Cut(row, "\n")
-			name, _, _ := strings.Cut(strings.TrimPrefix(m.catcher.test, "TestScripts/"), "/")
-			if !strings.Contains(row, "`"+name+"`") {
-				t.Errorf("docs/guarantees.md does not list %s under %s", name, m.rule)
-			}
-		})
+		t.Run(m.name(), func(t *testing.T) { overlayFlag(t, m.mutation) })
 	}
 }
 
@@ -82,13 +61,13 @@ func TestMutantsAreCaught(t *testing.T) {
 			if got, said := m.catcher.run(t); got != passed {
 				t.Fatalf("with nothing broken, %s %s, and so shows nothing:\n%s", m.catcher.test, got, said)
 			}
-			switch got, said := m.catcher.run(t, m.patch.Flag(t, repository)); got {
+			switch got, said := m.catcher.run(t, overlayFlag(t, m.mutation)); got {
 			case failed:
 				t.Logf("caught:\n%s", said)
 			case passed:
-				t.Errorf("%s passes with the rule broken: sharpen it, or mend the patch if that no longer breaks the rule", m.catcher.test)
+				t.Errorf("%s passes with the rule broken: sharpen it, or mend the mutation if that no longer breaks the rule", m.catcher.test)
 			default:
-				t.Errorf("%s %s, which is no catch: mend the patch so that it only breaks the rule\n%s", m.catcher.test, got, said)
+				t.Errorf("%s %s, which is no catch: mend the mutation so that it only breaks the rule\n%s", m.catcher.test, got, said)
 			}
 		})
 	}
@@ -103,7 +82,7 @@ func TestSimulatorCatchesEachRuleBroken(t *testing.T) {
 	caught := map[string]bool{} // by the rules that were tried
 	for _, m := range table {
 		t.Run(m.name(), func(t *testing.T) {
-			v := hunt(t, m.patch.Flag(t, repository))
+			v := hunt(t, overlayFlag(t, m.mutation))
 			if caught[m.rule] = caught[m.rule] || v != nil; v == nil {
 				t.Skipf("it survived %d seeds", *seeds)
 			}

@@ -95,8 +95,8 @@ func runInfoOf(msg *pb.PeerMessage) runInfo {
 // provenBy reports whether a is the very entry that proved the run. That it was
 // proven by an earlier one is not enough: another run may have come in between.
 func (c runInfo) provenBy(a admission) bool {
-	return c.state == proven && a.index != 0 && c.proof.index == a.index && c.proof.term == a.term
+	return c.state == proven && a.index != 0 && c.proof.index == a.index && c.proof.term == a.term // mutant:identity-provenBy
 }
 
 // admittedBy reports whether a names the run, or one whose proof it has inherited.
-func (c runInfo) admittedBy(a admission) bool { return c.run != 0 && c.run == a.run || c.provenBy(a) }
+func (c runInfo) admittedBy(a admission) bool { return c.run != 0 && c.run == a.run || c.provenBy(a) } // mutant:witness-admittedBy

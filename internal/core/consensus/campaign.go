@@ -93,11 +93,11 @@ func (n *Node) handleVoteRequest(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	switch {
 	case n.log.diskIsBehind():
-	case pre && !msg.Urgent && n.follower.hasLiveMaster(now):
+	case pre && !msg.Urgent && n.follower.hasLiveMaster(now): // mutant:P10-handleVoteRequest
 		n.follower.deferred = msg
 	case n.self.state == lost:
 		n.out.send(n.self.reply(reply, msg, msg.Term))
-	case msg.Term <= n.self.term:
+	case msg.Term <= n.self.term: // mutant:rejoin-handleVoteRequest
 		// Raft would vote in its present term if it recalls no vote there, or one
 		// for the same candidate. But we may have forgotten a vote, and the
 		// candidate that it has already led this term.

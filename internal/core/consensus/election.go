@@ -117,7 +117,7 @@ func (e *election) addConfirmation(msg *pb.PeerMessage) (won bool) {
 }
 
 func (e *election) confirm(voter string) (won bool) {
-	e.confirmed[voter] = e.votes[voter]
+	e.confirmed[voter] = e.votes[voter] // mutant:rejoin-confirm
 	return e.sufficient(e.confirmed)
 }
 

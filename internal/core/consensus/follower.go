@@ -57,7 +57,7 @@ func (m masterContact) departureBefore(term uint64) departure {
 	case m.resigned:
 		d := departure{reason: m.name + " resigned because " + cmp.Or(m.departure.reason, "it was asked to"), sick: m.departure.sick}
 		d.served = m.departure.released
-		if m.departure.released && term == m.term+1 {
+		if m.departure.released && term == m.term+1 { // mutant:L1-departureBefore
 			d.released, d.note = true, m.departure.note
 		}
 		return d

@@ -65,7 +65,7 @@ func (p Plan) Found(members []Member, self string, nonce, contents uint64) (Posi
 		f.raised, configHash = planned, append(configHash, byte(planned))
 	}
 	f.configHash = xxhash.Sum64(configHash)
-	f.nonces[place] = nonce | 1
+	f.nonces[place] = nonce | 1 // mutant:identity-Found
 	// No log holds entry 1, so an empty replica always begins with a snapshot,
 	// which tells it who the members are.
 	return Position{Index: 1, Term: 1, founding: f, members: sorted}, nil

@@ -39,7 +39,7 @@ func (mf *messageFilter) accepts(now clock.Instant, msg *pb.PeerMessage, ld *lea
 	case mf.log.isFounding():
 		mf.founder.introduceTo(senderOf(msg)) // the other founders may all have been replaced
 		return false
-	case me.cell != 0 && msg.Cell != me.cell:
+	case me.cell != 0 && msg.Cell != me.cell: // mutant:identity-accepts
 		mf.refusals.refuse(now, msg, differentCells(mf.cfg.Name, me.cell, msg.From, msg.Cell))
 		return false
 	case me.member != 0 && msg.ToId != me.member:

@@ -58,10 +58,10 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	if n.leader.promoteLearners(now) {
 		n.drain(now)
 	}
-	n.leader.watchDisk(now, elapsed)
-	n.leader.watchCommits(now)
+	n.leader.watchDisk(now, elapsed) // mutant:P10-tickLeader
+	n.leader.watchCommits(now)       // mutant:P10-tickLeader-3
 	switch {
-	case n.ticks.overdue(now, n.leader.tracker.supportedUntil(now, n.cfg.quorumTimeout()+n.peers.roundTrip)):
+	case n.ticks.overdue(now, n.leader.tracker.supportedUntil(now, n.cfg.quorumTimeout()+n.peers.roundTrip)): // mutant:P10-tickLeader-2
 		n.stepDown(now, nil, departure{reason: "too few proven replicas answered it", sick: true})
 	case n.leader.commitsStalled(n.leader.stepDownTimeout()):
 		n.stepDown(now, nil, departure{reason: stallReason, sick: true})

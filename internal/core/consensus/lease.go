@@ -71,7 +71,7 @@ func (n *Node) Mastership(now clock.Instant) Mastership {
 
 // serving reports whether this is the cell's master: see Mastership. A nil leader is not.
 func (ld *leader) serving(now clock.Instant) bool {
-	return ld != nil && now >= ld.lease.from && ld.handover == nil
+	return ld != nil && now >= ld.lease.from && ld.handover == nil // mutant:L1-serving
 }
 
 // A lease is the master lease of one term.
@@ -107,9 +107,9 @@ func (l *lease) oldestWait(now clock.Instant) time.Duration {
 // that entry waits only so long, so nothing before it may earn more.
 func (l *lease) declare(length time.Duration) {
 	l.declared, l.latest.leaseEnd = length, l.latest.at.Add(length)
-	l.until = min(l.until, l.latest.leaseEnd)
+	l.until = min(l.until, l.latest.leaseEnd) // mutant:L1-declare
 	for i := range l.proposed {
-		l.proposed[i].leaseEnd = min(l.proposed[i].leaseEnd, l.latest.leaseEnd)
+		l.proposed[i].leaseEnd = min(l.proposed[i].leaseEnd, l.latest.leaseEnd) // mutant:L1-declare-2
 	}
 	l.proposed[len(l.proposed)-1] = l.latest
 }
@@ -117,7 +117,7 @@ func (l *lease) declare(length time.Duration) {
 // begin takes the length that the term has inherited, once its first entry is applied.
 func (l *lease) begin(now, from clock.Instant, inherited, least time.Duration) {
 	l.from, l.declared = from, inherited
-	l.wanted, l.fitAt = max(inherited, least), now.Add(fitEvery)
+	l.wanted, l.fitAt = max(inherited, least), now.Add(fitEvery) // mutant:P10-begin
 	for i, p := range l.proposed {
 		l.proposed[i].leaseEnd = p.at.Add(inherited)
 	}
@@ -128,7 +128,7 @@ func (l *lease) begin(now, from clock.Instant, inherited, least time.Duration) {
 func (l *lease) extend(now clock.Instant, least time.Duration) {
 	p := l.proposed[0]
 	l.proposed = l.proposed[1:]
-	l.until = max(l.until, p.leaseEnd)
+	l.until = max(l.until, p.leaseEnd) // mutant:L1-extend
 	if took := max(now.Sub(p.at), 1); l.quickest == 0 || took < l.quickest {
 		l.quickest = took
 	}
@@ -142,7 +142,7 @@ func (l *lease) extend(now clock.Instant, least time.Duration) {
 // before. An entry last came from another replica, or this one started, at received.
 func (ld *leader) extendLease(now clock.Instant, before Position, received clock.Instant) {
 	if before.Term != ld.term {
-		from := received.Add(clock.PlusDrift(before.lease.length))
+		from := received.Add(clock.PlusDrift(before.lease.length)) // mutant:L1-extendLease
 		if ld.predecessor.released {
 			from = 0
 		}

@@ -50,7 +50,7 @@ func (p Plan) limitFor(founders int) (limit, error) {
 	switch {
 	case p.GrowTo != 0 && (p.GrowTo < founders || p.GrowTo >= maxMembers):
 		return 0, fmt.Errorf("a cell of %d cannot grow to %d: choose a size from %d to %d", founders, p.GrowTo, founders, maxMembers-1)
-	case p.RequireProof:
+	case p.RequireProof: // mutant:limit-limitFor
 		return unlimited, nil
 	}
 	return limitOfSize(max(founders, p.GrowTo)), nil
@@ -76,7 +76,7 @@ func (p Position) grownToAfter() int {
 // checkRoomForMember returns an error if one more member would take the cell past its limit.
 func (p Position) checkRoomForMember() error {
 	most := p.limit().maxVoters()
-	if len(p.members) < most {
+	if len(p.members) < most { // mutant:limit-checkRoomForMember
 		return nil
 	}
 	return fmt.Errorf("this cell has %d members, and may never have more, or old disks could lose its writes: finish the last replacement with 'bastion member remove' first; "+

@@ -83,7 +83,7 @@ func (l *raftLog) updateElectorate() {
 	if l.installing != nil {
 		at = *l.installing
 	}
-	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, limit: at.limit()}
+	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, limit: at.limit()} // mutant:limit-updateElectorate
 	for _, e := range l.tail.between(at.Index, l.tail.last()) {
 		var err error
 		if changesMembers(e) {
@@ -141,7 +141,7 @@ func (l *raftLog) handOut(e *raftpb.Entry) {
 	if changesMembers(e) {
 		l.membersAt = at.Index
 	}
-	l.out.Committed = append(l.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, Altered: verify(e), members: at.members})
+	l.out.Committed = append(l.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, Altered: verify(e), members: at.members}) // mutant:V4-handOut
 }
 
 // finishInstall moves the position to that of the snapshot, which is now on the disk.

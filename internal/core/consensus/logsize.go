@@ -53,7 +53,7 @@ func (c logLimits) fitDisk(bytes, divisor int) int {
 	if c.diskBytes == 0 {
 		return bytes
 	}
-	return min(bytes, c.diskBytes/divisor)
+	return min(bytes, c.diskBytes/divisor) // mutant:B2-fitDisk
 }
 
 // LimitLog says how many bytes the disk and the memory can spare for the log. It may be called at any time.

@@ -37,7 +37,7 @@ func checkAppend(m *raftpb.Message) error {
 	if m.GetIndex() == 0 || m.Entries[len(m.Entries)-1].GetTerm() > m.GetTerm() {
 		return errors.New("log entries are out of range")
 	}
-	return cmp.Or(verify(m.Entries...), checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries))
+	return cmp.Or(verify(m.Entries...), checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries)) // mutant:V4-checkAppend
 }
 
 func toRaft(msg *pb.PeerMessage) *raftpb.Message {

@@ -152,7 +152,7 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 		return // it was overtaken by the resignation, and would call off our campaign
 	}
 	if msg.Repeated {
-		if msg.Term == n.self.term && msg.Term == known.term && n.leader == nil {
+		if msg.Term == n.self.term && msg.Term == known.term && n.leader == nil { // mutant:P10-handleAppend
 			n.follower.heardFromMaster(now, msg)
 		}
 		return
@@ -176,7 +176,7 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 		}
 	}
 	beat := msg.Kind == pb.PeerMessage_HEARTBEAT
-	if beat && (msg.ToRun != n.self.run || msg.Commit > n.log.tail.last()) {
+	if beat && (msg.ToRun != n.self.run || msg.Commit > n.log.tail.last()) { // mutant:rejoin-handleAppend
 		// A heartbeat's commit index rests on what the master thinks we hold,
 		// which it may have learned before we lost it.
 		m.Commit = nil

@@ -189,7 +189,7 @@ func (h *peerHealth) checkMaster(now clock.Instant, name string) {
 		h.slowMaster.suspicion = 0
 		return
 	}
-	h.slowMaster.weigh(now, *h.cfg, name, h.self.term, toMaster.delay(now), others)
+	h.slowMaster.weigh(now, *h.cfg, name, h.self.term, toMaster.delay(now), others) // mutant:P10-checkMaster
 }
 
 // isSlow reports whether a replica is much slower to answer than a majority without it, or does not answer at all.

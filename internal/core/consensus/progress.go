@@ -55,11 +55,11 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 		f.runInfo, f.echo = runInfoOf(msg), msg.Round
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
-		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
+		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle // mutant:P10-update
 		f.inDoubt, f.reported, f.reportedAt = msg.InDoubt, true, now
 		f.narrow = msg.Narrow
-		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
-		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter) // a release that does not say cannot be waited for
+		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches // mutant:P10-update-2
+		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter)                                                 // a release that does not say cannot be waited for
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)
@@ -174,12 +174,12 @@ func (t *progressTracker) isHeldByQuorum(index uint64) bool {
 		return absent
 	}
 	confirmed := func(m Member) support {
-		if f := t.followers[m.Name]; f != nil && f.echo < t.round {
+		if f := t.followers[m.Name]; f != nil && f.echo < t.round { // mutant:rejoin-isHeldByQuorum
 			return absent
 		}
 		return t.weighCopy(m, index)
 	}
-	return !slices.ContainsFunc(t.log.electorate.memberships, func(members membership) bool {
+	return !slices.ContainsFunc(t.log.electorate.memberships, func(members membership) bool { // mutant:identity-isHeldByQuorum
 		return !members.quorum(t.log.electorate.limit, sureOnly) && !members.quorum(t.log.electorate.limit, confirmed)
 	})
 }
@@ -207,10 +207,10 @@ func (t *progressTracker) weighRun(m Member) support {
 	switch {
 	case !latest.admittedBy(last):
 		return absent
-	case last.index <= t.log.commit:
+	case last.index <= t.log.commit: // mutant:rejoin-weighRun
 		return sure
 	}
-	return t.log.electorate.weighVote(m, latest)
+	return t.log.electorate.weighVote(m, latest) // mutant:identity-weighRun
 }
 
 // latestRun returns the latest run of m that the master has met, which may be

@@ -75,7 +75,7 @@ const (
 
 // quorum reports whether the members' support suffices in every membership.
 func (e electorate) quorum(weigh func(Member) support) bool {
-	for _, members := range e.memberships {
+	for _, members := range e.memberships { // mutant:identity-quorum
 		if !members.quorum(e.limit, weigh) {
 			return false
 		}
@@ -94,15 +94,15 @@ func (ms membership) quorum(l limit, weigh func(Member) support) bool {
 			count[weigh(m)]++
 		}
 	}
-	return count[sure] >= ms.majority() || l.allowsDoubt(ms) && count[absent] == 0 && count[sure]+count[doubtful] >= ms.majority()
+	return count[sure] >= ms.majority() || l.allowsDoubt(ms) && count[absent] == 0 && count[sure]+count[doubtful] >= ms.majority() // mutant:rejoin-quorum
 }
 
 // weighVote returns the worth of a vote from a run of m.
 func (e electorate) weighVote(m Member, voter runInfo) support {
 	switch {
-	case voter.provenBy(e.admissions[m.ID]), voter.state == vouched && !e.admitsAnotherSince(m, voter.proof):
+	case voter.provenBy(e.admissions[m.ID]), voter.state == vouched && !e.admitsAnotherSince(m, voter.proof): // mutant:identity-weighVote
 		return sure
-	case voter.state == stranded, e.isSuspect(voter.listed):
+	case voter.state == stranded, e.isSuspect(voter.listed): // mutant:witness-weighVote
 		return absent
 	case voter.state == lost:
 		return excused
@@ -115,7 +115,7 @@ func (e electorate) weighVote(m Member, voter runInfo) support {
 // that was started later.
 func (e electorate) admitsAnotherSince(m Member, vouchedAt admission) bool {
 	supersedes := func(a admission) bool { return a.run != vouchedAt.run && a.isAfter(vouchedAt) }
-	return supersedes(e.admissions[m.ID]) || slices.ContainsFunc(e.replaced[m.ID], supersedes)
+	return supersedes(e.admissions[m.ID]) || slices.ContainsFunc(e.replaced[m.ID], supersedes) // mutant:identity-admitsAnotherSince
 }
 
 // isSuspect reports whether the electorate is too small to be believed by a run
@@ -125,5 +125,5 @@ func (e electorate) admitsAnotherSince(m Member, vouchedAt admission) bool {
 // grow. The disks of its small past do not record its limit, so we go by the list.
 func (e electorate) isSuspect(listed []string) bool {
 	allowedFor := (len(listed) - 1) / 2
-	return allowedFor > int(e.limit) && e.size()/2+1 <= allowedFor
+	return allowedFor > int(e.limit) && e.size()/2+1 <= allowedFor // mutant:identity-isSuspect
 }

@@ -31,7 +31,7 @@ func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 	if err := n.log.position.checkRoomForMember(); err != nil {
 		return err
 	}
-	members = append(slices.Clone(members), Member{Name: name, Addr: addr, ID: n.rand.Uint64() | 1, Learner: true})
+	members = append(slices.Clone(members), Member{Name: name, Addr: addr, ID: n.rand.Uint64() | 1, Learner: true}) // mutant:identity-AddMember
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	return n.proposeMembers(now, members)
 }

@@ -55,7 +55,7 @@ func (r *rejoin) isProven() bool {
 // the master of our term, which may be ourselves, has committed that far.
 func (r *rejoin) proveIfAdmitted(commit uint64) {
 	last := r.log.electorate.admissions[r.self.identity.member]
-	if last.run != r.self.run || last.index > commit || last == r.proving {
+	if last.run != r.self.run || last.index > commit || last == r.proving { // mutant:rejoin-proveIfAdmitted
 		return
 	}
 	r.proving = last
@@ -86,11 +86,11 @@ func (r *rejoin) inherit(disk Disk) {
 		return
 	}
 	last, ok := disk.Witness.start(disk)
-	if !ok || r.self.state == lost || r.self.state == stranded || r.suspectsOwnMembership() {
+	if !ok || r.self.state == lost || r.self.state == stranded || r.suspectsOwnMembership() { // mutant:witness-inherit
 		disk.Witness.Void()
 		return
 	}
-	last.run, last.proof.run = r.self.run, r.self.run
+	last.run, last.proof.run = r.self.run, r.self.run // mutant:witness-inherit-2
 	r.self.runInfo, r.catchUp = last, catchUp{pending: true}
 	r.out.notice("proven: the witness shows that the disk is as the last process left it")
 }

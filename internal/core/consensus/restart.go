@@ -52,7 +52,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 		return nil, fmt.Errorf("cannot read the log (%w): run the version that wrote it, or empty this replica's disk", err)
 	}
 	n := newNode(&cfg, disk.Position, now)
-	if disk.lost() {
+	if disk.lost() { // mutant:rejoin-New
 		n.self.state = lost
 	}
 	if err := n.founder.recallIdentity(disk.Meta); err != nil {
@@ -79,7 +79,7 @@ func newNode(cfg *Config, at Position, now clock.Instant) *Node {
 	n.probes = &prober{cfg: cfg, self: n.self, log: n.log, peers: n.peers, out: n.out, narrowUntil: map[string]clock.Instant{}}
 	n.follower = &follower{
 		cfg: cfg, rand: n.rand, self: n.self, log: n.log, peers: n.peers, out: n.out,
-		received: now,
+		received: now, // mutant:L1-newNode
 		timer:    electionTimer{detector: newDetector(now, cfg.ElectionTimeout/4, cfg.ElectionTimeout)},
 	}
 	n.refusals = &refusals{self: n.self, follower: n.follower, out: n.out, byName: map[string]refusal{}}

@@ -36,7 +36,7 @@ func (n *Node) KeepVotersOdd(on bool) { n.self.keepsVotersOdd = on }
 // is in doubt or stuck could not stand in for the sound voter that it might replace.
 func (ld *leader) readyLearners(now clock.Instant) (names []string) {
 	for _, m := range ld.log.position.members {
-		if f := ld.tracker.followers[m.Name]; m.Learner && f != nil && f.state == proven && f.isFit() && ld.tracker.keepsUp(now, f) {
+		if f := ld.tracker.followers[m.Name]; m.Learner && f != nil && f.state == proven && f.isFit() && ld.tracker.keepsUp(now, f) { // mutant:rejoin-readyLearners
 			names = append(names, m.Name)
 		}
 	}
@@ -47,7 +47,7 @@ func (ld *leader) readyLearners(now clock.Instant) (names []string) {
 func (ld *leader) learnersToPromote(now clock.Instant) []string {
 	count := 1
 	if ld.self.keepsVotersOdd && ld.log.position.members.hasOddVoters() {
-		count = 2
+		count = 2 // mutant:odd-voters-learnersToPromote
 	}
 	ready := ld.readyLearners(now)
 	if len(ready) < count {
@@ -65,7 +65,7 @@ func (ld *leader) membersAfterRemoval(now clock.Instant, names []string) (member
 		return nil, fmt.Errorf("%q are not one or two different members of the cell; 'bastion status' lists its members", names)
 	case !ld.self.keepsVotersOdd && len(names) > 1:
 		return nil, errors.New("until the cell's version is raised, members are removed one at a time")
-	case !ld.self.keepsVotersOdd, rest.hasOddVoters(), rest.voters() == members.voters():
+	case !ld.self.keepsVotersOdd, rest.hasOddVoters(), rest.voters() == members.voters(): // mutant:odd-voters-membersAfterRemoval
 		return rest, nil
 	case len(rest) == rest.voters() && rest.voters() == ld.log.position.founding.founders():
 		return rest, nil

@@ -76,7 +76,7 @@ func logStateOf(d Disk) logState {
 
 func (s logState) digest() uint64 {
 	var b [5 * 8]byte
-	for i, field := range [...]uint64{s.term, s.vote, s.meta, s.lastIndex, s.lastTerm} {
+	for i, field := range [...]uint64{s.term, s.vote, s.meta, s.lastIndex, s.lastTerm} { // mutant:witness-digest
 		binary.LittleEndian.PutUint64(b[8*i:], field)
 	}
 	return xxhash.Sum64(b[:])
@@ -149,7 +149,7 @@ func (w *Witness) Begin(write Write) {
 // expect adds the present state to those in which the log may be found. To leave
 // one out is safe: a crash that left the log so would only cost the proof.
 func (w *Witness) expect() {
-	if n := w.stateCount(); n < maxStates {
+	if n := w.stateCount(); n < maxStates { // mutant:witness-expect
 		w.memory.Store(statesAt+n, w.log.digest())
 		w.memory.Store(stateCountAt, uint64(n+1))
 	}
@@ -158,7 +158,7 @@ func (w *Witness) expect() {
 // Synced says that every Write that has begun is durable. From now on a log in any earlier state is one that was rolled back.
 func (w *Witness) Synced() {
 	w.memory.Store(statesAt, w.log.digest())
-	w.memory.Store(stateCountAt, 1)
+	w.memory.Store(stateCountAt, 1) // mutant:witness-Synced
 	if w.proof == nil {
 		return
 	}
@@ -191,4 +191,4 @@ func (w *Witness) HasProof() bool { return w.memory.Load(currentProofAt) != 0 }
 
 // Void erases the proof. Call it when a write or a sync has failed: the kernel may
 // go on showing what it could not write, so the next run could not trust what it read.
-func (w *Witness) Void() { w.memory.Store(currentProofAt, 0) }
+func (w *Witness) Void() { w.memory.Store(currentProofAt, 0) } // mutant:witness-Void

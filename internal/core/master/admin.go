@@ -29,7 +29,7 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	}
 	wasBulk := up.IsBulk()
 	up.Calls = slices.DeleteFunc(up.Calls, func(call *pb.Call) bool {
-		refused := needsAdministrator(call.Request) || isAdmin(call.Session)
+		refused := needsAdministrator(call.Request) || isAdmin(call.Session) // mutant:revocation-RefuseAdministrators
 		if refused {
 			caller{l, call.Client, call.Request.GetId()}.fail(errAdminByProxy)
 		}

@@ -170,7 +170,7 @@ func (a *admission) admitOpen(ch *change) *pb.Error {
 
 // replaceWithRefusal has a change refused through the log, so that no copy of it takes effect later (P8, Q2).
 func replaceWithRefusal(c *pb.Command, refusal *pb.Error) {
-	c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal
+	c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal // mutant:F3-replaceWithRefusal
 }
 
 // commandWeight returns what a command is charged, before any invalidation.

@@ -154,7 +154,7 @@ func (b *batcher) addRemoval(r removal) {
 
 // addWait declares that changes to a name have long been waiting for cachers (F5).
 func (b *batcher) addWait(w longWait) {
-	if b.version < waitLeftVersion && state.IsRevocation(w.name) {
+	if b.version < waitLeftVersion && state.IsRevocation(w.name) { // mutant:F5-addWait
 		return
 	}
 	batch := &b.reserve(len(w.name)).batch
@@ -240,7 +240,7 @@ func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) 
 
 // offer encodes a proposal, and reports whether the log took it.
 func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
-	b.screenClaims(p)
+	b.screenClaims(p) // mutant:Q2-offer
 	p.batch.Version, p.batch.AddedInterests, p.batch.Cap = b.version, interestsOf(p.reads), nil
 	if b.version >= state.CapVersion && len(p.batch.Commands) > 0 {
 		p.batch.Cap = b.cap
@@ -249,7 +249,7 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	if p.batch.Audit != nil && b.version >= state.MemberCapsVersion && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
 		p.batch.MemberCaps = b.memberCaps.Proto()
 	}
-	p.batch.DropUnknown() // or every follower would halt (V2)
+	p.batch.DropUnknown() // or every follower would halt (V2) // mutant:V2-offer
 	p.encoded = p.batch.SizeVT()
 	b.encoding = slices.Grow(b.encoding[:0], p.encoded)[:p.encoded]
 	pb.EncodeInto(b.encoding, &p.batch)

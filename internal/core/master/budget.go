@@ -47,7 +47,7 @@ func newCPUBudget() cpuBudget {
 
 // allows reports whether a principal may do so much now.
 func (b *cpuBudget) allows(now clock.Instant, principal string, n int) bool {
-	return b.turn.Fits(principal, n) && b.paidAt[principal] <= now.Add(maxTimeOwed)
+	return b.turn.Fits(principal, n) && b.paidAt[principal] <= now.Add(maxTimeOwed) // mutant:B3-allows
 }
 
 func (b *cpuBudget) charge(now clock.Instant, principal string, n int) {

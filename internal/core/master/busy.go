@@ -40,7 +40,7 @@ const (
 	// A watcher that gets no leave to cache asks again at once.
 	uncachedAnswerFrames = 2
 	// A name's watchers are put off by no more than this for each of them, so that few do not pay for another name's many (P11).
-	maxLagPerWatcher = 5 * time.Millisecond
+	maxLagPerWatcher = 5 * time.Millisecond // mutant:C9-busy
 )
 
 // A changeHistory is what is remembered of a name that has cachers and has lately changed.

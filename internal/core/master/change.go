@@ -84,7 +84,7 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 // must ask again, and then the state will decide between the two.
 func (ch *change) takeDuplicate(from caller, c *pb.Change) {
 	first := ch.command.Change
-	if c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() {
+	if c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() { // mutant:F3-takeDuplicate
 		from.fail(errOverloaded)
 		return
 	}
@@ -100,7 +100,7 @@ func (m *Master) accept(ch *change) {
 // invalidate clears the names that a change touches from every cache, and only
 // then lets it be proposed (C2).
 func (m *Master) invalidate(ch *change, touches []string) {
-	if len(touches) > 0 && m.state.WritesBlocked() { // R1
+	if len(touches) > 0 && m.state.WritesBlocked() { // R1 // mutant:R1-invalidate
 		m.restore.hold(ch)
 		return
 	}
@@ -118,7 +118,7 @@ func (m *Master) invalidate(ch *change, touches []string) {
 func (m *Master) proceed(r *ready) {
 	for _, slow := range r.slow {
 		m.diag.noteSlow(m.now, slow)
-		m.dropInterestsWithoutRight(slow)
+		m.dropInterestsWithoutRight(slow) // mutant:A1-proceed
 	}
 	for _, ch := range r.changes {
 		m.enqueue(ch)

@@ -94,6 +94,6 @@ func (a *commandsAhead) add(c *pb.Command) {
 // after these commands, and yet find its node absent. Only a node that exists can be
 // claimed, so a rival matters only if the node is also deleted, which its lock outlives.
 func (a *commandsAhead) mayThwart(sess *state.Session, claim *pb.Acquire) bool {
-	mayLoseToRival := !claim.Wait && a.claimed[claim.Path] && a.deleted[claim.Path]
+	mayLoseToRival := !claim.Wait && a.claimed[claim.Path] && a.deleted[claim.Path] // mutant:Q2-mayThwart
 	return mayLoseToRival || a.evicted[sess.ID] || !sess.HasRoomForClaims(a.claims[sess.Token]+1)
 }

@@ -51,13 +51,13 @@ func (e *expiry) graceEnd(sess *state.Session, leaseEnd clock.Instant) clock.Ins
 // judge returns what one contact has earned.
 func (e *expiry) judge(now clock.Instant, sess *state.Session, c contact) (v verdict) {
 	latest := e.graceEnd(sess, c.leaseEnd)
-	if c.streak == nil {
-		v.grace = min(e.unlistedGrace, latest)
+	if c.streak == nil { // mutant:handover-judge
+		v.grace = min(e.unlistedGrace, latest) // mutant:handover-judge-2
 	}
 	switch heardAt := e.heardAt(c.streak); {
 	case heardAt >= c.leaseEnd:
 	case e.streaks.isBroken(now, heardAt):
-		v.grace = latest
+		v.grace = latest // mutant:contact-judge
 	default:
 		v.undecided = true
 	}
@@ -100,9 +100,9 @@ func (e *expiry) endContact(now clock.Instant, sess *state.Session, lease *sessi
 func (t *sessionTable) noteContact(now clock.Instant, sess *state.Session, via *heartbeatStreak, stamp int64, newest bool) {
 	switch lease := t.of(sess); {
 	case via != lease.streak:
-		t.expiry.endContact(now, sess, lease, stamp)
-	case lease.earlier == nil || now.Sub(lease.earlier.until) < t.grantedLength(sess):
-	case newest, lease.earlier.stamp >= pb.GatewayOrigin && time.Duration(stamp-lease.earlier.stamp) >= t.grantedLength(sess):
+		t.expiry.endContact(now, sess, lease, stamp) // mutant:contact-noteContact
+	case lease.earlier == nil || now.Sub(lease.earlier.until) < t.grantedLength(sess): // mutant:contact-noteContact-2
+	case newest, lease.earlier.stamp >= pb.GatewayOrigin && time.Duration(stamp-lease.earlier.stamp) >= t.grantedLength(sess): // mutant:contact-noteContact-3
 		lease.earlier = nil
 	}
 }

@@ -115,7 +115,7 @@ func (d *lockDelays) queueEnded(now clock.Instant, queue *stepQueue) {
 		}
 		d.running.DeleteMin()
 		if grant := first.end.EndDelay; grant != nil {
-			d.over[grant.Number] = true
+			d.over[grant.Number] = true // mutant:handover-queueEnded
 		}
 		queue.push(first.owner, &change{command: first.end})
 	}

@@ -91,15 +91,15 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *sessio
 	d.grace = max(d.grace, earned.grace)
 	wait := max(d.lease, e.suspendedUntil)
 	if earned.undecided {
-		wait = max(wait, now+1) // for the proxy's next answer
+		wait = max(wait, now+1) // for the proxy's next answer // mutant:contact-deadlines
 	}
-	d.expire = max(d.grace, min(wait, d.latest))
+	d.expire = max(d.grace, min(wait, d.latest)) // mutant:contact-deadlines-2
 	return d
 }
 
 // leaseLength returns the length of the session leases that earlier masters may have granted.
 func (e *expiry) leaseLength(sess *state.Session) time.Duration {
-	return cmp.Or(sess.Lease, e.inheritedLease)
+	return cmp.Or(sess.Lease, e.inheritedLease) // mutant:own-lease-leaseLength
 }
 
 // leaseEnd returns when every lease that any master has granted the session will have ended.
@@ -133,7 +133,7 @@ func (e *expiry) endSweep() { e.counted, e.counting = e.counting, graceCount{} }
 
 // lagged suspends expiry for a while, if KeepAlives may have gone unread for long (L5).
 func (t *sessionTable) lagged(now clock.Instant, gap time.Duration) {
-	if gap > stall {
+	if gap > stall { // mutant:L5-lagged
 		t.expiry.suspendedUntil = max(t.expiry.suspendedUntil, now.Add(min(8*gap, time.Duration(t.granted.Session))))
 	}
 }
@@ -147,7 +147,7 @@ type expiration struct {
 
 // sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
 func (t *sessionTable) sweep(now clock.Instant) (due []expiration) {
-	t.lagged(now, now.Sub(t.sweptAt))
+	t.lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
 	t.sweptAt = now
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
 
@@ -159,7 +159,7 @@ func (t *sessionTable) sweep(now clock.Instant) (due []expiration) {
 		}
 		// The leases lie in order, and nearly always say enough. The sessions are all over the heap.
 		sess, lease := slots[t.sweepSlot], t.leases.at(t.sweepSlot)
-		if sess == nil || lease.expiring || now < lease.sessionUntil || !t.expiry.isDue(now, sess, lease) {
+		if sess == nil || lease.expiring || now < lease.sessionUntil || !t.expiry.isDue(now, sess, lease) { // mutant:L4-sweep
 			continue
 		}
 		lease.expiring = true

@@ -66,7 +66,7 @@ func (q *fanoutQueue) addWatchers(now, startAt clock.Instant, watchers []read) {
 	switch f := (fanout{watchers: watchers, startAt: startAt}); {
 	case len(watchers) == 0:
 	case startAt > now:
-		heap.Push(&q.delayed, f)
+		heap.Push(&q.delayed, f) // mutant:C9-addWatchers
 	default:
 		q.running = append(q.running, f)
 	}

@@ -28,7 +28,7 @@ func (rd *reader) removeInterests(now clock.Instant, r removal) {
 		return
 	}
 	remains := func(f *pb.Forget) bool { return rd.state.Lookup(f.Name).WouldForget(sess, f.Interest) }
-	if r.proposed && !slices.ContainsFunc(r.forgets, remains) {
+	if r.proposed && !slices.ContainsFunc(r.forgets, remains) { // mutant:C1-removeInterests
 		r.caller.reply(&pb.Reply{})
 		return
 	}

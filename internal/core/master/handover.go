@@ -31,7 +31,7 @@ const maxHandedOver = 1024
 // some milliseconds for a million. No renewal that is made afterwards may be sent.
 func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
 	note := m.sessions.handOver(now)
-	note.Delays = m.delays.handOver(now)
+	note.Delays = m.delays.handOver(now) // mutant:handover-HandoverState
 	return note
 }
 
@@ -81,14 +81,14 @@ type candidate struct {
 // isCutOff reports whether a session has a grace period for its last contact, or for an earlier one.
 func (n *handoverWriter) isCutOff(c candidate) bool {
 	e := n.expiry
-	return e.streaks.isBroken(n.now, e.heardAt(c.lease.streak)) || n.now < e.judgeEarlier(n.now, c.session, c.lease.earlier).grace
+	return e.streaks.isBroken(n.now, e.heardAt(c.lease.streak)) || n.now < e.judgeEarlier(n.now, c.session, c.lease.earlier).grace // mutant:handover-isCutOff
 }
 
 func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
 	list := &n.others
 	if lease.listed && lease.cacheUntil == 0 {
 		list = &n.again
-	} else if sess.HasClaims() {
+	} else if sess.HasClaims() { // mutant:handover-offer
 		list = &n.withLocks
 	}
 	if len(*list) < maxHandedOver {
@@ -120,8 +120,8 @@ func (n *handoverWriter) finish() *pb.HandoverState {
 			continue
 		}
 		end := e.deadlines(n.now, c.session, c.lease).lease
-		s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c)}
-		if !s.CutOff && c.lease.streak != nil && c.lease.earlier == nil { // or else it may be behind any
+		s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c)} // mutant:handover-finish
+		if !s.CutOff && c.lease.streak != nil && c.lease.earlier == nil {                           // or else it may be behind any // mutant:handover-finish-2
 			s.Proxy = n.proxyNumber(c.lease.streak)
 		}
 		note.Sessions = append(note.Sessions, s)
@@ -140,15 +140,15 @@ func (n *handoverWriter) left(until clock.Instant) int64 { return int64(until.Su
 func (t *sessionTable) inherit(now clock.Instant, note *pb.HandoverState) {
 	e := &t.expiry
 	at := func(left int64) clock.Instant { return now.Add(time.Duration(left)) }
-	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)
-	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended)
+	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)   // mutant:F2-inherit
+	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended) // mutant:handover-inherit-2
 	for _, p := range note.Proxies {
 		c := &heartbeatStreak{proxy: proxyKey{id: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}
 		e.streaks.inherited = append(e.streaks.inherited, c)
 	}
 	e.streaks.current = slices.Clone(e.streaks.inherited)
 
-	for _, s := range note.Sessions {
+	for _, s := range note.Sessions { // mutant:handover-inherit
 		sess := t.state.Sessions.ByID(s.Id)
 		if sess == nil || sess.Ending() {
 			continue

@@ -58,7 +58,7 @@ func brokenBefore(at clock.Instant) *heartbeatStreak {
 // unbroken returns the proxy's unbroken streak, or nil.
 func (t *streakTable) unbroken(now clock.Instant, proxy proxyKey) *heartbeatStreak {
 	for _, c := range t.current {
-		if c.proxy == proxy && !t.isBroken(now, c.heardAt) {
+		if c.proxy == proxy && !t.isBroken(now, c.heardAt) { // mutant:contact-unbroken
 			return c
 		}
 	}
@@ -71,7 +71,7 @@ func (t *streakTable) with(now clock.Instant, proxy proxyKey) *heartbeatStreak {
 	if c := t.unbroken(now, proxy); c != nil {
 		return c
 	}
-	return brokenBefore(now)
+	return brokenBefore(now) // mutant:contact-with
 }
 
 // hear takes a proxy's answer, which is all that can begin a streak.
@@ -94,7 +94,7 @@ func (t *streakTable) receive(now clock.Instant, l *link, up *pb.Uplink) *heartb
 			nameless.proxy = l.proxy() // it is the same proxy, and has not gone silent
 		}
 	}
-	if up.Echo || l.proxyID == 0 {
+	if up.Echo || l.proxyID == 0 { // mutant:contact-receive
 		t.hear(now, l.proxy())
 	}
 	return t.with(now, l.proxy())
@@ -104,7 +104,7 @@ func (t *streakTable) receive(now clock.Instant, l *link, up *pb.Uplink) *heartb
 func (t *streakTable) inheritedHeardAt() clock.Instant {
 	at := clock.Never
 	for _, c := range t.inherited {
-		at = min(at, c.heardAt)
+		at = min(at, c.heardAt) // mutant:handover-inheritedHeardAt
 	}
 	return at
 }

@@ -44,7 +44,7 @@ type pendingAck struct {
 	at           int
 }
 
-func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.scan != nil) }
+func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.scan != nil) } // mutant:C2-open
 
 // size returns the memory that a new invalidation, which may be nil, will hold.
 func (inv *invalidation) size() int {
@@ -151,7 +151,7 @@ func (iv *invalidator) resolve(now clock.Instant, a pendingAck) {
 // advance drops the cachers that are done with, and after the last of them
 // makes the invalidation's changes ready.
 func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
-	if !inv.open() || inv.scan != nil {
+	if !inv.open() || inv.scan != nil { // mutant:C2-advance
 		return
 	}
 	last := inv.cachers[len(inv.cachers)-1]

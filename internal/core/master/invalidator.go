@@ -67,7 +67,7 @@ type pendingWrite struct {
 // blocksCaching reports whether the name, of which w may be nil, is being kept out of caches.
 // From the start of its invalidation until this is false, nobody is given leave to cache it.
 func (w *pendingWrite) blocksCaching() bool {
-	return w != nil && (w.changes > 0 || w.history.busy || w.inherited)
+	return w != nil && (w.changes > 0 || w.history.busy || w.inherited) // mutant:F5-blocksCaching
 }
 
 // A review is when to look again at a pendingWrite that has a history.
@@ -112,17 +112,17 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 			continue
 		}
 		w := iv.pendingWrite(name)
-		if !w.blocksCaching() {
+		if !w.blocksCaching() { // mutant:C9-begin-2
 			w.history.noteChange(now < iv.budget.availableAt())
 			if w.history.busy {
 				iv.stats.BecameBusy++
 			}
-			w.invalidation = iv.start(now, name, clock.Never)
+			w.invalidation = iv.start(now, name, clock.Never) // mutant:C9-begin
 			ch.charge.Grow(w.invalidation.size())
 		}
 		ch.charge.Grow(len(name) + nameOverhead)
 		w.changes++
-		if w.invalidation.open() {
+		if w.invalidation.open() { // mutant:C2-begin
 			w.invalidation.blocked = append(w.invalidation.blocked, ch)
 			ch.blockedBy++
 		}
@@ -148,7 +148,7 @@ func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 // acknowledge takes sessions' word that they have dropped a name.
 func (iv *invalidator) acknowledge(now clock.Instant, acks *pb.Acks) *ready {
 	iv.ready.reset()
-	if acks.Ack.GetEpoch() != iv.epoch {
+	if acks.Ack.GetEpoch() != iv.epoch { // mutant:C7-acknowledge
 		return &iv.ready // C7
 	}
 	for _, token := range acks.Sessions {
@@ -200,7 +200,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 	w.changes--
 	w.inherited, w.redeclared = false, notInLog
 	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
-	hadCachers := w.invalidation != nil && !w.invalidation.message.All
+	hadCachers := w.invalidation != nil && !w.invalidation.message.All // mutant:C9-end
 	if hadCachers && !w.hasHistory && len(iv.reviews) < maxHistories {
 		iv.keepHistory(now, w)
 	}
@@ -210,7 +210,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 		delete(iv.pending, name)
 	}
 	iv.wake(now, w)
-	iv.wakeAbsent(now, name)
+	iv.wakeAbsent(now, name) // mutant:A1-end
 }
 
 func (iv *invalidator) keepHistory(now clock.Instant, w *pendingWrite) {
@@ -227,7 +227,7 @@ func (iv *invalidator) review(now clock.Instant) {
 		if w.changes == 0 && now.Add(reviewEvery) >= quietAt {
 			iv.withdrawWait(w) // in time for the next review
 		}
-		if w.changes > 0 || now < quietAt || w.redeclared != notInLog {
+		if w.changes > 0 || now < quietAt || w.redeclared != notInLog { // mutant:C9-review
 			iv.keepHistory(now, w)
 			continue
 		}
@@ -238,7 +238,7 @@ func (iv *invalidator) review(now clock.Instant) {
 		if w.history.busy {
 			iv.stats.CalmedByQuiet++
 		}
-		w.history.busy, w.inherited = false, false
+		w.history.busy, w.inherited = false, false // mutant:C9-review-2
 		iv.wake(now, w)
 	}
 }
@@ -246,14 +246,14 @@ func (iv *invalidator) review(now clock.Instant) {
 // noteAnswer takes the answer to a read that asked for leave to cache.
 func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool) {
 	if w := iv.pending[name]; w != nil && w.changes == 0 && w.history.noteAnswer(cacheable) {
-		iv.stats.CalmedByReads++
+		iv.stats.CalmedByReads++ // mutant:C9-noteAnswer
 		iv.wake(now, w)
 	}
 }
 
 // wake has a name's watchers looked at again: at once, unless it is still out of caches and fan-outs are over their budget.
 func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
-	if len(w.watchers) == 0 {
+	if len(w.watchers) == 0 { // mutant:C9-wake
 		return
 	}
 	startAt, frames := now, len(w.watchers)
@@ -311,13 +311,13 @@ func (iv *invalidator) resend() {
 // blocker returns the pending write, if any, that keeps a name out of a session's cache: one
 // to the name, or to the session's right to it, which it has by the given list, if any (C3, A2).
 func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingWrite {
-	if w := iv.pending[name]; w.blocksCaching() {
+	if w := iv.pending[name]; w.blocksCaching() { // mutant:C9-blocker
 		return w
 	}
-	if list == "" || iv.pending[list] == nil && iv.inheritedRevocations == 0 {
+	if list == "" || iv.pending[list] == nil && iv.inheritedRevocations == 0 { // mutant:F5-blocker
 		return nil
 	}
-	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)])
+	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)]) // mutant:A2-blocker
 }
 
 // addWatcher keeps a watcher until the next of the changes is applied.

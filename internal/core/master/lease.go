@@ -17,7 +17,7 @@ func (b LeaseBounds) grant(asked time.Duration) time.Duration {
 	if asked == 0 {
 		return 0
 	}
-	return min(max(asked, b.Min), b.Max)
+	return min(max(asked, b.Min), b.Max) // mutant:own-lease-grant
 }
 
 // The sessionTable has all that this master knows of each session, beyond the replicated
@@ -75,10 +75,10 @@ func newSessionTable(now clock.Instant, st *state.State, cfg Config, handover *p
 	want, old := cfg.Leases, st.Leases()
 	t := &sessionTable{
 		state: st, configured: want, bounds: cfg.LeaseBounds, sweptAt: now,
-		inheritedCache: now.Add(time.Duration(old.GetCache())),
+		inheritedCache: now.Add(time.Duration(old.GetCache())), // mutant:L1-newSessionTable
 		expiry: expiry{
 			inheritedID: st.Revision(), inheritedLease: time.Duration(old.GetSession()), masterSince: now,
-			failoverID: st.Revision(), failoverGrace: now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))),
+			failoverID: st.Revision(), failoverGrace: now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))), // mutant:F2-newSessionTable
 			streaks: newStreakTable(cmp.Or(cfg.LeaseBounds.Min, time.Duration(want.Session))),
 		},
 	}
@@ -122,7 +122,7 @@ func (t *sessionTable) shorterLengths(now clock.Instant) *pb.Leases {
 	switch e, want := &t.expiry, t.configured; {
 	case !t.shortened && now >= max(e.masterSince, e.failoverGrace).Add(clock.PlusDrift(e.inheritedLease)):
 		t.shortened = true
-		return &pb.Leases{Session: want.Session, Cache: want.Cache, Grace: max(want.Grace, int64(e.grace))}
+		return &pb.Leases{Session: want.Session, Cache: want.Cache, Grace: max(want.Grace, int64(e.grace))} // mutant:handover-shorterLengths
 	case t.shortened && !t.graceShortened && now >= e.masterSince.Add(clock.PlusDrift(pb.MaxSessionLease+e.grace)):
 		t.graceShortened = true
 		return want
@@ -135,7 +135,7 @@ func (t *sessionTable) adoptLengths() {
 	want, committed := t.configured, t.state.Leases()
 	t.granted = &pb.Leases{
 		Session: min(want.Session, committed.GetSession()),
-		Cache:   min(want.Cache, committed.GetCache()),
+		Cache:   min(want.Cache, committed.GetCache()), // mutant:L1-adoptLengths
 		Grace:   min(want.Grace, committed.GetGrace()),
 	}
 	t.expiry.grace = time.Duration(committed.GetGrace())
@@ -145,10 +145,10 @@ func (t *sessionTable) adoptLengths() {
 func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
 	lease := t.of(sess)
 	until := lease.cacheUntil
-	if sess.ID <= t.expiry.inheritedID && until < t.inheritedCache {
+	if sess.ID <= t.expiry.inheritedID && until < t.inheritedCache { // mutant:F1-cacheUntil
 		// No cache lease outlasts its session lease. Without that bound, frequent handovers
 		// could keep a dead session's expiry waiting for ever for its own cache.
-		until = max(until, min(t.inheritedCache, t.expiry.leaseEnd(sess, lease))) // F1
+		until = max(until, min(t.inheritedCache, t.expiry.leaseEnd(sess, lease))) // F1 // mutant:handover-cacheUntil
 	}
 	return until
 }
@@ -158,7 +158,7 @@ func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
 func (t *sessionTable) extend(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) *pb.Leases {
 	granted := t.granted
 	if own := int64(sess.Lease); own != 0 {
-		granted = &pb.Leases{Session: own, Cache: min(granted.Cache, own), Grace: granted.Grace}
+		granted = &pb.Leases{Session: own, Cache: min(granted.Cache, own), Grace: granted.Grace} // mutant:own-lease-extend
 	}
 	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))
 	lease.cacheUntil = max(lease.cacheUntil, now.Add(time.Duration(granted.Cache)))

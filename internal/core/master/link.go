@@ -37,7 +37,7 @@ type link struct {
 }
 
 func (l *link) proxy() proxyKey {
-	if l.proxyID == 0 {
+	if l.proxyID == 0 { // mutant:contact-proxy
 		return proxyKey{link: l}
 	}
 	return proxyKey{id: l.proxyID}

@@ -91,7 +91,7 @@ func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Co
 	}
 	forbidden := refusal.GetCode() == pb.Code_LIMIT || p.failure.GetCode() == pb.Code_PERMISSION
 	if refusal == nil && len(p.touches) == 0 && c.SizeVT() > largestFailure {
-		refusal = p.failure
+		refusal = p.failure // mutant:Q2-checkLimits
 		cost := time.Duration(c.Change.SizeVT()) * time.Second / noOpBytesPerSecond
 		if p.failure == nil && !a.rates.of(principal).noOpBytes.spend(now, cost, burst) {
 			return nil, errNoOpBytesRate

@@ -82,7 +82,7 @@ func (rd *reader) park(pool *share.Pool, sess *state.Session, r *read) (ok bool)
 
 // parkFirst parks a read of which isFirst is true, and reports whether it had the right and the room.
 func (rd *reader) parkFirst(now clock.Instant, sess *state.Session, r read) bool {
-	return rd.state.Access.MayReadNear(sess, r.Name) &&
+	return rd.state.Access.MayReadNear(sess, r.Name) && // mutant:A1-parkFirst
 		rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
 }
 
@@ -120,7 +120,7 @@ func (rd *reader) read(now clock.Instant, r read) {
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4). Any other read can do without.
 	noNews := r.Wait && found.Version() == r.Known
-	if pending == nil && !rd.state.Access.MayReadNear(sess, r.Name) {
+	if pending == nil && !rd.state.Access.MayReadNear(sess, r.Name) { // mutant:A1-read
 		rd.readWithoutInterest(now, sess, r, found, noNews)
 		return
 	}
@@ -148,7 +148,7 @@ func (rd *reader) read(now clock.Instant, r read) {
 // With no news it waits for the next change. With news it waits only if fan-outs are over their budget, and only once.
 func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r read, pending *pendingWrite, noNews bool) bool {
 	until := now
-	if !noNews && !r.held {
+	if !noNews && !r.held { // mutant:C9-holdWatcher
 		until = rd.invalidator.chargeLateWatcher(now, pending)
 	}
 	if !noNews && until <= now || !rd.park(rd.admission.pools.reads, sess, &r) {
@@ -170,13 +170,13 @@ func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r read, pe
 // It returns the pending write, if any, that keeps the answer out of the session's cache (C3, A2).
 func (rd *reader) permitRead(sess *state.Session, name string, found state.Lookup) (*pendingWrite, *pb.Error) {
 	list, err := rd.state.Access.PermitRead(sess, found)
-	return rd.invalidator.blocker(sess, name, list), err
+	return rd.invalidator.blocker(sess, name, list), err // mutant:A1-permitRead
 }
 
 // mayCache is the one place where leave to cache is given, to a session that has the right to read.
 func mayCache(sess *state.Session, interest uint64, found state.Lookup, pending *pendingWrite) bool {
-	return interest != 0 && found.HasInterest(sess, interest) && // C1
-		pending == nil // C3, A2
+	return interest != 0 && found.HasInterest(sess, interest) && // C1 // mutant:C1-mayCache
+		pending == nil // C3, A2 // mutant:C3-mayCache
 }
 
 // answer sends a proxy no bytes that it or its client has, and each distinct

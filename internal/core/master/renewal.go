@@ -86,12 +86,12 @@ func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, le
 }
 
 func (iv *invalidator) summary() []*pb.Invalidation {
-	return []*pb.Invalidation{{Epoch: iv.epoch, Id: summaryBit | iv.lastID, All: true}}
+	return []*pb.Invalidation{{Epoch: iv.epoch, Id: summaryBit | iv.lastID, All: true}} // mutant:C5-summary
 }
 
 // resolveSummary stops waiting for a session in the invalidations that a summary stood for.
 func (iv *invalidator) resolveSummary(now clock.Instant, lease *sessionLease, id uint64) {
-	covered, _ := slices.BinarySearchFunc(lease.pendingAcks, id&^summaryBit+1, pendingAck.compare)
+	covered, _ := slices.BinarySearchFunc(lease.pendingAcks, id&^summaryBit+1, pendingAck.compare) // mutant:C5-resolveSummary
 	for _, a := range lease.pendingAcks[:covered] {
 		iv.resolve(now, a)
 	}

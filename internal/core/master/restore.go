@@ -37,14 +37,14 @@ type restoreWait struct {
 func newRestoreWait(since clock.Instant, st *state.State, delays *lockDelays) (w restoreWait) {
 	// A backup from before leases had an upper bound may name longer ones.
 	known := st.Leases()
-	cache := max(pb.MaxCacheLease, time.Duration(known.GetCache()))
-	session := max(pb.MaxSessionLease, time.Duration(known.GetSession()))
+	cache := max(pb.MaxCacheLease, time.Duration(known.GetCache()))       // mutant:R1-newRestoreWait-2
+	session := max(pb.MaxSessionLease, time.Duration(known.GetSession())) // mutant:R1-newRestoreWait-3
 	if st.WritesBlocked() {
 		w.writesAt = delays.add(since, cache, stepOwner{}, &pb.Command{UnblockWrites: true})
 	}
 	if st.LocksBlocked() {
 		w.locksAt = delays.add(since, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{UnblockLocks: true})
-		w.ephemeralAt = since.Add(clock.PlusDrift(session))
+		w.ephemeralAt = since.Add(clock.PlusDrift(session)) // mutant:R1-newRestoreWait
 	}
 	return w
 }

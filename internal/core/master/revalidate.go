@@ -29,5 +29,5 @@ func (rd *reader) revalidate(now clock.Instant, from caller, sess *state.Session
 func (rd *reader) stillGood(sess *state.Session, e *pb.Revalidate_Entry) bool {
 	found := rd.state.Lookup(e.Name)
 	pending, err := rd.permitRead(sess, e.Name, found)
-	return err == nil && mayCache(sess, e.Interest, found, pending) && found.Version() == e.Version
+	return err == nil && mayCache(sess, e.Interest, found, pending) && found.Version() == e.Version // mutant:C8-stillGood
 }

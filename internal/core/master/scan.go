@@ -60,7 +60,7 @@ type cacherScan struct {
 // startScan is start for up to so many cachers, who are too many to take at once.
 func (iv *invalidator) startScan(now clock.Instant, name string, expiredBy clock.Instant, most int) *invalidation {
 	inv := iv.newInvalidation(now, name, nil)
-	inv.scan = &cacherScan{iv.state.Interests.ScanCachers(name), expiredBy, most}
+	inv.scan = &cacherScan{iv.state.Interests.ScanCachers(name), expiredBy, most} // mutant:F5-startScan
 	iv.scans.running = append(iv.scans.running, inv)
 	allowance := max(iv.scans.step-iv.scans.registered, 0)
 	iv.scans.registered += allowance
@@ -106,7 +106,7 @@ func (iv *invalidator) continueScans(now clock.Instant) {
 	allowance := iv.scans.step
 	for _, inv := range iv.scans.running {
 		iv.registerSome(now, inv, &allowance)
-		if !inv.scan.left.Done() {
+		if !inv.scan.left.Done() { // mutant:C2-continueScans
 			continue
 		}
 		inv.scan = nil

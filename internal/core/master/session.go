@@ -17,7 +17,7 @@ func (m *Master) open(from caller, o *pb.Open) {
 		return
 	}
 	o.Lease = int64(m.sessions.bounds.grant(time.Duration(o.Lease)))
-	if m.batcher.version < state.OwnLeaseVersion {
+	if m.batcher.version < state.OwnLeaseVersion { // mutant:own-lease-open
 		o.Lease = 0 // the field would halt a replica of an earlier release (V2)
 	}
 	ch := &change{command: &pb.Command{Open: o}, caller: from}
@@ -47,15 +47,15 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 	if pb.Supersedes(stamp, lease.stamp) {
 		lease.route, lease.stamp = from, stamp
 	}
-	if lease.expiring || sess.Evicted || sess.Ending() {
+	if lease.expiring || sess.Evicted || sess.Ending() { // mutant:L4-keepAlive
 		return
 	}
-	m.invalidator.registerEarly(m.now, sess)
+	m.invalidator.registerEarly(m.now, sess) // mutant:C5-keepAlive-2
 	owed := m.invalidator.unacknowledged(m.now, sess, lease)
 	m.diag.stats.Renewals++
 	m.sessions.noteContact(m.now, sess, via, stamp, newest)
 	granted := m.sessions.extend(m.now, sess, lease, via)
-	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own
+	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own // mutant:C5-keepAlive
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed}
 		from.renew(&pb.SessionRenewal{Session: token, Renewal: renewal})
 		return

@@ -67,7 +67,7 @@ func (a *admission) setSpace(now clock.Instant, s Space) {
 	a.space.repairs.prune(now)
 	a.space.others.prune(now)
 	a.space.interests.prune(now)
-	a.memory.fit(s.Cap)
+	a.memory.fit(s.Cap) // mutant:B1-setSpace
 }
 
 // mayMisjudge reports whether a provisional cap is so near that it might refuse a change for which the
@@ -83,7 +83,7 @@ func (s *diskSpace) mayMisjudge(st *state.State, c *pb.Change) bool {
 
 // holdsBack reports whether a change must be sent again, when the disks may have caught up.
 func (s *diskSpace) holdsBack(now clock.Instant, sess *state.Session, c *pb.Change) bool {
-	if !s.Full && (!s.Limited || s.spent < s.allowance/2) {
+	if !s.Full && (!s.Limited || s.spent < s.allowance/2) { // mutant:B2-holdsBack
 		return false
 	}
 	size, needsRoom := c.SizeVT(), state.NeedsSpace(c, sess.Admin())
@@ -98,7 +98,7 @@ func (s *diskSpace) holdsBack(now clock.Instant, sess *state.Session, c *pb.Chan
 	if c.Frees() || c.Quota != nil && sess.Admin() {
 		return !s.repairs.admit(now, sess.Principal(), size)
 	}
-	return !s.others.admit(now, sess.Principal(), size)
+	return !s.others.admit(now, sess.Principal(), size) // mutant:B2-holdsBack-2
 }
 
 // admitsInterest reports whether there is room to log an interest, and later its removal. Like large

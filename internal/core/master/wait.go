@@ -68,26 +68,26 @@ type WaitHistory struct {
 
 // Observe takes each entry, once it is applied to the state. The batch is nil if it has none.
 func (w *WaitHistory) Observe(now clock.Instant, index, term uint64, b *pb.Batch, st *state.State) {
-	if index != w.index+1 {
+	if index != w.index+1 { // mutant:F5-Observe-4
 		*w = WaitHistory{} // a snapshot may have had the changes
 	}
 	if epoch := st.Epoch(term); epoch != w.epoch {
-		w.epoch, w.previous, w.current = epoch, w.current, map[string]clock.Instant{}
+		w.epoch, w.previous, w.current = epoch, w.current, map[string]clock.Instant{} // mutant:F5-Observe-5
 	}
-	if w.restoredBy == 0 && st.LocksBlocked() {
-		w.restoredBy = now
+	if w.restoredBy == 0 && st.LocksBlocked() { // mutant:R1-Observe
+		w.restoredBy = now // mutant:R1-Observe-2
 	}
 	w.index = index
 	for i, name := range b.GetWaiting() {
 		switch left := cmp.Or(leftOfWait(b, i), time.Duration(st.Leases().GetCache())); {
-		case left == withdrawn:
+		case left == withdrawn: // mutant:F5-Observe-2
 			delete(w.current, name)
 		case b.Epoch == w.epoch && len(w.current) < maxWaits:
-			w.current[name] = now.Add(left)
+			w.current[name] = now.Add(left) // mutant:F5-Observe
 		}
 	}
 	for _, c := range b.GetCommands() {
-		for _, name := range c.Invalidated {
+		for _, name := range c.Invalidated { // mutant:F5-Observe-3
 			delete(w.current, name)
 		}
 	}
@@ -119,9 +119,9 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 			iv.inheritedRevocations++
 		}
 		w.invalidation = iv.start(now, name, waits[name])
-		if version >= waitLeftVersion {
+		if version >= waitLeftVersion { // mutant:F5-inherit-2
 			w.redeclared = inLog
-			declare = append(declare, longWait{name, restOf(now, waits[name])})
+			declare = append(declare, longWait{name, restOf(now, waits[name])}) // mutant:F5-inherit
 		}
 		if w.invalidation != nil {
 			w.invalidation.inheritedUntil = waits[name]
@@ -133,7 +133,7 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 }
 
 // restOf returns what is left of a wait, as it is declared: zero would mean a whole cache lease.
-func restOf(now, until clock.Instant) time.Duration { return max(until.Sub(now), 1) }
+func restOf(now, until clock.Instant) time.Duration { return max(until.Sub(now), 1) } // mutant:F5-restOf
 
 // withdrawWait has the log told that an inherited name, whose change has not come again, is about to be let into caches.
 func (iv *invalidator) withdrawWait(w *pendingWrite) {
@@ -158,12 +158,12 @@ func (iv *invalidator) noteWithdrawals(b *pb.Batch) {
 
 // declareWait has the log told of an invalidation that has grown old or was inherited, if only the log can end its pending write.
 func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
-	if inv.declared || len(inv.blocked) == 0 {
+	if inv.declared || len(inv.blocked) == 0 { // mutant:F5-declareWait-2
 		return
 	}
 	wait := longWait{name: inv.message.Name}
 	if inv.inheritedUntil != 0 {
-		wait.left = restOf(now, inv.inheritedUntil)
+		wait.left = restOf(now, inv.inheritedUntil) // mutant:F5-declareWait
 	} else if now.Sub(inv.began) < time.Duration(iv.sessions.granted.Cache)/declareAfter {
 		return
 	}

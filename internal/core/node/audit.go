@@ -36,7 +36,7 @@ import (
 // audit tells the others what we made of the audit in an entry.
 func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
 	digest := &pb.PeerDigest{
-		Index: e.Index, Hash: n.state.Audit(a), Copied: n.audits.copied,
+		Index: e.Index, Hash: n.state.Audit(a), Copied: n.audits.copied, // mutant:V4-audit
 		Program: n.audits.program, Space: n.spaces.report(n.consensus.LogRoom()),
 	}
 	n.broadcast(digest)
@@ -107,7 +107,7 @@ func (as *auditor) evaluate(a *auditRecord) error {
 		return fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a)
 	case rival.originals >= majority:
 		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that run another release (%v)", ErrDisputed, a.own.Index, a)
-	case largest+unheard < majority:
+	case largest+unheard < majority: // mutant:V4-evaluate
 		return as.haltCell(a.own.Index, a.String())
 	case rival.weight() >= max(ours.weight(), 1):
 		as.raiseDoubt(a)
@@ -134,10 +134,10 @@ func (as *auditor) digestToRepeat(now clock.Instant) *pb.PeerDigest {
 	}
 	as.repeatAt = now.Add(pb.Heartbeat)
 	if as.noMajority != nil {
-		return as.noMajority
+		return as.noMajority // mutant:V4-digestToRepeat
 	}
 	if a := as.nextToRepeat(); a != nil {
-		return a.own
+		return a.own // mutant:V4-digestToRepeat-2
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ type auditRecord struct {
 
 func newAuditor(name string, program *pb.Program, resignAfter time.Duration, marks Marks) auditor {
 	return auditor{
-		name: name, program: program, resignAfter: resignAfter, copied: marks.Copied, oldDoubt: marks.Doubt,
+		name: name, program: program, resignAfter: resignAfter, copied: marks.Copied, oldDoubt: marks.Doubt, // mutant:V4-newAuditor
 		records: map[uint64]*auditRecord{}, doubts: map[uint64]*auditRecord{}, lastSession: noSession,
 	}
 }
@@ -110,7 +110,7 @@ func (as *auditor) doubtError() error {
 func (as *auditor) nextToRepeat() *auditRecord {
 	differed := slices.Collect(maps.Keys(as.doubts))
 	for index, a := range as.records {
-		if a.counted {
+		if a.counted { // mutant:V4-nextToRepeat
 			differed = append(differed, index)
 		}
 	}
@@ -136,7 +136,7 @@ func (as *auditor) forget() {
 func (as *auditor) programAfter(index uint64, replica consensus.Member) *pb.Program {
 	for _, i := range slices.Backward(slices.Sorted(maps.Keys(as.records))) {
 		a := as.records[i]
-		if d := a.digests[keyOf(replica)]; i > index && d != nil && a.own != nil {
+		if d := a.digests[keyOf(replica)]; i > index && d != nil && a.own != nil { // mutant:V1-programAfter
 			if d.Hash != a.own.Hash {
 				return nil
 			}
@@ -180,7 +180,7 @@ func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, largest, 
 		s.holders++
 		if !d.Copied {
 			s.originals++
-			s.runsOurProgram = s.runsOurProgram || proto.Equal(d.Program, ourProgram)
+			s.runsOurProgram = s.runsOurProgram || proto.Equal(d.Program, ourProgram) // mutant:V4-sides
 		}
 		byHash[d.Hash], largest = s, max(largest, s.holders)
 		if d.Hash != a.own.Hash && s.originals >= rival.originals {

@@ -74,7 +74,7 @@ func (as *auditor) confirm(a *auditRecord) {
 		run.firstIndex, run.from = a.own.Index, latest
 	}
 	run.next = latest.audits + 1
-	if latest.passes > run.from.passes+1 && latest.sessionPasses > run.from.sessionPasses+1 {
+	if latest.passes > run.from.passes+1 && latest.sessionPasses > run.from.sessionPasses+1 { // mutant:V4-confirm
 		as.endMarksBefore(run.firstIndex)
 		run.firstIndex = 0 // a doubt that this run was too early to end needs a run of its own
 	}

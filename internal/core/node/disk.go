@@ -20,7 +20,7 @@ func (n *Node) Written(now clock.Instant, w consensus.Write) {
 // save hands over the state's changes together with the position that they
 // bring it to, so that no crash can part an entry from its effects.
 func (n *Node) save(now clock.Instant) {
-	if n.halted != nil {
+	if n.halted != nil { // mutant:V2-save
 		return // the position may be past entries that were not applied
 	}
 	if n.incoming != nil || n.saves.saving {
@@ -68,7 +68,7 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at conse
 // sendSnapshot lets no copy be made of a state that is in doubt. The copy would not know of
 // the doubt, and it might take the place of the last state that is right (V4).
 func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {
-	if n.audits.inDoubt() || n.halted != nil {
+	if n.audits.inDoubt() || n.halted != nil { // mutant:V4-sendSnapshot
 		n.consensus.SnapshotSent(now, s.Header.To, false)
 		return
 	}

@@ -86,7 +86,7 @@ func (fs *fetcher) tick(now clock.Instant) {
 
 // resignReason says why to resign if the store does not answer. Consensus sees only a disk that will not write.
 func (fs *fetcher) resignReason() string {
-	if len(fs.reading) == 0 || fs.reading[0].waited < fs.timeout {
+	if len(fs.reading) == 0 || fs.reading[0].waited < fs.timeout { // mutant:P10-resignReason
 		return ""
 	}
 	return "a read of its store is stuck"

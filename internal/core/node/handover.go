@@ -30,12 +30,12 @@ type commitHistory struct {
 
 // observe notes that an entry has been applied.
 func (h *commitHistory) observe(now clock.Instant, index uint64) {
-	if index <= h.replayed {
+	if index <= h.replayed { // mutant:handover-observe-2
 		return
 	}
 	gap := now.Sub(h.last)
 	h.steady += min(gap, gapCredit)
-	if h.last == 0 || gap > longGap {
+	if h.last == 0 || gap > longGap { // mutant:handover-observe
 		h.steady = 0
 	}
 	h.last = now

@@ -14,7 +14,7 @@ import (
 // and its state is not in doubt. Whether its own lease holds at the moment matters
 // only to when its answers leave.
 
-func (n *Node) serving(now clock.Instant) bool { return n.isMaster(now) && !n.audits.inDoubt() }
+func (n *Node) serving(now clock.Instant) bool { return n.isMaster(now) && !n.audits.inDoubt() } // mutant:V4-serving
 
 func (n *Node) isMaster(now clock.Instant) bool {
 	m := n.consensus.Mastership(now)
@@ -30,12 +30,12 @@ func (n *Node) sendAnswers(now clock.Instant) (more bool) {
 	if !n.serving(now) {
 		return false
 	}
-	more = n.master.Flush(func(to master.LinkID, batch *pb.Downlink) { n.outbox.put(now, to, batch) })
+	more = n.master.Flush(func(to master.LinkID, batch *pb.Downlink) { n.outbox.put(now, to, batch) }) // mutant:L1-sendAnswers
 	if len(n.outbox.held) == 0 {
 		return more
 	}
 	n.consensus.EnsureLease(now, n.outbox.newest)
-	n.master.Lagged(now, n.outbox.wait(now)) // a client cannot renew again until it has had its answer
+	n.master.Lagged(now, n.outbox.wait(now)) // a client cannot renew again until it has had its answer // mutant:L5-sendAnswers
 	n.outbox.release(n.consensus.Mastership(now).Until, n.out.ToProxy)
 	return more
 }
@@ -47,7 +47,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 		return
 	}
 	cfg := master.Config{
-		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession, Budget: n.cfg.Budget,
+		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession, Budget: n.cfg.Budget, // mutant:V4-becomeMaster
 		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory,
 	}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)

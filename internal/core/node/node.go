@@ -209,7 +209,7 @@ func (n *Node) propose(now clock.Instant) {
 		return n.consensus.Propose(now, data)
 	}
 	if n.audits.inDoubt() {
-		n.master.ProposeAudit(now, appendToLog)
+		n.master.ProposeAudit(now, appendToLog) // mutant:V4-propose
 		return
 	}
 	if n.ticked {
@@ -233,7 +233,7 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 			n.apply(now, e)
 		}
 	}
-	n.consensus.KeepVotersOdd(n.state.VersionToPropose() >= oddVotersVersion)
+	n.consensus.KeepVotersOdd(n.state.VersionToPropose() >= oddVotersVersion) // mutant:odd-voters-handleReady
 	for _, s := range rd.Snapshots {
 		n.sendSnapshot(now, s)
 	}

@@ -39,7 +39,7 @@ func (o *outbox) put(now clock.Instant, to master.LinkID, batch *pb.Downlink) {
 // release sends the batches that were made before the lease's end, in order.
 func (o *outbox) release(leaseEnd clock.Instant, send func(master.LinkID, *pb.Downlink)) {
 	covered := 0
-	for ; covered < len(o.held) && o.held[covered].madeAt < leaseEnd; covered++ {
+	for ; covered < len(o.held) && o.held[covered].madeAt < leaseEnd; covered++ { // mutant:L1-release
 		send(o.held[covered].to, o.held[covered].batch)
 		o.bytes -= o.held[covered].size
 	}

@@ -190,7 +190,7 @@ func reachedBy(n int, figures []uint64) int {
 		return noLimit
 	}
 	slices.Sort(figures)
-	return int(min(figures[max(len(figures)-n, 0)], noLimit))
+	return int(min(figures[max(len(figures)-n, 0)], noLimit)) // mutant:B1-reachedBy
 }
 
 // forgetAllBut drops the figures of replicas that are no longer members.

@@ -36,9 +36,9 @@ func (as *auditor) checkSupport(members []consensus.Member, r *pb.RaiseVersion) 
 	for _, m := range members {
 		program := as.programAfter(r.After, m)
 		switch {
-		case program == nil:
+		case program == nil: // mutant:V1-checkSupport-2
 			silent = append(silent, m.Name)
-		case !supported(program).Has(r.Version):
+		case !supported(program).Has(r.Version): // mutant:V1-checkSupport
 			return fmt.Errorf("%s supports cell version %v, not %d; upgrade it, or remove it from the cell", m.Name, supported(program), r.Version)
 		}
 	}

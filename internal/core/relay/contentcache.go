@@ -29,7 +29,7 @@ type content struct {
 }
 
 // isWholeRead reports whether a read, which may be nil, asks for all that a name has.
-func isWholeRead(r *pb.Read) bool { return r != nil && !r.StatOnly && r.After == "" }
+func isWholeRead(r *pb.Read) bool { return r != nil && !r.StatOnly && r.After == "" } // mutant:edits-isWholeRead
 
 // get returns the last answer that would do for a read, or nil.
 func (s *contentCache) get(r *pb.Read) *pb.Answer {
@@ -83,7 +83,7 @@ func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
 // client knows, if the read accepts that and they are at hand. Otherwise it returns the reply as it is.
 func (s *contentCache) shorten(r *pb.Read, reply *pb.Reply) *pb.Reply {
 	a := reply.GetAnswer()
-	if len(a.GetEntries()) == 0 || !isWholeRead(r) || !r.AcceptsEdits {
+	if len(a.GetEntries()) == 0 || !isWholeRead(r) || !r.AcceptsEdits { // mutant:edits-shorten
 		return reply
 	}
 	c := s.find(r.Name)

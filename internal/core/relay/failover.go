@@ -74,7 +74,7 @@ func (r *Relay) resend(master string, epoch uint64) {
 	}
 	for _, id := range r.clients.ids() {
 		c := r.clients.byID[id]
-		r.uplink.requeue(r.now, c, r.clients.isCurrent(c))
+		r.uplink.requeue(r.now, c, r.clients.isCurrent(c)) // mutant:handover-resend
 	}
 	r.sendKeepAlives()
 }

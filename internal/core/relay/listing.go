@@ -51,16 +51,16 @@ func (h *listingHistory) extend(last, next *pb.Answer) {
 
 // between returns the edits from one version to a later answer, or nil if it does not have them all.
 func (h *listingHistory) between(from uint64, to *pb.Answer) (edits []*pb.ListingEdit) {
-	first := slices.IndexFunc(h.steps, func(s listingStep) bool { return s.from == from })
+	first := slices.IndexFunc(h.steps, func(s listingStep) bool { return s.from == from }) // mutant:edits-between
 	if first < 0 {
 		return nil
 	}
 	for _, step := range h.steps[first:] {
-		if step.to == to.Version {
+		if step.to == to.Version { // mutant:edits-between-2
 			return append(edits, step.edits...)
 		}
 		for _, e := range step.edits {
-			edits = append(edits, withoutRemoved(e, to.Entries))
+			edits = append(edits, withoutRemoved(e, to.Entries)) // mutant:edits-between-3
 		}
 	}
 	return nil

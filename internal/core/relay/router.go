@@ -187,7 +187,7 @@ func (r *Router) pingRoute(rt *route, isMaster bool) {
 	}
 	rt.countRound(isMaster)
 	r.countMissedRound(rt)
-	if !rt.isRacing() {
+	if !rt.isRacing() { // mutant:P10-pingRoute
 		return
 	}
 	for i := range r.routes {

@@ -78,7 +78,7 @@ func classOf(request *pb.Request) int {
 
 // shared reports whether several principals are calling. Those at other proxies count, since they wait in the same queue at the master.
 func (u *uplink) shared(now clock.Instant) bool {
-	return now < u.sharedUntil || u.callers.Several(now)
+	return now < u.sharedUntil || u.callers.Several(now) // mutant:B3-shared
 }
 
 func (u *uplink) noteCaller(now clock.Instant, c *client) {

@@ -110,7 +110,7 @@ func (c *cache) keep(e *entry, a *Answer, generation, lastID uint64) {
 // remember stores an answer that may not be cached, and leaves the entry invalid. The next read can then
 // say which version it has, and is spared its bytes.
 func (c *cache) remember(e *entry, a *Answer, lastID uint64) {
-	if c.valid(e) {
+	if c.valid(e) { // mutant:C9-remember
 		return
 	}
 	e.maybeChanged = true
@@ -187,7 +187,7 @@ func (c *cache) drop(e *entry, lastID uint64) {
 	c.all[e.index] = c.all[last]
 	c.all[e.index].index = e.index
 	c.all = slices.Delete(c.all, last, last+1)
-	delete(c.byName, e.name)
+	delete(c.byName, e.name) // mutant:L4-drop
 	c.freeBytes += e.size
 	c.forgets.add(e.name, lastID)
 }

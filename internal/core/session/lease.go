@@ -72,9 +72,9 @@ func (l *lease) accepts(r *pb.Renewal) bool {
 func (l *lease) extend(r *pb.Renewal) {
 	// Count from the send: we cannot know how long the answer travelled (L2).
 	sentAt := clock.Instant(r.KeepAlive)
-	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))
-	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
-	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
+	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))       // mutant:L2-extend
+	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session)))) // mutant:L2-extend-2
+	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))       // mutant:L3-extend
 	l.granted, l.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval(l.now.Sub(sentAt))
 	// A deadline in the past would be taken for a late timer.
 	l.renewAt = min(l.renewAt, max(l.lastKeepAlive.Add(l.renewEvery), l.now))

@@ -54,14 +54,14 @@ func (s *Session) Holding(now clock.Instant, c *Claim) error {
 	if c.released {
 		return ErrReleased
 	}
-	return s.Err(now)
+	return s.Err(now) // mutant:L3-Holding
 }
 
 // Release lets go of a claim at whatever stage it is, and calls done when the
 // cell has. It cannot be cancelled: no grant is left behind.
 func (s *Session) Release(now clock.Instant, c *Claim, done func(error)) {
 	s.advance(now)
-	c.released = true // before the cell can grant it to another (L4)
+	c.released = true // before the cell can grant it to another (L4) // mutant:L4-Release
 	if c.await != nil {
 		s.calls.cancel(c.await, ErrReleased)
 	}

@@ -255,7 +255,7 @@ func (m *connMonitor) pingAt() clock.Instant {
 	return after(m.quietUntil, 0)
 }
 
-func (m *connMonitor) leaveAt() clock.Instant {
+func (m *connMonitor) leaveAt() clock.Instant { // mutant:P10-leaveAt
 	if m.cannotOpen || m.garbled {
 		return m.receivedAt
 	}

@@ -39,7 +39,7 @@ func (r *reader) cached(now clock.Instant, name string, statOnly bool) *Answer {
 
 // current returns an entry's answer if it is sure to be current, or nil. The entry may be nil.
 func (r *reader) current(now clock.Instant, e *entry, statOnly bool) *Answer {
-	if e == nil || !r.lease.coversCache(now) || !r.cache.valid(e) { // P5
+	if e == nil || !r.lease.coversCache(now) || !r.cache.valid(e) { // P5 // mutant:L2-current
 		return nil
 	}
 	return e.lastAnswer(statOnly)
@@ -85,9 +85,9 @@ func (r *reader) newRead(e *entry, read *pb.Read, known *Answer, w *window, done
 		switch {
 		case err != nil:
 		case reply.Answer.Cacheable:
-			r.cache.keep(e, a, c.generation, r.calls.lastID)
+			r.cache.keep(e, a, c.generation, r.calls.lastID) // mutant:C4-newRead
 		default:
-			r.cache.remember(e, a, r.calls.lastID)
+			r.cache.remember(e, a, r.calls.lastID) // mutant:C9-newRead
 		}
 		done(a, err)
 	}
@@ -137,7 +137,7 @@ func (r *reader) resume(e *entry, reads []*Call) {
 func (r *reader) invalidate(inv *pb.Invalidation) {
 	r.stats.Invalidations++
 	if inv.All {
-		r.invalidateAll() // A2
+		r.invalidateAll() // A2 // mutant:A2-invalidate
 	} else if e := r.cache.byName[inv.Name]; e != nil {
 		r.cache.invalidate(e)
 		r.pollIfNeeded(e)
@@ -151,7 +151,7 @@ func (r *reader) invalidateAll() {
 	r.cache.invalidateAll()
 	for _, e := range r.cache.all {
 		if !e.watchers.empty() && e.answer != nil {
-			r.revalidations.add(e) // F4
+			r.revalidations.add(e) // F4 // mutant:F4-invalidateAll
 		}
 	}
 }
@@ -166,5 +166,5 @@ func (r *reader) stop(cause error) {
 			r.endWatch(e.watchers.watches[0], cause)
 		}
 	}
-	r.cache = newCache(0, r.cache.rand)
+	r.cache = newCache(0, r.cache.rand) // mutant:L4-stop
 }

@@ -110,8 +110,8 @@ func (r *reader) revalidated(v *revalidation, good bool) {
 		e.maybeChanged = e.maybeChanged || r.lease.state == Safe // jeopardy says nothing of the entry
 		return
 	}
-	r.cache.keep(e, v.answer, v.generation, r.calls.lastID)
-	for _, c := range v.reads {
+	r.cache.keep(e, v.answer, v.generation, r.calls.lastID) // mutant:C8-revalidated
+	for _, c := range v.reads {                             // mutant:C8-revalidated-2
 		if c.request.Read.StatOnly || !v.answer.statOnly {
 			r.calls.finish(c, &pb.Reply{Answer: v.answer.Answer}, nil)
 		}
@@ -124,6 +124,6 @@ func (r *reader) endRevalidation(v *revalidation) {
 	e.pendingReads--
 	r.resume(e, v.reads)
 	if e.revalidation == nil {
-		r.pollIfNeeded(e) // F4
+		r.pollIfNeeded(e) // F4 // mutant:F4-endRevalidation
 	}
 }

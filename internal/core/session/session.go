@@ -146,7 +146,7 @@ func (s *Session) Finished() bool { return s.lease.state >= Expired && !s.closin
 func (s *Session) advance(now clock.Instant) {
 	l := &s.lease
 	l.now = max(l.now, now)
-	if l.state == Safe && l.now >= l.sessionUntil {
+	if l.state == Safe && l.now >= l.sessionUntil { // mutant:L3-advance
 		s.enter(Jeopardy)
 		s.calls.cancelReads(ErrJeopardy)
 	}

@@ -83,10 +83,10 @@ func (s *Session) renew(r *pb.Renewal) {
 	l.extend(r)
 	s.monitor.renewed(l.now, clock.Instant(r.KeepAlive), time.Duration(r.Leases.Session))
 
-	if lapsed {
+	if lapsed { // mutant:C6-renew
 		s.reader.invalidateAll()
 	}
-	for _, inv := range r.Unacknowledged {
+	for _, inv := range r.Unacknowledged { // mutant:C5-renew
 		s.invalidate(inv) // before anything can be read under the new lease (C5)
 	}
 	switch {
@@ -107,7 +107,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 		return false
 	}
 	s.calls.retryIfDue()
-	s.reader.shortenQueuedPolls()
+	s.reader.shortenQueuedPolls() // mutant:F4-Tick
 	if !s.monitor.up {
 		return false
 	}

@@ -73,7 +73,7 @@ func (g *watchGroup) beginPoll() (known *Answer, long bool) {
 // It takes the entry's answer if that is valid, so that the cell must tell us before it changes, or else nil.
 func (g *watchGroup) needsPoll(valid *Answer) bool {
 	return g.poll == nil && slices.ContainsFunc(g.watches, func(w *Watch) bool {
-		covered := w.last != nil && valid != nil && valid.Version == w.last.Version
+		covered := w.last != nil && valid != nil && valid.Version == w.last.Version // mutant:F4-needsPoll
 		return !covered
 	})
 }
@@ -117,7 +117,7 @@ func (r *reader) poll(e *entry) {
 	var c *Call
 	c = r.newRead(e, &pb.Read{Wait: long}, known, window, func(a *Answer, err error) {
 		g := &e.watchers
-		if g.poll != c {
+		if g.poll != c { // mutant:F4-poll
 			return // it was abandoned
 		}
 		g.poll = nil
@@ -129,7 +129,7 @@ func (r *reader) poll(e *entry) {
 	e.watchers.poll = c
 	r.calls.submit(c)
 	if long && c.phase == queued {
-		r.shortenAt = min(r.shortenAt, r.lease.now.Add(maxPollDelay))
+		r.shortenAt = min(r.shortenAt, r.lease.now.Add(maxPollDelay)) // mutant:C9-poll
 	}
 }
 
@@ -183,7 +183,7 @@ func (r *reader) notifyWatches(e *entry, a *Answer, err error) {
 		switch {
 		case w.polled && err != nil:
 			r.endWatch(w, err)
-		case w.polled:
+		case w.polled: // mutant:F4-notifyWatches
 			w.deliver(a)
 		case cached != nil:
 			w.deliver(cached)

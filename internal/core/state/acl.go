@@ -100,21 +100,21 @@ func (d *draft) permit(op *pb.Op, n *node) *pb.Error {
 	case n == nil, op.Kind == pb.Op_DELETE && n.owner == d.session.Token:
 		return nil
 	case op.Kind == pb.Op_SET_ACL:
-		need = toChange
+		need = toChange // mutant:A1-permit-2
 	case op.Kind == pb.Op_CHECK:
 		if op.IfGeneration == nil && op.IfInstance == 0 && op.IfAclGeneration == 0 {
 			return nil // it learns nothing of the node
 		}
 		need = toRead
 	}
-	return d.state.Access.permit(d.session, need, op.Path, n)
+	return d.state.Access.permit(d.session, need, op.Path, n) // mutant:A1-permit
 }
 
 // inherit gives a new node the ACL of its directory, if the session may put it
 // there. The directory of lists starts out the administrators' own, or whoever
 // could write in the root could take any right.
 func (d *draft) inherit(path string, n *node) *pb.Error {
-	if path == pb.ListDir {
+	if path == pb.ListDir { // mutant:A1-inherit
 		return d.state.Access.permit(d.session, toWrite, path, n)
 	}
 	dir, _ := name.Split(path)
@@ -128,7 +128,7 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 		return notFound(op.Path)
 	}
 	n := *old
-	n.acl, n.aclGeneration, n.listing = op.Acl, d.revision, d.revision
+	n.acl, n.aclGeneration, n.listing = op.Acl, d.revision, d.revision // mutant:A2-setACL
 	if sameACL(n.acl, nil) {
 		n.acl = nil
 	}

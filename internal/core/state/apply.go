@@ -44,7 +44,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 		if i%PrefetchBatch == 0 {
 			s.prefetchCommands(b.Commands[i:min(i+PrefetchBatch, len(b.Commands))])
 		}
-		if b.Epoch != s.Epoch(term) {
+		if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
 			outcomes[i].Redo = true // its invalidations were another master's (C2)
 			continue
 		}
@@ -86,9 +86,9 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	if refusal := d.checkCap(s.cap); refusal != nil {
 		d, err = nil, refusal
 	}
-	touches := d.touched()
+	touches := d.touched() // mutant:C2-applyForSession-2
 	for _, name := range touches {
-		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok {
+		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok { // mutant:C2-applyForSession
 			out.Redo, out.Touches = true, touches // somebody may still cache that name (C2)
 			return
 		}
@@ -99,7 +99,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	out.Reply = &pb.Reply{Id: c.Request, Error: err, Fingerprint: c.Change.GetFingerprint()}
 	switch {
 	case c.Refusal != nil:
-		out.Reply.Error = c.Refusal
+		out.Reply.Error = c.Refusal // mutant:Q2-applyForSession
 	case ends(c):
 		s.end(sess, c.Expire, out)
 		return

@@ -39,7 +39,7 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 	h.numbers(uint64(len(s.Access.lists)), uint64(len(s.Accounts.byName)), uint64(len(s.Accounts.quotas)))
 	h.record(cellKey)
 	h.record(quotaKey(pb.Everyone))
-	h.node(name.Root)
+	h.node(name.Root) // mutant:V1-Audit
 
 	h.budget = auditBytes
 	next := s.tree.walk(s.meta.auditCursor, func(path string) bool {

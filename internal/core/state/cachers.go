@@ -52,7 +52,7 @@ func (it *InterestTable) ScanCachers(of string) *CacherScan {
 	limit := len(it.sessions.bySlot)
 	if principal, ok := revokedPrincipal(of); ok {
 		return &CacherScan{sessions: it.sessions, left: fullSlotSet(limit), isCacher: func(sess *Session) bool {
-			return sess.cachesByList() && (principal == pb.Everyone || sess.Principal() == principal)
+			return sess.cachesByList() && (principal == pb.Everyone || sess.Principal() == principal) // mutant:A2-ScanCachers
 		}}
 	}
 	slots, readers := it.topics.bySlot[it.topics.find(of)].sessions, it.access.readers(of)
@@ -101,7 +101,7 @@ func (it *InterestTable) Cachers(of string) iter.Seq[*Session] {
 	readers := it.access.readers(of)
 	return func(yield func(*Session) bool) {
 		for sess := range it.Sessions(of) {
-			if it.access.allows(sess, readers) && !yield(sess) {
+			if it.access.allows(sess, readers) && !yield(sess) { // mutant:A2-Cachers
 				return
 			}
 		}

@@ -144,13 +144,13 @@ func (f *footprints) memory() amounts {
 func (d demand) fits(class nodeClass) bool {
 	over, reserve := d.cell.total+d.added-d.cap, d.cap/reserveDivisor
 	switch {
-	case d.cap == 0 || d.added <= 0 || over <= 0, d.own.total+d.added <= reserve-over:
+	case d.cap == 0 || d.added <= 0 || over <= 0, d.own.total+d.added <= reserve-over: // mutant:B1-fits
 		return true
 	case class == ordinary, class == empty && 3*min(over, d.own.empty+d.added) > reserve-over:
 		return false
 	}
 	taken := min(over, d.cell.ephemeral+d.added)
-	return d.changed.ephemeral <= 0 || min(taken, d.own.ephemeral+d.added) <= reserve-taken
+	return d.changed.ephemeral <= 0 || min(taken, d.own.ephemeral+d.added) <= reserve-taken // mutant:B1-fits-2
 }
 
 // CheckV1Cap returns the error with which a master should refuse a change for want of room, in a cell whose
@@ -235,7 +235,7 @@ func (d *draft) keepWriters() {
 // checkGrowth refuses a draft that changes the footprints by so much, if there is no room for that.
 func (d *draft) checkGrowth(limit Footprint, changed *footprints) *pb.Error {
 	cell, own := &d.state.Accounts.footprints, &d.session.account.footprints
-	added := changed.growth()
+	added := changed.growth() // mutant:B1-checkGrowth
 	disk := demand{limit.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
 	memory := demand{limit.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}
 	if disk.fits(ordinary) && memory.fits(ordinary) {

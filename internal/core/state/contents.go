@@ -91,7 +91,7 @@ func (n *node) spilled() bool    { return n.isExternal() && n.contents == nil }
 
 // markEdit marks the records that an edit changes.
 func (cs *ContentStore) markEdit(e edit) {
-	path, old, n := e.path, e.old, e.next
+	path, old, n := e.path, e.old, e.next // mutant:S1-markEdit
 	if old.isExternal() && old.generation > cs.takenRevision && len(cs.changes.prepared) == 0 {
 		return // both are marked already
 	}

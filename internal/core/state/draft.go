@@ -32,7 +32,7 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	switch {
 	case ends(c):
 		return s.draftEnd(sess), nil
-	case c.Change.Acquire != nil && sess.cancelled.has(c.Request):
+	case c.Change.Acquire != nil && sess.cancelled.has(c.Request): // mutant:F3-draft
 		return nil, errCancelled
 	}
 	ops := s.tree.operations(c.Change)
@@ -87,11 +87,11 @@ func (d *draft) touched() []string {
 		if n.version() != old.version() {
 			names = append(names, path)
 		}
-		if n.listingVersion() != old.listingVersion() {
+		if n.listingVersion() != old.listingVersion() { // mutant:C2-touched
 			names = append(names, name.Listing(path))
 		}
 	}
-	names = append(names, d.revocations()...)
+	names = append(names, d.revocations()...) // mutant:A2-touched
 	slices.Sort(names)
 	return names
 }

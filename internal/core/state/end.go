@@ -103,7 +103,7 @@ func (lt *LockTable) withdrawWaiting(sess *Session, out *Outcome) {
 	}
 	// Newest first, so that no claim of its own is granted as an older one goes.
 	for _, id := range slices.Backward(waiting) {
-		if c := sess.Claim(id); c != nil && !c.Granted() {
+		if c := sess.Claim(id); c != nil && !c.Granted() { // mutant:L4-withdrawWaiting
 			sess.removeClaim(c)
 			lt.withdraw(c, out)
 		}

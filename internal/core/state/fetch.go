@@ -41,7 +41,7 @@ func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {
 
 // fetchedNode returns the file that a Fetch was for, or nil if it has changed since.
 func (cs *ContentStore) fetchedNode(f *Fetch) *node {
-	if n := cs.tree.nodes[f.Path]; n.isExternal() && n.generation == f.generation {
+	if n := cs.tree.nodes[f.Path]; n.isExternal() && n.generation == f.generation { // mutant:S1-fetchedNode
 		return n
 	}
 	return nil
@@ -49,7 +49,7 @@ func (cs *ContentStore) fetchedNode(f *Fetch) *node {
 
 // Verify fails with ErrBadContents if what a Fetch found shows that the store is damaged.
 func (cs *ContentStore) Verify(f *Fetch) error {
-	if n := cs.fetchedNode(f); n != nil && (len(f.Found) != n.size() || xxhash.Sum64(f.Found) != n.checksum) {
+	if n := cs.fetchedNode(f); n != nil && (len(f.Found) != n.size() || xxhash.Sum64(f.Found) != n.checksum) { // mutant:S1-Verify
 		return fmt.Errorf("%w, for %s at generation %d", ErrBadContents, f.Path, n.generation)
 	}
 	return nil

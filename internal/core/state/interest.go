@@ -110,7 +110,7 @@ func (it *InterestTable) gain(in *pb.Interest) {
 	if sess == nil || sess.Ending() {
 		return
 	}
-	if it.add(sess, in.Name, in.Number, it.accounts.CanAddInterest(sess)) {
+	if it.add(sess, in.Name, in.Number, it.accounts.CanAddInterest(sess)) { // mutant:Q1-gain
 		it.log.append(sess.Token, in.Name, in.Number)
 	}
 }
@@ -150,7 +150,7 @@ func (it *InterestTable) lose(in *pb.Interest) {
 	if sess == nil {
 		return
 	}
-	if i, ok := sess.findTopic(it.topics.find(in.Name)); ok && sess.interests[i].number <= in.Number {
+	if i, ok := sess.findTopic(it.topics.find(in.Name)); ok && sess.interests[i].number <= in.Number { // mutant:C1-lose
 		it.drop(sess, i)
 		it.log.append(sess.Token, in.Name, 0)
 	}

@@ -103,7 +103,7 @@ func (d *draft) revocations() []string {
 		}
 	}
 	if size > d.state.meta.stepLimit(maxRevocationBytes) {
-		return everyone
+		return everyone // mutant:A2-revocations
 	}
 	return exact
 }
@@ -114,7 +114,7 @@ func (l *aclList) dropped(next *aclList, limit int) []string {
 	switch {
 	case next.has(pb.Everyone):
 		return nil
-	case l.everyone:
+	case l.everyone: // mutant:A2-dropped
 		return []string{pb.Everyone}
 	}
 	var dropped []string

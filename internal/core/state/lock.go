@@ -123,12 +123,12 @@ func (lt *LockTable) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Seque
 // permitClaim refuses a claim that the session may not make, whoever has the lock. If the
 // node is about to be created it need not exist: the right to create it is the right to write it.
 func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creating bool) *pb.Error {
-	if sess.Evicted {
+	if sess.Evicted { // mutant:L4-permitClaim
 		return ErrEvicted
 	}
 	n := lt.tree.nodes[a.Path]
 	if n != nil {
-		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil {
+		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil { // mutant:A1-permitClaim
 			return err
 		}
 	}
@@ -280,10 +280,10 @@ func (lt *LockTable) promoteAfterUnblock(out *Outcome) {
 // mayBeGranted is false of a waiter that must be turned away when its turn comes:
 // its session is on its way out (L4), or has lost the right to write (A3).
 func (lt *LockTable) mayBeGranted(sess *Session, path string) bool {
-	if lt.meta.boundsWork() && (sess.Evicted || sess.Ending()) {
+	if lt.meta.boundsWork() && (sess.Evicted || sess.Ending()) { // mutant:L4-mayBeGranted
 		return false
 	}
-	return lt.access.permitLock(sess, toWrite, path) == nil
+	return lt.access.permitLock(sess, toWrite, path) == nil // mutant:A3-mayBeGranted
 }
 
 // NextGrantable returns the first path after the given one whose lock a Promote command would grant, or "".
@@ -335,7 +335,7 @@ func (lt *LockTable) holder(seq *pb.Sequencer) *Claim {
 
 // Check rejects a sequencer whose grant no longer stands (P3). None stands once its session has begun to end.
 func (lt *LockTable) Check(seq *pb.Sequencer) *pb.Error {
-	if c := lt.holder(seq); c == nil || c.Delayed || lt.sessions.get(c.Token).Ending() {
+	if c := lt.holder(seq); c == nil || c.Delayed || lt.sessions.get(c.Token).Ending() { // mutant:L4-Check
 		return pb.Errorf(pb.Code_STALE, "sequencer %d for %s is stale", seq.Number, seq.Path)
 	}
 	return nil

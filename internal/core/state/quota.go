@@ -29,7 +29,7 @@ func (at *AccountTable) quotaOf(principal string) *pb.Quota {
 
 // exceeds reports whether adding to what is used would break a limit; 0 is none.
 func exceeds(limit uint64, used, added int) bool {
-	return limit != 0 && added > 0 && uint64(used+added) > limit
+	return limit != 0 && added > 0 && uint64(used+added) > limit // mutant:Q1-exceeds
 }
 
 // OverQuota is the error that names a limit.

@@ -58,7 +58,7 @@ type Session struct {
 // has, or another of the same or a higher number has in its lane, or the session
 // (nil) has ended or is ending. For a command that is still to be done it returns nil. This is P8.
 func (sess *Session) PriorReply(c *pb.Command) *pb.Reply {
-	if sess == nil || sess.Ending() && !ends(c) {
+	if sess == nil || sess.Ending() && !ends(c) { // mutant:L4-PriorReply
 		return &pb.Reply{Id: c.Request, Error: ErrExpired}
 	}
 	if c.Change == nil {
@@ -77,11 +77,11 @@ func (sess *Session) replyInLane(c *pb.Command) *pb.Reply {
 		return nil
 	}
 	switch last := sess.lanes[c.Change.Lane]; {
-	case c.Request == last.Id && c.Change.Fingerprint != last.Fingerprint:
+	case c.Request == last.Id && c.Change.Fingerprint != last.Fingerprint: // mutant:F3-replyInLane-3
 		return &pb.Reply{Id: c.Request, Error: errReused}
-	case c.Request == last.Id:
+	case c.Request == last.Id: // mutant:F3-replyInLane
 		return last
-	case c.Request < last.Id:
+	case c.Request < last.Id: // mutant:F3-replyInLane-2
 		return &pb.Reply{Id: c.Request, Error: errSuperseded}
 	}
 	return nil

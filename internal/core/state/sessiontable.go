@@ -158,7 +158,7 @@ func (st *SessionTable) byKey(rest string) *Session {
 // restore takes a session's own record, given the rest of its key.
 func (st *SessionTable) restore(rest string, r *pb.SessionRecord) {
 	st.add(&Session{
-		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease),
+		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease), // mutant:L4-restore
 		lanes: r.Lanes, cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane},
 	}, r.Principal)
 }

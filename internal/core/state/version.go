@@ -23,7 +23,7 @@ func (s *State) BeginAtLeastAt(cellVersion uint32) { s.meta.raiseVersion(cellVer
 
 // VersionToPropose returns the version for a new master's entries. The first
 // master of a new cell chooses the newest that it supports.
-func (s *State) VersionToPropose() uint32 { return cmp.Or(s.meta.version, version.Cell.Newest) }
+func (s *State) VersionToPropose() uint32 { return cmp.Or(s.meta.version, version.Cell.Newest) } // mutant:V1-VersionToPropose
 
 // DecodeEntry decodes the data of a log entry for Apply. It fails with
 // version.ErrUnsupported unless this program understands all of it (V2).
@@ -32,10 +32,10 @@ func DecodeEntry(data []byte) (*pb.Batch, error) {
 	if err := b.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("%w: it does not decode: %w", version.ErrUnsupported, err)
 	}
-	if err := version.CheckCell(b.Version); err != nil {
+	if err := version.CheckCell(b.Version); err != nil { // mutant:V2-DecodeEntry
 		return nil, err
 	}
-	if b.HasUnknown() {
+	if b.HasUnknown() { // mutant:V2-DecodeEntry-2
 		return nil, errField
 	}
 	for _, c := range b.Commands {
@@ -60,7 +60,7 @@ func decode(r recordValue, value []byte) error {
 	if err := r.UnmarshalVT(value); err != nil {
 		return fmt.Errorf("%w: it does not decode: %w", version.ErrUnsupported, err)
 	}
-	if len(r.ProtoReflect().GetUnknown()) > 0 {
+	if len(r.ProtoReflect().GetUnknown()) > 0 { // mutant:V2-decode
 		return errField
 	}
 	return nil

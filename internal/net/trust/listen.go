@@ -208,7 +208,7 @@ func (b *bundle) verifyCaller(state tls.ConnectionState) error {
 	}
 	dropUnusedCertificates(state.PeerCertificates, state.VerifiedChains)
 	id, err := b.admit(state.VerifiedChains[0])
-	if err == nil && state.DidResume && !mayResume(id) {
+	if err == nil && state.DidResume && !mayResume(id) { // mutant:revocation-verifyCaller
 		return fmt.Errorf("%v: %w", id, errForgedTicket)
 	}
 	return err

@@ -65,7 +65,7 @@ func (s TicketSecret) Encode() []byte {
 // By then no server accepts a ticket that was sealed with any of its keys, and
 // every connection that was resumed with one has been closed.
 func (s TicketSecret) Until(expires time.Time) TicketSecret {
-	return s.through(dayOf(expires) - 1 - ticketDays - resumedDays)
+	return s.through(dayOf(expires) - 1 - ticketDays - resumedDays) // mutant:revocation-Until
 }
 
 // through returns the secret without the keys of the days after last.

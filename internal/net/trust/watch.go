@@ -47,7 +47,7 @@ func (o *openConns) closeInvalid(b *bundle, now time.Time, refusals *RefusalLog)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.conns = slices.DeleteFunc(o.conns, func(c openConn) bool {
-		if c.resumed != nil && now.After(c.resumed.ends) {
+		if c.resumed != nil && now.After(c.resumed.ends) { // mutant:revocation-closeInvalid
 			c.close() // this is routine, and so is not logged
 			return true
 		}
@@ -70,7 +70,7 @@ func (c openConn) checkValid(b *bundle, now time.Time) error {
 		}
 		return nil
 	}
-	if c.resumed != nil && c.resumed.secret != b.secretID {
+	if c.resumed != nil && c.resumed.secret != b.secretID { // mutant:revocation-checkValid
 		return errSecretReplaced
 	}
 	return b.checkValid(c.peer, now)

@@ -36,7 +36,7 @@ func agreeVersion(hello *pb.Hello) *pb.Error {
 	ours := Protocol(hello.Role)
 	theirs := version.Range{Oldest: cmp.Or(hello.OldestVersion, hello.Version), Newest: hello.Version}
 	agreed, ok := ours.Agree(theirs)
-	if !ok {
+	if !ok { // mutant:V3-agreeVersion
 		return pb.Errorf(pb.Code_INVALID, "this end speaks version %v of the %s protocol, not %v; upgrade the older one",
 			ours, strings.ToLower(hello.Role.String()), theirs)
 	}

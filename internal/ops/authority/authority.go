@@ -120,7 +120,7 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	if err != nil {
 		return Issued{}, err
 	}
-	if latest, ok := a.latest(r.Name); ok && !revoked[latest.Serial] {
+	if latest, ok := a.latest(r.Name); ok && !revoked[latest.Serial] { // mutant:revocation-Issue
 		r.inherit(latest)
 	}
 	id, err := trust.NewIdentity(a.Cell(), cmp.Or(r.Role, "client"), r.Name)

@@ -43,7 +43,7 @@ func (g *guardian) enforce() time.Duration {
 		g.keepStopped()
 		return max(recheck, now()-began)
 	}
-	g.watchdog.arm(g.lease.End)
+	g.watchdog.arm(g.lease.End) // mutant:L3-enforce
 	g.keepRunning()
 	return min(g.lease.StopAt-now(), recheck)
 }
@@ -67,7 +67,7 @@ func (g *guardian) keepStopped() {
 	}
 	result := g.job.stop(passes)
 	if g.pause.stopped && result.wasRunning {
-		g.pause.restops++
+		g.pause.restops++ // mutant:L3-keepStopped
 	}
 	switch {
 	case result.hidden != 0:

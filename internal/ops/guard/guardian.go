@@ -142,7 +142,7 @@ func (g *guardian) watch() {
 		case <-time.After(g.enforce()):
 		case o, ok := <-directives:
 			if !ok {
-				g.job.kill()
+				g.job.kill() // mutant:L3-watch
 				return
 			}
 			g.catchUp(o, directives)

@@ -96,7 +96,7 @@ func (h *holder) launch(g group) {
 		joined = noCgroup
 	}
 	h.job.setCgroup(joined)
-	h.mark.put(int(g))
+	h.mark.put(int(g)) // mutant:L3-launch
 	h.job.setMark(h.mark)
 	if h.tty != noTerminal {
 		h.listener = listenForInterrupt(g)

@@ -43,7 +43,7 @@ func newWatchdog(sentry sentryLink) (watchdog, error) {
 // arm sets the timer to a reading of now, in place of any earlier setting.
 func (w watchdog) arm(at time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}
-	w.sentry.setTimer(&setting) // first, so that it does not fire unless ours does
+	w.sentry.setTimer(&setting) // first, so that it does not fire unless ours does // mutant:L3-arm
 	_, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(w.timer), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	if errno != 0 {
 		panic(fmt.Sprintf("guard: cannot set the watchdog: %v", errno))
@@ -104,7 +104,7 @@ func (t *tripwires) add(g group, user int) error {
 	}
 	asUser(user, func() {
 		for _, end := range pipe {
-			err = errors.Join(err, fcntl(end, unix.F_SETSIG, int(unix.SIGKILL)), fcntl(end, unix.F_SETOWN, -int(g)), fcntl(end, unix.F_SETFL, unix.O_ASYNC))
+			err = errors.Join(err, fcntl(end, unix.F_SETSIG, int(unix.SIGKILL)), fcntl(end, unix.F_SETOWN, -int(g)), fcntl(end, unix.F_SETFL, unix.O_ASYNC)) // mutant:L3-add
 		}
 	})
 	if err != nil {

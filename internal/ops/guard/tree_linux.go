@@ -133,7 +133,7 @@ func (t *tree) walkDescendants(reads int, visit visitor) (seen map[int]bool, com
 			if queue[0] == self && t.isOutsider(p) {
 				continue
 			}
-			if visit(p, queue[0]) {
+			if visit(p, queue[0]) { // mutant:L3-walkDescendants
 				queue = append(queue, p)
 			}
 		}
@@ -345,7 +345,7 @@ func (t *tree) resume() (complete bool) {
 		if p.nested {
 			return false
 		}
-		pids = append(pids, p.pid)
+		pids = append(pids, p.pid) // mutant:L3-resume
 		return p.name != guardianName
 	})
 	for _, pid := range slices.Backward(pids) {

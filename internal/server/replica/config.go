@@ -75,7 +75,7 @@ func (c *Config) complete() error {
 		return fmt.Errorf("replica %q is not among the members; add it to the list", c.Name)
 	case c.CacheLease < minCacheLease || c.CacheLease > c.SessionLease:
 		return fmt.Errorf("the cache lease (%v) must be between %v and the session lease (%v)", c.CacheLease, minCacheLease, c.SessionLease)
-	case c.SessionLease > pb.MaxSessionLease:
+	case c.SessionLease > pb.MaxSessionLease: // mutant:R1-complete
 		return fmt.Errorf("the session lease (%v) may be at most %v, which is what a restored cell waits for", c.SessionLease, pb.MaxSessionLease)
 	case c.CacheLease > pb.MaxCacheLease:
 		return fmt.Errorf("the cache lease (%v) may be at most %v, which is what a restored cell waits for", c.CacheLease, pb.MaxCacheLease)
@@ -100,7 +100,7 @@ func (c *Config) complete() error {
 
 func (c *Config) completeLeaseBounds() error {
 	b := &c.LeaseBounds
-	if b.Max > pb.MaxSessionLease {
+	if b.Max > pb.MaxSessionLease { // mutant:own-lease-completeLeaseBounds
 		return fmt.Errorf("the longest session lease (%v) may be at most %v, which is what a restored cell waits for", b.Max, pb.MaxSessionLease)
 	}
 	b.Min = cmp.Or(b.Min, min(pb.DefaultMinSessionLease, c.SessionLease))

@@ -30,7 +30,7 @@ func (e effects) Halted(cause error) {
 // recordedDispute returns the node.ErrDisputed that an earlier run halted with, if any.
 func (d *disk) recordedDispute() (dispute, err error) {
 	why, disputed, err := d.dir.Disputed()
-	if !disputed || err != nil {
+	if !disputed || err != nil { // mutant:V4-recordedDispute
 		return nil, err
 	}
 	dispute = fmt.Errorf("%w%s", node.ErrDisputed, strings.TrimPrefix(why, node.ErrDisputed.Error()))

@@ -139,7 +139,7 @@ func (d *disk) loadState() (storage.Position, *state.State, error) {
 		return at, nil, err
 	}
 	st.Contents.RestoreHashes(hashes.Load())
-	if err := st.Restored(); err != nil {
+	if err := st.Restored(); err != nil { // mutant:S1-loadState
 		return at, nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 	}
 	return at, st, nil

@@ -155,7 +155,7 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 		return fmt.Errorf("%s was %w (format %d; this one reads %d), and has not been changed: "+
 			"run the cell with the program that wrote it, take a backup, and restore that with this program",
 			d.root.path, ErrOlderFormat, label.Format, formatVersion)
-	case !version.Cell.Has(label.Version):
+	case !version.Cell.Has(label.Version): // mutant:V2-checkIdentity
 		return fmt.Errorf("%s has not been changed: %w", d.root.path, version.CheckCell(label.Version))
 	case label.Cell != d.id.Cell:
 		return fmt.Errorf("%w: %s belongs to cell %q, not %q; correct the cell's name or choose another directory",

@@ -19,7 +19,7 @@ const (
 	tempSuffix = ".tmp"
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli) // mutant:V1-file
 
 // A folder is a directory of a file system.
 type folder struct {

@@ -119,7 +119,7 @@ func (f *logFragments) joins(e *raftpb.Entry) (keep uint64, ok bool) {
 		return 0, false
 	}
 	keep = e.GetIndex() - run[0].GetIndex()
-	return keep, !f.gap || keep > 0 && run[keep-1].GetTerm() == e.GetTerm()
+	return keep, !f.gap || keep > 0 && run[keep-1].GetTerm() == e.GetTerm() // mutant:S2-joins
 }
 
 func (f *logFragments) after(index, term uint64) (best []*raftpb.Entry) {

@@ -136,7 +136,7 @@ type retryingFile struct {
 // Write goes on from where a partial write stopped.
 func (f *retryingFile) Write(p []byte) (written int, err error) {
 	err = f.fs.retry(func() error {
-		n, err := f.File.Write(p[written:])
+		n, err := f.File.Write(p[written:]) // mutant:B2-Write
 		written += n
 		return err
 	})

@@ -29,7 +29,7 @@ const (
 func (d *Dir) Quarantine(cause error) error {
 	incoming := d.incoming()
 	err := inOrder(
-		incoming.create,
+		incoming.create, // mutant:S2-quarantine
 		func() error { return incoming.write(causeName, []byte(cause.Error()+"\n")) },
 		incoming.sync,
 	)

@@ -221,7 +221,7 @@ func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes
 	hasOldValues := used.current-live >= slack
 	// Only a third of the disk is set aside for a copy. A larger one may fit now, but not beside the saves that go on meanwhile.
 	if hasOldValues && live <= space.Capacity/3 && db.awaitRoomForCopy(ctx, measure, used.current, live) {
-		db.reclaimer.rewriting.Store(true)
+		db.reclaimer.rewriting.Store(true) // mutant:B2-reclaim
 		defer db.reclaimer.rewriting.Store(false)
 		return madeRoom, db.compactAll(ctx)
 	}

@@ -36,7 +36,7 @@ func (db *database) relocate(ctx context.Context, measure func() Space) (freed b
 	}
 	space := measure()
 	chosen := chooseBlobFiles(files, space.Free/2, space.slack()/2)
-	if len(chosen) == 0 {
+	if len(chosen) == 0 { // mutant:B2-relocate
 		return false, nil
 	}
 	for from := []byte{recordPrefix}; from != nil; {

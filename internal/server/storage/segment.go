@@ -60,8 +60,8 @@ type logSecret uint64
 
 func newLogSecret() logSecret {
 	var b [8]byte
-	_, _ = rand.Read(b[:]) // it never fails
-	return logSecret(le.Uint64(b[:]))
+	_, _ = rand.Read(b[:])            // it never fails
+	return logSecret(le.Uint64(b[:])) // mutant:S2-newLogSecret
 }
 
 // readLogSecret returns the secret of the Log that wrote data as segment id. It

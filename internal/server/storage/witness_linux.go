@@ -108,13 +108,13 @@ func checkPrivateMemory(file *os.File) error {
 		return fmt.Errorf("%s is not in a tmpfs", file.Name())
 	case int(stat.Uid) != os.Geteuid():
 		return fmt.Errorf("%s belongs to another user", file.Name())
-	case stat.Mode&0o022 != 0:
+	case stat.Mode&0o022 != 0: // mutant:witness-checkPrivateMemory
 		return fmt.Errorf("%s can be written by other users", file.Name())
 	}
 	return nil
 }
 
-func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) } // mutant:witness-tryLock
 
 func (w *WitnessFile) lock() error {
 	for range witnessLockTries {
@@ -187,7 +187,7 @@ func (m witnessMark) erase() error {
 	case m.isInSight():
 	case err != nil:
 		return err
-	case tree != m.Tree:
+	case tree != m.Tree: // mutant:witness-erase
 		return errors.New("it is in a tmpfs that this process cannot see")
 	}
 	err := EraseWitness(path)
@@ -254,7 +254,7 @@ func (w *WitnessFile) attach(dataPath string, words int) error {
 		return err
 	}
 	if !bytes.Equal(w.mapping[:witnessLabelSize], label) {
-		clear(w.mapping) // first, so that the right label is never found over the wrong words
+		clear(w.mapping) // first, so that the right label is never found over the wrong words // mutant:witness-attach
 		copy(w.mapping, label)
 	}
 	w.words = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&w.mapping[witnessLabelSize])), words)
