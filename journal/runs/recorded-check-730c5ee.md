@@ -32,4 +32,4 @@ Mixed releases (R33), a voter in doubt on the real programs, `vouch`, full disks
 ## What became of these
 
 Both tests that were offered were taken. The wait in seed 120022 was [traced and fixed](../bugs/master-with-a-wrong-mtu-stayed-for-five-seconds.md) later.
-The vouch that a shrunken cell needs is [a recorded cost](../../docs/upgrading.md#availability) of protecting it from old disks, and [a known issue](../bugs/shrunken-cell-waits-for-a-vouch.md).
+The vouch that a shrunken cell needs is [a recorded cost](../costs-at-b30bd03c.md) of protecting it from old disks, and [a known issue](../bugs/shrunken-cell-waits-for-a-vouch.md).

@@ -1,4 +1,4 @@
-"""Marks a check as expected to fail, because the bug that it shows is still open. Each has an entry under "Known issues" in the README."""
+"""Marks a check as expected to fail, because the bug that it shows is still open. Each has a row in KNOWN_ISSUES.md."""
 
 import unittest
 

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because the bug that it shows is still open.
-// Each such test has an entry under "Known issues" in the README.
+// Each such test has a row in KNOWN_ISSUES.md.
 package knownbug
 
 import "testing"
@@ -12,8 +12,8 @@ import "testing"
 func Expect(t testing.TB, check func() error) {
 	t.Helper()
 	if err := check(); err != nil {
-		t.Logf("expected failure (see \"Known issues\" in the README): %v", err)
+		t.Logf("expected failure (see KNOWN_ISSUES.md): %v", err)
 		return
 	}
-	t.Error("this test is expected to fail, but it passed: if the bug is fixed, make it an ordinary test and remove its entry from \"Known issues\" in the README")
+	t.Error("this test is expected to fail, but it passed: if the bug is fixed, make it an ordinary test and remove its entry from KNOWN_ISSUES.md")
 }
