@@ -94,12 +94,13 @@ type Hello struct {
 	Replica       string     `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
 	Session       uint64     `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
 	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
-	Principal      *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
-	CellId         uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // tells apart cells of one name; zero if not yet known
-	TunnelTo       string     `protobuf:"bytes,40,opt,name=tunnel_to,json=tunnelTo,proto3" json:"tunnel_to,omitempty"`                    // with TUNNEL: the master's name
-	TakesFragments bool       `protobuf:"varint,41,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // with PROXY: see Downlink.fragment
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Principal       *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
+	CellId          uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                             // tells apart cells of one name; zero if not yet known
+	TunnelTo        string     `protobuf:"bytes,40,opt,name=tunnel_to,json=tunnelTo,proto3" json:"tunnel_to,omitempty"`                         // with TUNNEL: the master's name
+	TakesFragments  bool       `protobuf:"varint,41,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"`      // with PROXY: see Downlink.fragment
+	WantsAllProxies bool       `protobuf:"varint,60,opt,name=wants_all_proxies,json=wantsAllProxies,proto3" json:"wants_all_proxies,omitempty"` // see Welcome.live_proxies
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -202,6 +203,13 @@ func (x *Hello) GetTakesFragments() bool {
 	return false
 }
 
+func (x *Hello) GetWantsAllProxies() bool {
+	if x != nil {
+		return x.WantsAllProxies
+	}
+	return false
+}
+
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Error    *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -216,8 +224,14 @@ type Welcome struct {
 	NoMaster       bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"`                      // it is in touch with no master
 	CellId         uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // zero if not yet known, and then it can only be asked for status
 	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment and ClientFrame.reply_allowance, or for a proxy Uplink.fragment
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ids of the cells that this one was restored from, oldest first. An address with one of them means this cell too.
+	Ancestors []uint64 `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// For a caller that wants them, to tell whether its addresses are this cell's: the proxies that
+	// are running, and those that this server has known to be. Either may be cut short, which costs only more greetings.
+	LiveProxies   []string `protobuf:"bytes,61,rep,name=live_proxies,json=liveProxies,proto3" json:"live_proxies,omitempty"`
+	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -325,6 +339,27 @@ func (x *Welcome) GetTakesFragments() bool {
 		return x.TakesFragments
 	}
 	return false
+}
+
+func (x *Welcome) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Welcome) GetLiveProxies() []string {
+	if x != nil {
+		return x.LiveProxies
+	}
+	return nil
+}
+
+func (x *Welcome) GetFormerProxies() []string {
+	if x != nil {
+		return x.FormerProxies
+	}
+	return nil
 }
 
 // A Move asks a client to go to another proxy. It should keep its connection
@@ -919,7 +954,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\x9e\x03\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xca\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -931,7 +966,8 @@ const file_frame_proto_rawDesc = "" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12\x1b\n" +
 	"\ttunnel_to\x18( \x01(\tR\btunnelTo\x12'\n" +
-	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\"L\n" +
+	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\x12*\n" +
+	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\"L\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
@@ -940,7 +976,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\xdc\x02\n" +
+	"\x06TUNNEL\x10\x05\"\xc4\x03\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -953,7 +989,10 @@ const file_frame_proto_rawDesc = "" +
 	"\tno_master\x18\b \x01(\bR\x06adrift\x12\x17\n" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12'\n" +
-	"\x0ftakes_fragments\x18( \x01(\bR\x0etakesFragments\"2\n" +
+	"\x0ftakes_fragments\x18( \x01(\bR\x0etakesFragments\x12\x1c\n" +
+	"\tancestors\x18< \x03(\x06R\tancestors\x12!\n" +
+	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
+	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\"2\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +

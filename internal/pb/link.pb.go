@@ -435,6 +435,7 @@ type Report struct {
 	Probe     uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	ProxyList *ProxyList             `protobuf:"bytes,4,opt,name=proxy_list,json=proxyList,proto3" json:"proxy_list,omitempty"` // only now and then
 	CellId    uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`       // zero until the replica belongs to a cell
+	Ancestors []uint64               `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`        // as in Welcome
 	// The master that it is, or is in touch with, if any. A replica that names one answers pings and grants tunnels.
 	Master string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
 	// It is master, and for a second has taken no calls, or sent no answers, whichever proxy they are for.
@@ -506,6 +507,13 @@ func (x *Report) GetCellId() uint64 {
 		return x.CellId
 	}
 	return 0
+}
+
+func (x *Report) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 func (x *Report) GetMaster() string {
@@ -1143,7 +1151,7 @@ const file_link_proto_rawDesc = "" +
 	"\treceiving\x18* \x01(\bR\treceiving\x12\x1a\n" +
 	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
-	"\x06shared\x18< \x01(\bR\x06shared\"\x89\x02\n" +
+	"\x06shared\x18< \x01(\bR\x06shared\"\xa7\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -1151,7 +1159,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"proxy_list\x18\x04 \x01(\v2\x15.bastion.v1.ProxyListR\tproxyList\x12\x17\n" +
 	"\acell_id\x18\n" +
-	" \x01(\x06R\x06cellId\x12\x16\n" +
+	" \x01(\x06R\x06cellId\x12\x1c\n" +
+	"\tancestors\x18< \x03(\x06R\tancestors\x12\x16\n" +
 	"\x06master\x18( \x01(\tR\x06master\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18F \x01(\bR\n" +

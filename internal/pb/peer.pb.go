@@ -1232,7 +1232,8 @@ type PeerPosition struct {
 	Admissions []*PeerAdmission       `protobuf:"bytes,6,rep,name=admissions,proto3" json:"admissions,omitempty"` // in order of member
 	Former     []string               `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`         // no longer written or read
 	// The most voters that the cell has had, if an earlier release let it grow past the limit of its founding.
-	GrownTo       uint32 `protobuf:"varint,8,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
+	GrownTo       uint32   `protobuf:"varint,8,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
+	Ancestors     []uint64 `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"` // as in Welcome
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1322,13 @@ func (x *PeerPosition) GetGrownTo() uint32 {
 		return x.GrownTo
 	}
 	return 0
+}
+
+func (x *PeerPosition) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -1464,7 +1472,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tPeerLease\x12\x14\n" +
 	"\x05nanos\x18\x01 \x01(\x03R\x05nanos\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\bR\breleased\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\xc5\x02\n" +
+	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\xe3\x02\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1477,7 +1485,8 @@ const file_peer_proto_rawDesc = "" +
 	"admissions\x18\x06 \x03(\v2\x19.bastion.v1.PeerAdmissionR\n" +
 	"admissions\x12\x16\n" +
 	"\x06former\x18\a \x03(\tR\x06former\x12\x19\n" +
-	"\bgrown_to\x18\b \x01(\rR\agrownToB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\bgrown_to\x18\b \x01(\rR\agrownTo\x12\x1c\n" +
+	"\tancestors\x18< \x03(\x06R\tancestorsB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

@@ -19,6 +19,7 @@ type Position struct {
 	Index, Term uint64
 
 	founding   founding
+	ancestors  []uint64 // see ancestry.go; never changed in place
 	members    membership
 	grownTo    int // the most voters that an earlier membership had, if that was past the founding's limit; otherwise zero
 	admissions admissions
@@ -34,7 +35,7 @@ func (p Position) Marshal() []byte {
 		return nil
 	}
 	return pb.Encode(&pb.PeerPosition{
-		Index: p.Index, Term: p.Term, Founding: p.founding.proto(),
+		Index: p.Index, Term: p.Term, Founding: p.founding.proto(), Ancestors: p.ancestors,
 		Membership: p.members.proto(), GrownTo: uint32(p.grownTo), Admissions: p.admissions.proto(), Lease: p.lease.proto(),
 	})
 }
@@ -57,7 +58,7 @@ func ParsePosition(b []byte) (Position, error) {
 		return Position{}, fmt.Errorf("malformed log position: %w", err)
 	}
 	at := Position{
-		Index: m.Index, Term: m.Term, founding: foundingFrom(m.Founding),
+		Index: m.Index, Term: m.Term, founding: foundingFrom(m.Founding), ancestors: m.Ancestors,
 		members: members, grownTo: int(min(m.GrownTo, maxMembers)), admissions: admissionsFrom(m.Admissions), lease: lease,
 	}
 	if at.founding.cell() == 0 && (at.Index > 1 || len(at.founding.nonces) != len(members)) {

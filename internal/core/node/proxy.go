@@ -107,6 +107,7 @@ func (n *Node) report(now clock.Instant) {
 	backlogged := n.isBacklogged(now)
 	for _, p := range n.proxies.links {
 		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed, Backlogged: backlogged}
+		report.Ancestors = n.consensus.Ancestors()
 		n.out.ToProxy(p.link, &pb.Downlink{Report: report})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -36,7 +37,12 @@ type Summary struct {
 	Revision    uint64 `json:"revision"`
 	Nodes       int    `json:"nodes"`
 	Bytes       int    `json:"bytes"`
+
+	position string // in the log, as it was marshalled
 }
+
+// Lineage returns the ids of the cells that the backup's was restored from, and then its own. It may be empty.
+func (s Summary) Lineage() []uint64 { return consensus.Lineage([]byte(s.position)) }
 
 // Backup writes a file that holds every change acknowledged before the call.
 // The file appears whole and verified, or not at all, unless it is Standard. Only the wait for the

@@ -57,6 +57,7 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 	if cfg.Plan != (consensus.Plan{}) {
 		st.BeginAtLeastAt(planVersion)
 	}
+	cfg.Ancestors = summary.Lineage()
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
 	return summary, replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {
 		for r := range st.TakeChanges().Records() {
@@ -113,7 +114,7 @@ func sizeOf(f *os.File) int64 {
 
 func load(backup io.Reader) (Summary, *state.State, error) {
 	st := state.New()
-	cell, err := read(backup, st.Restore)
+	from, err := read(backup, st.Restore)
 	if err != nil {
 		return Summary{}, nil, err
 	}
@@ -121,27 +122,34 @@ func load(backup io.Reader) (Summary, *state.State, error) {
 		return Summary{}, nil, fmt.Errorf("%w: %w", storage.ErrBadSnapshot, err)
 	}
 	size := st.Size()
-	return Summary{Cell: cell, Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
+	return Summary{Cell: from.cell, position: string(from.position), Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
 }
 
-// read visits the records of a backup, and returns the name of its cell. It makes no use
-// of the backup's log position, whose encoding may be that of another release.
-func read(backup io.Reader, visit func(key, value []byte) error) (cell string, err error) {
+// An origin is where a backup was taken.
+type origin struct {
+	cell     string
+	position []byte // in the log; its encoding may be that of another release
+}
+
+// read visits the records of a backup.
+func read(backup io.Reader, visit func(key, value []byte) error) (from origin, err error) {
 	in := bufio.NewReaderSize(backup, 1<<20)
 	line, err := in.ReadSlice('\n')
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
-		return "", err
+		return origin{}, err
 	}
-	if _, err := fmt.Sscanf(string(line), headerFormat, &cell, new(uint32)); err != nil || string(line) != header(cell) {
-		return "", fmt.Errorf("%w: it does not begin as a Bastion backup does", storage.ErrBadSnapshot)
+	if _, err := fmt.Sscanf(string(line), headerFormat, &from.cell, new(uint32)); err != nil || string(line) != header(from.cell) {
+		return origin{}, fmt.Errorf("%w: it does not begin as a Bastion backup does", storage.ErrBadSnapshot)
 	}
-	if _, err := storage.ReadSnapshot(in, visit); err != nil {
-		return "", err
+	at, err := storage.ReadSnapshot(in, visit)
+	if err != nil {
+		return origin{}, err
 	}
 	if _, err := in.ReadByte(); err == nil {
-		return "", fmt.Errorf("%w: it goes on after its end", storage.ErrBadSnapshot)
+		return origin{}, fmt.Errorf("%w: it goes on after its end", storage.ErrBadSnapshot)
 	} else if !errors.Is(err, io.EOF) {
-		return "", err
+		return origin{}, err
 	}
-	return cell, nil
+	from.position = at.Data
+	return from, nil
 }

@@ -33,9 +33,11 @@ type Config struct {
 	// has a list of its own that one counts, unless this replica has moved.
 	Members []Member
 	// Plan is used only by Found.
-	Plan   consensus.Plan
-	Dir    string
-	Listen string // by default, this member's address
+	Plan consensus.Plan
+	// Ancestors is used only by FoundWith: the lineage of the backup that is being restored.
+	Ancestors []uint64
+	Dir       string
+	Listen    string // by default, this member's address
 	// WitnessDir is a directory in a tmpfs, for the record that lets a restarted process count at once.
 	// By default it is one in /dev/shm.
 	WitnessDir string

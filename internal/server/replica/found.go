@@ -54,7 +54,8 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 		return err
 	}
 	if err := d.saveFirstState(records, func(contents uint64) (consensus.Position, error) {
-		return cfg.Plan.Found(members, cfg.Name, rand.Uint64(), contents)
+		at, err := cfg.Plan.Found(members, cfg.Name, rand.Uint64(), contents)
+		return at.WithAncestors(cfg.Ancestors), err
 	}); err != nil {
 		return err
 	}

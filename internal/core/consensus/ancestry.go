@@ -1,0 +1,39 @@
+package consensus
+
+// A restored cell is a new cell, with an id of its own. But callers' settings still have the id of
+// the cell that it replaces, so it remembers that id, and those that the old cell remembered.
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxAncestors bounds what every report and greeting carries. The first cell's id is always kept.
+const maxAncestors = 32
+
+// WithAncestors returns the founding position of a cell that is restored from a backup with that lineage.
+func (p Position) WithAncestors(lineage []uint64) Position {
+	p.ancestors = slices.Clone(lineage)
+	if excess := len(lineage) - maxAncestors; excess > 0 {
+		p.ancestors = slices.Delete(p.ancestors, 1, 1+excess)
+	}
+	return p
+}
+
+// Lineage returns the ids of the ancestors of a marshalled position's cell, oldest first, and then its own.
+// It returns none if the position does not say which cell it is of, as after a salvage of a damaged store.
+func Lineage(position []byte) []uint64 {
+	var m pb.PeerPosition
+	if m.UnmarshalVT(position) != nil {
+		return nil
+	}
+	cell := foundingFrom(m.Founding).cell()
+	if cell == 0 {
+		return nil
+	}
+	return append(m.Ancestors, cell)
+}
+
+// Ancestors returns the ids of the cells that this one was restored from, oldest first. The caller must not change them.
+func (n *Node) Ancestors() []uint64 { return n.log.position.ancestors }
