@@ -70,6 +70,12 @@ func (c *Client) SessionLease() (lease time.Duration) {
 	return lease
 }
 
+// SessionGrace returns the length of the grace period that the cell has granted.
+func (c *Client) SessionGrace() (grace time.Duration) {
+	c.driver.step(func(clock.Instant) { grace = c.driver.session.Grace() })
+	return grace
+}
+
 // Done is closed when the session has expired or been closed.
 func (c *Client) Done() <-chan struct{} { return c.driver.done }
 

@@ -19,6 +19,7 @@ type lease struct {
 	graceUntil               clock.Instant
 
 	granted, renewEvery time.Duration // as of the latest renewal
+	grace               time.Duration // likewise
 	renewAt             clock.Instant // of the next KeepAlive
 	lastKeepAlive       clock.Instant
 }
@@ -76,6 +77,7 @@ func (l *lease) extend(r *pb.Renewal) {
 	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session)))) // mutant:L2-extend-2
 	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))       // mutant:L3-extend
 	l.granted, l.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval(l.now.Sub(sentAt))
+	l.grace = time.Duration(r.Leases.Grace)
 	// A deadline in the past would be taken for a late timer.
 	l.renewAt = min(l.renewAt, max(l.lastKeepAlive.Add(l.renewEvery), l.now))
 }

@@ -130,6 +130,9 @@ func (s *Session) Lease(now clock.Instant) (State, clock.Instant) {
 // Granted returns the length of the session lease, as the cell last granted it.
 func (s *Session) Granted() time.Duration { return s.lease.granted }
 
+// Grace returns the length of the grace period that the cell has granted.
+func (s *Session) Grace() time.Duration { return s.lease.grace }
+
 // GraceLeft returns how much longer an open session looks for its cell, if no renewal comes.
 func (s *Session) GraceLeft(now clock.Instant) time.Duration { return s.lease.graceUntil.Sub(now) }
 
