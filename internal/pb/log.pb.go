@@ -617,6 +617,8 @@ type CellRecord struct {
 	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
 	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`          // from cell version 3: the cap of the last entry that had one
 	MemberCaps    []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: those of the last entry that had any
+	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                               // from cell version 4: of the checksums of all logical records; see state/sum.go
+	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                     // from cell version 4: a checksum of the outcomes of all commands since then, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,20 @@ func (x *CellRecord) GetMemberCaps() []*MemberCap {
 		return x.MemberCaps
 	}
 	return nil
+}
+
+func (x *CellRecord) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *CellRecord) GetOutcomes() uint64 {
+	if x != nil {
+		return x.Outcomes
+	}
+	return 0
 }
 
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
@@ -1560,7 +1576,7 @@ const file_log_proto_rawDesc = "" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\xc7\x02\n" +
+	"briefError\"\xf5\x02\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1571,7 +1587,9 @@ const file_log_proto_rawDesc = "" +
 	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\x120\n" +
 	"\blast_cap\x18\x1f \x01(\v2\x15.bastion.v1.FootprintR\alastCap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
-	"memberCaps\"\x89\x03\n" +
+	"memberCaps\x12\x10\n" +
+	"\x03sum\x18P \x01(\x06R\x03sum\x12\x1a\n" +
+	"\boutcomes\x18Q \x01(\x06R\boutcomes\"\x89\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +

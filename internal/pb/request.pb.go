@@ -1983,10 +1983,13 @@ func (x *Inspect) GetPath() string {
 }
 
 type LockInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Holders       []*LockInfo_Claim      `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	Waiters       []*LockInfo_Claim      `protobuf:"bytes,3,rep,name=waiters,proto3" json:"waiters,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The first 10,000 of each. A list has been cut short if it is shorter than its count.
+	Holders       []*LockInfo_Claim `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	Waiters       []*LockInfo_Claim `protobuf:"bytes,3,rep,name=waiters,proto3" json:"waiters,omitempty"`
+	HolderCount   uint32            `protobuf:"varint,4,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	WaiterCount   uint32            `protobuf:"varint,5,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2043,20 @@ func (x *LockInfo) GetWaiters() []*LockInfo_Claim {
 		return x.Waiters
 	}
 	return nil
+}
+
+func (x *LockInfo) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
+func (x *LockInfo) GetWaiterCount() uint32 {
+	if x != nil {
+		return x.WaiterCount
+	}
+	return 0
 }
 
 // A Quota limits a principal or, for "*", each that has none. Zero is no limit.
@@ -2933,13 +2950,15 @@ const file_request_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\x06R\x03tag\"\x1d\n" +
 	"\aInspect\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\"\x83\x02\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\"\xc9\x02\n" +
 	"\bLockInfo\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x124\n" +
 	"\aholders\x18\x02 \x03(\v2\x1a.bastion.v1.LockInfo.ClaimR\aholders\x124\n" +
-	"\awaiters\x18\x03 \x03(\v2\x1a.bastion.v1.LockInfo.ClaimR\awaiters\x1ak\n" +
+	"\awaiters\x18\x03 \x03(\v2\x1a.bastion.v1.LockInfo.ClaimR\awaiters\x12!\n" +
+	"\fholder_count\x18\x04 \x01(\rR\vholderCount\x12!\n" +
+	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\x1ak\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\bR\x06shared\x12\x16\n" +

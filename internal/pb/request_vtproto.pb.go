@@ -1819,6 +1819,16 @@ func (m *LockInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaiterCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaiterCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.HolderCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HolderCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Waiters) > 0 {
 		for iNdEx := len(m.Waiters) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Waiters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3053,6 +3063,12 @@ func (m *LockInfo) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HolderCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HolderCount))
+	}
+	if m.WaiterCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaiterCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7694,6 +7710,44 @@ func (m *LockInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderCount", wireType)
+			}
+			m.HolderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaiterCount", wireType)
+			}
+			m.WaiterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaiterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
