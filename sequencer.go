@@ -46,6 +46,7 @@ func (s Sequencer) message() *pb.Sequencer {
 
 // String returns the form that ParseSequencer reads:
 // path, mode, number, and the cell's tag with a checksum of the whole.
+// It is ASCII whatever the path, so it can be an HTTP header.
 func (s Sequencer) String() string { return s.message().Text() }
 
 // ParseSequencer reads what String wrote. It fails with ErrInvalid if that has

@@ -24,6 +24,7 @@ func TestSequencerCannotBeForged(t *testing.T) {
 
 func FuzzParseSequencer(f *testing.F) {
 	f.Add(bastion.Sequencer{Path: "/a:b", Mode: bastion.ModeShared, Number: 7}.String())
+	f.Add(bastion.Sequencer{Path: "/50% zü+", Number: 7}.String())
 	f.Add(":::")
 	f.Fuzz(func(t *testing.T, text string) {
 		s, err := bastion.ParseSequencer(text)
@@ -31,9 +32,24 @@ func FuzzParseSequencer(f *testing.F) {
 			is(t, err, bastion.ErrInvalid)
 			return
 		}
-		equal(t, s.String(), text)
+		if strings.HasPrefix(text, s.String()[:1]) { // or else it is the unescaped form
+			equal(t, s.String(), text)
+		}
 		for i := range len(text) { // no single flipped bit goes unseen
 			is(t, errOf(bastion.ParseSequencer(text[:i]+string([]byte{text[i] ^ 1})+text[i+1:])), bastion.ErrInvalid)
 		}
 	})
+}
+
+// The Python client's tests have the same texts.
+func TestSequencerBeyondASCIIIsEscaped(t *testing.T) {
+	const escaped, unescaped = "%2F50%25+z%C3%BC%2B~%2F%E6%9D%B1%E4%BA%AC%3Ashared%3A7%3A000000000000000042244167", "/50% zü+~/東京:shared:7:000000000000000042244167"
+	s := bastion.Sequencer{Path: "/50% zü+~/東京", Mode: bastion.ModeShared, Number: 7}
+	longest := bastion.Sequencer{Path: strings.Repeat("/"+strings.Repeat("東", 85), 4), Number: 1<<64 - 1}
+	equal(t, s.String(), escaped)
+	for text, want := range map[string]bastion.Sequencer{escaped: s, unescaped: s, longest.String(): longest} {
+		parsed, err := bastion.ParseSequencer(text)
+		is(t, err, nil)
+		equal(t, parsed, want)
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tallowmere/bastion"
 )
@@ -99,7 +101,11 @@ func (s *markStore) path() string { return filepath.Join(s.dir.Name(), marksFile
 func (s *markStore) sparePath() string { return s.path() + ".next" }
 
 func (s *markStore) encode(m marks) string {
-	text := fmt.Sprintf(marksFormat, m.exclusive, m.latest.String(), s.lock)
+	latest := m.latest.String()
+	if strings.HasPrefix(latest, "%") { // this format holds a path as it is
+		latest, _ = url.QueryUnescape(latest)
+	}
+	text := fmt.Sprintf(marksFormat, m.exclusive, latest, s.lock)
 	return fmt.Sprintf("%s%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 

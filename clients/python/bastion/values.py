@@ -1,6 +1,7 @@
 """What the client returns. All of these are immutable."""
 
 import re
+import urllib.parse
 import zlib
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -79,17 +80,22 @@ class Sequencer:
     _tag: int = field(repr=False)
 
     def __str__(self) -> str:
+        """Return ASCII whatever the path, so that it can be an HTTP header."""
+        return self._unescaped() if self.path.isascii() else urllib.parse.quote_plus(self._unescaped())
+
+    def _unescaped(self) -> str:
         text = f"{self.path}:{'shared' if self.shared else 'exclusive'}:{self.number}:{self._tag:016x}"
         return f"{text}{zlib.crc32(text.encode()):08x}"
 
     @classmethod
     def parse(cls, text: str) -> "Sequencer":
         """Read what str gave. Raise Invalid if that has been altered. Whether the grant stands is for Client.check to say."""
-        match = re.fullmatch(r"(.+):(shared|exclusive):([0-9]{1,20}):([0-9a-f]{16})[0-9a-f]{8}", text)
+        unescaped = urllib.parse.unquote_plus(text) if text.startswith("%") else text
+        match = re.fullmatch(r"(.+):(shared|exclusive):([0-9]{1,20}):([0-9a-f]{16})[0-9a-f]{8}", unescaped)
         if match:
             check_path(match[1])
             sequencer = cls(match[1], match[2] == "shared", int(match[3]), int(match[4], 16))
-            if str(sequencer) == text and sequencer.number < 1 << 64:
+            if text in (str(sequencer), sequencer._unescaped()) and sequencer.number < 1 << 64:
                 return sequencer
         raise errors.Invalid(f"{text[:100]!r} is not a sequencer, or has been altered; pass it on exactly as it was given")
 

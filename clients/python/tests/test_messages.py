@@ -62,6 +62,13 @@ class MessagesTest(unittest.TestCase):
         for path in "", "a", "/a/", "//", "/a/../b", "/a\n", "/\ud800", "/a" * 33, "/" + "é" * 128:
             self.assertRaises(bastion.Invalid, protocol.check_path, path)
 
+    def test_a_sequencer_beyond_ascii_is_escaped_as_in_go(self):
+        sequencer = bastion.Sequencer("/50% zü+~/東京", True, 7, 0)
+        escaped = "%2F50%25+z%C3%BC%2B~%2F%E6%9D%B1%E4%BA%AC%3Ashared%3A7%3A000000000000000042244167"
+        self.assertEqual(str(sequencer), escaped)
+        for text in escaped, "/50% zü+~/東京:shared:7:000000000000000042244167":
+            self.assertEqual(bastion.Sequencer.parse(text), sequencer)
+
     def test_an_altered_sequencer_does_not_parse(self):
         sequencer = bastion.Sequencer("/a:b", True, 7, 0xABC)
         self.assertEqual(bastion.Sequencer.parse(str(sequencer)), sequencer)
