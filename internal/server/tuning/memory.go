@@ -48,7 +48,7 @@ func systemMemory(readFile func(string) ([]byte, error)) int64 {
 			continue
 		}
 		for group, more := path.Join("/", fields[2]), true; more; group, more = path.Dir(group), group != "/" {
-			for _, name := range []string{"memory.max", "memory.limit_in_bytes"} { // versions 2 and 1
+			for _, name := range []string{"memory.high", "memory.max", "memory.limit_in_bytes"} { // the last is version 1's
 				if bytes, err := strconv.ParseInt(read(path.Join("/sys/fs/cgroup", fields[1], group, name)), 10, 64); err == nil {
 					limit = min(limit, bytes)
 				}

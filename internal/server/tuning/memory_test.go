@@ -12,6 +12,7 @@ func TestMemoryIsTheLeastOfTheLimits(t *testing.T) {
 		math.MaxInt64: {},
 		8192:          {"/proc/meminfo": machine, "/proc/self/cgroup": "0::/a\n", "/sys/fs/cgroup/a/memory.max": "max\n"},
 		100:           {"/proc/meminfo": machine, "/proc/self/cgroup": "0::/a/b\n", "/sys/fs/cgroup/a/memory.max": "100\n", "/sys/fs/cgroup/a/b/memory.max": "200\n"},
+		50:            {"/proc/meminfo": machine, "/proc/self/cgroup": "0::/a\n", "/sys/fs/cgroup/a/memory.max": "100\n", "/sys/fs/cgroup/a/memory.high": "50\n"},
 		300:           {"/proc/meminfo": machine, "/proc/self/cgroup": "3:cpu:/\n2:memory:/docker/c\n", "/sys/fs/cgroup/memory/memory.limit_in_bytes": "300\n"},
 	} {
 		if got := systemMemory(func(name string) ([]byte, error) { return []byte(files[name]), nil }); got != want {
