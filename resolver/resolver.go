@@ -3,9 +3,10 @@
 //	bastion-group:///services/index    the members of a group
 //	bastion-leader:///storage/primary  the leader of an election
 //
-// While the session is in jeopardy a channel keeps the addresses that it has, so
-// that an outage of the cell is none of the service. They may be out of date, as
-// any address is by the time that a call arrives: a leader must still fence.
+// While the session is in jeopardy, calls to a leader fail, since another may lead by
+// then. A group's channel keeps the members that it has, so that an outage of the cell
+// is none of the service. To choose, end the target with ?jeopardy=keep or ?jeopardy=fail.
+// Any address may be out of date by the time that a call arrives: a leader must still fence.
 // Without the right to read, the channel's calls fail until that returns.
 // When the session ends they fail for good; make both anew.
 //
@@ -14,6 +15,7 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +41,8 @@ const (
 // With is the option for grpc.NewClient that makes it understand both schemes.
 func With(c *bastion.Client) grpc.DialOption {
 	return grpc.WithResolvers(
-		&builder{scheme: "bastion-group", client: c, watch: group.Watch, lastKnown: map[string][]string{}},
-		&builder{scheme: "bastion-leader", client: c, watch: watchLeader, lastKnown: map[string][]string{}},
+		&builder{scheme: "bastion-group", client: c, watch: group.Watch, inJeopardy: "keep", lastKnown: map[string][]string{}},
+		&builder{scheme: "bastion-leader", client: c, watch: watchLeader, inJeopardy: "fail", lastKnown: map[string][]string{}},
 	)
 }
 
@@ -59,6 +61,10 @@ type builder struct {
 	scheme string
 	client *bastion.Client
 	watch  func(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error]
+	// inJeopardy is the choice for a target that makes none. For a leader, "keep" gains calls that go on through an outage
+	// of the cell. It is off because they may reach a former leader. Turn it on if the leader refuses calls once its own
+	// term is in doubt, as under election.Lead. See journal/front-ends.md.
+	inJeopardy string
 
 	mu sync.Mutex
 	// lastKnown has each path's addresses. gRPC closes the resolver of an idle channel, and builds another at its next call.
@@ -74,9 +80,14 @@ func (b *builder) Build(target resolver.Target, channel resolver.ClientConn, opt
 	if target.URL.Host != "" || target.URL.Path == "" {
 		return nil, fmt.Errorf("write the target %s as %s:///PATH, with three slashes", target, b.scheme)
 	}
+	query := cmp.Or(target.URL.RawQuery, "jeopardy="+b.inJeopardy)
+	keeps := query == "jeopardy=keep"
+	if !keeps && query != "jeopardy=fail" {
+		return nil, fmt.Errorf("the target %s may end with ?jeopardy=keep or ?jeopardy=fail, and no other option", target)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &watch{cancel, make(chan struct{})}
-	f := &feeder{builder: b, path: target.URL.Path, channel: channel, namesServers: opts.Authority == noAuthority}
+	f := &feeder{builder: b, path: target.URL.Path, channel: channel, keeps: keeps, namesServers: opts.Authority == noAuthority}
 	go func() {
 		defer close(w.done)
 		f.run(ctx)
@@ -89,6 +100,7 @@ type feeder struct {
 	*builder
 	path         string
 	channel      resolver.ClientConn
+	keeps        bool // addresses that the cell cannot confirm are still used
 	namesServers bool // each server is to be verified by its own address
 	updated      bool // guarded by mu
 }
@@ -101,7 +113,7 @@ func (f *feeder) run(ctx context.Context) {
 		case err == nil:
 			f.set(addresses)
 			continue
-		case errors.Is(err, bastion.ErrJeopardy):
+		case f.keeps && errors.Is(err, bastion.ErrJeopardy):
 			f.fallBack()
 		default: // this may last for ever, with nothing to keep the addresses current
 			f.set(nil)
@@ -121,7 +133,7 @@ func (f *feeder) set(addresses []string) {
 func (f *feeder) fallBack() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if addresses := f.lastKnown[f.path]; !f.updated && len(addresses) > 0 {
+	if addresses := f.lastKnown[f.path]; f.keeps && !f.updated && len(addresses) > 0 {
 		f.update(addresses)
 	}
 }

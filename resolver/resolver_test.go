@@ -160,3 +160,33 @@ func TestAChannelThatWentIdleKeepsItsAddressesInAnOutage(t *testing.T) {
 	expect.Is(t, member.Leave(ctx), nil)
 	calls.reaches(ctx, b)
 }
+
+func TestCallsToALeaderFailInJeopardy(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(3*time.Second, time.Minute))
+	ctx, c, address := cell.Context(), cell.Dial(), serve(t)
+	term := expect.That(election.Campaign(ctx, cell.Dial(), "/primary")).OK(t)
+	expect.Is(t, term.Publish(ctx, address), nil)
+	busy := open(t, c, "bastion-leader:///primary")
+	idle := open(t, c, "bastion-leader:///primary", grpc.WithIdleTimeout(500*time.Millisecond))
+	keeping := open(t, c, "bastion-leader:///primary?jeopardy=keep")
+	for _, calls := range []channel{busy, idle, keeping} {
+		calls.reaches(ctx, address)
+	}
+	open(t, c, "bastion-leader:///primary?jeopardy=kep").reaches(ctx, "")
+
+	cell.Stop()
+	expect.Eventually(t, "the client is in jeopardy, and the channel idle", func() bool {
+		return c.State() == bastion.Jeopardy && idle.conn.GetState() == connectivity.Idle
+	})
+	busy.reaches(ctx, "")
+	keeping.reaches(ctx, address)
+	patient, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	if _, err := healthpb.NewHealthClient(idle.conn).Check(patient, &healthpb.HealthCheckRequest{}, grpc.WaitForReady(true)); err == nil {
+		t.Error("a channel that woke in jeopardy called the last leader that it knew")
+	}
+	cell.Restart()
+	busy.reaches(ctx, address)
+	idle.reaches(ctx, address)
+}
