@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ const (
 type Config struct {
 	Listen string // for UDP and TCP
 	Zone   string
-	Root   string        // the directory that the zone stands for
+	Root   string        // the directory that the zone stands for; if empty, the whole tree, which is served only on loopback
 	TTL    time.Duration // for which others may keep an answer, and so how stale it may get
 	// Dial opens the first session. Later ones are with the same cell, at whatever addresses it has by then.
 	Dial   func(context.Context) (*bastion.Client, error)
@@ -53,6 +54,10 @@ func Listen(cfg Config) (*Server, error) {
 	if _, ok := dns.IsDomainName(cfg.Zone); !ok || cfg.Zone == "." {
 		return nil, fmt.Errorf("%q cannot be the zone; give a name such as cell.example.net", cfg.Zone)
 	}
+	if addr, err := net.ResolveTCPAddr("tcp", cfg.Listen); err == nil && !addr.IP.IsLoopback() && cfg.Root == "" {
+		return nil, fmt.Errorf("anybody who can reach %s could look up every leader and group; give --root, the directory to publish", cfg.Listen)
+	}
+	cfg.Root = cmp.Or(cfg.Root, name.Root)
 	if err := name.Check(cfg.Root); err != nil {
 		return nil, err
 	}
