@@ -4,7 +4,8 @@ groups:
   - name: bastion
     rules:
       - alert: BastionNoMaster
-        expr: max by (job) (bastion_has_master) == 0
+        # A process that is down has no series, so its job must be remembered.
+        expr: max by (job) (max_over_time(bastion_has_master[7d])) unless max by (job) (bastion_has_master) == 1
         for: 15s # well within the 45 s for which clients keep their locks
         labels: {severity: page}
         annotations:

@@ -13,6 +13,17 @@ tests:
           - exp_labels: {job: c, severity: page}
             exp_annotations: {summary: "c has no master. 'bastion status' says what it waits for."}
 
+  - interval: 1m # every process dies
+    input_series:
+      - {series: 'bastion_has_master{job="c", instance="a"}', values: 1x20 stale}
+    alert_rule_test:
+      - {alertname: BastionNoMaster, eval_time: 20m}
+      - alertname: BastionNoMaster
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations: {summary: "c has no master. 'bastion status' says what it waits for."}
+
   - interval: 1m
     input_series:
       - {series: 'bastion_replica_awaits_vouch{job="c", instance="a"}', values: 0x60}
