@@ -24,6 +24,11 @@ const (
 	maxStrangers  = 256
 )
 
+// MaxStreams is the least limit on a connection's streams that admission reaches first. Admission
+// refuses a call at once, and by its kind. At the transport's limit a caller's library would instead
+// hold back every later call, KeepAlives too, with no error (L5).
+const MaxStreams = maxKeepAlives + maxWaiting + maxShort + maxStrangers
+
 var errFull = pb.Errorf(pb.Code_OVERLOADED, "this gateway has too many calls under way, or too many of yours; try again, or try another")
 
 // An admission decides which calls come in, before their messages are read.

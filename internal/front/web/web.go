@@ -54,8 +54,13 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
 		Protocols:         protocols(),
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: time.Minute}, // to end the streams of the vanished
-		ErrorLog:          log.New(errorLog{trust.NewRefusalLog(cfg.Logger)}, "", 0),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: gateway.MaxStreams,
+			// These two end the streams of callers that have vanished.
+			SendPingTimeout:  time.Minute,
+			WriteByteTimeout: time.Minute,
+		},
+		ErrorLog: log.New(errorLog{trust.NewRefusalLog(cfg.Logger)}, "", 0),
 	}
 	failed := make(chan error, 1)
 	gate := cfg.Server.Gate()
