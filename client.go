@@ -39,6 +39,7 @@ type options struct {
 	placement   Placement
 	idlePing    bool
 	lease       time.Duration
+	grace       time.Duration
 }
 
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
@@ -63,9 +64,16 @@ func WithCacheSize(bytes int) Option { return func(o *options) { o.cacheBytes = 
 // WithLease asks for a session lease other than the cell's own, which is 12 s by
 // default. That is how long the session's locks outlast a client that has died, and
 // so also how long a living one may stall before it loses them. The cell grants the
-// nearest lease that it allows, by default from 3 s to a minute, and a cell at
-// version 1 grants its own. [Client.SessionLease] says what was granted.
+// nearest lease that it allows, by default from 3 s to a minute.
+// [Client.SessionLease] says what was granted.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
+
+// WithGrace asks for a grace period shorter than the cell's own, which is 45 s by default.
+// If the client dies together with the master or with its proxy, its locks outlast it by
+// its lease and that period. A living client that cannot reach the cell for as long loses
+// its session. The cell grants the nearest period from 5 s up to its own, and a cell below
+// version 4 grants its own. [Client.SessionGrace] says what was granted.
+func WithGrace(grace time.Duration) Option { return func(o *options) { o.grace = grace } }
 
 // WithIdlePing makes a client leave a hung proxy within 2 s even when it is idle,
 // and not within 3.2 s. It then pings between KeepAlives, which doubles its idle traffic.

@@ -44,6 +44,7 @@ func newDriver(o options, stop context.CancelFunc) *driver {
 	d.session = session.New(clock.Now(), session.Config{
 		CacheBytes: o.cacheBytes,
 		Lease:      o.lease,
+		Grace:      o.grace,
 		IdlePing:   o.idlePing,
 		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Notify:     d.notify,

@@ -27,6 +27,7 @@ type connector struct {
 	as       string        // the principal to act as, in the clear
 	timeout  time.Duration // of reaching the cell, and of each operation
 	lease    time.Duration // zero for the cell's own
+	grace    time.Duration // likewise
 
 	cellID uint64 // of the cell that a question or an operator's task has found; every later step keeps to it (P13)
 }
@@ -42,7 +43,7 @@ func (conn *connector) addresses() (string, error) {
 // dialOptions returns where the cell is, and how a client gets in.
 func (conn *connector) dialOptions() (string, []bastion.Option, error) {
 	cell, err := conn.addresses()
-	opts := []bastion.Option{bastion.WithLease(conn.lease)}
+	opts := []bastion.Option{bastion.WithLease(conn.lease), bastion.WithGrace(conn.grace)}
 	if conn.pin {
 		opts = append(opts, bastion.WithPlacement(bastion.Pinned))
 	}
@@ -76,6 +77,9 @@ func (conn *connector) dial(ctx context.Context) (*bastion.Client, error) {
 	c, err := bastion.Dial(wire.WithErrand(ctx, wire.Errand{CellID: conn.cellID}), cell, opts...)
 	if err == nil && conn.lease != 0 && c.SessionLease() != conn.lease {
 		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a lease of %v, and has granted %v\n", conn.lease, c.SessionLease())
+	}
+	if err == nil && conn.grace != 0 && c.SessionGrace() != conn.grace {
+		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a grace period of %v, and has granted %v\n", conn.grace, c.SessionGrace())
 	}
 	return c, err
 }

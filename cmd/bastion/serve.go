@@ -75,7 +75,7 @@ func timingFlags(cfg *replica.Config) *pflag.FlagSet {
 		pb.DefaultMaxSessionLease.String()+", or a longer session lease")
 	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write, at most "+pb.MaxCacheLease.String(),
 		bastion.DefaultCacheLease.String()+", or a third of a shorter session lease")
-	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell", bastion.DefaultGrace)
+	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell, unless it has asked for less", bastion.DefaultGrace)
 	add(&cfg.ElectionTimeout, "election-timeout", "the longest that the master may be silent before it is replaced; a quarter of it is used while heartbeats are regular", consensus.DefaultElectionTimeout)
 	return flags
 }

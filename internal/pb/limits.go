@@ -33,6 +33,9 @@ const (
 	// may need to notice that its proxy has hung, and to be renewed through another (P10).
 	DefaultMinSessionLease = 3 * time.Second
 	DefaultMaxSessionLease = time.Minute
+
+	// MinGrace is the shortest grace period that a session may choose. It is as long as a failover may take (P10).
+	MinGrace = 5 * time.Second
 )
 
 // renewalMargin is the least time that is left of a cache lease when a client asks for the next.
@@ -66,6 +69,8 @@ func (r *Request) Validate() *Error {
 	}
 	var err *Error
 	switch {
+	case r.Open.GetGrace() < 0:
+		err = Errorf(Code_INVALID, "the grace period (%v) must not be negative", time.Duration(r.Open.Grace))
 	case r.Open != nil:
 		err = checkPrincipal(r.Open.Principal.GetName())
 	case r.Usage != nil:

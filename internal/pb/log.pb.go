@@ -731,6 +731,7 @@ type SessionRecord struct {
 	Principal *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	Evicted   bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	Lease     int64                  `protobuf:"varint,22,opt,name=lease,proto3" json:"lease,omitempty"`                                        // from cell version 2: the session lease that it chose, if any
+	Grace     int64                  `protobuf:"varint,23,opt,name=grace,proto3" json:"grace,omitempty"`                                        // from cell version 4: the grace period that it chose, if any
 	Cancelled []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`                         // claims that were released before they were made, in rising order
 	Ending    SessionRecord_Ending   `protobuf:"varint,21,opt,name=ending,proto3,enum=bastion.v1.SessionRecord_Ending" json:"ending,omitempty"` // from cell version 2
 	// From cell version 3: changes up to this number, in lanes from this one on, are refused. See state/lanes.go.
@@ -801,6 +802,13 @@ func (x *SessionRecord) GetEvicted() bool {
 func (x *SessionRecord) GetLease() int64 {
 	if x != nil {
 		return x.Lease
+	}
+	return 0
+}
+
+func (x *SessionRecord) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
 	}
 	return 0
 }
@@ -1277,7 +1285,8 @@ func (x *ClaimRecord) GetPayer() uint64 {
 type HandoverState_Failover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastSession   uint64                 `protobuf:"varint,1,opt,name=last_session,json=lastSession,proto3" json:"last_session,omitempty"` // the highest ID that was open then
-	Grace         int64                  `protobuf:"zigzag64,2,opt,name=grace,proto3" json:"grace,omitempty"`
+	Grace         int64                  `protobuf:"zigzag64,2,opt,name=grace,proto3" json:"grace,omitempty"`                              // the end of the cell's
+	Began         int64                  `protobuf:"zigzag64,3,opt,name=began,proto3" json:"began,omitempty"`                              // from when a session's own is counted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1331,13 @@ func (x *HandoverState_Failover) GetLastSession() uint64 {
 func (x *HandoverState_Failover) GetGrace() int64 {
 	if x != nil {
 		return x.Grace
+	}
+	return 0
+}
+
+func (x *HandoverState_Failover) GetBegan() int64 {
+	if x != nil {
+		return x.Began
 	}
 	return 0
 }
@@ -1389,11 +1405,13 @@ func (x *HandoverState_Proxy) GetLeases() int64 {
 
 // A session that is overdue for renewal.
 type HandoverState_Session struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Lease         int64                  `protobuf:"zigzag64,2,opt,name=lease,proto3" json:"lease,omitempty"`               // when it ends
-	Proxy         uint32                 `protobuf:"varint,3,opt,name=proxy,proto3" json:"proxy,omitempty"`                 // its place in proxies, counted from 1; zero if it may be any
-	CutOff        bool                   `protobuf:"varint,4,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // contact with its proxy has been broken, so it has a grace period
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lease  int64                  `protobuf:"zigzag64,2,opt,name=lease,proto3" json:"lease,omitempty"`               // when it ends
+	Proxy  uint32                 `protobuf:"varint,3,opt,name=proxy,proto3" json:"proxy,omitempty"`                 // its place in proxies, counted from 1; zero if it may be any
+	CutOff bool                   `protobuf:"varint,4,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // contact with its proxy has been broken, so it has a grace period
+	// With cut_off, unless zero: it is back, and has only the rest of an earlier grace period, which ends then.
+	EarlierGrace  int64 `protobuf:"varint,5,opt,name=earlier_grace,json=earlierGrace,proto3" json:"earlier_grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1454,6 +1472,13 @@ func (x *HandoverState_Session) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *HandoverState_Session) GetEarlierGrace() int64 {
+	if x != nil {
+		return x.EarlierGrace
+	}
+	return 0
 }
 
 type HandoverState_Delay struct {
@@ -1535,7 +1560,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
 	"\x05Audit\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x89\x05\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xc5\x05\n" +
 	"\rHandoverState\x12\x14\n" +
 	"\x05grace\x18\x01 \x01(\x03R\x05grace\x12>\n" +
 	"\bfailover\x18\x02 \x01(\v2\".bastion.v1.HandoverState.FailoverR\bfailover\x129\n" +
@@ -1543,19 +1568,21 @@ const file_log_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x03(\v2!.bastion.v1.HandoverState.SessionR\bsessions\x127\n" +
 	"\x06delays\x18\x05 \x03(\v2\x1f.bastion.v1.HandoverState.DelayR\x06delays\x12%\n" +
 	"\x0eunlisted_grace\x18\x06 \x01(\x03R\runlistedGrace\x12)\n" +
-	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x1aC\n" +
+	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x1aY\n" +
 	"\bFailover\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x12\x14\n" +
-	"\x05grace\x18\x02 \x01(\x12R\x05grace\x1aE\n" +
+	"\x05grace\x18\x02 \x01(\x12R\x05grace\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x12R\x05began\x1aE\n" +
 	"\x05Proxy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x12R\x05heard\x12\x16\n" +
-	"\x06leases\x18\x03 \x01(\x12R\x06leases\x1a^\n" +
+	"\x06leases\x18\x03 \x01(\x12R\x06leases\x1a\x83\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x12R\x05lease\x12\x14\n" +
 	"\x05proxy\x18\x03 \x01(\rR\x05proxy\x12\x17\n" +
-	"\acut_off\x18\x04 \x01(\bR\x06cutOff\x1a1\n" +
+	"\acut_off\x18\x04 \x01(\bR\x06cutOff\x12#\n" +
+	"\rearlier_grace\x18\x05 \x01(\x03R\fearlierGrace\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x12R\x04left\"\x93\x04\n" +
@@ -1589,13 +1616,14 @@ const file_log_proto_rawDesc = "" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
 	"memberCaps\x12\x10\n" +
 	"\x03sum\x18P \x01(\x06R\x03sum\x12\x1a\n" +
-	"\boutcomes\x18Q \x01(\x06R\boutcomes\"\x89\x03\n" +
+	"\boutcomes\x18Q \x01(\x06R\boutcomes\"\x9f\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
 	"\aevicted\x18\x04 \x01(\bR\aevicted\x12\x14\n" +
-	"\x05lease\x18\x16 \x01(\x03R\x05lease\x12\x1c\n" +
+	"\x05lease\x18\x16 \x01(\x03R\x05lease\x12\x14\n" +
+	"\x05grace\x18\x17 \x01(\x03R\x05grace\x12\x1c\n" +
 	"\tcancelled\x18( \x03(\x04R\tcancelled\x128\n" +
 	"\x06ending\x18\x15 \x01(\x0e2 .bastion.v1.SessionRecord.EndingR\x06ending\x12%\n" +
 	"\x0ebarred_through\x18F \x01(\x04R\rbarredThrough\x12(\n" +

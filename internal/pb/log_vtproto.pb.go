@@ -332,6 +332,11 @@ func (m *HandoverState_Failover) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Began != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Began)<<1)^uint64((m.Began>>63))))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Grace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Grace)<<1)^uint64((m.Grace>>63))))
 		i--
@@ -423,6 +428,11 @@ func (m *HandoverState_Session) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierGrace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierGrace))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.CutOff {
 		i--
@@ -953,6 +963,13 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.Grace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Grace))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Lease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lease))
@@ -1525,6 +1542,9 @@ func (m *HandoverState_Failover) SizeVT() (n int) {
 	if m.Grace != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Grace))
 	}
+	if m.Began != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Began))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1565,6 +1585,9 @@ func (m *HandoverState_Session) SizeVT() (n int) {
 	}
 	if m.CutOff {
 		n += 2
+	}
+	if m.EarlierGrace != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierGrace))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1764,6 +1787,9 @@ func (m *SessionRecord) SizeVT() (n int) {
 	}
 	if m.Lease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lease))
+	}
+	if m.Grace != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Grace))
 	}
 	if len(m.Cancelled) > 0 {
 		l = 0
@@ -2710,6 +2736,27 @@ func (m *HandoverState_Failover) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Grace = int64(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Began = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2943,6 +2990,25 @@ func (m *HandoverState_Session) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CutOff = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierGrace", wireType)
+			}
+			m.EarlierGrace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierGrace |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4204,6 +4270,25 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lease |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grace", wireType)
+			}
+			m.Grace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Grace |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

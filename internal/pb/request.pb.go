@@ -640,8 +640,10 @@ type Open struct {
 	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`       // random: it makes the secret unguessable
 	Principal *Principal             `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"` // set by the proxy, whatever the client sent
 	// The session lease that it asks for, in nanoseconds; zero for the cell's own. The cell grants
-	// the nearest within its bounds, or its own if its cell version is 1. Opened says which.
-	Lease         int64 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	// the nearest within its bounds. Opened says which.
+	Lease int64 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The grace period that it asks for, likewise: from 5 s up to the cell's own. Below cell version 4 it has the cell's.
+	Grace         int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *Open) GetPrincipal() *Principal {
 func (x *Open) GetLease() int64 {
 	if x != nil {
 		return x.Lease
+	}
+	return 0
+}
+
+func (x *Open) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
 	}
 	return 0
 }
@@ -2830,11 +2839,12 @@ const file_request_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05ADMIN\x10\x01\x12\t\n" +
 	"\x05PROXY\x10\x02\x12\v\n" +
-	"\aREPLICA\x10\x03\"g\n" +
+	"\aREPLICA\x10\x03\"}\n" +
 	"\x04Open\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x14\n" +
-	"\x05lease\x18\x03 \x01(\x03R\x05lease\"\\\n" +
+	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12\x14\n" +
+	"\x05grace\x18\x04 \x01(\x03R\x05grace\"\\\n" +
 	"\x06Opened\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +

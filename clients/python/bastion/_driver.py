@@ -100,7 +100,7 @@ class Status(NamedTuple):
 
 
 class Driver:
-    def __init__(self, book: AddressBook, transport: Transport, *, cache_bytes: int, lease: int) -> None:
+    def __init__(self, book: AddressBook, transport: Transport, *, cache_bytes: int, lease: int, grace: int) -> None:
         self.status = Status()
         self.changed = Signal()  # the status, or the connector's refusal
         self.stopped = False  # there will be no more steps
@@ -117,7 +117,7 @@ class Driver:
         self._selector.register(self._wake_reader, selectors.EVENT_READ)
 
         rand = random.SystemRandom()
-        self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease)
+        self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
         self.connector = Connector(book, rand)
         self.link = Link(self.session, self.connector, transport, self._selector, lambda: self.post(lambda: None))
         try:

@@ -29,6 +29,7 @@ def connect(
     certs: str | os.PathLike[str] | None = None,
     principal: str | None = None,
     lease: float | None = None,
+    grace: float | None = None,
     cache_bytes: int = 64 << 20,
     placement: Placement = Placement.SPREAD,
     dialer: Dialer | None = None,
@@ -41,15 +42,20 @@ def connect(
     principal    Who the client is, in a cell that runs in the clear. Without it, it is an anonymous administrator.
     lease        The session lease to ask for, in seconds: how long locks outlast this process if it dies, and so
                  how long it may stall before it loses them. The cell grants the nearest that it allows.
+    grace        The grace period to ask for, likewise: how much longer they do if the master dies too, and so how long
+                 an outage the session outlasts beyond its lease. It is from 5 up to the cell's own, by default 45.
     cache_bytes  Bounds the cache, watched names aside.
     dialer       Makes TCP connections, given (host, port) and a timeout. Unlike the default, it needs a thread for each.
     """
+    if grace is not None and not 0 <= grace < NEVER / SECOND:
+        raise errors.Invalid(f"the grace period ({grace}) must be a number of seconds, and not negative")
     book = AddressBook(cell.split(",") if isinstance(cell, str) else cell, placement, random.SystemRandom())
     # TLS gains a principal that cannot be forged, which is not a gain that we measured. It is off because it needs a
     # certificate. Give certs whenever the cell runs in TLS. See journal/tls.md.
     credentials = None if certs is None else _tls.Credentials(certs)
     transport = Transport(dialer, credentials, None if principal is None else messages.Principal(principal))
-    return _open(book, _Options(transport, cache_bytes, int((lease or 0) * SECOND)), _clock.deadline(timeout))
+    options = _Options(transport, cache_bytes, int((lease or 0) * SECOND), int((grace or 0) * SECOND))
+    return _open(book, options, _clock.deadline(timeout))
 
 
 @dataclass(frozen=True)
@@ -57,11 +63,12 @@ class _Options:
     transport: Transport
     cache_bytes: int
     lease: int
+    grace: int
 
 
 def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
     while True:
-        driver = Driver(book, options.transport, cache_bytes=options.cache_bytes, lease=options.lease)
+        driver = Driver(book, options.transport, cache_bytes=options.cache_bytes, lease=options.lease, grace=options.grace)
         try:
             driver.wait(driver.changed, lambda: driver.state() is State.SAFE or driver.connector.refusal, deadline)
         except BaseException:
@@ -318,6 +325,11 @@ class Client:
     def stats(self) -> Stats:
         reader = self._session.reader
         return Stats(reader.hits, reader.misses, reader.invalidations, self._driver.link.reconnects)
+
+    @property
+    def grace(self) -> float:
+        """The length of the grace period that the cell has granted, in seconds."""
+        return self._session.leases.grace / SECOND
 
     def lease(self, *, after: Lease | None = None, timeout: float | None = None) -> Lease:
         """Return the session's lease. Given an earlier one, first wait for a renewal, a change of state, or the timeout."""

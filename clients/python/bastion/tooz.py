@@ -1,4 +1,4 @@
-"""A driver for OpenStack's tooz: bastion://HOST:PORT,HOST:PORT/PREFIX?certs=DIR&lease=SECONDS&timeout=SECONDS.
+"""A driver for OpenStack's tooz: bastion://HOST:PORT,HOST:PORT/PREFIX?certs=DIR&lease=SECONDS&grace=SECONDS&timeout=SECONDS.
 
 Under the prefix, which is /tooz by default, a group is a directory in "groups", and a member is an
 ephemeral file there that holds its capabilities. A lock is that of a file in "locks", and each group
@@ -273,6 +273,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             certs=options.get("certs"),
             principal=options.get("principal"),
             lease=float(options.get("lease", 0)),
+            grace=float(options.get("grace", 0)),
             timeout=self.timeout,
         )
         self._client: Client | None = None

@@ -37,6 +37,13 @@ class ClientTest(unittest.TestCase):
         self.enter(self.cell.connect(lease=5)).write(self.file, contents)
         self.assertEqual(self.b.read(self.file).data, contents)
 
+    def test_a_session_chooses_its_grace_period(self):
+        self.assertEqual(self.a.grace, 45)
+        for asked, granted in (1, 5), (7.5, 7.5), (3600, 45):
+            self.assertEqual(self.enter(self.cell.connect(grace=asked)).grace, granted)
+        for asked in -1, float("nan"), float("inf"):
+            self.assertRaisesRegex(bastion.Invalid, "grace period", self.cell.connect, grace=asked)
+
     def test_files_and_guards(self):
         self.assertRaises(bastion.NotFound, self.b.read, self.file)
         generation = self.a.write(self.file, "één", if_generation=0)

@@ -33,13 +33,16 @@ class ToozTest(unittest.TestCase):
             raise bastion.errors.PermissionDeniedInDoubt("no")
         self.assertIs(type(raised.exception), tooz.ToozError)
 
-    def start(self, member):
+    def start(self, member, **options):
         from bastion.tooz import BastionDriver
 
-        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), {})
+        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), options)
         driver.start()
         self.addCleanup(driver.stop)
         return driver
+
+    def test_the_url_chooses_a_grace_period(self):
+        self.assertEqual(self.start(b"a", grace=["7"])._client.grace, 7)
 
     def test_a_heartbeat_recovers_the_groups_of_a_lost_session_but_not_its_locks(self):
         a, b = self.start(b"../a"), self.start(b"b")

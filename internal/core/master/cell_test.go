@@ -48,7 +48,8 @@ type cell struct {
 	scanStep      int
 	master        *master.Master // nil while there is none
 	relay         *relay.Relay
-	cacheBytes    int           // of each client that is opened
+	cacheBytes    int // of each client that is opened
+	askedGrace    time.Duration
 	askedLease    time.Duration // by each client that is opened
 	proxyLink     proxyLink
 	otherProxy    bool // see otherLink
@@ -165,7 +166,7 @@ func (c *cell) electWith(handover *pb.HandoverState, waits *master.WaitHistory) 
 	}
 	c.term++
 	c.note(nil)
-	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease}
+	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease, MinGrace: pb.MinGrace}
 	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, CacherScanStep: c.scanStep, SessionMemory: c.sessionMemory, Budget: c.budget}
 	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, cfg, handover, waits)
 	c.linkUp()
@@ -189,6 +190,7 @@ func (c *cell) open(name string, who *pb.Principal) {
 	cl.session = session.New(c.now, session.Config{
 		CacheBytes: c.cacheBytes,
 		Lease:      c.askedLease,
+		Grace:      c.askedGrace,
 		Rand:       rand.New(rand.NewPCG(uint64(len(c.clients)), 1)),
 		Notify: func(s session.State) {
 			if s != cl.state {

@@ -6,16 +6,13 @@ package master
 // may be the newest that it has heard, and those from different gateways cannot be compared.
 //
 // So when a session is renewed through another streak, it keeps whatever grace period the last
-// one has earned it, or may yet. That ends early only once new KeepAlives have come through one
-// unbroken streak for a whole lease, which no backlog lasts. model/session.pml checks this with LATE=1.
+// one has earned it, or may yet. Nothing ends that early. model/session.pml checks this with LATE=1.
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A contact is the last lease that a session was granted through one streak.
@@ -26,8 +23,6 @@ type contact struct {
 
 // earlierContacts is what is left of a session's contacts before the present one.
 type earlierContacts struct {
-	until     clock.Instant // when the present one began
-	stamp     int64         // of the KeepAlive that began it
 	grace     clock.Instant // the end of the grace periods that they have earned
 	undecided []contact     // their proxies were still answering, and their leases running; one for each streak
 }
@@ -45,7 +40,7 @@ func (v verdict) and(w verdict) verdict {
 // graceEnd returns the end of the grace period that would follow a session's lease.
 func (e *expiry) graceEnd(sess *state.Session, leaseEnd clock.Instant) clock.Instant {
 	length := e.leaseLength(sess)
-	return leaseEnd.Add(clock.PlusDrift(length+e.grace) - length)
+	return leaseEnd.Add(clock.PlusDrift(length+graceOf(sess, e.grace)) - length) // mutant:own-grace-contact
 }
 
 // judge returns what one contact has earned.
@@ -76,41 +71,24 @@ func (e *expiry) judgeEarlier(now clock.Instant, sess *state.Session, earlier *e
 	return v
 }
 
-// endContact keeps what a session's present contact is worth, before it is renewed through another streak.
-func (e *expiry) endContact(now clock.Instant, sess *state.Session, lease *sessionLease, stamp int64) {
+// noteContact takes a KeepAlive that has come through a streak, before it is answered.
+// If that ends the session's present contact, it keeps what the contact is worth.
+func (e *expiry) noteContact(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) {
+	v := e.judgeEarlier(now, sess, lease.earlier)
 	last := contact{lease.streak, e.leaseEnd(sess, lease)}
-	v := e.judge(now, sess, last).and(e.judgeEarlier(now, sess, lease.earlier))
-	if v.grace <= now && !v.undecided {
+	moved := via != last.streak
+	if moved { // mutant:contact-noteContact
+		v = v.and(e.judge(now, sess, last))
+	}
+	switch {
+	case v.grace <= now && !v.undecided: // mutant:contact-noteContact-2
 		lease.earlier = nil
-		return
+	case moved:
+		if lease.earlier == nil {
+			lease.earlier = &earlierContacts{}
+		}
+		others := slices.DeleteFunc(lease.earlier.undecided, func(c contact) bool { return c.streak == last.streak })
+		undecided := slices.DeleteFunc(append(others, last), func(c contact) bool { return !e.judge(now, sess, c).undecided })
+		*lease.earlier = earlierContacts{grace: v.grace, undecided: undecided}
 	}
-	if lease.earlier == nil {
-		lease.earlier = &earlierContacts{}
-	}
-	others := slices.DeleteFunc(lease.earlier.undecided, func(c contact) bool { return c.streak == last.streak })
-	undecided := slices.DeleteFunc(append(others, last), func(c contact) bool { return !e.judge(now, sess, c).undecided })
-	*lease.earlier = earlierContacts{until: now, stamp: stamp, grace: v.grace, undecided: undecided}
-}
-
-// noteContact takes a KeepAlive before it is answered. Newest says that its stamp is above all that have been heard.
-//
-// A session that has moved to a gateway whose clock reads less than the last one's has no newest stamp for a long
-// time. So a gateway's KeepAlive counts as new, too, if it was stamped a whole lease after the first of its contact.
-// A client's own does not: it has one clock, so a stamp that has been overtaken is certainly old.
-func (t *sessionTable) noteContact(now clock.Instant, sess *state.Session, via *heartbeatStreak, stamp int64, newest bool) {
-	switch lease := t.of(sess); {
-	case via != lease.streak:
-		t.expiry.endContact(now, sess, lease, stamp) // mutant:contact-noteContact
-	case lease.earlier == nil || now.Sub(lease.earlier.until) < t.grantedLength(sess): // mutant:contact-noteContact-2
-	case newest, lease.earlier.stamp >= pb.GatewayOrigin && time.Duration(stamp-lease.earlier.stamp) >= t.grantedLength(sess): // mutant:contact-noteContact-3
-		lease.earlier = nil
-	}
-}
-
-// grantedLength returns the length of the session leases that this master grants a session.
-func (t *sessionTable) grantedLength(sess *state.Session) time.Duration {
-	if sess.Lease != 0 {
-		return sess.Lease
-	}
-	return time.Duration(t.granted.Session)
 }

@@ -8,9 +8,10 @@ package master
 //   - contact: the proxy through which a session was last renewed must go on
 //     answering, without a break, until after the lease has ended. If not, the
 //     session has a grace period, counted from the end of its lease.
-//     A KeepAlive that may be an old one does not take that away (contact.go).
+//     No KeepAlive takes that away, since any may be an old one (contact.go).
 //   - L5: a master that stalled waits a while for the KeepAlives that it missed.
 //
+// The period is the cell's, or a shorter one that the session chose.
 // Only a failover ever starts a new period. Nothing else keeps a session past its
 // lease and one grace period, by when its client has given it up (L3).
 // handover.go passes all of this on, and model/session.pml checks it.
@@ -45,9 +46,10 @@ type expiry struct {
 	inheritedLease time.Duration
 	masterSince    clock.Instant
 
-	// Sessions up to failoverID were open at the last failover. Each is kept
-	// for its lease beyond failoverGrace (F2).
+	// Sessions up to failoverID were open at the last failover. Each is kept for its lease beyond
+	// failoverGrace, or beyond its own grace period, counted from failoverAt (F2).
 	failoverID    uint64
+	failoverAt    clock.Instant
 	failoverGrace clock.Instant
 
 	streaks streakTable
@@ -85,7 +87,7 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *sessio
 	d := deadlines{lease: e.leaseEnd(sess, lease)}
 	d.latest = e.graceEnd(sess, d.lease)
 	if sess.ID <= e.failoverID {
-		d.grace = e.failoverGrace.Add(clock.PlusDrift(e.leaseLength(sess))) // F2
+		d.grace = e.failoverGraceOf(sess).Add(clock.PlusDrift(e.leaseLength(sess))) // F2
 	}
 	earned := e.judge(now, sess, contact{lease.streak, d.lease}).and(e.judgeEarlier(now, sess, lease.earlier))
 	d.grace = max(d.grace, earned.grace)
@@ -95,6 +97,14 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *sessio
 	}
 	d.expire = max(d.grace, min(wait, d.latest)) // mutant:contact-deadlines-2
 	return d
+}
+
+// failoverGraceOf returns the end of a session's grace period, were it counted from the last failover.
+func (e *expiry) failoverGraceOf(sess *state.Session) clock.Instant {
+	if sess.Grace == 0 { // mutant:own-grace-failover
+		return e.failoverGrace
+	}
+	return min(e.failoverGrace, e.failoverAt.Add(clock.PlusDrift(sess.Grace))) // mutant:own-grace-failover-2
 }
 
 // leaseLength returns the length of the session leases that earlier masters may have granted.

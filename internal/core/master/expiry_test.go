@@ -85,13 +85,10 @@ func (c *cell) runLeases(verb string, args []string) bool {
 	case "other-proxy":
 		c.otherProxy, c.overhear = true, func(*pb.Downlink) {}
 		c.master.LinkUp(c.now, otherLink)
-	case "late-keepalive", "gateway-keepalive": // the other proxy delivers one that the master cannot tell from a new one, unless a stamp is given
+	case "late-keepalive": // the other proxy delivers one that the master cannot tell from a new one, unless a stamp is given
 		cl, stamp := c.client(args[0]), int64(c.now)
 		if len(args) > 1 {
 			stamp = int64(c.duration(args[1]))
-		}
-		if verb == "gateway-keepalive" {
-			stamp += pb.GatewayOrigin
 		}
 		c.fromOtherProxy(&pb.Uplink{KeepAlives: &pb.KeepAlives{Sessions: []uint64{pb.Token(cl.session.Secret(), cl.who)}, Stamps: []int64{stamp}}})
 	case "grace": // for the next master
@@ -100,6 +97,11 @@ func (c *cell) runLeases(verb string, args []string) bool {
 		c.master.Lagged(c.now, c.duration(args[0]))
 	case "lease": // that the clients which are opened next ask for
 		c.askedLease = c.duration(args[0])
+	case "own-grace": // likewise
+		c.askedGrace = c.duration(args[0])
+	case "granted-grace":
+		cl := c.client(args[0])
+		c.say(cl, "grace period of %v", cl.session.Grace())
 	case "granted":
 		cl := c.client(args[0])
 		c.say(cl, "lease of %v", cl.session.Granted())

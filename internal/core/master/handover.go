@@ -24,7 +24,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxHandedOver bounds the sessions in a note, and the lock-delays, so that it is under 40 KiB.
+// maxHandedOver bounds the sessions in a note, and the lock-delays, so that it is under 50 KiB.
 const maxHandedOver = 1024
 
 // HandoverState returns the note for a successor. It looks at every session, which takes
@@ -80,8 +80,16 @@ type candidate struct {
 
 // isCutOff reports whether a session has a grace period for its last contact, or for an earlier one.
 func (n *handoverWriter) isCutOff(c candidate) bool {
-	e := n.expiry
-	return e.streaks.isBroken(n.now, e.heardAt(c.lease.streak)) || n.now < e.judgeEarlier(n.now, c.session, c.lease.earlier).grace // mutant:handover-isCutOff
+	return n.isStillCutOff(c) || n.now < n.earlier(c).grace // mutant:handover-isCutOff
+}
+
+// isStillCutOff reports whether its last contact is broken. The grace period for that outlasts any earlier one.
+func (n *handoverWriter) isStillCutOff(c candidate) bool {
+	return n.expiry.streaks.isBroken(n.now, n.expiry.heardAt(c.lease.streak))
+}
+
+func (n *handoverWriter) earlier(c candidate) verdict {
+	return n.expiry.judgeEarlier(n.now, c.session, c.lease.earlier)
 }
 
 func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
@@ -99,7 +107,8 @@ func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
 }
 
 func (n *handoverWriter) leaveOut(c candidate) {
-	if n.isCutOff(c) {
+	n.unlistedGrace = max(n.unlistedGrace, n.earlier(c).grace) // mutant:handover-leaveOut
+	if n.isStillCutOff(c) {
 		n.unlistedGrace = max(n.unlistedGrace, n.expiry.deadlines(n.now, c.session, c.lease).latest)
 	}
 }
@@ -112,6 +121,21 @@ func (n *handoverWriter) proxyNumber(c *heartbeatStreak) uint32 {
 	return uint32(slices.Index(n.proxies, c) + 1)
 }
 
+// list returns what the note says of a session.
+func (n *handoverWriter) list(c candidate) *pb.HandoverState_Session {
+	end := n.expiry.deadlines(n.now, c.session, c.lease).lease
+	s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c)} // mutant:handover-finish
+	if n.isStillCutOff(c) {
+		return s
+	}
+	earlier := n.earlier(c)
+	s.EarlierGrace = max(n.left(earlier.grace), 0)
+	if c.lease.streak != nil && !earlier.undecided { // or else it may be behind any // mutant:handover-finish-2
+		s.Proxy = n.proxyNumber(c.lease.streak)
+	}
+	return s
+}
+
 func (n *handoverWriter) finish() *pb.HandoverState {
 	e, note := n.expiry, &pb.HandoverState{}
 	for i, c := range slices.Concat(n.again, n.withLocks, n.others) {
@@ -119,17 +143,12 @@ func (n *handoverWriter) finish() *pb.HandoverState {
 			n.leaveOut(c)
 			continue
 		}
-		end := e.deadlines(n.now, c.session, c.lease).lease
-		s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c)} // mutant:handover-finish
-		if !s.CutOff && c.lease.streak != nil && c.lease.earlier == nil {                           // or else it may be behind any // mutant:handover-finish-2
-			s.Proxy = n.proxyNumber(c.lease.streak)
-		}
-		note.Sessions = append(note.Sessions, s)
+		note.Sessions = append(note.Sessions, n.list(c))
 	}
 	for _, c := range n.proxies {
 		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.id, Heard: n.left(c.heardAt), Leases: n.left(c.leasesUntil)})
 	}
-	note.Failover = &pb.HandoverState_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace)}
+	note.Failover = &pb.HandoverState_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace), Began: n.left(e.failoverAt)}
 	note.UnlistedGrace, note.ExpirySuspended = max(n.left(n.unlistedGrace), 0), max(n.left(e.suspendedUntil), 0)
 	return note
 }
@@ -141,6 +160,7 @@ func (t *sessionTable) inherit(now clock.Instant, note *pb.HandoverState) {
 	e := &t.expiry
 	at := func(left int64) clock.Instant { return now.Add(time.Duration(left)) }
 	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)   // mutant:F2-inherit
+	e.failoverAt = at(note.Failover.Began)                                               // mutant:own-grace-inherit
 	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended) // mutant:handover-inherit-2
 	for _, p := range note.Proxies {
 		c := &heartbeatStreak{proxy: proxyKey{id: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}
@@ -155,7 +175,10 @@ func (t *sessionTable) inherit(now clock.Instant, note *pb.HandoverState) {
 		}
 		listed := t.of(sess)
 		listed.sessionUntil, listed.listed = at(s.Lease), true
-		if s.CutOff {
+		if s.EarlierGrace != 0 { // mutant:handover-inherit-earlier
+			listed.earlier = &earlierContacts{grace: at(s.EarlierGrace)}
+		}
+		if s.CutOff && s.EarlierGrace == 0 { // mutant:handover-inherit-back
 			listed.streak = brokenBefore(min(listed.sessionUntil, now))
 		} else if s.Proxy != 0 {
 			listed.streak = e.streaks.inherited[s.Proxy-1]

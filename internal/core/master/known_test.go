@@ -2,7 +2,6 @@ package master_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/core/master"
@@ -87,26 +86,6 @@ func TestALargeSessionEndsInStepsAtVersionOne(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if c.commands == before+1 && c.state.Memory("mallory") == (state.Memory{Cell: c.state.Memory("").Cell}) {
 			return fmt.Errorf("one command released all %d claims", claims)
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueBacklogThatLastsALeaseEndsAGracePeriod(t *testing.T) {
-	c := newCell(t)
-	c.script(`other-proxy
-		open a
-		a write /l x
-		a acquire /l
-		break-link
-		repeat 14 advance 1s; late-keepalive a
-		advance 34s
-		new-link
-		advance 3s
-		a holding /l`)
-	knownbug.Expect(t, func() error {
-		if said := c.out.String(); !strings.Contains(said, "holding /l: ok") {
-			return fmt.Errorf("the holder was cut off for 48 s, and was told:\n%s", said)
 		}
 		return nil
 	})

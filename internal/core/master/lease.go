@@ -9,8 +9,11 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// LeaseBounds are the shortest and the longest session lease that a session may choose.
-type LeaseBounds struct{ Min, Max time.Duration }
+// LeaseBounds limit what a session may choose.
+type LeaseBounds struct {
+	Min, Max time.Duration // for its lease
+	MinGrace time.Duration // for its grace period, which is at most the cell's
+}
 
 // grant returns the lease of a session that asks for one, or zero for the cell's own.
 func (b LeaseBounds) grant(asked time.Duration) time.Duration {
@@ -18,6 +21,19 @@ func (b LeaseBounds) grant(asked time.Duration) time.Duration {
 		return 0
 	}
 	return min(max(asked, b.Min), b.Max) // mutant:own-lease-grant
+}
+
+// grantGrace does the same for a grace period.
+func (b LeaseBounds) grantGrace(asked, cells time.Duration) time.Duration {
+	if asked == 0 {
+		return 0
+	}
+	return min(max(asked, b.MinGrace), cells) // mutant:own-grace-grant
+}
+
+// graceOf returns a session's grace period, given the cell's, which may have been lowered since the session chose.
+func graceOf(sess *state.Session, cells time.Duration) time.Duration {
+	return min(cmp.Or(sess.Grace, cells), cells)
 }
 
 // The sessionTable has all that this master knows of each session, beyond the replicated
@@ -78,8 +94,9 @@ func newSessionTable(now clock.Instant, st *state.State, cfg Config, handover *p
 		inheritedCache: now.Add(time.Duration(old.GetCache())), // mutant:L1-newSessionTable
 		expiry: expiry{
 			inheritedID: st.Revision(), inheritedLease: time.Duration(old.GetSession()), masterSince: now,
-			failoverID: st.Revision(), failoverGrace: now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))), // mutant:F2-newSessionTable
-			streaks: newStreakTable(cmp.Or(cfg.LeaseBounds.Min, time.Duration(want.Session))),
+			failoverID: st.Revision(), failoverAt: now,
+			failoverGrace: now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))), // mutant:F2-newSessionTable
+			streaks:       newStreakTable(cmp.Or(cfg.LeaseBounds.Min, time.Duration(want.Session))),
 		},
 	}
 	if handover != nil {
@@ -153,13 +170,23 @@ func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
 	return until
 }
 
+// lengthsFor returns the lengths that a session is granted. They are t.granted itself unless it has chosen any.
+func (t *sessionTable) lengthsFor(sess *state.Session) *pb.Leases {
+	if sess.Lease == 0 && sess.Grace == 0 {
+		return t.granted
+	}
+	lease := cmp.Or(int64(sess.Lease), t.granted.Session)
+	return &pb.Leases{
+		Session: lease,
+		Cache:   min(t.granted.Cache, lease),                          // mutant:own-lease-extend
+		Grace:   int64(graceOf(sess, time.Duration(t.granted.Grace))), // mutant:own-grace-told
+	}
+}
+
 // extend renews a session through a proxy, and returns the leases that it has granted.
 // It counts them from now, which is after the client asked (L2).
 func (t *sessionTable) extend(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) *pb.Leases {
-	granted := t.granted
-	if own := int64(sess.Lease); own != 0 {
-		granted = &pb.Leases{Session: own, Cache: min(granted.Cache, own), Grace: granted.Grace} // mutant:own-lease-extend
-	}
+	granted := t.lengthsFor(sess)
 	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))
 	lease.cacheUntil = max(lease.cacheUntil, now.Add(time.Duration(granted.Cache)))
 	lease.streak, via.leasesUntil = via, max(via.leasesUntil, lease.sessionUntil)

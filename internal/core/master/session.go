@@ -17,8 +17,12 @@ func (m *Master) open(from caller, o *pb.Open) {
 		return
 	}
 	o.Lease = int64(m.sessions.bounds.grant(time.Duration(o.Lease)))
+	o.Grace = int64(m.sessions.bounds.grantGrace(time.Duration(o.Grace), time.Duration(m.sessions.configured.Grace)))
 	if m.batcher.version < state.OwnLeaseVersion { // mutant:own-lease-open
-		o.Lease = 0 // the field would halt a replica of an earlier release (V2)
+		o.Lease = 0
+	}
+	if m.batcher.version < state.OwnGraceVersion { // mutant:own-grace-open
+		o.Grace = 0 // the field would halt a replica of an earlier release (V2)
 	}
 	ch := &change{command: &pb.Command{Open: o}, caller: from}
 	if err := m.admission.admitOpen(ch); err != nil {
@@ -43,7 +47,6 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 		return
 	}
 	lease := m.sessions.of(sess)
-	newest := stamp > lease.stamp
 	if pb.Supersedes(stamp, lease.stamp) {
 		lease.route, lease.stamp = from, stamp
 	}
@@ -53,9 +56,9 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 	m.invalidator.registerEarly(m.now, sess) // mutant:C5-keepAlive-2
 	owed := m.invalidator.unacknowledged(m.now, sess, lease)
 	m.diag.stats.Renewals++
-	m.sessions.noteContact(m.now, sess, via, stamp, newest)
+	m.sessions.expiry.noteContact(m.now, sess, lease, via)
 	granted := m.sessions.extend(m.now, sess, lease, via)
-	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own // mutant:C5-keepAlive
+	if len(owed) > 0 || granted != m.sessions.granted { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed}
 		from.renew(&pb.SessionRenewal{Session: token, Renewal: renewal})
 		return

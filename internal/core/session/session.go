@@ -44,6 +44,7 @@ var (
 type Config struct {
 	CacheBytes int
 	Lease      time.Duration // the session lease to ask for; zero for the cell's own
+	Grace      time.Duration // the grace period, likewise
 	Rand       *rand.Rand    // for the nonce and for jitter
 	// Notify is called at each change of state and each renewal.
 	Notify func(State)
@@ -88,7 +89,7 @@ func New(now clock.Instant, cfg Config) *Session {
 	s.calls = newCallTable(&s.lease, cfg.Rand)
 	s.reader = newReader(&s.lease, &s.calls, newCache(cfg.CacheBytes, cfg.Rand))
 	s.calls.enqueue(&Call{
-		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64(), Lease: int64(cfg.Lease)}},
+		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64(), Lease: int64(cfg.Lease), Grace: int64(cfg.Grace)}},
 		done: func(r *pb.Reply, err error) {
 			if r.GetOpened() != nil {
 				s.opened(now, r.Opened)

@@ -163,6 +163,9 @@ func (h *auditor) session(sess *Session) {
 	if h.state.meta.version >= OwnLeaseVersion {
 		h.numbers(uint64(sess.Lease))
 	}
+	if sess.Grace != 0 {
+		h.numbers(uint64(sess.Grace))
+	}
 	if sess.bar.through != 0 {
 		h.numbers(sess.bar.through, uint64(sess.bar.fromLane))
 	}

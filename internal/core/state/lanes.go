@@ -145,6 +145,7 @@ func (st *SessionTable) record(rest string) pb.Message {
 	return &pb.SessionRecord{
 		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: slices.Clone(lanes), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
 		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
+		Grace: int64(sess.Grace), // mutant:own-grace-record
 	}
 }
 

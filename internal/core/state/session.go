@@ -21,6 +21,9 @@ var ErrEvicted = pb.Errorf(pb.Code_EXPIRED, "the session has been evicted, and i
 // OwnLeaseVersion is the cell version from which a session can choose its lease.
 const OwnLeaseVersion = 2
 
+// OwnGraceVersion is that from which it can choose its grace period.
+const OwnGraceVersion = 4
+
 // A Session is what the cell keeps for one client. Its leases are not here:
 // they are times, and the master keeps them.
 type Session struct {
@@ -34,8 +37,8 @@ type Session struct {
 	Evicted bool
 	paged   bool                    // lanes after the first page have records of their own: see lanes.go
 	ending  pb.SessionRecord_Ending // see end.go
-	// Lease is the length of session lease that it chose, or zero for the cell's own. It never changes.
-	Lease time.Duration
+	// Lease and Grace are the session lease and the grace period that it chose, or zero for the cell's own. They never change.
+	Lease, Grace time.Duration
 
 	role           pb.Principal_Role
 	interests      []interest      // in order of topic, unless there are positions

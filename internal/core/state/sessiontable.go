@@ -93,6 +93,9 @@ func (st *SessionTable) open(o *pb.Open, out *Outcome) {
 	if st.meta.version >= OwnLeaseVersion {
 		sess.Lease = time.Duration(o.Lease)
 	}
+	if st.meta.version >= OwnGraceVersion {
+		sess.Grace = time.Duration(o.Grace)
+	}
 	for secret := digest(o.Nonce, sess.ID); sess.Token == 0 || st.get(sess.Token) != nil; secret++ {
 		out.Secret, sess.Token = secret, pb.Token(secret, o.Principal)
 	}
@@ -159,7 +162,7 @@ func (st *SessionTable) byKey(rest string) *Session {
 func (st *SessionTable) restore(rest string, r *pb.SessionRecord) {
 	st.add(&Session{
 		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease), // mutant:L4-restore
-		lanes: r.Lanes, cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane},
+		lanes: r.Lanes, cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane}, Grace: time.Duration(r.Grace),
 	}, r.Principal)
 }
 

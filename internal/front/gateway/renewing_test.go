@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -54,29 +53,6 @@ func TestABacklogOfKeepAlivesSharesARenewal(t *testing.T) {
 		}
 		if keepAlive(1); asked.Load() != 3 || len(s.renewing.sessions) != 0 {
 			t.Errorf("a later call made it %d times, and %d sessions are remembered", asked.Load(), len(s.renewing.sessions))
-		}
-	})
-}
-
-// The master would otherwise take a younger gateway's KeepAlives for old ones, and keep a dead holder's lock.
-func TestAGatewaysStampsSayThatTheyAreAGateways(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := service{Config{Timeout: time.Minute, CutOffFor: func() time.Duration { return 0 }, Dial: func(context.Context, string) (net.Conn, error) {
-			near, far := net.Pipe()
-			go renewOnce(far)
-			return near, nil
-		}}, newRenewalTurns()}
-		ctx := context.WithValue(t.Context(), callerKey{}, &pb.Principal{})
-		turn, err := s.renewing.await(ctx, pb.Token(1, callerOf(ctx)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		<-turn.held // free, but still remembered
-		if _, err := s.KeepAlive(ctx, &api.SessionRequest{Session: 1}); err != nil {
-			t.Fatal(err)
-		}
-		if stamp := turn.last.Renewal.KeepAlive; stamp != pb.GatewayOrigin+int64(clock.Now()) { // no time passes in this test
-			t.Errorf("the stamp is %d", stamp)
 		}
 	})
 }

@@ -25,7 +25,7 @@ func (s service) Open(ctx context.Context, r *api.OpenRequest) (*api.Session, er
 	defer cancel()
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // never fails
-	open := &pb.Open{Nonce: binary.BigEndian.Uint64(nonce[:]), Lease: int64(r.Lease.AsDuration())}
+	open := &pb.Open{Nonce: binary.BigEndian.Uint64(nonce[:]), Lease: int64(r.Lease.AsDuration()), Grace: int64(r.Grace.AsDuration())}
 	reply, err := s.request(ctx, 0, &pb.Request{Id: 1, Open: open})
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 	began := clock.Now()
 	// The proxy gives us whatever comes for the session, such as the answer to an earlier call.
 	answers := func(f *pb.ServerFrame) bool {
-		sentAt := clock.Instant(f.GetRenewal().GetKeepAlive() - pb.GatewayOrigin)
+		sentAt := clock.Instant(f.GetRenewal().GetKeepAlive())
 		return f.GetEnded() || f != nil && began <= sentAt && sentAt <= clock.Now()
 	}
 	var last *pb.ServerFrame
@@ -58,7 +58,7 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 		if !answers(turn.last) {
 			err = s.converse(ctx, exchange{
 				session: r.Session,
-				ask:     func() *pb.ClientFrame { return &pb.ClientFrame{KeepAlive: pb.GatewayOrigin + int64(clock.Now())} },
+				ask:     func() *pb.ClientFrame { return &pb.ClientFrame{KeepAlive: int64(clock.Now())} },
 				answers: func(f *pb.ServerFrame) bool { turn.last = f; return answers(f) },
 			})
 		}
@@ -76,11 +76,13 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 
 func lease(l *pb.Leases) *api.Lease {
 	session := time.Duration(l.GetSession())
+	grace := time.Duration(l.GetGrace())
 	return &api.Lease{
 		Renew:   durationpb.New(session / renewals),
 		Safe:    durationpb.New(clock.LessDrift(session)),
-		GiveUp:  durationpb.New(session + time.Duration(l.GetGrace())),
+		GiveUp:  durationpb.New(session + grace),
 		Granted: durationpb.New(session),
+		Grace:   durationpb.New(grace),
 	}
 }
 

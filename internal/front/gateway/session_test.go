@@ -25,6 +25,17 @@ func TestASessionChoosesItsLease(t *testing.T) {
 	equal(c, renewed.Renew.AsDuration(), 5*time.Second)
 }
 
+func TestASessionChoosesItsGracePeriod(t *testing.T) {
+	c := startCell(t, 1, replica.Config{Grace: time.Minute})
+	opened := must(c.gateways[0].Open(c.ctx, &api.OpenRequest{Grace: durationpb.New(7 * time.Second)}))
+	equal(c, opened.Lease.Grace.AsDuration(), 7*time.Second)
+	renewed := must(c.gateways[0].KeepAlive(c.ctx, &api.SessionRequest{Session: opened.Secret}))
+	equal(c, renewed.GiveUp.AsDuration(), renewed.Granted.AsDuration()+7*time.Second)
+	if _, err := c.gateways[0].Open(c.ctx, &api.OpenRequest{Grace: durationpb.New(-time.Second)}); err == nil {
+		t.Error("a negative period was taken for the shortest")
+	}
+}
+
 func TestASessionOutlivesItsGatewayAndTheMaster(t *testing.T) {
 	c := startCell(t, 3, replica.Config{})
 	old := c.master()

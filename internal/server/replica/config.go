@@ -105,6 +105,7 @@ func (c *Config) completeLeaseBounds() error {
 	if b.Max > pb.MaxSessionLease { // mutant:own-lease-completeLeaseBounds
 		return fmt.Errorf("the longest session lease (%v) may be at most %v, which is what a restored cell waits for", b.Max, pb.MaxSessionLease)
 	}
+	b.MinGrace = cmp.Or(b.MinGrace, pb.MinGrace)
 	b.Min = cmp.Or(b.Min, min(pb.DefaultMinSessionLease, c.SessionLease))
 	b.Max = cmp.Or(b.Max, max(pb.DefaultMaxSessionLease, c.SessionLease))
 	if b.Min < minCacheLease || b.Min > c.SessionLease || b.Max < c.SessionLease {

@@ -91,6 +91,9 @@ func (g *generator) proposeRandom(entries int) {
 			if g.version >= state.OwnLeaseVersion {
 				open.Lease = g.rand.Int64N(3)
 			}
+			if g.version >= state.OwnGraceVersion {
+				open.Grace = g.rand.Int64N(3)
+			}
 			g.propose(&pb.Batch{Commands: []*pb.Command{{Open: open}}})
 		} else {
 			g.propose(g.batch())

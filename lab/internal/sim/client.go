@@ -40,6 +40,7 @@ func newClient(w *world, m *machine, place int) *client {
 	c.session = session.New(c.leaseView.openedAt, session.Config{
 		CacheBytes: pick(w.rng, 0, 600, 1200, 1<<20, 1<<20, 1<<20),
 		Lease:      pick(w.rng, 0, 0, 0, 100*ms, time.Second, time.Hour),
+		Grace:      w.drawGrace(),
 		Rand:       rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Notify:     c.notify,
 	})

@@ -53,8 +53,8 @@ type ledger struct {
 	promised    map[uint64]time.Duration // when the last lease granted to each token may end
 	openedAt    map[uint64]time.Duration // by token
 	ownLeases   map[uint64]time.Duration // by token, for the sessions that chose one
+	ownGraces   map[uint64]time.Duration // likewise
 	contacts    map[uint64]*lastContact  // by token
-	echoes      map[uint64]echoTimes     // by the proxy's id
 	opens       openHistory
 	sequencers  []*pb.Sequencer // all that clients were given
 }
@@ -82,7 +82,7 @@ func newLedger(w *world) *ledger {
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
 		large: map[request]*largeChange{}, needRoom: map[request]bool{}, barredThrough: map[uint64]uint64{},
 		endBegan: map[uint64]uint64{}, openedAt: map[uint64]time.Duration{},
-		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{}, echoes: map[uint64]echoTimes{},
+		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{}, ownGraces: map[uint64]time.Duration{},
 		opens: openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
 	}
 	l.publish(0)
@@ -184,6 +184,7 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.model.principals[outcome.Opened.Token] = c.Open.Principal
 		l.opens.opened(outcome.Opened.Token, c.Open.Nonce)
 		l.open(outcome.Opened.Token, time.Duration(c.Open.Lease))
+		l.chooseGrace(outcome.Opened.Token, time.Duration(c.Open.Grace))
 	case c.Leases != nil:
 		l.masterTerms[len(l.masterTerms)-1].allow(c.Leases)
 		l.commitGrace(time.Duration(c.Leases.Grace))

@@ -41,7 +41,7 @@ func (s settings) forLiveness(d rng) settings {
 			election: consensus.DefaultElectionTimeout, lease: consensus.DefaultLease, logBytes: consensus.DefaultLogBytes,
 			session: pb.DefaultSessionLease, cache: pb.DefaultCacheLease, grace: pb.DefaultGrace,
 		},
-		bounds:  master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease},
+		bounds:  master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease, MinGrace: pb.MinGrace},
 		latency: min(s.latency, ms), sync: s.sync, turn: min(s.turn, 200*µs), tick: 10 * ms,
 		contentLimits: s.contentLimits, paths: s.paths, thinkTime: 300 * ms, idle: pick(d, 0, 0.7, 0.95),
 	}

@@ -23,6 +23,7 @@ type masterTerm struct {
 	from       time.Duration // when it was taken
 	lastServed time.Duration // when it made the last answer that it has let out
 	graceUntil time.Duration // inherited sessions have their leases beyond it
+	graceFrom  time.Duration // or beyond their own grace periods, counted from this
 }
 
 // followTerm notes an entry that begins a term.
@@ -87,7 +88,9 @@ func (l *ledger) take(i int, at time.Duration) {
 	o := l.masterTerms[i]
 	o.taken, o.from = true, at
 	o.graceUntil = at + onFastestClock(time.Duration(o.leases.Grace))
+	o.graceFrom = at
 	if o.handedOver && l.masterTerms[i-1].taken {
+		o.graceFrom = l.masterTerms[i-1].graceFrom
 		l.reach(HandedOver)
 		o.inherited, o.graceUntil = l.masterTerms[i-1].inherited, min(o.graceUntil, l.masterTerms[i-1].graceUntil)
 	} else if o.leases.Session != 0 {
@@ -104,6 +107,9 @@ func (l *ledger) observeDownlink(by *replica, d *pb.Downlink) {
 				l.fail("own lease", "%s grants %v to a session whose lease is %v", by.name, leases, own)
 			}
 			by.granted = &pb.Leases{Cache: leases.Cache, Grace: leases.Grace}
+		}
+		if own := l.ownGraces[token]; own != 0 && leases.Grace > int64(own) {
+			l.fail("own grace", "%s grants %v to a session whose grace period is %v", by.name, leases, own)
 		}
 		if h := l.contacts[token]; h != nil {
 			h.granted = time.Duration(leases.Grace)
@@ -141,7 +147,11 @@ func (l *ledger) open(token uint64, lease time.Duration) {
 func (l *ledger) checkExpiry(token uint64) {
 	l.reach(Expired)
 	id, o, c := l.model.sessions[token], l.masterTerms[len(l.masterTerms)-1], l.owners[token]
-	graceUntil := o.graceUntil + onFastestClock(cmp.Or(l.ownLeases[token], time.Duration(o.leases.Session)))
+	graceUntil := o.graceUntil
+	if own := l.ownGraces[token]; own != 0 {
+		graceUntil = min(graceUntil, o.graceFrom+onFastestClock(own))
+	}
+	graceUntil += onFastestClock(cmp.Or(l.ownLeases[token], time.Duration(o.leases.Session)))
 	switch {
 	case l.now+rounding < l.promised[token]:
 		l.fail("P6", "session %d has expired, but was promised a lease until %v", id, l.promised[token])

@@ -100,6 +100,7 @@ const (
 	Closed            Path = "session closed"
 
 	OwnLease                Path = "session chose its lease"
+	OwnGrace                Path = "session chose its grace period"
 	ProxyGraceRanOut        Path = "session behind a lost proxy expired, after its grace period"
 	ExpiredThroughHandovers Path = "dead client expired on time through frequent handovers"
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -12,7 +11,7 @@ import (
 // This file has the faults and oracles for a session whose proxy is cut off (P6), and for
 // handovers, which must neither cut its grace period short nor keep a dead holder's lock.
 
-var leaseBounds = master.LeaseBounds{Min: 600 * ms, Max: 3 * time.Second}
+var leaseBounds = master.LeaseBounds{Min: 600 * ms, Max: 3 * time.Second, MinGrace: 400 * ms}
 
 // proxyLost is a silence after which, given those bounds, every master must take a proxy to be out of reach.
 const proxyLost = 310 * ms
@@ -26,9 +25,7 @@ type lastContact struct {
 	grace        time.Duration // the shortest that has been committed since, but no less than granted
 	granted      time.Duration // the grace period of its last renewal
 
-	newest, newestEpoch uint64 // the highest stamp that the master of that epoch has heard
-
-	// A KeepAlive that is known to be old is no sign of where its client is. So the contact
+	// Any KeepAlive may be old, and so is no sign of where its client is. The contact
 	// before it still counts, with the lease that had been promised by then.
 	earlier  *lastContact
 	promised time.Duration // set once it is an earlier one
@@ -46,9 +43,9 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 	}
 	at := r.reading.at
 	l.opens.observe(at, proxy, up)
-	for i, token := range up.KeepAlives.GetSessions() {
-		h := &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: time.Duration(l.state.Leases().GetGrace())}
-		l.replaceContact(token, uint64(up.KeepAlives.Stamps[i]), h)
+	for _, token := range up.KeepAlives.GetSessions() {
+		h := &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: l.graceOf(token, time.Duration(l.state.Leases().GetGrace()))}
+		l.replaceContact(token, h)
 		r.heard = append(r.heard, token)
 	}
 	if up.Echo {
@@ -57,11 +54,6 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 }
 
 func (l *ledger) observeEcho(at time.Duration, up *pb.Uplink) {
-	last := l.echoes[up.ProxyId]
-	if at-last.at > proxyLost {
-		last.wokeAt = at
-	}
-	l.echoes[up.ProxyId] = echoTimes{at, last.wokeAt}
 	for token, h := range l.contacts {
 		for ; h != nil; h = h.earlier {
 			if h.proxy == up.ProxyId {
@@ -72,24 +64,43 @@ func (l *ledger) observeEcho(at time.Duration, up *pb.Uplink) {
 	}
 }
 
-// echoTimes has when a proxy last answered a master, and when it last did so after it had been out of reach.
-type echoTimes struct{ at, wokeAt time.Duration }
-
-// replaceContact takes a KeepAlive, which is old if the master has heard a later one, or if it was held up in a proxy that has just woken.
-func (l *ledger) replaceContact(token, stamp uint64, h *lastContact) {
-	before, c := l.contacts[token], l.owners[token]
-	l.contacts[token], h.newest, h.newestEpoch = h, stamp, h.epoch
-	if before == nil || c == nil || l.promised[token] == 0 {
+// replaceContact takes a KeepAlive. It forgets the earlier contacts that outlasted their leases, and so have earned nothing.
+func (l *ledger) replaceContact(token uint64, h *lastContact) {
+	before := l.contacts[token]
+	l.contacts[token] = h
+	if before == nil || l.promised[token] == 0 {
 		return
 	}
-	overtaken := before.newestEpoch == h.epoch && stamp <= before.newest
-	if overtaken {
-		h.newest = before.newest
+	h.earlier = before
+	before.promised = l.promised[token]
+	for h.earlier != nil {
+		if e := h.earlier; !e.lost && e.reachedUntil >= e.promised {
+			h.earlier = e.earlier
+		} else {
+			h = e
+		}
 	}
-	justWoken := h.reachedUntil-l.echoes[h.proxy].wokeAt < leaseBounds.Min/3
-	if overtaken || justWoken && h.reachedUntil-c.trueTime(clock.Instant(stamp)) > proxyLost {
-		h.earlier, before.promised = before, l.promised[token]
+}
+
+// drawGrace returns the grace period for which a new client asks.
+func (w *world) drawGrace() time.Duration {
+	if w.settings.replicaFaultsOnly {
+		return 0 // the cell's is just long enough to outlast those faults
 	}
+	return pick(w.rng, 0, 0, 0, 100*ms, 1500*ms, time.Hour)
+}
+
+// chooseGrace notes the grace period that a new session has chosen, if any.
+func (l *ledger) chooseGrace(token uint64, grace time.Duration) {
+	if grace != 0 {
+		l.reach(OwnGrace)
+		l.ownGraces[token] = grace
+	}
+}
+
+// graceOf returns the grace period that a session is owed, given the cell's.
+func (l *ledger) graceOf(token uint64, cells time.Duration) time.Duration {
+	return min(cmp.Or(l.ownGraces[token], cells), cells)
 }
 
 // isLatest reports whether no later master than that of the epoch has been seen in office.

@@ -23,7 +23,7 @@ var everyPath = []Path{
 	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingEdited, EditBlanked,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
-	OwnLease, ProxyGraceRanOut, ExpiredThroughHandovers,
+	OwnLease, OwnGrace, ProxyGraceRanOut, ExpiredThroughHandovers,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
 	ExpiredInSteps, ClosedInSteps, EndInherited, GrantedInSteps, OverCap, DisksFull, FailureLogged,
 	WaitCancelled, StaleSequencer, LockDelayEnded, LockDelayInherited,

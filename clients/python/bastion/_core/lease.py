@@ -50,7 +50,7 @@ class Leases:
         self.state = State.OPENING  # as of now
         # Each is counted from when a KeepAlive was sent (L2), and never goes back.
         self.cache_until = self.session_until = self.grace_until = 0
-        self.granted = self.renew_every = 0  # as of the latest renewal
+        self.granted = self.grace = self.renew_every = 0  # as of the latest renewal
         self.renew_at = NEVER
         self.last_keep_alive = 0
 
@@ -86,4 +86,5 @@ class Leases:
         self.session_until = max(self.session_until, sent_at + less_drift(leases.session))
         self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)
         self.granted, self.renew_every = leases.session, renewal_interval(leases, self.now - sent_at)
+        self.grace = leases.grace
         self.renew_at = min(self.renew_at, self.last_keep_alive + self.renew_every)

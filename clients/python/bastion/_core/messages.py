@@ -32,6 +32,7 @@ class Leases:
 class Open:
     nonce: int = scalar(1, "fixed64")
     lease: int = scalar(3, "uint")
+    grace: int = scalar(4, "uint")
 
 
 @dataclass(slots=True)

@@ -34,7 +34,9 @@ class Claim:
 class Session:
     """One session, which starts to open as it is made. It is not safe for concurrent use."""
 
-    def __init__(self, now: int, rand: random.Random, notify: Callable[[], None], *, cache_bytes: int, lease: int = 0) -> None:
+    def __init__(
+        self, now: int, rand: random.Random, notify: Callable[[], None], *, cache_bytes: int, lease: int = 0, grace: int = 0
+    ) -> None:
         """The nonce comes from rand. notify is called at each change of state and each renewal, before any result."""
         self.secret = self.id = 0  # until it is open
         self.refusal: errors.Error | None = None  # why the cell would not open it
@@ -49,7 +51,7 @@ class Session:
         self._control = messages.ClientFrame()  # all but requests, for the next flush
         self._fragments: Fragmenter | None = None  # None unless the present server takes them
         self._replies: ReplyAssembler | None = None  # likewise
-        request = messages.Request(open=messages.Open(rand.getrandbits(64), lease))
+        request = messages.Request(open=messages.Open(rand.getrandbits(64), lease, grace))
         self._calls.enqueue(Call(request, lambda result: self._opened(now, result)))
 
     def _opened(self, asked_at: int, result: Result) -> None:

@@ -627,7 +627,9 @@ func (x *Committed) GetRevision() uint64 {
 type OpenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The session lease to ask for, if not the cell's own. The cell grants the nearest that it allows.
-	Lease         *durationpb.Duration `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease *durationpb.Duration `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The grace period to ask for, likewise: from 5 s up to the cell's own.
+	Grace         *durationpb.Duration `protobuf:"bytes,2,opt,name=grace,proto3" json:"grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (*OpenRequest) Descriptor() ([]byte, []int) {
 func (x *OpenRequest) GetLease() *durationpb.Duration {
 	if x != nil {
 		return x.Lease
+	}
+	return nil
+}
+
+func (x *OpenRequest) GetGrace() *durationpb.Duration {
+	if x != nil {
+		return x.Grace
 	}
 	return nil
 }
@@ -781,6 +790,7 @@ type Lease struct {
 	Safe          *durationpb.Duration   `protobuf:"bytes,2,opt,name=safe,proto3" json:"safe,omitempty"`                   // after this long, act as the holder of nothing until renewed
 	GiveUp        *durationpb.Duration   `protobuf:"bytes,3,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // after this long, take the session for lost
 	Granted       *durationpb.Duration   `protobuf:"bytes,4,opt,name=granted,proto3" json:"granted,omitempty"`             // the session lease, as the cell counts it
+	Grace         *durationpb.Duration   `protobuf:"bytes,5,opt,name=grace,proto3" json:"grace,omitempty"`                 // and the grace period
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +849,13 @@ func (x *Lease) GetGiveUp() *durationpb.Duration {
 func (x *Lease) GetGranted() *durationpb.Duration {
 	if x != nil {
 		return x.Granted
+	}
+	return nil
+}
+
+func (x *Lease) GetGrace() *durationpb.Duration {
+	if x != nil {
+		return x.Grace
 	}
 	return nil
 }
@@ -1282,20 +1299,22 @@ const file_gateway_proto_rawDesc = "" +
 	"\aif_held\x18\x02 \x01(\tR\x06ifHeld\x12*\n" +
 	"\x06ticket\x18\x03 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\"'\n" +
 	"\tCommitted\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\">\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"o\n" +
 	"\vOpenRequest\x12/\n" +
-	"\x05lease\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05lease\"Z\n" +
+	"\x05lease\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12/\n" +
+	"\x05grace\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05grace\"Z\n" +
 	"\aSession\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12'\n" +
 	"\x05lease\x18\x03 \x01(\v2\x11.bastion.v1.LeaseR\x05lease\"*\n" +
 	"\x0eSessionRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xd0\x01\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\x81\x02\n" +
 	"\x05Lease\x12/\n" +
 	"\x05renew\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05renew\x12-\n" +
 	"\x04safe\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04safe\x122\n" +
 	"\agive_up\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06giveUp\x123\n" +
-	"\agranted\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\agranted\"\x06\n" +
+	"\agranted\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\agranted\x12/\n" +
+	"\x05grace\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05grace\"\x06\n" +
 	"\x04Done\"\xce\x01\n" +
 	"\x0eAcquireRequest\x12*\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\x12\x12\n" +
@@ -1394,55 +1413,57 @@ var file_gateway_proto_depIdxs = []int32{
 	23, // 4: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
 	5,  // 5: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
 	24, // 6: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
-	13, // 7: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
-	24, // 8: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
-	24, // 9: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
-	24, // 10: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
-	24, // 11: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
-	5,  // 12: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
-	24, // 13: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
-	5,  // 14: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
-	25, // 15: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
-	26, // 16: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
-	27, // 17: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
-	28, // 18: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
-	0,  // 19: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
-	0,  // 20: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
-	2,  // 21: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
-	17, // 22: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
-	0,  // 23: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
-	4,  // 24: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
-	4,  // 25: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
-	6,  // 26: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
-	7,  // 27: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
-	8,  // 28: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
-	10, // 29: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
-	12, // 30: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
-	12, // 31: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
-	15, // 32: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
-	16, // 33: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
-	19, // 34: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
-	1,  // 35: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
-	1,  // 36: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
-	3,  // 37: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
-	18, // 38: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
-	29, // 39: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
-	1,  // 40: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
-	1,  // 41: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
-	9,  // 42: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
-	9,  // 43: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
-	9,  // 44: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
-	11, // 45: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
-	13, // 46: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
-	14, // 47: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
-	18, // 48: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
-	14, // 49: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
-	20, // 50: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
-	35, // [35:51] is the sub-list for method output_type
-	19, // [19:35] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	24, // 7: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
+	13, // 8: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
+	24, // 9: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
+	24, // 10: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
+	24, // 11: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
+	24, // 12: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
+	24, // 13: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
+	5,  // 14: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
+	24, // 15: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
+	5,  // 16: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
+	25, // 17: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
+	26, // 18: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
+	27, // 19: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
+	28, // 20: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
+	0,  // 21: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
+	0,  // 22: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
+	2,  // 23: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
+	17, // 24: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
+	0,  // 25: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
+	4,  // 26: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
+	4,  // 27: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
+	6,  // 28: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
+	7,  // 29: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
+	8,  // 30: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
+	10, // 31: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
+	12, // 32: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
+	12, // 33: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
+	15, // 34: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
+	16, // 35: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
+	19, // 36: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
+	1,  // 37: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
+	1,  // 38: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
+	3,  // 39: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
+	18, // 40: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
+	29, // 41: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
+	1,  // 42: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
+	1,  // 43: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
+	9,  // 44: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
+	9,  // 45: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
+	9,  // 46: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
+	11, // 47: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
+	13, // 48: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
+	14, // 49: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
+	18, // 50: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
+	14, // 51: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
+	20, // 52: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
+	37, // [37:53] is the sub-list for method output_type
+	21, // [21:37] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
