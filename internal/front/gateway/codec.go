@@ -103,6 +103,10 @@ func (strictJSON) Unmarshal(data []byte, m any) error {
 	if err := protojson.Unmarshal(data, m.(proto.Message)); err != nil {
 		return fmt.Errorf("%w; see proto/gateway.proto for the fields", err)
 	}
+	switch m.(type) {
+	case changeRequest, *api.FromClient:
+		return checkGivenValues(data)
+	}
 	return nil
 }
 

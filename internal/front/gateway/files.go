@@ -95,7 +95,7 @@ func (s service) Commit(ctx context.Context, r *api.CommitRequest) (*api.Committ
 }
 
 // commit makes a Txn in the ticket's session, or the gateway's own if there is none.
-func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld string, ops ...*pb.Op) (*api.Committed, error) {
+func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld *string, ops ...*pb.Op) (*api.Committed, error) {
 	if err := guard(ops, ifHeld); err != nil {
 		return nil, err
 	}
@@ -115,13 +115,15 @@ func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld string, ops .
 }
 
 // guard makes a Txn depend on a sequencer, if one is given (P3).
-func guard(ops []*pb.Op, sequencer string) (err error) {
+func guard(ops []*pb.Op, sequencer *string) (err error) {
 	switch {
-	case sequencer == "" || len(ops) == 0:
+	case sequencer == nil:
+	case len(ops) == 0:
+		err = pb.Errorf(pb.Code_INVALID, "there is no operation to guard; to test a sequencer alone, call Check")
 	case ops[0].IfHeld != nil:
 		err = errTwoGuards
 	default:
-		ops[0].IfHeld, err = pb.ParseSequencer(sequencer)
+		ops[0].IfHeld, err = pb.ParseSequencer(*sequencer)
 	}
 	return err
 }

@@ -14,6 +14,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -40,6 +41,8 @@ type Config struct {
 	Sessions *caller.SessionPool
 	Ready    func() error  // nil while the process can serve
 	Timeout  time.Duration // for all but the calls that are meant to wait
+	// MaxSilence is for how long a watch may send nothing. If it is 0, it is DefaultMaxSilence.
+	MaxSilence time.Duration
 	// CutOffFor says how long the process has been cut off from the cell, which ends every call but Frames.
 	CutOffFor func() time.Duration
 }
@@ -52,6 +55,7 @@ type service struct {
 
 // Register adds the gateway's routes to a mux. For gRPC its server must speak HTTP/2.
 func Register(mux *http.ServeMux, cfg Config) {
+	cfg.MaxSilence = cmp.Or(cfg.MaxSilence, DefaultMaxSilence)
 	d := newAdmission()
 	mux.Handle("/"+api.BastionName+"/", d.admit(d.limit(proceduresOf(service{cfg, newRenewalTurns()}))))
 

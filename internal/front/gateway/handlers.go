@@ -48,13 +48,16 @@ func proceduresOf(s api.BastionHandler) procedures {
 	}
 }
 
-var interceptors = connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnknownFields))
+var interceptors = connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnreadGuards))
 
 func (p procedures) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	newHandler := p[r.URL.Path]
 	if newHandler == nil {
 		http.NotFound(w, r)
 		return
+	}
+	if r.URL.Path == api.BastionPollProcedure {
+		w, r = allowPadding(w, r)
 	}
 	newHandler(r.URL.Path, bounded(r.Context(), maxMessage), interceptors).ServeHTTP(w, r)
 }

@@ -43,7 +43,7 @@ func TestASessionOutlivesItsGatewayAndTheMaster(t *testing.T) {
 	ticket := c.open(a)
 	session := &api.SessionRequest{Session: ticket(0).Session}
 	grant := must(a.Acquire(ctx, &api.AcquireRequest{Ticket: ticket(1), Path: "/l", Create: true}))
-	must(a.Write(ctx, &api.WriteRequest{Ticket: ticket(2), Path: "/e", Ephemeral: true, IfHeld: grant.Sequencer}))
+	must(a.Write(ctx, &api.WriteRequest{Ticket: ticket(2), Path: "/e", Ephemeral: true, IfHeld: &grant.Sequencer}))
 	must(a.KeepAlive(ctx, session))
 
 	a.stop()
@@ -61,7 +61,7 @@ func TestASessionOutlivesItsGatewayAndTheMaster(t *testing.T) {
 	c.fails(errOf(b.Release(ctx, &api.ReleaseRequest{Ticket: ticket(2), Claim: 1})), connect.CodeInvalidArgument, pb.Code_INVALID)
 	must(b.Release(ctx, &api.ReleaseRequest{Ticket: ticket(3), Claim: 1}))
 	c.fails(errOf(b.Check(ctx, check)), connect.CodeFailedPrecondition, pb.Code_STALE)
-	c.fails(errOf(b.Delete(ctx, &api.DeleteRequest{Path: "/l", IfHeld: grant.Sequencer})), connect.CodeFailedPrecondition, pb.Code_STALE)
+	c.fails(errOf(b.Delete(ctx, &api.DeleteRequest{Path: "/l", IfHeld: &grant.Sequencer})), connect.CodeFailedPrecondition, pb.Code_STALE)
 
 	must(b.Stat(ctx, &api.ReadRequest{Path: "/e"}))
 	must(b.Close(ctx, session))

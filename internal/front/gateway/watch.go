@@ -12,7 +12,7 @@ import (
 )
 
 func (s service) Watch(ctx context.Context, r *api.WatchRequest, stream *connect.ServerStream[api.Node]) error {
-	return s.follow(ctx, r, func(ctx context.Context, w watch) error {
+	return s.follow(ctx, r, func(ctx context.Context, w *watch) error {
 		for known := r.Known; ; {
 			node, err := w.next(ctx, known)
 			if err != nil {
@@ -27,9 +27,15 @@ func (s service) Watch(ctx context.Context, r *api.WatchRequest, stream *connect
 }
 
 func (s service) Poll(ctx context.Context, r *api.WatchRequest) (node *api.Node, err error) {
-	err = s.follow(ctx, r, func(ctx context.Context, w watch) error {
-		node, err = w.next(ctx, r.Known)
-		return err
+	err = s.follow(ctx, r, func(ctx context.Context, w *watch) error {
+		for {
+			if node, err = w.next(ctx, r.Known); !node.GetUnchanged() {
+				return err
+			}
+			if err := pad(ctx); err != nil {
+				return err
+			}
+		}
 	})
 	return node, err
 }
@@ -38,11 +44,13 @@ func (s service) Poll(ctx context.Context, r *api.WatchRequest) (node *api.Node,
 // is promised that it will hear of a change (P9), not that it has heard already.
 type watch struct {
 	*bastion.Watcher
-	client   *bastion.Client
-	children bool
+	client     *bastion.Client
+	children   bool
+	maxSilence time.Duration
+	latest     *bastion.Event // nil until the first
 }
 
-func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(context.Context, watch) error) error {
+func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(context.Context, *watch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	starting := time.AfterFunc(s.Timeout, cancel) // only the start has a timeout
@@ -60,13 +68,14 @@ func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(context
 		if !starting.Stop() {
 			return errNoMaster
 		}
-		return f(ctx, watch{w, c, r.Children})
+		return f(ctx, &watch{Watcher: w, client: c, children: r.Children, maxSilence: s.MaxSilence})
 	})
 }
 
-// next waits for a state other than the known one. It fails if the gateway's session is in
-// jeopardy, for the caller would take its silence to mean that nothing changes.
-func (w watch) next(ctx context.Context, known *uint64) (*api.Node, error) {
+// next waits for a state other than the known one, or gives that again after maxSilence. It fails if the
+// gateway's session is in jeopardy, for the caller would take its silence to mean that nothing changes.
+func (w *watch) next(ctx context.Context, known *uint64) (*api.Node, error) {
+	silence := time.Tick(w.maxSilence)
 	for {
 		state, _, changed := w.client.Lease()
 		if state != bastion.Safe {
@@ -77,8 +86,15 @@ func (w watch) next(ctx context.Context, known *uint64) (*api.Node, error) {
 			if !ok {
 				return nil, w.Err()
 			}
+			w.latest = &e
 			if known == nil || *known != e.Version {
 				return w.node(e), nil
+			}
+		case <-silence:
+			if w.latest != nil {
+				node := w.node(*w.latest)
+				node.Unchanged = true
+				return node, nil
 			}
 		case <-changed:
 		case <-ctx.Done():
@@ -87,7 +103,7 @@ func (w watch) next(ctx context.Context, known *uint64) (*api.Node, error) {
 	}
 }
 
-func (w watch) node(e bastion.Event) *api.Node {
+func (w *watch) node(e bastion.Event) *api.Node {
 	if w.children || !e.Exists {
 		return &api.Node{Version: e.Version}
 	}

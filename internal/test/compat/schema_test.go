@@ -114,6 +114,9 @@ var formerNames = map[string]string{
 	"Welcome.no_master":              "adrift",
 }
 
+// madeOptional lists the fields that were recorded without presence. A caller with that schema sends the same bytes, and they mean the same.
+var madeOptional = []string{"CommitRequest.if_held", "DeleteRequest.if_held", "WriteRequest.if_held"}
+
 // currentPath returns the name of a message, field, enum or value, after those that enclose it.
 func currentPath(d protoreflect.Descriptor) string {
 	if _, top := d.Parent().(protoreflect.FileDescriptor); top {
@@ -151,7 +154,7 @@ func schema(fields []protoreflect.FieldDescriptor) (lines []string) {
 		}
 		if f.IsList() {
 			kind = "repeated " + kind
-		} else if f.HasOptionalKeyword() {
+		} else if f.HasOptionalKeyword() && !slices.Contains(madeOptional, currentPath(f)) {
 			kind = "optional " + kind
 		}
 		lines = append(lines, fmt.Sprintf("%s = %d %s", recordedPath(f), f.Number(), kind))

@@ -71,10 +71,13 @@ func (x *ReadRequest) GetPath() string {
 }
 
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // from a watch, 0 if the name is absent
-	Stat          *pb.Stat               `protobuf:"bytes,2,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,3,opt,name=contents,proto3" json:"contents,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // from a watch, 0 if the name is absent
+	Stat     *pb.Stat               `protobuf:"bytes,2,opt,name=stat,proto3" json:"stat,omitempty"`
+	Contents []byte                 `protobuf:"bytes,3,opt,name=contents,proto3" json:"contents,omitempty"`
+	// A Watch that has been silent for 20 s repeats the state, so that no load balancer ends it.
+	// A ping of HTTP/2 would not do: many balancers count only messages, or speak HTTP/1.
+	Unchanged     bool `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +131,13 @@ func (x *Node) GetContents() []byte {
 		return x.Contents
 	}
 	return nil
+}
+
+func (x *Node) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -372,7 +382,7 @@ type WriteRequest struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Contents      []byte                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
 	IfGeneration  *uint64                `protobuf:"varint,3,opt,name=if_generation,json=ifGeneration,proto3,oneof" json:"if_generation,omitempty"` // 0: absent
-	IfHeld        string                 `protobuf:"bytes,4,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"`                          // a sequencer
+	IfHeld        *string                `protobuf:"bytes,4,opt,name=if_held,json=ifHeld,proto3,oneof" json:"if_held,omitempty"`                    // a sequencer
 	Ephemeral     bool                   `protobuf:"varint,5,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	Ticket        *Ticket                `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -431,8 +441,8 @@ func (x *WriteRequest) GetIfGeneration() uint64 {
 }
 
 func (x *WriteRequest) GetIfHeld() string {
-	if x != nil {
-		return x.IfHeld
+	if x != nil && x.IfHeld != nil {
+		return *x.IfHeld
 	}
 	return ""
 }
@@ -455,7 +465,7 @@ type DeleteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	IfGeneration  *uint64                `protobuf:"varint,2,opt,name=if_generation,json=ifGeneration,proto3,oneof" json:"if_generation,omitempty"`
-	IfHeld        string                 `protobuf:"bytes,3,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"`
+	IfHeld        *string                `protobuf:"bytes,3,opt,name=if_held,json=ifHeld,proto3,oneof" json:"if_held,omitempty"`
 	Ticket        *Ticket                `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -506,8 +516,8 @@ func (x *DeleteRequest) GetIfGeneration() uint64 {
 }
 
 func (x *DeleteRequest) GetIfHeld() string {
-	if x != nil {
-		return x.IfHeld
+	if x != nil && x.IfHeld != nil {
+		return *x.IfHeld
 	}
 	return ""
 }
@@ -523,7 +533,7 @@ func (x *DeleteRequest) GetTicket() *Ticket {
 type CommitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ops           []*pb.Op               `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
-	IfHeld        string                 `protobuf:"bytes,2,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"` // a sequencer, in place of the first operation's own
+	IfHeld        *string                `protobuf:"bytes,2,opt,name=if_held,json=ifHeld,proto3,oneof" json:"if_held,omitempty"` // a sequencer, in place of the first operation's own
 	Ticket        *Ticket                `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -567,8 +577,8 @@ func (x *CommitRequest) GetOps() []*pb.Op {
 }
 
 func (x *CommitRequest) GetIfHeld() string {
-	if x != nil {
-		return x.IfHeld
+	if x != nil && x.IfHeld != nil {
+		return *x.IfHeld
 	}
 	return ""
 }
@@ -1259,11 +1269,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\rgateway.proto\x12\n" +
 	"bastion.v1\x1a\vframe.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\rrequest.proto\"!\n" +
 	"\vReadRequest\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\tR\x04path\"b\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\"\x80\x01\n" +
 	"\x04Node\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x04stat\x18\x02 \x01(\v2\x10.bastion.v1.StatR\x04stat\x12\x1a\n" +
-	"\bcontents\x18\x03 \x01(\fR\bcontents\"7\n" +
+	"\bcontents\x18\x03 \x01(\fR\bcontents\x12\x1c\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\"7\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"g\n" +
@@ -1279,25 +1290,31 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xdd\x01\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xee\x01\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12(\n" +
-	"\rif_generation\x18\x03 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x17\n" +
-	"\aif_held\x18\x04 \x01(\tR\x06ifHeld\x12\x1c\n" +
+	"\rif_generation\x18\x03 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1c\n" +
+	"\aif_held\x18\x04 \x01(\tH\x01R\x06ifHeld\x88\x01\x01\x12\x1c\n" +
 	"\tephemeral\x18\x05 \x01(\bR\tephemeral\x12*\n" +
 	"\x06ticket\x18\x06 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\x10\n" +
-	"\x0e_if_generation\"\xa4\x01\n" +
+	"\x0e_if_generationB\n" +
+	"\n" +
+	"\b_if_held\"\xb5\x01\n" +
 	"\rDeleteRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
-	"\rif_generation\x18\x02 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x17\n" +
-	"\aif_held\x18\x03 \x01(\tR\x06ifHeld\x12*\n" +
+	"\rif_generation\x18\x02 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1c\n" +
+	"\aif_held\x18\x03 \x01(\tH\x01R\x06ifHeld\x88\x01\x01\x12*\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\x10\n" +
-	"\x0e_if_generation\"v\n" +
+	"\x0e_if_generationB\n" +
+	"\n" +
+	"\b_if_held\"\x87\x01\n" +
 	"\rCommitRequest\x12 \n" +
-	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\x12\x17\n" +
-	"\aif_held\x18\x02 \x01(\tR\x06ifHeld\x12*\n" +
-	"\x06ticket\x18\x03 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\"'\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\x12\x1c\n" +
+	"\aif_held\x18\x02 \x01(\tH\x00R\x06ifHeld\x88\x01\x01\x12*\n" +
+	"\x06ticket\x18\x03 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\n" +
+	"\n" +
+	"\b_if_held\"'\n" +
 	"\tCommitted\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"o\n" +
 	"\vOpenRequest\x12/\n" +
@@ -1474,6 +1491,7 @@ func file_gateway_proto_init() {
 	file_gateway_proto_msgTypes[4].OneofWrappers = []any{}
 	file_gateway_proto_msgTypes[6].OneofWrappers = []any{}
 	file_gateway_proto_msgTypes[7].OneofWrappers = []any{}
+	file_gateway_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

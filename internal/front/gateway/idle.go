@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// DefaultMaxSilence is under the time after which load balancers end an idle request, which is often 30 or 60 s.
+const DefaultMaxSilence = 20 * time.Second
+
+// A paddedWriter can show that a unary call is alive before its answer is known, by the white space that JSON allows.
+type paddedWriter struct {
+	http.ResponseWriter
+	contentType string
+	padded      bool // and so the status has been sent
+}
+
+type paddedWriterKey struct{}
+
+// allowPadding lets pad write to the call's response, if that is in JSON.
+func allowPadding(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
+	contentType := r.Header.Get("Content-Type")
+	if !strings.HasPrefix(contentType, "application/json") || !r.ProtoAtLeast(1, 1) { // HTTP/1.0 cannot show that a body was broken off
+		return w, r
+	}
+	padded := &paddedWriter{ResponseWriter: w, contentType: contentType}
+	return padded, r.WithContext(context.WithValue(r.Context(), paddedWriterKey{}, padded))
+}
+
+// pad sends a space, if allowPadding has allowed it for this call.
+func pad(call context.Context) error {
+	w, ok := call.Value(paddedWriterKey{}).(*paddedWriter)
+	if !ok {
+		return nil
+	}
+	w.padded = true
+	w.Header().Set("Content-Type", w.contentType)
+	if _, err := io.WriteString(w, " "); err != nil {
+		return err
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// WriteHeader breaks off a response that has begun as a success, so that an error is never read as a Node.
+func (w *paddedWriter) WriteHeader(status int) {
+	switch {
+	case !w.padded:
+		w.ResponseWriter.WriteHeader(status)
+	case status != http.StatusOK:
+		panic(http.ErrAbortHandler)
+	}
+}

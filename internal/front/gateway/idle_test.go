@@ -1,0 +1,54 @@
+package gateway_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/front/caller"
+	front "github.com/tallowmere/bastion/internal/front/gateway"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/server/replica"
+)
+
+func TestAnIdleWatchIsNeverSilentForLong(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	sessions := caller.NewSessionPool(c.Replicas[0].Addr(), c.Replicas[0].Dialer())
+	t.Cleanup(sessions.Close)
+	var cutOff atomic.Int64
+	mux := http.NewServeMux()
+	front.Register(mux, front.Config{
+		Sessions: sessions, Timeout: time.Minute, MaxSilence: 20 * time.Millisecond,
+		CutOffFor: func() time.Duration { return time.Duration(cutOff.Load()) },
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	idlePoll := func(path string) io.Reader {
+		body := c.post(server.Listener.Addr().String(), "Poll", "", `{"known": 0, "path": "`+path+`"}`).Body
+		equal(c, string(must(io.ReadAll(io.LimitReader(body, 2)))), "  ")
+		return body
+	}
+
+	answered, failed := idlePoll("/f"), idlePoll("/absent")
+	must(c.gateways[0].Write(c.ctx, &api.WriteRequest{Path: "/f", Contents: []byte("x")}))
+	want, polled := must(c.gateways[0].Read(c.ctx, &api.ReadRequest{Path: "/f"})), &api.Node{}
+	c.ok(protojson.Unmarshal(must(io.ReadAll(answered)), polled))
+	equal(c, proto.Equal(polled, want), true)
+
+	stream := must(api.NewBastionClient(server.Client(), server.URL).Watch(c.ctx, &api.WatchRequest{Path: "/f"}))
+	defer stream.Close()
+	equal(c, proto.Equal(c.next(stream), want), true)
+	want.Unchanged = true
+	equal(c, proto.Equal(c.next(stream), want), true)
+
+	cutOff.Store(int64(time.Hour))
+	if rest, err := io.ReadAll(failed); err == nil {
+		t.Errorf("a Poll that failed ended as a success, with %q", rest)
+	}
+}
