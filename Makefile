@@ -1,8 +1,15 @@
-.PHONY: build test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build quick-test test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
 	cd lab && go build -o ../bin/bastion-lab ./cmd/bastion-lab
+
+# The deterministic tests: the cores, the formats, the simulator, and that the layers and the mutants' markers are in order.
+# They use no real time, so they may share a machine.
+quick-test:
+	go test -C lab ./internal/sim ./mutants & lab=$$!; \
+	go test ./internal/core/... ./internal/name ./internal/pb ./internal/test/compat && go test -run 'ImportOneWay|CoreIsPure|Architecture' .; \
+	cores=$$?; wait $$lab && exit $$cores
 
 # -count=1, since Go's test cache cannot see that a test builds and runs the programs.
 # On two cores the slowest package takes about the 10 minutes that Go would allow it.
