@@ -76,12 +76,13 @@ func (w *witness) synced() error {
 	return nil
 }
 
-// keepInPlace makes the file again if it has been deleted, as systemd does in /dev/shm when its user logs out.
+// keepInPlace makes the file again if it has been deleted, as systemd does in /dev/shm when its user logs out, or changed.
 func (w *witness) keepInPlace() error {
 	if w.file == nil || w.cfg.standby || w.file.InPlace() {
 		return nil
 	}
 	wasInPlace := w.inPlace.Swap(false)
+	w.file.Discard()
 	file, err := storage.OpenWitness(w.cfg.WitnessDir, w.cfg.Dir, consensus.WitnessWords)
 	if err != nil {
 		if wasInPlace {
@@ -103,7 +104,7 @@ func (w *witness) keepInPlace() error {
 	}
 	w.MoveTo(file)
 	w.inPlace.Store(true)
-	w.cfg.Logger.Warn("this replica's witness was deleted, and has been made again; see that nothing clears --witness-dir")
+	w.cfg.Logger.Warn("this replica's witness was deleted or changed, and has been made again; see that nothing else touches --witness-dir")
 	return nil
 }
 

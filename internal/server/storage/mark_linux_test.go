@@ -131,10 +131,9 @@ func TestOnlyAnotherDirectorysWitnessIsVacated(t *testing.T) {
 			s.must(err)
 			defer func() { s.must(dir.Close()) }()
 			w := s.open(s.data)
-			size := int64(len(w.mapping))
 			s.must(w.Close())
 			if test.earlierRelease {
-				s.must(os.Truncate(s.file, size))
+				s.must(os.Truncate(s.file, witnessLabelSize+8*4))
 			}
 			if test.mark != nil {
 				test.mark(&w.mark)

@@ -36,7 +36,7 @@ type witnessLabel struct {
 	Format int    `json:"format"`
 	Words  int    `json:"words"`
 	BootID string `json:"boot_id"`
-	Inode  uint64 `json:"inode"` // of the file itself, which a copy does not share
+	Inode  uint64 `json:"inode"` // of the file itself
 	Data   []byte `json:"data"`  // the data directory's absolute path, which need not be UTF-8
 }
 
@@ -231,41 +231,84 @@ func EraseWitness(path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// attach maps the file, and empties it unless its label is the right one.
+// attach maps the file, and empties it unless its label and its seal are the right ones.
 func (w *WitnessFile) attach(dataPath string, words int) error {
 	absolute, err := filepath.Abs(dataPath)
 	if err != nil {
 		return err
 	}
-	label, err := w.label(absolute, words)
+	w.noteAt = min(words, labelledWords)
+	label, err := w.label(absolute, w.noteAt)
 	if err != nil {
 		return err
 	}
 	if w.dataTree, err = treeOf(absolute); err != nil {
 		return err
 	}
-	// With its pages allocated now, a full tmpfs is an error here and not a signal later.
-	size := witnessLabelSize + 8*words
-	if err := unix.Fallocate(int(w.file.Fd()), 0, 0, int64(size)); err != nil {
+	sealed := w.isSealed() // mutant:witness-seal
+	if err := w.mapSlots(words+noteSlots, sealed); err != nil {
 		return err
+	}
+	if !sealed || !bytes.Equal(w.mapping[:witnessLabelSize], label) {
+		clear(w.mapping) // first, so that the right label is never found over the wrong words // mutant:witness-attach
+		copy(w.mapping, label)
+	}
+	w.words = make([]uint64, words)
+	for word := range w.words {
+		w.words[word] = w.slots[w.slotOf(word)].Load()
+	}
+	return w.seal()
+}
+
+// mapSlots allocates the file's pages, so that a full tmpfs is an error here and not a signal later.
+// A sealed file has them already, and a start that was killed after asking again would leave its seal broken.
+func (w *WitnessFile) mapSlots(slots int, sealed bool) error {
+	info, err := w.file.Stat()
+	if err != nil {
+		return err
+	}
+	size := witnessLabelSize + 8*slots
+	if !sealed || info.Size() < int64(size) {
+		if err := unix.Fallocate(int(w.file.Fd()), 0, 0, int64(size)); err != nil {
+			return err
+		}
 	}
 	w.mapping, err = unix.Mmap(int(w.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(w.mapping[:witnessLabelSize], label) {
-		clear(w.mapping) // first, so that the right label is never found over the wrong words // mutant:witness-attach
-		copy(w.mapping, label)
-	}
-	w.words = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&w.mapping[witnessLabelSize])), words)
+	w.slots = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&w.mapping[witnessLabelSize])), slots)
 	return nil
+}
+
+func (w *WitnessFile) seal() error {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(w.file.Fd()), &stat); err != nil {
+		return err
+	}
+	w.set(w.noteAt+sealSlot, uint64(stat.Ctim.Nano()))
+	return nil
+}
+
+// isSealed reports whether nothing but a mapping has changed the file since it was sealed.
+func (w *WitnessFile) isSealed() bool {
+	var stat unix.Stat_t
+	if unix.Fstat(int(w.file.Fd()), &stat) != nil {
+		return false
+	}
+	var seal [8]byte
+	if _, err := w.file.ReadAt(seal[:], int64(witnessLabelSize+8*(w.noteAt+sealSlot))); errors.Is(err, io.EOF) {
+		// An earlier release made it, and its proof must outlast the upgrade. A copy shows if its mtime was kept, as backups keep it.
+		return stat.Ctim == stat.Mtim
+	}
+	return binary.NativeEndian.Uint64(seal[:]) == uint64(stat.Ctim.Nano())
 }
 
 // notedTree reads what noteDataTree recorded in the file with this label. It reports false if no directory has named the file.
 func (l witnessLabel) notedTree(file *os.File) (tree fileTree, ok bool) {
 	note := io.NewSectionReader(file, int64(witnessLabelSize+8*l.Words), int64(binary.Size(tree)))
 	err := binary.Read(note, binary.LittleEndian, &tree)
-	return tree, err == nil
+	return tree, err == nil && tree != fileTree{}
 }
 
 // label returns the bytes with which the file should begin.
@@ -281,7 +324,10 @@ func (w *WitnessFile) label(absolute string, words int) ([]byte, error) {
 }
 
 // Close unlocks the file, and leaves it for the next process.
-func (w *WitnessFile) Close() error { return errors.Join(unix.Munmap(w.mapping), w.file.Close()) }
+func (w *WitnessFile) Close() error {
+	w.slots = nil
+	return errors.Join(unix.Munmap(w.mapping), w.file.Close())
+}
 
 // removeOrphanedWitnesses removes each witness file that no process has, and whose data
 // directory is gone. It ignores errors, since the next start tries again.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,6 +54,48 @@ func (s *witnessSite) read() []byte {
 	return contents
 }
 
+// unsealedSize is that of a file that has four words and a data tree.
+const unsealedSize = witnessLabelSize + 8*(4+sealSlot)
+
+// putBack writes over the file, a tick of the kernel's clock later, and restores its mtime.
+func (s *witnessSite) putBack(contents []byte) {
+	info, err := os.Stat(s.file)
+	s.must(err)
+	time.Sleep(20 * time.Millisecond)
+	s.must(errors.Join(os.WriteFile(s.file, contents, 0o600), os.Chtimes(s.file, info.ModTime(), info.ModTime())))
+}
+
+func TestWitnessFileStaysSealedWhileItIsUsed(t *testing.T) {
+	const words = labelledWords + 8
+	s := newWitnessSite(t)
+	for run := range uint64(3) {
+		w, err := OpenWitness(s.folder, s.data, words)
+		s.must(err)
+		time.Sleep(20 * time.Millisecond)
+		s.must(unix.Madvise(w.mapping, unix.MADV_DONTNEED)) // which unmaps the pages, as swapping does
+		w.noteDataTree()
+		for word := range words {
+			if got, want := w.Load(word), run*uint64(word); got != want {
+				t.Fatalf("run %d finds %d in word %d, want %d", run, got, word, want)
+			}
+			w.Store(word, (run+1)*uint64(word))
+		}
+		s.must(w.Close())
+	}
+}
+
+func TestWitnessFileThatIsWrittenOverInUseIsNotInPlace(t *testing.T) {
+	s := newWitnessSite(t)
+	old := s.read()
+	w := s.open(s.data)
+	w.Store(3, 8)
+	s.putBack(old)
+	if w.InPlace() || w.Load(3) != 8 {
+		t.Errorf("in place: %v; the word is %d, want 8", w.InPlace(), w.Load(3))
+	}
+	s.must(w.Close())
+}
+
 func TestWitnessFileKeepsItsWordsOnlyOnItsOwnMachine(t *testing.T) {
 	for name, test := range map[string]struct {
 		change func(*witnessSite)
@@ -68,7 +111,11 @@ func TestWitnessFileKeepsItsWordsOnlyOnItsOwnMachine(t *testing.T) {
 		"a copy": {func(s *witnessSite) {
 			s.must(errors.Join(os.WriteFile(s.file+".copy", s.read(), 0o600), os.Rename(s.file+".copy", s.file)))
 		}, 0},
-		"cut short": {func(s *witnessSite) { s.must(os.Truncate(s.file, 10)) }, 0},
+		// That has the inode's number, as a copy in a new tmpfs may.
+		"a copy that was written over it": {func(s *witnessSite) { s.putBack(s.read()) }, 0},
+		"an earlier release's":            {func(s *witnessSite) { s.must(os.Truncate(s.file, unsealedSize)) }, 7},
+		"a copy of an earlier release's":  {func(s *witnessSite) { s.putBack(s.read()[:unsealedSize]) }, 0},
+		"cut short":                       {func(s *witnessSite) { s.must(os.Truncate(s.file, 10)) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newWitnessSite(t)

@@ -12,6 +12,8 @@ func OpenWitness(_, _ string, _ int) (*WitnessFile, error) {
 // Close does nothing, as no WitnessFile can be opened.
 func (*WitnessFile) Close() error { return nil }
 
+func (*WitnessFile) isSealed() bool { return false }
+
 // EraseWitness does nothing, as there are no witness files.
 func EraseWitness(string) error { return nil }
 
