@@ -78,7 +78,7 @@ func (r *reclaimer) blobPolicy() pebble.ValueSeparationPolicy {
 	policy := blobPolicy()
 	switch {
 	case r.rewriting.Load():
-		policy.MaxBlobReferenceDepth = 0
+		policy.MaxBlobReferenceDepth = 1 // the least that Pebble allows
 	case r.running.Load(), r.lowOnSpace.Load():
 		policy.MaxBlobReferenceDepth = math.MaxInt32
 	}
@@ -94,20 +94,22 @@ func (db *database) awaitSpace() {
 
 // usage is the bytes in a database's files.
 type usage struct {
-	current    int64 // in the tables and blob files that it uses
-	tables     int64
-	live       int64 // the tables, and the values that they refer to; too high until they are compacted
-	unfinished int64 // that a compaction is still writing
+	current      int64 // in the tables and blob files that it uses
+	tables       int64
+	live         int64 // the tables, and the values that they refer to; too high until they are compacted
+	unreferenced int64 // the values in its blob files to which no table refers
+	unfinished   int64 // that a compaction is still writing
 }
 
 func (db *database) usage() usage {
 	m := db.pebble.Metrics()
 	tables := m.Table.Local.LiveSize
 	return usage{
-		current:    int64(tables + m.BlobFiles.LiveSize),
-		tables:     int64(tables),
-		live:       int64(tables + m.BlobFiles.ReferencedValueSize),
-		unfinished: m.Compact.InProgressBytes,
+		current:      int64(tables + m.BlobFiles.LiveSize),
+		tables:       int64(tables),
+		live:         int64(tables + m.BlobFiles.ReferencedValueSize),
+		unreferenced: int64(m.BlobFiles.ValueSize - m.BlobFiles.ReferencedValueSize),
+		unfinished:   m.Compact.InProgressBytes,
 	}
 }
 
@@ -222,8 +224,13 @@ func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes
 	// Only a third of the disk is set aside for a copy. A larger one may fit now, but not beside the saves that go on meanwhile.
 	if hasOldValues && live <= space.Capacity/3 && db.awaitRoomForCopy(ctx, measure, used.current, live) {
 		db.reclaimer.rewriting.Store(true) // mutant:B2-reclaim
-		defer db.reclaimer.rewriting.Store(false)
-		return madeRoom, db.compactAll(ctx)
+		err := db.compactAll(ctx)
+		db.reclaimer.rewriting.Store(false)
+		// Pebble copies no value of a table whose values are all in one file. That is left to step 3.
+		if err != nil || db.usage().unreferenced < slack {
+			return madeRoom, err
+		}
+		used = db.usage()
 	}
 	switch {
 	case used.current <= space.reclaimAbove():
