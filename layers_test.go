@@ -16,7 +16,7 @@ import (
 const module = "github.com/tallowmere/bastion"
 
 // shared lists the packages that lie below all the groups of internal, and that any may import.
-var shared = []string{"budget", "clock", "name", "pb", "version"}
+var shared = []string{"budget", "clock", "name", "pagecache", "pb", "version"}
 
 // groups has, for each folder of packages in internal, the other such folders that it may import.
 var groups = map[string][]string{
@@ -120,7 +120,7 @@ var recipes = map[string][]string{
 	"group":           {module + "/internal/recipe"},
 	"config":          {module + "/internal/recipe"},
 	"cellfs":          {},
-	"fence":           {},
+	"fence":           {module + "/internal/pagecache"},
 	"grpcfence":       {module + "/fence", "google.golang.org/grpc", "google.golang.org/protobuf/proto"},
 	"resolver":        {module + "/election", module + "/group", "google.golang.org/grpc"},
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pagecache"
 )
 
 // marks are what a Guard remembers of the grants that it has seen.
@@ -133,6 +134,9 @@ func (s *markStore) load() (m marks, err error) {
 func (s *markStore) save(m marks) error {
 	replaced := s.path() + ".old"
 	_ = os.Remove(replaced) // which a crash may have left
+	if err := evictOrRemove(s.sparePath()); err != nil {
+		return err
+	}
 	if err := overwrite(s.sparePath(), s.encode(m)); err != nil {
 		return err
 	}
@@ -146,6 +150,22 @@ func (s *markStore) save(m marks) error {
 	}
 	_ = os.Rename(replaced, s.sparePath()) // only now is it safe to write over
 	return nil
+}
+
+// evictOrRemove is for a file that is about to be overwritten. If a sync of it has ever failed,
+// in any process, what is written to its cached pages may never reach the disk.
+func evictOrRemove(path string) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	gone, err := pagecache.Evict(f.Fd())
+	if err := errors.Join(err, f.Close()); err != nil || gone {
+		return err
+	}
+	return os.Remove(path)
 }
 
 // overwrite gives a file new contents, and syncs it, without first giving up its space.

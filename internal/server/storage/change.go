@@ -22,8 +22,9 @@ const (
 	setsHard changeFlags = 1 << iota
 	setsMeta
 	setsStart
-	dropsEntries // all earlier entries are void
-	endsSegment  // the Log goes on in the next segment, which exists
+	dropsEntries  // all earlier entries are void
+	endsSegment   // the Log goes on in the next segment, which exists
+	beginsSegment // and says nothing else: see begun.go
 )
 
 type hardState struct{ term, vote, commit uint64 }

@@ -67,14 +67,6 @@ func (f folder) sync() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func (f folder) syncFile(name string) error {
-	file, err := f.fs.OpenReadWrite(f.join(name), anyWrite)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.SyncData(), file.Close())
-}
-
 // rename renames a file durably.
 func (f folder) rename(from, to string) error {
 	if err := f.fs.Rename(f.join(from), f.join(to)); err != nil {

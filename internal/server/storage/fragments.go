@@ -79,6 +79,11 @@ func (f *logFragments) readSegment(segment segmentImage) {
 		if !ok {
 			continue
 		}
+		if c.flags == beginsSegment { // which does not show that the one before was ended
+			f.continues = f.continues && f.gap
+			next = begunLen
+			continue
+		}
 		f.gap = f.gap || offset != next
 		f.lostEnd, f.continues = f.gap, c.flags&endsSegment != 0
 		if f.continues {

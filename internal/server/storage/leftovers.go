@@ -81,22 +81,16 @@ func (d *Dir) RemoveLeftovers() error {
 	dir, latch := d.root.sub(storeName(label.ID)), newFailureLatch()
 	o := pebbleOptions(d.opts, latch, func() {})
 	o.ErrorIfNotExists = true
+	// If its last record were not durable, a power cut would bring back the one before, which may need what we are about to remove.
+	if err := settleManifests(dir); err != nil { // mutant:S3-leftovers
+		return err
+	}
 	tables, err := checkManifest(dir, o)
 	if err := errors.Join(err, latch.err()); err != nil {
 		return err
 	}
 	names, err := dir.list()
 	if err != nil {
-		return err
-	}
-	// A process that was killed may have left the manifest's last record unsynced. A power
-	// cut would then bring back the record before it, which may need what we are about to remove.
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST-") {
-			err = errors.Join(err, dir.syncFile(name))
-		}
-	}
-	if err := errors.Join(err, dir.sync()); err != nil {
 		return err
 	}
 	for _, name := range unusedFiles(names, tables) {

@@ -128,7 +128,7 @@ func (l *Log) Sync() error {
 	if err := l.recycler.failure(); err != nil {
 		return l.fail(err)
 	}
-	var next vfs.File
+	var next *nextSegment
 	if l.size() >= l.segmentSize {
 		next = l.recycler.takeNext()
 	}
@@ -185,7 +185,7 @@ func (l *Log) write() error {
 
 // commit makes the buffered frames durable. Given the next segment's file, it
 // also ends the current segment and moves on to that one.
-func (l *Log) commit(next vfs.File) error {
+func (l *Log) commit(next *nextSegment) error {
 	if next != nil {
 		l.buffer(&change{flags: endsSegment})
 	}
@@ -195,7 +195,7 @@ func (l *Log) commit(next vfs.File) error {
 		return err
 	}
 	err = errors.Join(err, l.file.Close())
-	l.file, l.synced, l.written, l.syncs = next, 0, 0, 0
+	l.file, l.synced, l.written, l.syncs = next.File, next.synced, next.synced, 0
 	l.summary.segments = append(l.summary.segments, segmentSpan{id: l.summary.current().id + 1})
 	l.buffer(l.summary.segmentHeader())
 	return err

@@ -4,12 +4,30 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// settleManifests makes durable what the database in dir will be read to hold.
+func settleManifests(dir folder) error {
+	names, err := dir.list()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, "MANIFEST-") {
+			continue
+		}
+		if err := dir.settle(name); err != nil {
+			return err
+		}
+	}
+	return dir.sync()
+}
 
 // checkManifest looks for the damage that Pebble would not notice, or not
 // survive. It opens the database read-only, so that no compaction starts, and returns its tables.

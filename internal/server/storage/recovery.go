@@ -33,10 +33,11 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 		return nil, nil, d.unusable
 	}
 	r := recovery{dir: d.root.sub(logName)}
-	if err := inOrder(r.list, r.readSecret, r.replay, r.trim); err != nil {
+	settle := func() error { return r.settle(d.beginsSegments()) }
+	if err := inOrder(r.list, settle, r.readSecret, r.replay, r.trim); err != nil { // mutant:S3-log
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
-	log, err := r.resume(d.opts)
+	log, err := r.resume(d.opts, d.beginsSegments)
 	if err != nil {
 		return nil, nil, fmt.Errorf("reopen raft log: %w", err)
 	}
@@ -53,7 +54,8 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 
 type recovery struct {
 	dir            folder
-	oldest, newest segmentID // of the files present, used or spare
+	present        []segmentID // used or spare, in order
+	oldest, newest segmentID   // of those
 	secret         logSecret
 	summary        logSummary
 	entries        []*raftpb.Entry // consecutive
@@ -75,8 +77,41 @@ func (r *recovery) list() error {
 	if len(ids) == 0 {
 		return damaged("%s has no segments", r.dir.path)
 	}
+	r.present = ids
 	r.oldest, r.newest = slices.Min(ids), slices.Max(ids)
 	return nil
+}
+
+// settle settles the segments in which a sync may have failed. A process stops at its first failure, so if
+// each one has done this at its start, those are the spares and the last two that have frames, of which one may be only begun.
+// To keep the others in the cache spares a restart from reading the whole Log from the disk.
+func (r *recovery) settle(settledAtEachStart bool) error {
+	withFrames := 0
+	for _, id := range slices.Backward(r.present) {
+		if err := r.dir.settle(id.name()); err != nil {
+			return err
+		}
+		if r.startsWithFrame(id) {
+			withFrames++
+		}
+		if withFrames == 2 && settledAtEachStart { // mutant:S3-segments
+			break
+		}
+	}
+	return nil
+}
+
+// startsWithFrame reports false for a spare that has not been begun, and for a segment that cannot be read.
+func (r *recovery) startsWithFrame(id segmentID) bool {
+	file, err := r.dir.fs.Open(r.dir.join(id.name()))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }() // only read
+	header := make([]byte, frameHeaderLen)
+	n, _ := file.ReadAt(header, 0)
+	_, ok := readLogSecret(id, header[:n])
+	return ok
 }
 
 // readSecret learns the secret from the oldest file, which is never a spare.
@@ -160,13 +195,13 @@ func (r *recovery) checkTail(last segmentImage) error {
 	if synced > r.end {
 		return damaged("%s is corrupt at offset %d, though synced up to %d", path, r.end, synced)
 	}
-	// A segment is written only after the one before has been ended and synced.
+	// A segment is used only after the one before has been ended and synced.
 	for id := last.id + 1; id <= r.newest; id++ {
 		spare, err := r.read(id)
 		if err != nil {
 			return err
 		}
-		if used, _ := spare.findTrailingFrames(0); used {
+		if used, _ := spare.findTrailingFrames(spare.afterBegun()); used {
 			return damaged("%s breaks off at offset %d, though the log goes on in %s", path, r.end, id.name())
 		}
 	}
@@ -188,15 +223,12 @@ func (r *recovery) trim() error {
 
 // resume ends the last segment and opens the Log on the next. Writing on in the
 // old one could bring a frame beyond a torn tail back to life.
-func (r *recovery) resume(opts Options) (*Log, error) {
+func (r *recovery) resume(opts Options, begins func() bool) (*Log, error) {
 	last := r.summary.current().id
-	// A process killed in mid-sync may have ended the segment before only in memory.
-	if last > r.oldest {
-		if err := r.dir.syncFile((last - 1).name()); err != nil {
-			return nil, err
-		}
+	recycler := &segmentRecycler{
+		dir: r.dir, secret: r.secret, begins: begins, segmentSize: opts.SegmentSize, inline: opts.InlineMaintenance,
+		opened: last, newest: r.newest,
 	}
-	recycler := newSegmentRecycler(r.dir, opts, last, r.newest)
 	next, err := recycler.openNext(false)
 	if err != nil {
 		return nil, err
@@ -205,7 +237,6 @@ func (r *recovery) resume(opts Options) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(err, next.Close())
 	}
-	// For the same reason nothing in this one counts as synced yet.
 	l := &Log{secret: r.secret, summary: r.summary, recycler: recycler, segmentSize: opts.SegmentSize, file: file, written: r.end}
 	if err := l.commit(next); err != nil {
 		return nil, errors.Join(err, l.file.Close())

@@ -24,6 +24,8 @@ const (
 // one at a time, oldest first, so their numbers have no gaps after any crash.
 type segmentRecycler struct {
 	dir         folder
+	secret      logSecret
+	begins      func() bool // whether segments are to be begun
 	segmentSize int64
 	inline      bool
 	worker      sync.WaitGroup
@@ -37,12 +39,14 @@ type segmentRecycler struct {
 	unneeded []segmentID
 	wantNext bool
 	zeroNext bool // if it has to be made
-	next     vfs.File
+	next     *nextSegment
 	err      error
 }
 
-func newSegmentRecycler(dir folder, opts Options, current, newest segmentID) *segmentRecycler {
-	return &segmentRecycler{dir: dir, segmentSize: opts.SegmentSize, inline: opts.InlineMaintenance, opened: current, newest: newest}
+// A nextSegment is a file that is ready for the Log.
+type nextSegment struct {
+	vfs.File
+	synced int64 // the frame that begins it, if it has one
 }
 
 // request hands over segments that recovery no longer needs, and says whether
@@ -63,7 +67,7 @@ func (r *segmentRecycler) request(unneeded []segmentID, wantNext, zeroNext bool)
 }
 
 // takeNext returns the next segment's file, or nil if it is not ready.
-func (r *segmentRecycler) takeNext() vfs.File {
+func (r *segmentRecycler) takeNext() *nextSegment {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := r.next
@@ -136,7 +140,7 @@ func (r *segmentRecycler) isOvergrown(id segmentID) bool {
 
 // openNext opens the next segment, whose name is then durable. If there is no
 // spare it makes a file, full of zeros or empty.
-func (r *segmentRecycler) openNext(zeroed bool) (vfs.File, error) {
+func (r *segmentRecycler) openNext(zeroed bool) (*nextSegment, error) {
 	// A killed process may have left a spare whose name is not durable yet.
 	if err := r.dir.sync(); err != nil {
 		return nil, err
@@ -151,7 +155,20 @@ func (r *segmentRecycler) openNext(zeroed bool) (vfs.File, error) {
 			return nil, err
 		}
 	}
-	return r.dir.fs.OpenReadWrite(r.dir.join(r.opened.name()), anyWrite)
+	file, err := r.dir.fs.OpenReadWrite(r.dir.join(r.opened.name()), anyWrite)
+	if err != nil {
+		return nil, err
+	}
+	if !r.begins() { // mutant:S2-begin
+		return &nextSegment{File: file}, nil
+	}
+	if _, err = file.WriteAt(r.secret.tag(r.opened).begunFrame(), 0); err == nil {
+		err = file.SyncData()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &nextSegment{file, begunLen}, nil
 }
 
 func (r *segmentRecycler) createBlank(zeroed bool) error {

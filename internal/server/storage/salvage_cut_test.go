@@ -1,17 +1,13 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // saysMissing reports whether a salvage of fs warns of lost writes. Its Log must end at entry last.
@@ -25,46 +21,61 @@ func saysMissing(t *testing.T, fs vfs.FS, last uint64) bool {
 	return strings.Contains(fmt.Sprint(s.Warnings), "MISSING")
 }
 
-// The power fails after the sync that ends a segment, and before the first sync of the next.
-func TestKnownIssueSalvageSaysMissingAfterAPowerCutBetweenSegments(t *testing.T) {
-	mem := vfs.NewCrashableMem()
-	d := openFormatted(testOptions(mem))
-	check(must(d.OpenStore(0)).Close())
+// openBegunLog returns the Log of a new directory whose segments are begun.
+func openBegunLog(t *testing.T, fs vfs.FS) *Log {
+	d := openFormatted(testOptions(fs))
+	check(errors.Join(d.RaiseVersion(begunVersion), must(d.OpenStore(0)).Close()))
 	l, _, err := d.OpenLog()
 	check(err)
-	defer func() { check(errors.Join(l.Close(), d.Close())) }()
+	t.Cleanup(func() { check(errors.Join(l.Close(), d.Close())) })
+	return l
+}
 
+// The power fails after each sync, and so after those that begin a segment and those that end one.
+func TestSalvageSaysMissingAfterNoPowerCut(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	l := openBegunLog(t, mem)
+	for last, first := uint64(1), l.summary.current().id; l.summary.current().id < first+3; last++ {
+		appendSynced(l, last, make([]byte, 5000))
+		if saysMissing(t, afterPowerCut(mem), last) {
+			t.Fatalf("the report says MISSING of an undamaged disk, at entry %d", last)
+		}
+	}
+}
+
+func TestSalvageSaysMissingOfALostLastSegment(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	l := openBegunLog(t, mem)
 	var last uint64
 	for first := l.summary.current().id; l.summary.current().id == first; {
-		if last > 0 && saysMissing(t, afterPowerCut(mem), last) {
-			t.Fatalf("MISSING after a cut within a segment, at entry %d", last)
-		}
 		last++
 		appendSynced(l, last, make([]byte, 5000))
 	}
-	undamaged := afterPowerCut(mem)
-
-	// A disk that loses the next write, which was acknowledged, has just the same Log.
-	appendSynced(l, last+1, nil)
-	damaged := afterPowerCut(mem)
-	if saysMissing(t, damaged, last+1) {
-		t.Fatal("MISSING after the first sync of the next segment")
-	}
-	next := path.Join(testPath, logName, l.summary.current().id.name())
-	writeFile(damaged, next, readFile(undamaged, next))
-	if !slices.EqualFunc(filesIn(undamaged, logName), filesIn(damaged, logName), func(a, b string) bool {
-		return a == b && bytes.Equal(readFile(undamaged, a), readFile(damaged, b))
-	}) {
-		t.Fatal("the two logs differ, so a salvage could tell them apart")
-	}
-	if !saysMissing(t, damaged, last) {
-		t.Fatal("an acknowledged entry is lost, and the report does not say so")
-	}
-
-	knownbug.Expect(t, func() error {
-		if saysMissing(t, undamaged, last) {
-			return errors.New("the report says MISSING of an undamaged disk")
+	segment := path.Join(testPath, logName, l.summary.current().id.name())
+	for acknowledged := last + 1; acknowledged <= last+3; acknowledged++ { // by when a further segment is begun
+		appendSynced(l, acknowledged, make([]byte, 5000))
+		for how, lose := range map[string]func(vfs.FS){
+			"removed": func(fs vfs.FS) { check(fs.Remove(segment)) },
+			"emptied": func(fs vfs.FS) { writeFile(fs, segment, nil) },
+			"zeroed":  func(fs vfs.FS) { writeFile(fs, segment, make([]byte, len(readFile(fs, segment)))) },
+		} {
+			damaged := afterPowerCut(mem)
+			if lose(damaged); !saysMissing(t, damaged, last) {
+				t.Errorf("the segment with entry %d was %s, and the report does not say so", acknowledged, how)
+			}
 		}
-		return nil
-	})
+	}
+}
+
+func TestLogWithBegunSegmentsSurvivesPowerCutAtEverySync(t *testing.T) {
+	script, mem := newLogScript(1, 3000), newLogDisk().mem
+	for range 6 {
+		disk := newTestDisk(mem)
+		disk.cutPowerAtEverySync(func(left *vfs.MemFS) { script.expect(t, must(recoverLog(left))) })
+		l, got, err := openLogAt(begunVersion, disk)
+		check(err)
+		script.expect(t, got)
+		check(script.run(l, 50))
+		mem = afterPowerCut(mem)
+	}
 }

@@ -97,7 +97,11 @@ func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := openDatabase(d.root.sub(storeName(label.ID)), d.opts, false)
+	dir := d.root.sub(storeName(label.ID))
+	if err := settleManifests(dir); err != nil {
+		return nil, classifyError(err)
+	}
+	db, err := openDatabase(dir, d.opts, false)
 	if err != nil {
 		return nil, err
 	}

@@ -205,8 +205,7 @@ func (r *replica) writeLog() {
 	doneFrom := max(d.logHungTill, r.now+r.about(d.logSlowness))
 	r.operate(&doneFrom, func() {
 		if r.syncFails(group) {
-			d.witness.Void()
-			r.restart(r, false)
+			r.stopAfterFailedSync()
 			return
 		}
 		d.writing, d.written = false, d.written+len(group)
@@ -237,6 +236,20 @@ func (r *replica) syncFails(group []consensus.Write) bool {
 	d.failing = false
 	r.count("failed sync")
 	return true
+}
+
+// stopAfterFailedSync ends the process, perhaps before it has learned of the failure. The kernel goes on showing all that
+// was written. The next start drops those pages, which leaves what a crash would, or else copies them, which makes them durable (S3).
+func (r *replica) stopAfterFailedSync() {
+	if r.chance(0.5) {
+		r.disk.witness.Void()
+	} else {
+		r.count("failed sync that no process noted")
+	}
+	if r.chance(0.25) {
+		r.persist(r.disk.begun)
+	}
+	r.restart(r, false)
 }
 
 func (r *replica) writeStore(s node.Save) {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package pagecache
+
+// Evict does nothing. Only Linux is known to keep what it could not write as if it had.
+func Evict(uintptr) (gone bool, err error) { return true, nil }

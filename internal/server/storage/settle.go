@@ -1,0 +1,67 @@
+package storage
+
+// An earlier process may have left a file that reads otherwise than the disk has it: package
+// pagecache says how. It may have died before it knew, so every start assumes the worst (S3).
+//
+// Most files cannot be in that state. Labels, tables and blobs are written once, to a new file,
+// and nothing names them until their sync has succeeded. That leaves the two kinds that grow
+// in place: the Log's newest segments, and Pebble's manifests. They are settled before they are read.
+//
+// Names need only a sync. A journaling file system stops if it cannot write them.
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/pagecache"
+)
+
+// A simulatedCache is a test's file system that has a page cache of its own.
+type simulatedCache interface {
+	evict(path string) (gone bool)
+}
+
+// settle sees that all that can be read from a file is durable, and that later writes to it can be.
+// What was written since its last successful sync may be lost by that, as in a power cut.
+func (f folder) settle(name string) error {
+	gone, err := f.syncAndEvict(name)
+	if err == nil && !gone { // mutant:S3-copy
+		err = f.replaceWithCopy(name)
+	}
+	if err != nil {
+		return fmt.Errorf("make %s durable: %w", f.join(name), err)
+	}
+	return nil
+}
+
+func (f folder) syncAndEvict(name string) (gone bool, err error) {
+	file, err := f.fs.OpenReadWrite(f.join(name), anyWrite)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := file.SyncData(); err != nil {
+		return false, err
+	}
+	if cache, ok := vfs.Root(f.fs).(simulatedCache); ok {
+		return cache.evict(f.join(name)), nil
+	}
+	if file.Fd() == vfs.InvalidFd {
+		return true, nil // it is not on a real disk
+	}
+	return pagecache.Evict(file.Fd())
+}
+
+// replaceWithCopy leaves behind the pages that the kernel would not drop.
+func (f folder) replaceWithCopy(name string) error {
+	data, err := f.read(name)
+	if err != nil {
+		return err
+	}
+	if err := f.write(blankName, data); err != nil {
+		return err
+	}
+	return f.rename(blankName, name)
+}
