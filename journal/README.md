@@ -5,6 +5,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | design | |
 |---|---|
 | [cores](cores.md) | what is pure, one lease check, one counter |
+| [front-ends](front-ends.md) | guards, streams, idle watches, sequencers beyond ASCII, and the resolver in jeopardy |
+| [mutant-markers](mutant-markers.md) | mutants that move with the code |
 | [master-lease](master-lease.md) | the log as the lease |
 | [lapsed-lease](lapsed-lease.md) | answers that wait for a commit, a lease of 20 ms, and a handover outside the log |
 | [slow-master](slow-master.md) | telling a slow master from a busy one, and from a slow cell |
