@@ -70,7 +70,7 @@ func (x SessionRecord_Ending) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRecord_Ending.Descriptor instead.
 func (SessionRecord_Ending) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7, 0}
+	return file_log_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // A Batch is the data of one log entry.
@@ -88,8 +88,12 @@ type Batch struct {
 	// The cell version under which this entry and all later ones are applied (V1).
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
-	Cap           *Footprint   `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
-	MemberCaps    []*MemberCap `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: unless empty, they replace those in the cell's record
+	Cap        *Footprint   `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
+	MemberCaps []*MemberCap `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: unless empty, they replace those in the cell's record
+	// From cell version 4: the sum of the proposer's state. Unless that is zero, or a recent sum
+	// of the state that the entry meets, its commands and interests have no effect: see state/basis.go.
+	Basis         uint64    `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`
+	Confirmed     *StateSum `protobuf:"bytes,81,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // from cell version 4: the latest that a majority had confirmed; the state ignores it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +198,73 @@ func (x *Batch) GetMemberCaps() []*MemberCap {
 	return nil
 }
 
+func (x *Batch) GetBasis() uint64 {
+	if x != nil {
+		return x.Basis
+	}
+	return 0
+}
+
+func (x *Batch) GetConfirmed() *StateSum {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+// A StateSum is the sum of a state that has applied the log up to an index.
+type StateSum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateSum) Reset() {
+	*x = StateSum{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSum) ProtoMessage() {}
+
+func (x *StateSum) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSum.ProtoReflect.Descriptor instead.
+func (*StateSum) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StateSum) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StateSum) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // A MemberCap is the cap that one member last said would suit it, as in a Footprint.
 type MemberCap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -206,7 +277,7 @@ type MemberCap struct {
 
 func (x *MemberCap) Reset() {
 	*x = MemberCap{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +289,7 @@ func (x *MemberCap) String() string {
 func (*MemberCap) ProtoMessage() {}
 
 func (x *MemberCap) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +302,7 @@ func (x *MemberCap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCap.ProtoReflect.Descriptor instead.
 func (*MemberCap) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MemberCap) GetMember() uint64 {
@@ -266,7 +337,7 @@ type Footprint struct {
 
 func (x *Footprint) Reset() {
 	*x = Footprint{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +349,7 @@ func (x *Footprint) String() string {
 func (*Footprint) ProtoMessage() {}
 
 func (x *Footprint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +362,7 @@ func (x *Footprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
 func (*Footprint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Footprint) GetDisk() uint64 {
@@ -318,7 +389,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +401,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +414,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Audit) GetSessions() []uint64 {
@@ -365,13 +436,14 @@ type HandoverState struct {
 	Delays          []*HandoverState_Delay   `protobuf:"bytes,5,rep,name=delays,proto3" json:"delays,omitempty"`
 	UnlistedGrace   int64                    `protobuf:"varint,6,opt,name=unlisted_grace,json=unlistedGrace,proto3" json:"unlisted_grace,omitempty"`       // the end of the grace periods of sessions for which there was no room
 	ExpirySuspended int64                    `protobuf:"varint,7,opt,name=expiry_suspended,json=expirySuspended,proto3" json:"expiry_suspended,omitempty"` // until when no session is expired, after a stall (L5)
+	Basis           uint64                   `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`                                          // as in a Batch: a note from a state that the successor has not had counts as none
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HandoverState) Reset() {
 	*x = HandoverState{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +455,7 @@ func (x *HandoverState) String() string {
 func (*HandoverState) ProtoMessage() {}
 
 func (x *HandoverState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +468,7 @@ func (x *HandoverState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState.ProtoReflect.Descriptor instead.
 func (*HandoverState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HandoverState) GetGrace() int64 {
@@ -448,6 +520,13 @@ func (x *HandoverState) GetExpirySuspended() int64 {
 	return 0
 }
 
+func (x *HandoverState) GetBasis() uint64 {
+	if x != nil {
+		return x.Basis
+	}
+	return 0
+}
+
 // A Command sets exactly one of the fields from change on.
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +553,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +565,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +578,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetSession() uint64 {
@@ -615,17 +694,18 @@ type CellRecord struct {
 	AuditCursor   string                 `protobuf:"bytes,4,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
 	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
-	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`          // from cell version 3: the cap of the last entry that had one
-	MemberCaps    []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: those of the last entry that had any
-	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                               // from cell version 4: of the checksums of all logical records; see state/sum.go
-	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                     // from cell version 4: a checksum of the outcomes of all commands since then, in order
+	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`                   // from cell version 3: the cap of the last entry that had one
+	MemberCaps    []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"`          // from cell version 3: those of the last entry that had any
+	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                                        // from cell version 4: of the checksums of all logical records; see state/sum.go
+	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                              // from cell version 4: a checksum of the outcomes of all commands since then, in order
+	RecentSums    []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"` // from cell version 4: the sums before the last few entries, newest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellRecord) Reset() {
 	*x = CellRecord{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +717,7 @@ func (x *CellRecord) String() string {
 func (*CellRecord) ProtoMessage() {}
 
 func (x *CellRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +730,7 @@ func (x *CellRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRecord.ProtoReflect.Descriptor instead.
 func (*CellRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellRecord) GetRevision() uint64 {
@@ -723,6 +803,13 @@ func (x *CellRecord) GetOutcomes() uint64 {
 	return 0
 }
 
+func (x *CellRecord) GetRecentSums() []uint64 {
+	if x != nil {
+		return x.RecentSums
+	}
+	return nil
+}
+
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
 type SessionRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -743,7 +830,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +842,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +855,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -855,7 +942,7 @@ type InterestLogRecord struct {
 
 func (x *InterestLogRecord) Reset() {
 	*x = InterestLogRecord{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +954,7 @@ func (x *InterestLogRecord) String() string {
 func (*InterestLogRecord) ProtoMessage() {}
 
 func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +967,7 @@ func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestLogRecord.ProtoReflect.Descriptor instead.
 func (*InterestLogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InterestLogRecord) GetFirst() uint64 {
@@ -923,7 +1010,7 @@ type InterestLogPage struct {
 
 func (x *InterestLogPage) Reset() {
 	*x = InterestLogPage{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1022,7 @@ func (x *InterestLogPage) String() string {
 func (*InterestLogPage) ProtoMessage() {}
 
 func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1035,7 @@ func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestLogPage.ProtoReflect.Descriptor instead.
 func (*InterestLogPage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InterestLogPage) GetSessions() []uint64 {
@@ -993,7 +1080,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1092,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1105,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeRecord) GetDir() bool {
@@ -1124,7 +1211,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1223,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1236,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRecord) GetGeneration() uint64 {
@@ -1190,7 +1277,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1289,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1302,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClaimRecord) GetToken() uint64 {
@@ -1293,7 +1380,7 @@ type HandoverState_Failover struct {
 
 func (x *HandoverState_Failover) Reset() {
 	*x = HandoverState_Failover{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1392,7 @@ func (x *HandoverState_Failover) String() string {
 func (*HandoverState_Failover) ProtoMessage() {}
 
 func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1405,7 @@ func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Failover.ProtoReflect.Descriptor instead.
 func (*HandoverState_Failover) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4, 0}
+	return file_log_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *HandoverState_Failover) GetLastSession() uint64 {
@@ -1354,7 +1441,7 @@ type HandoverState_Proxy struct {
 
 func (x *HandoverState_Proxy) Reset() {
 	*x = HandoverState_Proxy{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1453,7 @@ func (x *HandoverState_Proxy) String() string {
 func (*HandoverState_Proxy) ProtoMessage() {}
 
 func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1466,7 @@ func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Proxy.ProtoReflect.Descriptor instead.
 func (*HandoverState_Proxy) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4, 1}
+	return file_log_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *HandoverState_Proxy) GetId() uint64 {
@@ -1418,7 +1505,7 @@ type HandoverState_Session struct {
 
 func (x *HandoverState_Session) Reset() {
 	*x = HandoverState_Session{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1517,7 @@ func (x *HandoverState_Session) String() string {
 func (*HandoverState_Session) ProtoMessage() {}
 
 func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1530,7 @@ func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Session.ProtoReflect.Descriptor instead.
 func (*HandoverState_Session) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4, 2}
+	return file_log_proto_rawDescGZIP(), []int{5, 2}
 }
 
 func (x *HandoverState_Session) GetId() uint64 {
@@ -1491,7 +1578,7 @@ type HandoverState_Delay struct {
 
 func (x *HandoverState_Delay) Reset() {
 	*x = HandoverState_Delay{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1590,7 @@ func (x *HandoverState_Delay) String() string {
 func (*HandoverState_Delay) ProtoMessage() {}
 
 func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1603,7 @@ func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Delay.ProtoReflect.Descriptor instead.
 func (*HandoverState_Delay) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4, 3}
+	return file_log_proto_rawDescGZIP(), []int{5, 3}
 }
 
 func (x *HandoverState_Delay) GetGrant() uint64 {
@@ -1539,7 +1626,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xb1\x03\n" +
+	"link.proto\x1a\rrequest.proto\"\xfb\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1551,7 +1638,12 @@ const file_log_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
 	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
-	"memberCaps\"O\n" +
+	"memberCaps\x12\x14\n" +
+	"\x05basis\x18P \x01(\x06R\x05basis\x122\n" +
+	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\"2\n" +
+	"\bStateSum\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"O\n" +
 	"\tMemberCap\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
@@ -1560,7 +1652,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
 	"\x05Audit\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xc5\x05\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xdb\x05\n" +
 	"\rHandoverState\x12\x14\n" +
 	"\x05grace\x18\x01 \x01(\x03R\x05grace\x12>\n" +
 	"\bfailover\x18\x02 \x01(\v2\".bastion.v1.HandoverState.FailoverR\bfailover\x129\n" +
@@ -1568,7 +1660,8 @@ const file_log_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x03(\v2!.bastion.v1.HandoverState.SessionR\bsessions\x127\n" +
 	"\x06delays\x18\x05 \x03(\v2\x1f.bastion.v1.HandoverState.DelayR\x06delays\x12%\n" +
 	"\x0eunlisted_grace\x18\x06 \x01(\x03R\runlistedGrace\x12)\n" +
-	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x1aY\n" +
+	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x12\x14\n" +
+	"\x05basis\x18P \x01(\x06R\x05basis\x1aY\n" +
 	"\bFailover\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x12\x14\n" +
 	"\x05grace\x18\x02 \x01(\x12R\x05grace\x12\x14\n" +
@@ -1603,7 +1696,7 @@ const file_log_proto_rawDesc = "" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\xf5\x02\n" +
+	"briefError\"\x96\x03\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1616,7 +1709,9 @@ const file_log_proto_rawDesc = "" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
 	"memberCaps\x12\x10\n" +
 	"\x03sum\x18P \x01(\x06R\x03sum\x12\x1a\n" +
-	"\boutcomes\x18Q \x01(\x06R\boutcomes\"\x9f\x03\n" +
+	"\boutcomes\x18Q \x01(\x06R\boutcomes\x12\x1f\n" +
+	"\vrecent_sums\x18R \x03(\x06R\n" +
+	"recentSums\"\x9f\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -1692,67 +1787,69 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0),      // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),                  // 1: bastion.v1.Batch
-	(*MemberCap)(nil),              // 2: bastion.v1.MemberCap
-	(*Footprint)(nil),              // 3: bastion.v1.Footprint
-	(*Audit)(nil),                  // 4: bastion.v1.Audit
-	(*HandoverState)(nil),          // 5: bastion.v1.HandoverState
-	(*Command)(nil),                // 6: bastion.v1.Command
-	(*CellRecord)(nil),             // 7: bastion.v1.CellRecord
-	(*SessionRecord)(nil),          // 8: bastion.v1.SessionRecord
-	(*InterestLogRecord)(nil),      // 9: bastion.v1.InterestLogRecord
-	(*InterestLogPage)(nil),        // 10: bastion.v1.InterestLogPage
-	(*NodeRecord)(nil),             // 11: bastion.v1.NodeRecord
-	(*LockRecord)(nil),             // 12: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),            // 13: bastion.v1.ClaimRecord
-	(*HandoverState_Failover)(nil), // 14: bastion.v1.HandoverState.Failover
-	(*HandoverState_Proxy)(nil),    // 15: bastion.v1.HandoverState.Proxy
-	(*HandoverState_Session)(nil),  // 16: bastion.v1.HandoverState.Session
-	(*HandoverState_Delay)(nil),    // 17: bastion.v1.HandoverState.Delay
-	(*Interest)(nil),               // 18: bastion.v1.Interest
-	(*Error)(nil),                  // 19: bastion.v1.Error
-	(*Change)(nil),                 // 20: bastion.v1.Change
-	(*Open)(nil),                   // 21: bastion.v1.Open
-	(*Sequencer)(nil),              // 22: bastion.v1.Sequencer
-	(*Leases)(nil),                 // 23: bastion.v1.Leases
-	(*Reply)(nil),                  // 24: bastion.v1.Reply
-	(*Principal)(nil),              // 25: bastion.v1.Principal
-	(*ACL)(nil),                    // 26: bastion.v1.ACL
+	(*StateSum)(nil),               // 2: bastion.v1.StateSum
+	(*MemberCap)(nil),              // 3: bastion.v1.MemberCap
+	(*Footprint)(nil),              // 4: bastion.v1.Footprint
+	(*Audit)(nil),                  // 5: bastion.v1.Audit
+	(*HandoverState)(nil),          // 6: bastion.v1.HandoverState
+	(*Command)(nil),                // 7: bastion.v1.Command
+	(*CellRecord)(nil),             // 8: bastion.v1.CellRecord
+	(*SessionRecord)(nil),          // 9: bastion.v1.SessionRecord
+	(*InterestLogRecord)(nil),      // 10: bastion.v1.InterestLogRecord
+	(*InterestLogPage)(nil),        // 11: bastion.v1.InterestLogPage
+	(*NodeRecord)(nil),             // 12: bastion.v1.NodeRecord
+	(*LockRecord)(nil),             // 13: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),            // 14: bastion.v1.ClaimRecord
+	(*HandoverState_Failover)(nil), // 15: bastion.v1.HandoverState.Failover
+	(*HandoverState_Proxy)(nil),    // 16: bastion.v1.HandoverState.Proxy
+	(*HandoverState_Session)(nil),  // 17: bastion.v1.HandoverState.Session
+	(*HandoverState_Delay)(nil),    // 18: bastion.v1.HandoverState.Delay
+	(*Interest)(nil),               // 19: bastion.v1.Interest
+	(*Error)(nil),                  // 20: bastion.v1.Error
+	(*Change)(nil),                 // 21: bastion.v1.Change
+	(*Open)(nil),                   // 22: bastion.v1.Open
+	(*Sequencer)(nil),              // 23: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 24: bastion.v1.Leases
+	(*Reply)(nil),                  // 25: bastion.v1.Reply
+	(*Principal)(nil),              // 26: bastion.v1.Principal
+	(*ACL)(nil),                    // 27: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
-	6,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	18, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
-	18, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
-	4,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	3,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
-	2,  // 5: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
-	14, // 6: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
-	15, // 7: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
-	16, // 8: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
-	17, // 9: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
-	19, // 10: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	20, // 11: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	21, // 12: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	22, // 13: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	23, // 14: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	23, // 15: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	3,  // 16: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
-	2,  // 17: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
-	24, // 18: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	25, // 19: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 20: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	26, // 21: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	12, // 22: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	13, // 23: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	13, // 24: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
+	19, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
+	19, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
+	5,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
+	4,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
+	3,  // 5: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
+	2,  // 6: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
+	15, // 7: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
+	16, // 8: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
+	17, // 9: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
+	18, // 10: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
+	20, // 11: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	21, // 12: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	22, // 13: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	23, // 14: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	24, // 15: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	24, // 16: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	4,  // 17: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	3,  // 18: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
+	25, // 19: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	26, // 20: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 21: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	27, // 22: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	13, // 23: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	14, // 24: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	14, // 25: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1768,7 +1865,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

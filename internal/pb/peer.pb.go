@@ -56,6 +56,10 @@ const (
 	PeerMessage_PROBE_REPLY PeerMessage_Kind = 24
 	// A follower tells a candidate that the cell has a master, which it has heard since the candidate asked.
 	PeerMessage_REFERRAL PeerMessage_Kind = 25
+	// From cell version 4. A master tells a follower its commit index, and asks whether it is still
+	// that follower's master. The reply needs no sync, and has the sum of the follower's state.
+	PeerMessage_POLL       PeerMessage_Kind = 40
+	PeerMessage_POLL_REPLY PeerMessage_Kind = 41
 )
 
 // Enum value maps for PeerMessage_Kind.
@@ -82,6 +86,8 @@ var (
 		23: "PROBE",
 		24: "PROBE_REPLY",
 		25: "REFERRAL",
+		40: "POLL",
+		41: "POLL_REPLY",
 	}
 	PeerMessage_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -105,6 +111,8 @@ var (
 		"PROBE":           23,
 		"PROBE_REPLY":     24,
 		"REFERRAL":        25,
+		"POLL":            40,
+		"POLL_REPLY":      41,
 	}
 )
 
@@ -273,6 +281,10 @@ type PeerMessage struct {
 	Master string `protobuf:"bytes,66,opt,name=master,proto3" json:"master,omitempty"`
 	// On HEARTBEAT_REPLY: the sender's flushed store has every change of membership up to this index. Zero from releases that do not say.
 	MembersFlushed uint64 `protobuf:"varint,80,opt,name=members_flushed,json=membersFlushed,proto3" json:"members_flushed,omitempty"`
+	// On POLL: its number, which rises within a term. The reply echoes it.
+	Poll uint64 `protobuf:"varint,110,opt,name=poll,proto3" json:"poll,omitempty"`
+	// On POLL_REPLY: the sender's, unless it may be wrong. On HEARTBEAT: the latest that a majority has confirmed.
+	Sum *StateSum `protobuf:"bytes,111,opt,name=sum,proto3" json:"sum,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -605,6 +617,20 @@ func (x *PeerMessage) GetMembersFlushed() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetPoll() uint64 {
+	if x != nil {
+		return x.Poll
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetSum() *StateSum {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetDigest() *PeerDigest {
 	if x != nil {
 		return x.Digest
@@ -627,8 +653,9 @@ type PeerDigest struct {
 	Program *Program               `protobuf:"bytes,30,opt,name=program,proto3" json:"program,omitempty"` // that the sender ran when it applied that entry
 	// In place of the hash: the sender has halted, because no majority can agree on this audit.
 	NoMajority bool `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
-	// The sender's state came by snapshot, and audits have yet to confirm all of it.
+	// The sender's state may have come by a snapshot that no majority had confirmed. Only below cell version 4.
 	Copied        bool       `protobuf:"varint,32,opt,name=copied,proto3" json:"copied,omitempty"`
+	Sum           uint64     `protobuf:"fixed64,33,opt,name=sum,proto3" json:"sum,omitempty"`   // from cell version 4: of the sender's whole state
 	Space         *PeerSpace `protobuf:"bytes,60,opt,name=space,proto3" json:"space,omitempty"` // that the sender had when it applied that entry; absent if it does not say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -697,6 +724,13 @@ func (x *PeerDigest) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *PeerDigest) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
 }
 
 func (x *PeerDigest) GetSpace() *PeerSpace {
@@ -1337,7 +1371,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe1\r\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xb7\x0e\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1389,9 +1423,11 @@ const file_peer_proto_rawDesc = "" +
 	"\bhas_room\x18A \x01(\bR\ahasRoom\x12\x16\n" +
 	"\x06narrow\x18C \x01(\bR\x06narrow\x12\x16\n" +
 	"\x06master\x18B \x01(\tR\x06master\x12'\n" +
-	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12.\n" +
+	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12\x12\n" +
+	"\x04poll\x18n \x01(\x04R\x04poll\x12&\n" +
+	"\x03sum\x18o \x01(\v2\x14.bastion.v1.StateSumR\x03sum\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
-	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xc1\x02\n" +
+	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1417,14 +1453,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x04PONG\x10\x16\x12\t\n" +
 	"\x05PROBE\x10\x17\x12\x0f\n" +
 	"\vPROBE_REPLY\x10\x18\x12\f\n" +
-	"\bREFERRAL\x10\x19\"L\n" +
+	"\bREFERRAL\x10\x19\x12\b\n" +
+	"\x04POLL\x10(\x12\x0e\n" +
+	"\n" +
+	"POLL_REPLY\x10)\"L\n" +
 	"\vRejoinState\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
 	"\aVOUCHED\x10\x03\x12\f\n" +
-	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xcb\x01\n" +
+	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xdd\x01\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1432,7 +1471,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aprogram\x18\x1e \x01(\v2\x13.bastion.v1.ProgramR\aprogram\x12\x1f\n" +
 	"\vno_majority\x18\x1f \x01(\bR\n" +
 	"noMajority\x12\x16\n" +
-	"\x06copied\x18  \x01(\bR\x06copied\x12+\n" +
+	"\x06copied\x18  \x01(\bR\x06copied\x12\x10\n" +
+	"\x03sum\x18! \x01(\x06R\x03sum\x12+\n" +
 	"\x05space\x18< \x01(\v2\x15.bastion.v1.PeerSpaceR\x05space\"u\n" +
 	"\tPeerSpace\x12\x19\n" +
 	"\bdisk_cap\x18\x01 \x01(\x04R\adiskCap\x12\x1d\n" +
@@ -1516,29 +1556,31 @@ var file_peer_proto_goTypes = []any{
 	(*PeerMembership)(nil),       // 10: bastion.v1.PeerMembership
 	(*PeerLease)(nil),            // 11: bastion.v1.PeerLease
 	(*PeerPosition)(nil),         // 12: bastion.v1.PeerPosition
-	(*Address)(nil),              // 13: bastion.v1.Address
-	(*Program)(nil),              // 14: bastion.v1.Program
+	(*StateSum)(nil),             // 13: bastion.v1.StateSum
+	(*Address)(nil),              // 14: bastion.v1.Address
+	(*Program)(nil),              // 15: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.rejoin_state:type_name -> bastion.v1.PeerMessage.RejoinState
 	5,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
 	7,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
-	3,  // 4: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	13, // 5: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	14, // 6: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	4,  // 7: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	7,  // 8: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	6,  // 9: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	10, // 10: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	11, // 11: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	7,  // 12: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	8,  // 13: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
+	3,  // 5: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	14, // 6: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	15, // 7: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	4,  // 8: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	7,  // 9: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	6,  // 10: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	10, // 11: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	11, // 12: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	7,  // 13: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	8,  // 14: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1547,6 +1589,7 @@ func file_peer_proto_init() {
 		return
 	}
 	file_frame_proto_init()
+	file_log_proto_init()
 	file_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -56,6 +56,9 @@ func (u *unknownSearch) batch(b *Batch) {
 	if b.Cap != nil {
 		u.visit(&b.Cap.unknownFields)
 	}
+	if b.Confirmed != nil {
+		u.visit(&b.Confirmed.unknownFields)
+	}
 	for _, c := range b.MemberCaps {
 		u.visit(&c.unknownFields)
 	}

@@ -117,6 +117,9 @@ func (g *generator) batch() *pb.Batch {
 	if g.oneIn(5) {
 		b.Audit = &pb.Audit{Sessions: []uint64{pick(g, g.sessions...).Token, pick(g, g.sessions...).Token}}
 	}
+	if g.version >= 4 && g.oneIn(100) {
+		b.Basis, b.Confirmed = 1, &pb.StateSum{Index: 1, Sum: 1} // a wrong master's
+	}
 	if g.oneIn(100) {
 		b.Epoch, b.Waiting = 1, paths[:1] // another master's
 		if g.version >= 3 {
