@@ -134,6 +134,9 @@ func (b *bundle) parseOwn() (err error) {
 		b.expires = expiry(chain)
 		_, err = b.admit(chain)
 	}
+	if err == nil && b.self.IsServer() {
+		err = b.checkCanServe(shown)
+	}
 	return err
 }
 
