@@ -98,6 +98,7 @@ type Hello struct {
 	CellId          uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                             // tells apart cells of one name; zero if not yet known
 	TunnelTo        string     `protobuf:"bytes,40,opt,name=tunnel_to,json=tunnelTo,proto3" json:"tunnel_to,omitempty"`                         // with TUNNEL: the master's name
 	TakesFragments  bool       `protobuf:"varint,41,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"`      // with PROXY: see Downlink.fragment
+	Seen            uint64     `protobuf:"varint,50,opt,name=seen,proto3" json:"seen,omitempty"`                                                // with CLIENT: the highest revision that the caller has seen of the cell with cell_id
 	WantsAllProxies bool       `protobuf:"varint,60,opt,name=wants_all_proxies,json=wantsAllProxies,proto3" json:"wants_all_proxies,omitempty"` // see Welcome.live_proxies
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -203,6 +204,13 @@ func (x *Hello) GetTakesFragments() bool {
 	return false
 }
 
+func (x *Hello) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 func (x *Hello) GetWantsAllProxies() bool {
 	if x != nil {
 		return x.WantsAllProxies
@@ -224,6 +232,7 @@ type Welcome struct {
 	NoMaster       bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"`                      // it is in touch with no master
 	CellId         uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // zero if not yet known, and then it can only be asked for status
 	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment and ClientFrame.reply_allowance, or for a proxy Uplink.fragment
+	WentBack       bool     `protobuf:"varint,90,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`                   // with an error: the cell lacks a revision that the caller, or this proxy, has seen
 	// The ids of the cells that this one was restored from, oldest first. An address with one of them means this cell too.
 	Ancestors []uint64 `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// For a caller that wants them, to tell whether its addresses are this cell's: the proxies that
@@ -337,6 +346,13 @@ func (x *Welcome) GetCellId() uint64 {
 func (x *Welcome) GetTakesFragments() bool {
 	if x != nil {
 		return x.TakesFragments
+	}
+	return false
+}
+
+func (x *Welcome) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
 	}
 	return false
 }
@@ -607,7 +623,8 @@ type ServerFrame struct {
 	// for cut_off, but only a few times for one call, since every link may be as narrow and each move starts it again.
 	Congested bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Each of the replies is OVERLOADED because the proxy had no room for its request. That sending went no further.
-	NoRoom        bool `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom        bool   `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	Revision      uint64 `protobuf:"varint,15,opt,name=revision,proto3" json:"revision,omitempty"` // with replies: they rest on none that is higher. Give the highest as Hello.seen.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +783,13 @@ func (x *ServerFrame) GetNoRoom() bool {
 		return x.NoRoom
 	}
 	return false
+}
+
+func (x *ServerFrame) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type Renewal struct {
@@ -954,7 +978,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xca\x03\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xde\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -966,7 +990,8 @@ const file_frame_proto_rawDesc = "" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12\x1b\n" +
 	"\ttunnel_to\x18( \x01(\tR\btunnelTo\x12'\n" +
-	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\x12*\n" +
+	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\x12\x12\n" +
+	"\x04seen\x182 \x01(\x04R\x04seen\x12*\n" +
 	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\"L\n" +
 	"\x04Role\x12\n" +
 	"\n" +
@@ -976,7 +1001,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\xc4\x03\n" +
+	"\x06TUNNEL\x10\x05\"\xe1\x03\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -989,7 +1014,8 @@ const file_frame_proto_rawDesc = "" +
 	"\tno_master\x18\b \x01(\bR\x06adrift\x12\x17\n" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12'\n" +
-	"\x0ftakes_fragments\x18( \x01(\bR\x0etakesFragments\x12\x1c\n" +
+	"\x0ftakes_fragments\x18( \x01(\bR\x0etakesFragments\x12\x1b\n" +
+	"\twent_back\x18Z \x01(\bR\bwentBack\x12\x1c\n" +
 	"\tancestors\x18< \x03(\x06R\tancestors\x12!\n" +
 	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
 	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\"2\n" +
@@ -1009,7 +1035,7 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xe9\x04\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\x85\x05\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1029,7 +1055,8 @@ const file_frame_proto_rawDesc = "" +
 	"\bfragment\x18, \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
-	"\ano_room\x18/ \x01(\bR\x06noRoom\"\x8c\x01\n" +
+	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x1a\n" +
+	"\brevision\x18\x0f \x01(\x04R\brevision\"\x8c\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

@@ -273,7 +273,8 @@ type Downlink struct {
 	Receiving     bool      `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
 	Fragment      []byte    `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
 	LastFragment  bool      `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
-	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"` // several principals are calling on the master, through this proxy or others
+	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`     // several principals are calling on the master, through this proxy or others
+	Revision      uint64    `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"` // of the master's state when it made the rest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +428,13 @@ func (x *Downlink) GetShared() bool {
 	return false
 }
 
+func (x *Downlink) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // A Report is a replica's heartbeat, and how a new master announces itself.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -439,7 +447,8 @@ type Report struct {
 	// The master that it is, or is in touch with, if any. A replica that names one answers pings and grants tunnels.
 	Master string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
 	// It is master, and for a second has taken no calls, or sent no answers, whichever proxy they are for.
-	Backlogged    bool `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	Backlogged    bool     `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	History       *History `protobuf:"bytes,90,opt,name=history,proto3" json:"history,omitempty"` // while it is master
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +539,67 @@ func (x *Report) GetBacklogged() bool {
 	return false
 }
 
+func (x *Report) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// A History says which revisions a cell has issued: see internal/core/state/history.go.
+type History struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // none is higher
+	// Pairs of lengths, counted from revision 1: of a run that may have been issued, and of the run that was skipped after it.
+	Gaps          []uint64 `protobuf:"varint,2,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_link_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *History) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *History) GetGaps() []uint64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // A ProxyList lists the proxies that have lately announced themselves, by address.
 type ProxyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -540,7 +610,7 @@ type ProxyList struct {
 
 func (x *ProxyList) Reset() {
 	*x = ProxyList{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +622,7 @@ func (x *ProxyList) String() string {
 func (*ProxyList) ProtoMessage() {}
 
 func (x *ProxyList) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +635,7 @@ func (x *ProxyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyList.ProtoReflect.Descriptor instead.
 func (*ProxyList) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProxyList) GetProxies() []*ProxyStatus {
@@ -586,7 +656,7 @@ type KeepAlives struct {
 
 func (x *KeepAlives) Reset() {
 	*x = KeepAlives{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +668,7 @@ func (x *KeepAlives) String() string {
 func (*KeepAlives) ProtoMessage() {}
 
 func (x *KeepAlives) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +681,7 @@ func (x *KeepAlives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlives.ProtoReflect.Descriptor instead.
 func (*KeepAlives) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeepAlives) GetSessions() []uint64 {
@@ -640,7 +710,7 @@ type SessionLocation struct {
 
 func (x *SessionLocation) Reset() {
 	*x = SessionLocation{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +722,7 @@ func (x *SessionLocation) String() string {
 func (*SessionLocation) ProtoMessage() {}
 
 func (x *SessionLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +735,7 @@ func (x *SessionLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLocation.ProtoReflect.Descriptor instead.
 func (*SessionLocation) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionLocation) GetSession() uint64 {
@@ -699,7 +769,7 @@ type SessionRenewal struct {
 
 func (x *SessionRenewal) Reset() {
 	*x = SessionRenewal{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +781,7 @@ func (x *SessionRenewal) String() string {
 func (*SessionRenewal) ProtoMessage() {}
 
 func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +794,7 @@ func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
 func (*SessionRenewal) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionRenewal) GetSession() uint64 {
@@ -751,7 +821,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +833,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +846,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -803,7 +873,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +885,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +898,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -857,7 +927,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +939,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +952,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -925,7 +995,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1007,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1020,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -988,7 +1058,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1070,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1083,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Versions) GetClients() []uint64 {
@@ -1055,7 +1125,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1137,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1150,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -1132,7 +1202,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xd6\x04\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xf2\x04\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1151,7 +1221,8 @@ const file_link_proto_rawDesc = "" +
 	"\treceiving\x18* \x01(\bR\treceiving\x12\x1a\n" +
 	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
-	"\x06shared\x18< \x01(\bR\x06shared\"\xa7\x02\n" +
+	"\x06shared\x18< \x01(\bR\x06shared\x12\x1a\n" +
+	"\brevision\x18Z \x01(\x04R\brevision\"\xd6\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -1164,7 +1235,11 @@ const file_link_proto_rawDesc = "" +
 	"\x06master\x18( \x01(\tR\x06master\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18F \x01(\bR\n" +
-	"backlogged\">\n" +
+	"backlogged\x12-\n" +
+	"\ahistory\x18Z \x01(\v2\x13.bastion.v1.HistoryR\ahistory\"9\n" +
+	"\aHistory\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04gaps\x18\x02 \x03(\x04R\x04gaps\">\n" +
 	"\tProxyList\x121\n" +
 	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
 	"\n" +
@@ -1215,61 +1290,63 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),          // 0: bastion.v1.Uplink
 	(*LinkClaim)(nil),       // 1: bastion.v1.LinkClaim
 	(*Downlink)(nil),        // 2: bastion.v1.Downlink
 	(*Report)(nil),          // 3: bastion.v1.Report
-	(*ProxyList)(nil),       // 4: bastion.v1.ProxyList
-	(*KeepAlives)(nil),      // 5: bastion.v1.KeepAlives
-	(*SessionLocation)(nil), // 6: bastion.v1.SessionLocation
-	(*SessionRenewal)(nil),  // 7: bastion.v1.SessionRenewal
-	(*Fanout)(nil),          // 8: bastion.v1.Fanout
-	(*Acks)(nil),            // 9: bastion.v1.Acks
-	(*Call)(nil),            // 10: bastion.v1.Call
-	(*Replies)(nil),         // 11: bastion.v1.Replies
-	(*Versions)(nil),        // 12: bastion.v1.Versions
-	(*Interest)(nil),        // 13: bastion.v1.Interest
-	(*ProxyStatus)(nil),     // 14: bastion.v1.ProxyStatus
-	(*Leases)(nil),          // 15: bastion.v1.Leases
-	(*ReplicaStatus)(nil),   // 16: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 17: bastion.v1.Address
-	(*Renewal)(nil),         // 18: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 19: bastion.v1.Invalidation
-	(*Ack)(nil),             // 20: bastion.v1.Ack
-	(*Request)(nil),         // 21: bastion.v1.Request
-	(*Reply)(nil),           // 22: bastion.v1.Reply
+	(*History)(nil),         // 4: bastion.v1.History
+	(*ProxyList)(nil),       // 5: bastion.v1.ProxyList
+	(*KeepAlives)(nil),      // 6: bastion.v1.KeepAlives
+	(*SessionLocation)(nil), // 7: bastion.v1.SessionLocation
+	(*SessionRenewal)(nil),  // 8: bastion.v1.SessionRenewal
+	(*Fanout)(nil),          // 9: bastion.v1.Fanout
+	(*Acks)(nil),            // 10: bastion.v1.Acks
+	(*Call)(nil),            // 11: bastion.v1.Call
+	(*Replies)(nil),         // 12: bastion.v1.Replies
+	(*Versions)(nil),        // 13: bastion.v1.Versions
+	(*Interest)(nil),        // 14: bastion.v1.Interest
+	(*ProxyStatus)(nil),     // 15: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 16: bastion.v1.Leases
+	(*ReplicaStatus)(nil),   // 17: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 18: bastion.v1.Address
+	(*Renewal)(nil),         // 19: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 20: bastion.v1.Invalidation
+	(*Ack)(nil),             // 21: bastion.v1.Ack
+	(*Request)(nil),         // 22: bastion.v1.Request
+	(*Reply)(nil),           // 23: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
-	5,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	9,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	10, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	13, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	14, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
-	6,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
+	6,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
+	10, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	11, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	14, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	15, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	7,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
 	1,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
 	3,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	15, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
-	5,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
-	7,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	8,  // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	11, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	12, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
-	16, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	17, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	4,  // 16: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
-	14, // 17: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
-	18, // 18: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	19, // 19: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	20, // 20: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	21, // 21: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	22, // 22: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	6,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
+	8,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
+	9,  // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	12, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	13, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
+	17, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	18, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	5,  // 16: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
+	4,  // 17: bastion.v1.Report.history:type_name -> bastion.v1.History
+	15, // 18: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	19, // 19: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	20, // 20: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	21, // 21: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	22, // 22: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	23, // 23: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1285,7 +1362,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,6 +90,7 @@ type Batch struct {
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
 	Cap        *Footprint   `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
 	MemberCaps []*MemberCap `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: unless empty, they replace those in the cell's record
+	SkipTo     uint64       `protobuf:"varint,90,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"`            // from cell version 4: before the commands, the revision rises to this. See state/history.go.
 	// From cell version 4: the sum of the proposer's state. Unless that is zero, or a recent sum
 	// of the state that the entry meets, its commands and interests have no effect: see state/basis.go.
 	Basis         uint64    `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`
@@ -196,6 +197,13 @@ func (x *Batch) GetMemberCaps() []*MemberCap {
 		return x.MemberCaps
 	}
 	return nil
+}
+
+func (x *Batch) GetSkipTo() uint64 {
+	if x != nil {
+		return x.SkipTo
+	}
+	return 0
 }
 
 func (x *Batch) GetBasis() uint64 {
@@ -696,6 +704,7 @@ type CellRecord struct {
 	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
 	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`                   // from cell version 3: the cap of the last entry that had one
 	MemberCaps    []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"`          // from cell version 3: those of the last entry that had any
+	Gaps          []uint64               `protobuf:"varint,90,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`                                // from cell version 4: the revisions that were skipped, as in a History
 	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                                        // from cell version 4: of the checksums of all logical records; see state/sum.go
 	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                              // from cell version 4: a checksum of the outcomes of all commands since then, in order
 	RecentSums    []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"` // from cell version 4: the sums before the last few entries, newest first
@@ -785,6 +794,13 @@ func (x *CellRecord) GetLastCap() *Footprint {
 func (x *CellRecord) GetMemberCaps() []*MemberCap {
 	if x != nil {
 		return x.MemberCaps
+	}
+	return nil
+}
+
+func (x *CellRecord) GetGaps() []uint64 {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -1626,7 +1642,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xfb\x03\n" +
+	"link.proto\x1a\rrequest.proto\"\x94\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1638,7 +1654,8 @@ const file_log_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
 	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
-	"memberCaps\x12\x14\n" +
+	"memberCaps\x12\x17\n" +
+	"\askip_to\x18Z \x01(\x04R\x06skipTo\x12\x14\n" +
 	"\x05basis\x18P \x01(\x06R\x05basis\x122\n" +
 	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\"2\n" +
 	"\bStateSum\x12\x14\n" +
@@ -1696,7 +1713,7 @@ const file_log_proto_rawDesc = "" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\x96\x03\n" +
+	"briefError\"\xaa\x03\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1707,7 +1724,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\x120\n" +
 	"\blast_cap\x18\x1f \x01(\v2\x15.bastion.v1.FootprintR\alastCap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
-	"memberCaps\x12\x10\n" +
+	"memberCaps\x12\x12\n" +
+	"\x04gaps\x18Z \x03(\x04R\x04gaps\x12\x10\n" +
 	"\x03sum\x18P \x01(\x06R\x03sum\x12\x1a\n" +
 	"\boutcomes\x18Q \x01(\x06R\boutcomes\x12\x1f\n" +
 	"\vrecent_sums\x18R \x03(\x06R\n" +

@@ -103,6 +103,9 @@ func (g *generator) proposeRandom(entries int) {
 
 func (g *generator) batch() *pb.Batch {
 	b := &pb.Batch{}
+	if g.state.Version() >= 4 && g.oneIn(20) {
+		b.SkipTo = g.state.Revision() + g.rand.Uint64N(20)
+	}
 	for range 1 + g.rand.IntN(3) {
 		b.Commands = append(b.Commands, g.command())
 	}
