@@ -15,11 +15,9 @@ var errAdminByProxy = pb.Errorf(pb.Code_PERMISSION, "an administrator must conne
 
 // RefuseAdministrators removes from a batch all that is done as an administrator, and fails
 // those calls. Call it before Receive for a link that was made with a proxy's certificate.
-//
-// A cell at version 1 refuses nothing, since its older proxies may carry administrators' sessions.
 func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	l := m.links.find(from)
-	if l == nil || up.Epoch != m.epoch || m.state.Version() < 2 {
+	if l == nil || up.Epoch != m.epoch {
 		return
 	}
 	m.prefetch.uplink(m.now, up)

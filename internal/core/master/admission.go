@@ -124,7 +124,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 	if retry != nil {
 		return nil, retry
 	}
-	refusal = cmp.Or(refusal, a.space.refusal(sess, c.Change), a.state.CheckV1Cap(sess, c, a.space.Cap))
+	refusal = cmp.Or(refusal, a.space.refusal(sess, c.Change))
 	if refusal != nil && a.space.Provisional {
 		return nil, errDisksBehind
 	}

@@ -154,11 +154,8 @@ func (b *batcher) addRemoval(r removal) {
 
 // addWait declares that changes to a name have long been waiting for cachers (F5).
 func (b *batcher) addWait(w longWait) {
-	if b.version < waitLeftVersion && state.IsRevocation(w.name) { // mutant:F5-addWait
-		return
-	}
 	batch := &b.reserve(len(w.name)).batch
-	if w.left != 0 && b.version >= waitLeftVersion {
+	if w.left != 0 {
 		skipped := make([]int64, len(batch.Waiting)-len(batch.WaitingLeft))
 		batch.WaitingLeft = append(append(batch.WaitingLeft, skipped...), int64(w.left))
 	}
@@ -242,11 +239,11 @@ func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) 
 func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	b.screenClaims(p) // mutant:Q2-offer
 	p.batch.Version, p.batch.AddedInterests, p.batch.Cap = b.version, interestsOf(p.reads), nil
-	if b.version >= state.CapVersion && len(p.batch.Commands) > 0 {
+	if len(p.batch.Commands) > 0 {
 		p.batch.Cap = b.cap
 	}
 	p.batch.MemberCaps = nil
-	if p.batch.Audit != nil && b.version >= state.MemberCapsVersion && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
+	if p.batch.Audit != nil && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
 		p.batch.MemberCaps = b.memberCaps.Proto()
 	}
 	p.batch.DropUnknown() // or every follower would halt (V2) // mutant:V2-offer

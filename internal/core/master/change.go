@@ -59,9 +59,6 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 		from.fail(errOverloaded) // when it asks again it will have expired
 		return
 	}
-	if refusal := m.state.CheckV1Limits(c.Change); refusal != nil {
-		replaceWithRefusal(c, refusal)
-	}
 	ch := &change{command: c, caller: from, accepted: m.now}
 	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), commandWeight(c)) {
 		from.fail(errOverloaded)

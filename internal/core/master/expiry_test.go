@@ -182,28 +182,6 @@ func TestOthersGracePeriodsKeepNoDeadHolderForEver(t *testing.T) {
 	}
 }
 
-func TestCellAtVersionOneGrantsItsOwnLease(t *testing.T) {
-	c := newCell(t)
-	c.depose()
-	c.state = state.NewWith(state.ContentsLimits{})
-	c.state.Apply(0, &pb.Batch{Version: 1})
-	clear(c.disk)
-	c.elect(nil)
-	c.script("lease 3s\nhold-log\nopen a")
-	for _, entry := range c.log {
-		batch, _ := state.DecodeEntry(entry)
-		for _, command := range batch.Commands {
-			if command.Open.GetLease() != 0 {
-				t.Errorf("a replica of an earlier release would halt at %v", command)
-			}
-		}
-	}
-	c.script("resume-log")
-	if got := c.client("a").session.Granted(); got != pb.DefaultSessionLease {
-		t.Errorf("it was granted %v", got)
-	}
-}
-
 func BenchmarkHandoverState(b *testing.B) {
 	st := state.New()
 	for i := range uint64(1_000_000) {
@@ -228,43 +206,6 @@ func BenchmarkHandoverState(b *testing.B) {
 			}
 			b.ReportMetric(float64(note.SizeVT()), "bytes/note")
 		})
-	}
-}
-
-func TestCellAtVersionTwoLogsNoRestOfAWait(t *testing.T) {
-	c := newCell(t)
-	c.depose()
-	c.state = state.NewWith(state.ContentsLimits{})
-	c.state.Apply(0, &pb.Batch{Version: 2})
-	clear(c.disk)
-	c.elect(nil)
-	c.script("open a w\na read /f\na cut\nw write /f x\nadvance 1s\nhold-log\nfailover\nadvance 1s")
-	declared := 0
-	for _, entry := range c.log {
-		batch, _ := state.DecodeEntry(entry)
-		declared += len(batch.Waiting)
-		if len(batch.WaitingLeft) > 0 {
-			t.Errorf("a replica of an earlier release would halt at %v", batch)
-		}
-	}
-	if declared != 1 {
-		t.Errorf("%d waits were declared", declared)
-	}
-}
-
-// At that version a withdrawal cannot be logged, and would read as a new declaration just as the name is let into caches.
-func TestCellAtVersionTwoDeclaresNoWaitWhoseChangeHasNotComeAgain(t *testing.T) {
-	c := newCell(t)
-	c.depose()
-	c.state = state.NewWith(state.ContentsLimits{})
-	c.state.Apply(0, &pb.Batch{Version: 2})
-	clear(c.disk)
-	c.elect(nil)
-	c.script("open a w\na read /f\na cut\nw write /f x\nadvance 1s\nw cut\nw reconnect\nhold-log\nfailover\nadvance 100ms")
-	for _, entry := range c.log {
-		if batch, _ := state.DecodeEntry(entry); len(batch.Waiting) > 0 {
-			t.Errorf("it declares %v", batch)
-		}
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/core/master"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
@@ -58,35 +56,4 @@ func TestManyPrincipalsCannotExhaustSessionMemory(t *testing.T) {
 
 func TestThousandsOfPrincipalsCannotExhaustSessionMemory(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkManyPrincipals(t, 2000) })
-}
-
-func TestAChangeWithNoRoomForItsLaneEndsAtVersionTwo(t *testing.T) {
-	c := newTenantsAt(t, 2, 1)
-	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 2 << 20}})
-	c.untilRefused("m0", sharedClaim)
-	reply := c.call("m0", txnIn(500, writeOp("/mallory/f", nil)))
-	knownbug.Expect(t, func() error {
-		if reply.GetError().GetCode() == pb.Code_OVERLOADED {
-			return fmt.Errorf("it is told to ask again, though no room will come: %w", reply.Error)
-		}
-		return nil
-	})
-}
-
-func TestALargeSessionEndsInStepsAtVersionOne(t *testing.T) {
-	const claims = 2000
-	c := newTenantsAt(t, 1, 1)
-	for i := range claims {
-		c.call("m0", sharedClaim(i))
-	}
-	before := c.commands
-	if reply := c.call("m0", &pb.Request{Change: &pb.Change{Close: true}}); reply.GetError() != nil {
-		t.Fatal(reply.Error)
-	}
-	knownbug.Expect(t, func() error {
-		if c.commands == before+1 && c.state.Memory("mallory") == (state.Memory{Cell: c.state.Memory("").Cell}) {
-			return fmt.Errorf("one command released all %d claims", claims)
-		}
-		return nil
-	})
 }

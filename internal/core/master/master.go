@@ -110,7 +110,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	m.commitLeases(m.sessions.initialLengths())
 	m.delays.inherit(now, st)
 	m.restore = newRestoreWait(cmp.Or(waits.restoredBy, now), st, &m.delays)
-	for _, wait := range m.invalidator.inherit(now, waits.takePrevious(), m.batcher.version) {
+	for _, wait := range m.invalidator.inherit(now, waits.takePrevious()) {
 		m.batcher.addWait(wait)
 	}
 	return m

@@ -25,9 +25,6 @@ const (
 
 	// shortPath is the longest that an error may quote without much adding to its lane's weight.
 	shortPath = 128
-	// A principal that has used its share still writes, and so still has errors remembered. Before cell version 3,
-	// once the text in its lanes is this part of the pool, it makes one change at a time, and its errors are brief.
-	textDivisor = 64
 )
 
 // A need says how much of the pool something may use, in sixteenths. So caching
@@ -143,11 +140,10 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 	if short == nil || c.Close {
 		return nil, nil
 	}
-	hasFlags := st.Version() >= state.LaneBarVersion
-	command.BriefError = hasFlags
+	command.BriefError = true
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
 	switch needsBar := p.lacksLane(used, sess, c, expected.frees) || p.lacksCancellation(used, sess, c, expected.frees); {
-	case needsBar && (passing || !hasFlags):
+	case needsBar && passing:
 		return nil, short.errWait
 	case c.Release != 0: // it is never refused, and its result has no text
 		command.NoNewLane = needsBar
@@ -160,22 +156,6 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 		return nil, short.errWait
 	default:
 		refusal = short.errFull
-	}
-	if hasFlags {
-		return refusal, nil
-	}
-	return p.shortenError(short, sess.Principal(), used, refusal, expected.failure)
-}
-
-// shortenError is the end of refuseChange in a cell whose commands cannot have a BriefError. There the
-// master can shorten only an error that it foresees, by logging a brief refusal in the change's place.
-func (p *sessionMemory) shortenError(short *sessionPool, principal string, used state.Memory, refusal, failure *pb.Error) (logged, retry *pb.Error) {
-	switch coming := p.coming.Held(principal); {
-	case used.Text+coming <= short.size/textDivisor:
-	case coming > 0: // it could make this change fail in a way that the preview does not show
-		return nil, short.errWait
-	case refusal != nil || failure != nil:
-		refusal = &pb.Error{Code: cmp.Or(refusal, failure).Code, Message: state.BriefError}
 	}
 	return refusal, nil
 }

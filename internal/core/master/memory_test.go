@@ -83,24 +83,6 @@ func TestSessionMemorySuitsTheReplicas(t *testing.T) {
 	}
 }
 
-// Others may be waiting for the lock, and a client cannot move a change to another lane.
-func TestReleaseInANewLaneGoesOnFarBeyondTheShare(t *testing.T) {
-	c := newTenantsAt(t, state.LaneBarVersion-1, 1) // lanes_test.go has the later versions
-	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 2 << 20}})
-	first := sharedClaim(0)
-	c.call("m0", first)
-	c.untilRefused("m0", sharedClaim)
-	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 1 << 20}})
-
-	release := func(lane uint32) *pb.Reply {
-		return c.call("m0", &pb.Request{Change: &pb.Change{Lane: lane, Release: first.Id}})
-	}
-	c.expectRefusal(release(pb.MaxLanes-1), pb.Code_OVERLOADED, "share") // it would add more than it frees
-	if reply := release(1); reply == nil || reply.Error != nil {
-		t.Errorf("the release got %v", reply)
-	}
-}
-
 func TestAPrincipalWithNoRightsHoldsLittleMemory(t *testing.T) {
 	c := newTenants(t, 0)
 	before, held := c.logged, c.state.Memory("nobody").Principal

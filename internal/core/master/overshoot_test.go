@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // A test can quickly fill this pool for sessions, and this cap.
@@ -24,8 +24,8 @@ type hog struct {
 }
 
 // newHog gives each session so many lanes.
-func newHog(t *testing.T, version uint32, lanes int) hog {
-	h := hog{tenants: newTenantsAt(t, version, 0)}
+func newHog(t *testing.T, lanes int) hog {
+	h := hog{tenants: newTenantsAt(t, version.Cell.Newest, 0)}
 	h.master.SetSpace(master.Space{Cap: state.Footprint{Disk: tinyDiskCap, Memory: tinyPool / 2}})
 	for {
 		session := fmt.Sprint("m", len(h.sessions))
@@ -75,32 +75,23 @@ func cancellation(i int) *pb.Request {
 func TestWhatGoesOnBeyondTheShareCannotOverfillThePool(t *testing.T) {
 	for _, attack := range []struct {
 		name            string
-		since           uint32
 		lanes, requests int
 		request         func(int) *pb.Request
 	}{
-		{"first lanes", 2, 0, 1, failingCheck},
-		{"brief errors", 2, 64, 64, failingCheck},
-		{"cancellations", 2, 1, 16, cancellation},
-		{"the last lane", 2, pb.MaxLanes * 15 / 16, 0, nil},
-		{"errors that the master does not foresee", 3, 64, 64, writeOverTheCap},
+		{"first lanes", 0, 1, failingCheck},
+		{"brief errors", 64, 64, failingCheck},
+		{"cancellations", 1, 16, cancellation},
+		{"the last lane", pb.MaxLanes * 15 / 16, 0, nil},
+		{"errors that the master does not foresee", 64, 64, writeOverTheCap},
 	} {
-		for version := attack.since; version <= state.LaneBarVersion; version++ {
-			t.Run(fmt.Sprint(attack.name, " at version ", version), func(t *testing.T) {
-				h := newHog(t, version, attack.lanes)
-				h.fill(attack.requests, attack.request)
-				if err := h.checkShare(); err != nil {
-					t.Error(err)
-				}
-				h.script("as alice b\nb write /alice/f v\nb acquire /alice/f")
-				h.expect("b holding /alice/f", "b: holding /alice/f: ok")
-			})
-		}
+		t.Run(attack.name, func(t *testing.T) {
+			h := newHog(t, attack.lanes)
+			h.fill(attack.requests, attack.request)
+			if err := h.checkShare(); err != nil {
+				t.Error(err)
+			}
+			h.script("as alice b\nb write /alice/f v\nb acquire /alice/f")
+			h.expect("b holding /alice/f", "b: holding /alice/f: ok")
+		})
 	}
-}
-
-func TestUnforeseenErrorsCannotOverfillThePoolAtVersionTwo(t *testing.T) {
-	h := newHog(t, 2, 64)
-	h.fill(64, writeOverTheCap)
-	knownbug.Expect(t, h.checkShare)
 }

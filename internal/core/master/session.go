@@ -18,9 +18,6 @@ func (m *Master) open(from caller, o *pb.Open) {
 	}
 	o.Lease = int64(m.sessions.bounds.grant(time.Duration(o.Lease)))
 	o.Grace = int64(m.sessions.bounds.grantGrace(time.Duration(o.Grace), time.Duration(m.sessions.configured.Grace)))
-	if m.batcher.version < state.OwnLeaseVersion { // mutant:own-lease-open
-		o.Lease = 0
-	}
 	if m.batcher.version < state.OwnGraceVersion { // mutant:own-grace-open
 		o.Grace = 0 // the field would halt a replica of an earlier release (V2)
 	}

@@ -265,32 +265,11 @@ func TestChangeThatIsTooMuchWorkIsRefusedInEveryVersion(t *testing.T) {
 		r.must(session, many(pb.MaxOps, pb.Op_WRITE, nil, func(i int) string { return fmt.Sprint(strings.Repeat("/s", 31), "/", i) }))
 
 		r.must(session, many(16, pb.Op_WRITE, members(1024), longList))
-		if err := r.do(session, many(16, pb.Op_DELETE, nil, longList)).Error; (err != nil) != (v == 1) {
+		if err := r.do(session, many(16, pb.Op_DELETE, nil, longList)).Error; err != nil {
 			t.Errorf("version %d: deleting 16 long lists got %v", v, err)
 		}
 		r.do(session, many(1, pb.Op_DELETE, nil, longList))
 		r.checkPeaks()
-	}
-}
-
-// In version 1 one record has all of a lock's claims. At 16 MiB it stopped every replica for good.
-func TestLockOfVersion1IsLimitedUntilTheVersionIsRaised(t *testing.T) {
-	r := newRig(t, 1)
-	sessions := r.sessions("a", 9)
-	r.living = sessions
-	claims := r.acquire(sessions[:8], state.MaxClaims, delayed)
-	if err := r.do(sessions[8], &pb.Change{Acquire: delayed}).Error; err.GetCode() != pb.Code_LIMIT {
-		t.Fatalf("claim %d got %v", len(claims)+1, err)
-	}
-	r.master.RaiseVersion(2)
-	r.tick(tick)
-	r.save()
-	r.most = peaks{}
-	r.must(sessions[8], &pb.Change{Acquire: delayed})
-	r.checkPeaks()
-	r.failover()
-	if holders, _ := r.claimsOn("/lock"); holders != len(claims)+1 || r.state.Locks.Check(r.replies[claims[0]].Grant) != nil {
-		t.Errorf("of %d claims, %d were read back", len(claims)+1, holders)
 	}
 }
 

@@ -29,10 +29,6 @@ const (
 	declareAfter = 32
 
 	maxWaits = 4096 // past it, a change may wait twice
-
-	// waitLeftVersion is the first cell version whose entries can say how much is left of a wait, or declare
-	// that of a revocation. A successor of an earlier release would let the principal cache during such a wait.
-	waitLeftVersion = 3
 )
 
 // withdrawn, in place of what is left of a wait, says that the name may be cached again.
@@ -111,7 +107,7 @@ func (w *WaitHistory) takePrevious() map[string]clock.Instant {
 // inherit takes over the last master's waits: by name, when all copies will have expired.
 // Each name stays out of caches until its change has come again, or it is found to be quiet.
 // The caller must log the waits that it returns before any change.
-func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant, version uint32) (declare []longWait) {
+func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant) (declare []longWait) {
 	for _, name := range slices.Sorted(maps.Keys(waits)) {
 		w := iv.pendingWrite(name)
 		w.inherited, w.history.changedAt = true, now
@@ -119,13 +115,11 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 			iv.inheritedRevocations++
 		}
 		w.invalidation = iv.start(now, name, waits[name])
-		if version >= waitLeftVersion { // mutant:F5-inherit-2
-			w.redeclared = inLog
-			declare = append(declare, longWait{name, restOf(now, waits[name])}) // mutant:F5-inherit
-		}
+		w.redeclared = inLog
+		declare = append(declare, longWait{name, restOf(now, waits[name])}) // mutant:F5-inherit
 		if w.invalidation != nil {
 			w.invalidation.inheritedUntil = waits[name]
-			w.invalidation.declared = w.redeclared == inLog
+			w.invalidation.declared = true
 		}
 		iv.keepHistory(now, w)
 	}

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
@@ -23,22 +21,6 @@ func TestRevocationEndsThoughMastersKeepChanging(t *testing.T) {
 	c.script("repeat 2 advance 1s; failover")
 	if !strings.Contains(c.out.String(), "members team: ok") {
 		t.Error("the revocation still waits after 5 failovers, a second apart, for a cache lease of 4 s")
-	}
-}
-
-func TestCellAtVersionTwoDeclaresNoRevocation(t *testing.T) {
-	c := newCell(t)
-	c.depose()
-	c.state = state.NewWith(state.ContentsLimits{})
-	c.state.Apply(0, &pb.Batch{Version: 2})
-	clear(c.disk)
-	c.elect(nil)
-	c.script(silentMember)
-	c.script("hold-log\nroot members team bob\nadvance 1s")
-	for _, entry := range c.log {
-		if batch, _ := state.DecodeEntry(entry); len(batch.Waiting) > 0 {
-			t.Errorf("a successor of an earlier release would cut the wait for %q short", batch.Waiting)
-		}
 	}
 }
 

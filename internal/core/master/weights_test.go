@@ -140,7 +140,7 @@ func TestAMillionSessionsFitTheAdvisedReplicas(t *testing.T) {
 	}
 }
 
-func TestACellAtVersionOneKeepsToItsCap(t *testing.T) {
+func TestACellFromVersionOneKeepsToItsCap(t *testing.T) {
 	const limit = 64 << 10
 	c := newTenantsAt(t, 1, 1)
 	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: limit}})

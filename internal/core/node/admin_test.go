@@ -47,17 +47,14 @@ func (c *cell) atVersion(cellVersion uint32) *cell {
 	return c
 }
 
-// An older release would promote a learner as soon as it was master.
 func TestVotersAreKeptOddFromVersionThree(t *testing.T) {
-	for cellVersion, want := range map[uint32]int{2: 2, 3: 3} {
-		c := newCell(t).atVersion(cellVersion)
-		master := c.awaitMaster()
-		c.run(time.Second)
-		reply := master.administer(&pb.AdminRequest{Remove: c.namesExcept(master)[0]})
-		c.run(time.Second)
-		if members := master.node.Replicas(); len(members) != want {
-			t.Errorf("at version %d the answer is %v, and the members are %v", cellVersion, reply, members)
-		}
+	c := newCell(t).atVersion(3)
+	master := c.awaitMaster()
+	c.run(time.Second)
+	reply := master.administer(&pb.AdminRequest{Remove: c.namesExcept(master)[0]})
+	c.run(time.Second)
+	if members := master.node.Replicas(); len(members) != 3 {
+		t.Errorf("the answer is %v, and the members are %v", reply, members)
 	}
 }
 
@@ -112,14 +109,9 @@ func TestMoveIsLoggedOntoTheAddressOfAMemberThatWillNotReturn(t *testing.T) {
 
 // An older program would report that the new member votes.
 func TestOlderProgramMayNotAddALearner(t *testing.T) {
-	for cellVersion, want := range map[uint32]pb.Code{2: pb.Code_OVERLOADED, 3: pb.Code_CONFLICT} {
-		c := newCell(t).atVersion(cellVersion)
-		master := c.awaitMaster()
-		c.run(time.Second)
-		reply := master.administer(&pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}})
-		if reply.Error.GetCode() != want { // the first says that the change has begun
-			t.Errorf("at version %d the answer is %v", cellVersion, reply)
-		}
+	_, rs := settledCell(t, 3)
+	if reply := rs[0].administer(&pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}}); reply.Error.GetCode() != pb.Code_CONFLICT {
+		t.Errorf("the answer is %v", reply)
 	}
 }
 

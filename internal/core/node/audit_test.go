@@ -191,11 +191,11 @@ func TestDoubtEndsThoughDigestsWereLost(t *testing.T) {
 }
 
 // A replica that lags applies an audit together with a later removal. Three of the five
-// voters of that audit agree, though only two of the four that are left do.
+// voters of that audit agree, though none of the three that are left do.
 func TestAuditIsJudgedByTheVotersOfItsTime(t *testing.T) {
-	c, rs := newCellOf(t, 5).atVersion(2).settle() // at which one voter may leave
-	master, leaving, laggard := rs[0], rs[1], rs[2]
-	wrongHashes := map[string]uint64{rs[3].name: 1, rs[4].name: 2}
+	c, rs := settledCell(t, 5)
+	master, laggard := rs[0], rs[2]
+	wrongHashes := map[string]uint64{master.name: 1, rs[4].name: 2}
 	unseen := master.node.Status(c.now).Applied + 5 // past all that is on its way to the laggard
 	var audit uint64                                // in which those two differ; afterwards they agree, as if repaired
 	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
@@ -214,7 +214,7 @@ func TestAuditIsJudgedByTheVotersOfItsTime(t *testing.T) {
 	if master.node.Metrics(c.now).Disagreements == 0 {
 		t.Fatal("no audit differed")
 	}
-	if err := master.node.RemoveMember(c.now, leaving.name); err != nil {
+	if err := master.node.RemoveMember(c.now, rs[1].name, rs[3].name); err != nil {
 		t.Fatal(err)
 	}
 	c.run(time.Second)

@@ -96,22 +96,6 @@ func TestEntryThatIsAlteredInTheLogIsNotPassedOn(t *testing.T) {
 	rs[1].wantSessions(1)
 }
 
-func TestEntriesHaveNoChecksumBeforeTheirVersion(t *testing.T) {
-	c := newCell(t)
-	for _, r := range c.replicas {
-		r.state.Apply(0, &pb.Batch{Version: 2})
-	}
-	_, rs := c.settle()
-	c.openAsAlice(rs[0], rs[1], func(original, _ []byte) bool {
-		if original[0] != plainTag {
-			t.Errorf("the entry's tag is %d, which an earlier release cannot read", original[0])
-		}
-		return true
-	})
-	c.run(time.Second)
-	rs[1].wantSessions(1)
-}
-
 // An altered lease, admission or membership would change who may be master, and no audit covers those.
 func TestAlteredEntryOfConsensusIsNotAccepted(t *testing.T) {
 	const leaseTag, admissionTag, membershipTag = 2, 3, 0x10 // the last is the first byte of raft's own encoding

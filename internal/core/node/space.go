@@ -94,8 +94,8 @@ func (s *spaceTracker) record(from string, d *pb.PeerDigest) {
 }
 
 // ofMajority returns the room that a majority of the voters have. One that runs a release which does not say is taken to
-// be like this one. One that has not been heard at all has the cap that was saved for it. If there is none, as before
-// cell version 3, the cell's cap stays as near to the last one as the others' reports allow.
+// be like this one. One that has not been heard at all has the cap that was saved for it. If there is none,
+// the cell's cap stays as near to the last one as the others' reports allow.
 //
 // A voter that is away counts toward the cap, so that this does not move as replicas come and go. But entries
 // must be committed without it, so only those that have lately been heard count toward what can be written.

@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestCellHasTheRoomThatAMajorityHave(t *testing.T) {
@@ -133,30 +132,9 @@ func TestCapReturnsAfterADipDuringWhichTheMasterChanged(t *testing.T) {
 	}
 }
 
-// The disks are 7, 100 and 100.
-func TestCapReturnsAfterADipDuringWhichTheMasterChangedAtVersionTwo(t *testing.T) {
-	cell := restartedCell{lastCap: state.Footprint{Disk: 100}}
-	cell.audit(7, 8)
-	cell.spaces = spaceTracker{}
-	cell.audit(7, 8)
-	knownbug.Expect(t, func() error { return wrongCap(cell.audit(7, 100), 100) })
-}
-
-// The disks were 100, 100 and 7.
-func TestCapFallsWithADiskWhileASmallVoterIsAwayAtVersionTwo(t *testing.T) {
-	cell := restartedCell{lastCap: state.Footprint{Disk: 100}}
-	knownbug.Expect(t, func() error { return wrongCap(cell.audit(100, 7), 7) })
-}
-
 func TestCapFallsWithADiskWhileASmallVoterIsAway(t *testing.T) {
 	cell := restartedCell{lastCap: state.Footprint{Disk: 100}, saved: state.MemberCaps{1: {Disk: 100}, 2: {Disk: 100}, 3: {Disk: 7}}}
 	if err := wrongCap(cell.audit(100, 7), 7); err != nil {
 		t.Error(err)
 	}
-}
-
-// The disks are 7, 100 and 100.
-func TestCapOutlastsARestartWhileAVoterIsAwayAtVersionTwo(t *testing.T) {
-	var cell restartedCell // whose state has not saved the last cap
-	knownbug.Expect(t, func() error { return wrongCap(cell.audit(7, 100), 100) })
 }

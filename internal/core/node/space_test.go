@@ -60,16 +60,6 @@ func TestMasterGoesByTheSavedCapOfAVoterThatItHasNotHeard(t *testing.T) {
 	}
 }
 
-// An older release would halt at an entry that had them.
-func TestMembersCapsAreNotLoggedBeforeVersionThree(t *testing.T) {
-	c, _, _ := cellWithAVoterAway(t, 2, 1<<20, 2<<20, 3<<20)
-	for _, r := range c.replicas {
-		if caps := r.state.MemberCaps(); caps != nil {
-			t.Errorf("%s has %v", r.name, caps)
-		}
-	}
-}
-
 func TestReplicaWhoseDiskIsFullIsNotSpare(t *testing.T) {
 	c := newCell(t)
 	master := c.awaitMaster()

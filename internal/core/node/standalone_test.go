@@ -1,14 +1,11 @@
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A heard is what a master has sent back for one batch.
@@ -33,7 +30,7 @@ func (r *replica) fromStandalone(up *pb.Uplink) (h heard) {
 }
 
 func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
-	for _, version := range []uint32{1, 2} {
+	for _, version := range []uint32{1, 3} { // of the data that the cell begins with
 		c := newCell(t)
 		for _, r := range c.replicas {
 			r.state.Apply(0, &pb.Batch{Version: version})
@@ -52,14 +49,14 @@ func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
 		ofClients := []*pb.Call{{Request: open(pb.Principal_CLIENT)}, {Request: &pb.Request{Question: &pb.Question{Stats: true}}}, {Session: client, Request: usage}}
 		for i, call := range slices.Concat(ofAdministrators, ofClients) {
 			want := heard{credit: 1}
-			if version >= 2 && i < len(ofAdministrators) {
+			if i < len(ofAdministrators) {
 				want.code = pb.Code_PERMISSION
 			}
 			if got := m.fromStandalone(&pb.Uplink{Calls: []*pb.Call{call}}); got != want {
 				t.Errorf("version %d, %v: %+v, want %+v", version, call, got, want)
 			}
 		}
-		for token, want := range map[uint64]bool{admin: version < 2, client: true} {
+		for token, want := range map[uint64]bool{admin: false, client: true} {
 			up := &pb.Uplink{
 				KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}},
 				Acks:       []*pb.Acks{{Ack: &pb.Ack{}, Sessions: []uint64{token}}},
@@ -73,21 +70,4 @@ func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAStandaloneProxyOpensNoAdministratorsSessionAtVersionOne(t *testing.T) {
-	c := newCell(t)
-	for _, r := range c.replicas {
-		r.state.Apply(0, &pb.Batch{Version: 1})
-	}
-	m := c.awaitMaster()
-	open := &pb.Open{Nonce: 1, Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}
-	m.fromStandalone(&pb.Uplink{Calls: []*pb.Call{{Request: &pb.Request{Id: 1, Open: open}}}})
-	c.run(time.Second)
-	knownbug.Expect(t, func() error {
-		if slices.ContainsFunc(m.state.Sessions.Slots(), (*state.Session).Admin) {
-			return errors.New("a proxy's key has opened an administrator's session")
-		}
-		return nil
-	})
 }

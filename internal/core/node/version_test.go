@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -55,6 +56,28 @@ func TestNewCellBeginsAtTheNewestVersion(t *testing.T) {
 	newest := supportNext(t)
 	c, _ := settledCell(t, 3)
 	c.wantVersion(newest)
+}
+
+func TestFirstEntryOfAMasterRaisesOldDataToTheFloor(t *testing.T) {
+	for old := version.Cell.Oldest; old < version.Floor; old++ {
+		c := newCell(t)
+		for _, r := range c.replicas {
+			r.state.Apply(0, &pb.Batch{Version: old})
+		}
+		c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+			for _, e := range m.Entries {
+				if len(e.Data) == 0 || e.Data[0] != checksummedTag {
+					continue
+				}
+				if batch, err := state.DecodeEntry(e.Data[1 : len(e.Data)-checksumLen]); batch.GetVersion() != version.Floor {
+					t.Fatalf("on data of version %d the master logged %v, %v", old, batch, err)
+				}
+			}
+			return m
+		}
+		c.settle()
+		c.wantVersion(version.Floor)
+	}
 }
 
 func TestVersionRisesOnlyWhenAskedAndSupportedByAll(t *testing.T) {

@@ -153,16 +153,6 @@ func (d demand) fits(class nodeClass) bool {
 	return d.changed.ephemeral <= 0 || min(taken, d.own.ephemeral+d.added) <= reserve-taken // mutant:B1-fits-2
 }
 
-// CheckV1Cap returns the error with which a master should refuse a change for want of room, in a cell whose
-// entries cannot carry the cap. From version 2 the state judges that itself, and it returns nil.
-func (s *State) CheckV1Cap(sess *Session, c *pb.Command, limit Footprint) *pb.Error {
-	if s.meta.version >= CapVersion {
-		return nil
-	}
-	d, _ := s.draft(sess, c) // a change that fails takes no room
-	return d.checkCap(limit)
-}
-
 // checkCap refuses a draft, which may be nil, that the cell has no room for.
 func (d *draft) checkCap(limit Footprint) *pb.Error {
 	if d == nil || limit == (Footprint{}) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A cappedCell applies changes under a cap, in a tree that anybody may write.
@@ -261,30 +260,6 @@ func TestTwoPrincipalsCannotUseUpTheReserve(t *testing.T) {
 			c.accepts(alice, writeOf("/lock", 0))
 		})
 	}
-}
-
-func TestTwoPrincipalsCannotUseUpTheReserveAtVersionTwo(t *testing.T) {
-	const limit, size = 1 << 20, 1000
-	c, _ := newCappedCell(t, &pb.Footprint{Disk: limit})
-	bob, mallory, alice := c.open(&pb.Principal{Name: "bob"}), c.open(&pb.Principal{Name: "mallory"}), c.open(&pb.Principal{Name: "alice"})
-	_ = c.flood(bob, writeOf("/f", size))
-	for i := range 500 {
-		loan := writeOf(fmt.Sprint("/loan", i), size)
-		if c.apply(c.command(mallory, loan)).Reply.Error == nil {
-			c.accepts(bob, loan)
-		}
-	}
-	knownbug.Expect(t, func() error { return c.apply(c.command(alice, writeOf("/alice", limit/64))).Reply.Error.Err() })
-}
-
-func TestAQuotaAllowsShrinkingAnothersFileAtVersionTwo(t *testing.T) {
-	c, root := newCappedCell(t, &pb.Footprint{Disk: 1 << 20})
-	bob, alice := c.open(&pb.Principal{Name: "bob"}), c.open(&pb.Principal{Name: "alice"})
-	setQuota := c.command(root)
-	setQuota.Change = &pb.Change{Quota: &pb.Quota{Principal: "alice", Bytes: 10}}
-	c.apply(setQuota)
-	c.accepts(bob, writeOf("/f", 5000))
-	knownbug.Expect(t, func() error { return c.apply(c.command(alice, writeOf("/f", 100))).Reply.Error.Err() })
 }
 
 func TestLastCapIsSaved(t *testing.T) {

@@ -56,10 +56,6 @@ func TestFootprintsCoverTheRecordsOfLocks(t *testing.T) {
 	}
 }
 
-func TestFootprintsCoverTheRecordsOfLocksAtVersionTwo(t *testing.T) {
-	knownbug.Expect(t, func() error { return checkLockedFiles(2, name.MaxPath, inlineBytes+1) })
-}
-
 func TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise(t *testing.T) {
 	f := lockedFiles(2, name.MaxPath, inlineBytes+1)
 	f.version = lockInNodeVersion

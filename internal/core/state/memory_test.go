@@ -15,7 +15,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A filler makes one kind of session state, as large as a client can.
@@ -243,7 +242,7 @@ func testFootprintsCoverWhatIsStored(t *testing.T, version uint32) {
 		footprint := f.Size().Footprint.Disk
 		most := footprint
 		if version < lockInNodeVersion {
-			most = footprint * 4 / 3 // see TestFootprintsCoverTheRecordsOfLocksAtVersionTwo
+			most = footprint * 4 / 3
 		}
 		if all-locks > footprint || locks > footprint/2 || all > most {
 			t.Errorf("files of %d bytes are stored in %d and their locks in %d, and their footprint is %d", size, all-locks, locks, footprint)
@@ -396,8 +395,4 @@ func TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart(t *testing.T) 
 	if err := checkPayerAfterARestart(t, 3); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAClaimInItsLockDelayIsChargedAfterARestartAtVersionTwo(t *testing.T) {
-	knownbug.Expect(t, func() error { return checkPayerAfterARestart(t, 2) })
 }

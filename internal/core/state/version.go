@@ -23,7 +23,9 @@ func (s *State) BeginAtLeastAt(cellVersion uint32) { s.meta.raiseVersion(cellVer
 
 // VersionToPropose returns the version for a new master's entries. The first
 // master of a new cell chooses the newest that it supports.
-func (s *State) VersionToPropose() uint32 { return cmp.Or(s.meta.version, version.Cell.Newest) } // mutant:V1-VersionToPropose
+func (s *State) VersionToPropose() uint32 {
+	return max(cmp.Or(s.meta.version, version.Cell.Newest), version.Floor) // mutant:V1-VersionToPropose
+}
 
 // DecodeEntry decodes the data of a log entry for Apply. It fails with
 // version.ErrUnsupported unless this program understands all of it (V2).

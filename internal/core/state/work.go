@@ -9,8 +9,8 @@ package state
 //     of a session (end.go), and the granting of a lock to many waiters (LockTable.promote).
 //     Between steps the state is whole and says what is left, so any master can go on.
 //
-// The last two change what entries do, and so begin with cell version 2. Before that the
-// master refuses what it can (CheckV1Limits). docs/limits.md has the bounds that follow.
+// The last two change what entries do, and so begin with cell version 2.
+// docs/limits.md has the bounds that follow.
 
 import (
 	"bytes"
@@ -42,12 +42,6 @@ const (
 	// maxListWrites and maxListLines bound the lists that one change writes or deletes, and the lines that it writes to them.
 	maxListWrites = 16
 	maxListLines  = 1 << 14
-
-	// maxUnsplitClaims is how many claims a master allows on a lock whose one record holds them all.
-	// With all the Acquires that can be on their way, the record is still under 16 MiB.
-	maxUnsplitClaims = 1 << 17
-	// maxExactRevocationBytes is what a master allows for a change's revocations while maxRevocationBytes does not apply. Any one list fits.
-	maxExactRevocationBytes = 2 << 20
 )
 
 // Work estimates what it would take to apply a command now, beyond what a small
@@ -149,25 +143,4 @@ func (t *tree) createsTooMany(ops []*pb.Op) bool {
 		}
 	}
 	return false
-}
-
-// CheckV1Limits returns the error with which a master should refuse a change, in a cell whose version
-// would apply it whatever it costs. From version 2 the state judges that itself, and it returns nil.
-func (s *State) CheckV1Limits(c *pb.Change) *pb.Error {
-	if s.meta.boundsWork() {
-		return nil
-	}
-	if l := s.Locks.byPath[c.Acquire.GetPath()]; l != nil && l.holders.len+l.waiters.len >= maxUnsplitClaims {
-		return pb.Errorf(pb.Code_LIMIT, "%s: a lock may have %d holders and waiters at most, until 'bastion raise-version' lifts that limit", l.path, maxUnsplitClaims)
-	}
-	revocationBytes := 0
-	for _, op := range c.Txn.GetOps() {
-		if aclName, _ := listName(op.Path); writesList(op) && s.Access.lists[aclName] != nil {
-			revocationBytes += min(len(s.Access.lists[aclName].members), maxRevocations)*len(op.Path+revocationSeparator) + s.tree.nodes[op.Path].size()
-		}
-	}
-	if revocationBytes > maxExactRevocationBytes {
-		return pb.Errorf(pb.Code_LIMIT, "the names of the rights that a change could take away may come to %d bytes at most; change one list at a time", maxExactRevocationBytes)
-	}
-	return s.tree.checkWork(c.Txn.GetOps())
 }

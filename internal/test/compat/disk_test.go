@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // files are in every recorded directory and backup.
@@ -100,6 +101,7 @@ func TestRecordedDirectoryStarts(t *testing.T) {
 
 func TestRecordedBackupsRestore(t *testing.T) {
 	restores := func(t *testing.T, file string, want uint32) {
+		want = max(want, version.Floor)
 		cfg := singleReplica(t, "restored")
 		_, err := admin.Restore(file, 1, cfg, nil)
 		check(t, err)

@@ -79,11 +79,6 @@ func (f *mistakes) reuseName() {
 	r := f.world.someReplica()
 	f.count("name reused")
 	f.world.cut(f.world.isolate(r))
-	if f.world.settings.atVersionTwo {
-		f.operator.remove(r.member)
-		f.follow(f.about(200*ms), f.operator.addMember)
-		return
-	}
 	f.operator.addMember()
 	f.follow(f.about(300*ms), func() {
 		f.operator.remove(r.member)

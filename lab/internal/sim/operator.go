@@ -178,7 +178,7 @@ func (o *operator) remove(names ...string) {
 		if history.largest < s.replicas || s.stepwise && len(names) > 1 {
 			return
 		}
-		if learners := rest.learners(); !s.atVersionTwo && rest.voters() < members.voters() && rest.voters()%2 == 0 && len(learners) > 0 {
+		if learners := rest.learners(); rest.voters() < members.voters() && rest.voters()%2 == 0 && len(learners) > 0 {
 			if len(learners) > 1 {
 				return // he could not tell which would take the voter's place
 			}

@@ -260,7 +260,7 @@ func (rp *repairer) needsRestore() bool {
 		return false
 	case rp.world.settings.stepwise && rp.halfAreBad():
 		return true
-	case rp.world.settings.atVersionTwo, present.count(recordsChange) > 0:
+	case present.count(recordsChange) > 0:
 		return false
 	}
 	return rp.anyReplica(func(r *replica) bool {

@@ -57,8 +57,9 @@ type settings struct {
 	operatorMistakes bool // the operator makes mistakes
 	neighbour        neighbourKind
 
-	requireProof, strands  bool // see vouching.go
-	stepwise, atVersionTwo bool // see stepwise.go
+	requireProof, strands bool   // see vouching.go
+	stepwise              bool   // see stepwise.go
+	firstVersion          uint32 // unless zero, see versions.go
 }
 
 // timing is what replicas are configured with, and need not agree on.
@@ -117,8 +118,11 @@ func drawSettings(d rng, seed uint64) settings {
 		s.stepped, s.steps = true, s.drawSteps(d)
 	}
 	s.lowSpace = seed%lowSpaceEvery == 0
+	if seed > UpgradeSeeds && seed <= StepwiseSeeds {
+		s = s.forUpgrade(d)
+	}
 	if seed > StepwiseSeeds && seed <= VouchingSeeds {
-		s = s.forStepwise(d)
+		s = s.forStepwise()
 	}
 	if seed > VouchingSeeds && seed <= SmallPoolSeeds && s.operatorMistakes {
 		s.requireProof, s.strands = d.chance(0.5), true

@@ -1,55 +1,30 @@
 package sim
 
-// In the seeds between StepwiseSeeds and VouchingSeeds, voters come and go one at a time, so the cell passes through
-// even numbers of them. In two seeds of three that is because it is at cell version 2. In the rest it is founded with four.
+// In the seeds between StepwiseSeeds and VouchingSeeds, voters come and go one at a time, because the cell is founded with four.
 
 import (
-	"maps"
 	"slices"
 	"strings"
-
-	"github.com/tallowmere/bastion/internal/core/consensus"
 )
 
 // StepwiseSeeds is the seed after which voters change one at a time, but for those of liveness.go.
 const StepwiseSeeds = 250_000_000
 
 // forStepwise makes the settings those of a stepwise seed.
-func (s settings) forStepwise(d rng) settings {
-	s.stepwise, s.atVersionTwo = true, d.chance(2.0/3)
-	if !s.atVersionTwo {
-		s.replicas, s.founders = 4, 4
-	}
+func (s settings) forStepwise() settings {
+	s.stepwise = true
+	s.replicas, s.founders = 4, 4
 	return s
-}
-
-// firstStore returns what a new cell's founders begin with.
-func (w *world) firstStore() store {
-	if !w.settings.atVersionTwo {
-		return store{}
-	}
-	st := w.settings.newState()
-	st.BeginAtLeastAt(2)
-	return store{}.with(consensus.Position{}, slices.Collect(st.TakeChanges().Records()))
-}
-
-// openNew is open for a cell that is not restored from a backup.
-func (w *world) openNew() {
-	first := w.firstStore()
-	if l := w.ledger; first.records != nil {
-		l.state, l.records = first.load(w.settings), store{records: maps.Clone(first.records), digest: first.digest}
-	}
-	w.open(first)
 }
 
 // promotesOne reports whether a learner among these members becomes a voter by itself.
 func (w *world) promotesOne(members membership) bool {
-	return w.settings.atVersionTwo || members.voters()%2 == 0
+	return members.voters()%2 == 0
 }
 
 // mayHaveVoters reports whether a change may leave so many.
 func (w *world) mayHaveVoters(voters int) bool {
-	return voters%2 == 1 || voters > 0 && w.settings.atVersionTwo || voters == w.settings.founders
+	return voters%2 == 1 || voters == w.settings.founders
 }
 
 // fewestVoters is how far the operator goes down. If he is careless he removes before he adds.
