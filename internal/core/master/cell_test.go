@@ -1,6 +1,7 @@
 package master_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -158,11 +159,15 @@ func (c *cell) elect(handover *pb.HandoverState) { c.electWith(handover, &c.wait
 
 func (c *cell) electWith(handover *pb.HandoverState, waits *master.WaitHistory) {
 	c.save()
+	old := c.state
 	c.state = state.NewWith(state.ContentsLimits{})
 	for _, key := range slices.Sorted(maps.Keys(c.disk)) {
 		if err := c.state.Restore([]byte(key), c.disk[key]); err != nil {
 			c.t.Fatal(err)
 		}
+	}
+	if err := errors.Join(old.Damage(), c.state.Restored()); err != nil || old.Sum() != c.state.Sum() {
+		c.t.Fatalf("the sum %x was read back as %x: %v", old.Sum(), c.state.Sum(), err)
 	}
 	c.term++
 	c.note(nil)

@@ -46,7 +46,7 @@ type change struct {
 
 // change takes a client's change, unless it is one that we have seen (P8).
 func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
-	if reply := sess.PriorReply(c); reply != nil {
+	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
 		from.reply(reply)
 		return
 	}

@@ -19,7 +19,7 @@ func (w *lockWaiters) await(from caller, claim requestID) {
 		from.fail(state.ErrExpired)
 		return
 	}
-	switch c := sess.Claim(claim.id); {
+	switch c := w.state.Locks.Awaited(sess, claim.id); {
 	case c == nil && sess.Evicted:
 		from.fail(state.ErrEvicted)
 	case c == nil:

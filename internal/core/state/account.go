@@ -8,10 +8,14 @@ import (
 // An AccountTable knows what each principal uses, and what it may use. The other parts
 // charge it as nodes, sessions and interests come and go. Only the quotas are saved.
 type AccountTable struct {
-	changes *changeSet
+	corruption *corruption
+	changes    *changeSet
 
 	byName map[string]*account  // each has a session or a node
 	quotas map[string]*pb.Quota // by principal; that of pb.Everyone is the default
+
+	quotaSums map[string]uint64 // their checksums, under keys that share no memory with theirs
+	sum       uint64            // of those
 
 	// The sums over all accounts:
 	footprints    footprints
@@ -22,8 +26,11 @@ type AccountTable struct {
 	delayedClaims map[payerID]int
 }
 
-func newAccountTable(changes *changeSet) AccountTable {
-	return AccountTable{changes: changes, byName: map[string]*account{}, quotas: map[string]*pb.Quota{}, delayedClaims: map[payerID]int{}}
+func newAccountTable(found *corruption, changes *changeSet) AccountTable {
+	return AccountTable{
+		corruption: found, changes: changes,
+		byName: map[string]*account{}, quotas: map[string]*pb.Quota{}, quotaSums: map[string]uint64{}, delayedClaims: map[payerID]int{},
+	}
 }
 
 // An account is what the principals of one name have in the cell. It follows
@@ -104,9 +111,6 @@ func (at *AccountTable) addSession(sess *Session, p *pb.Principal) {
 	a := at.account(p.Name)
 	sess.account, sess.role, sess.accountIndex = a, p.Role, int32(len(a.sessions))
 	a.sessions = append(a.sessions, sess)
-	for _, r := range sess.lanes { // of a session that is being restored
-		sess.countText(r, +1)
-	}
 	at.chargeSession(sess)
 }
 

@@ -36,7 +36,19 @@ var (
 
 // allows reports whether a session is among those that an ACL name stands for.
 func (ac *AccessControl) allows(sess *Session, aclName string) bool {
-	return sess.Admin() || aclName == pb.Everyone || ac.lists[aclName].has(sess.Principal())
+	return sess.Admin() || aclName == pb.Everyone || ac.listWith(aclName, sess) != nil
+}
+
+// listWith returns the list of an ACL name if it has the session's principal, or nil.
+func (ac *AccessControl) listWith(aclName string, sess *Session) *aclList {
+	l := ac.lists[aclName]
+	isMember := l.has(sess.Principal())
+	ac.verifyList(aclName, l, sess.Principal(), isMember)
+	if !isMember {
+		sess.verify(ac.tree.corruption) // a cacher is found by its slot, and would be told of no change
+		return nil
+	}
+	return l
 }
 
 // permit refuses a session that lacks a right over the node at a path.
@@ -59,7 +71,7 @@ func (ac *AccessControl) PermitRead(sess *Session, of Lookup) (list string, err 
 	if sess.Admin() || n == nil || n.acl.GetRead() == pb.Everyone {
 		return "", nil
 	}
-	if l := ac.lists[n.acl.GetRead()]; l.has(sess.Principal()) {
+	if l := ac.listWith(n.acl.GetRead(), sess); l != nil {
 		return l.path, nil
 	}
 	return "", ac.permit(sess, toRead, of.path, n)
@@ -81,13 +93,14 @@ func (ac *AccessControl) permitLock(sess *Session, r permission, path string) *p
 	for ac.tree.nodes[path] == nil {
 		path, _ = name.Split(path)
 	}
-	return ac.permit(sess, r, path, ac.tree.nodes[path])
+	return ac.permit(sess, r, path, ac.tree.find(path))
 }
 
 // readers returns the ACL name of those who may read a name.
 func (ac *AccessControl) readers(of string) string {
 	path, _ := name.Parse(of)
 	if n := ac.tree.nodes[path]; n != nil {
+		ac.tree.verify(path, n)
 		return n.acl.GetRead()
 	}
 	return pb.Everyone

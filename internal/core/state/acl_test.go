@@ -83,7 +83,7 @@ func TestReadersAreInvalidatedBeforeTheirAccessIsRevoked(t *testing.T) {
 }
 
 func TestListIsAPrincipalToALine(t *testing.T) {
-	l := parseList("/acl/x", &node{contents: []byte("# bob\n  alice \r\n\ncarol dave\nerin")})
+	l := parseList("/acl/x", &node{contents: "# bob\n  alice \r\n\ncarol dave\nerin"})
 	for principal, want := range map[string]bool{"alice": true, "erin": true, "carol dave": true, "carol": false, "bob": false, "# bob": false, "": false} {
 		if l.has(principal) != want {
 			t.Errorf("has(%q) = %v", principal, !want)
@@ -112,7 +112,7 @@ func TestGuardsTellNothingOfAForbiddenNode(t *testing.T) {
 	do(s, principals[0], &pb.Op{Kind: pb.Op_WRITE, Path: "/f"})
 	for kind := range pb.Op_SET_ACL + 1 {
 		sess, c := do(s, principals[1], &pb.Op{Kind: kind, Path: "/f", IfGeneration: new(uint64(99))})
-		if err := sess.PriorReply(c).Error; err.GetCode() != pb.Code_PERMISSION {
+		if err := s.Sessions.PriorReply(sess, c).Error; err.GetCode() != pb.Code_PERMISSION {
 			t.Errorf("%v: %v", kind, err)
 		}
 	}
@@ -178,7 +178,7 @@ func TestStoreFromBeforePrincipalsLoads(t *testing.T) {
 		t.Error(err)
 	}
 	sess, c := do(s, nil, &pb.Op{Kind: pb.Op_WRITE, Path: "/f"})
-	if err := sess.PriorReply(c).Error; err != nil || sess.Token != digest(0, sess.ID) {
+	if err := s.Sessions.PriorReply(sess, c).Error; err != nil || sess.Token != digest(0, sess.ID) {
 		t.Errorf("a replayed session has token %d, and its write the error %v", sess.Token, err)
 	}
 }

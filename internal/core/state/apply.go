@@ -32,6 +32,7 @@ type Outcome struct {
 // Apply applies the entry that was committed in the given term, and returns
 // an outcome for each of its commands. The state keeps parts of the batch.
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
+	s.meta.verify()
 	s.meta.raiseVersion(b.Version)
 	s.Locks.beginEntry()
 	s.cap = capOf(b)
@@ -51,6 +52,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 		s.apply(c, &outcomes[i])
 	}
 	s.Interests.compactLog(b, s.Interests.log.bytes-logged)
+	s.meta.reseal()
 	return outcomes
 }
 
@@ -78,7 +80,7 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 
 func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	sess := s.Session(c.Session)
-	out.Reply = sess.PriorReply(c)
+	out.Reply = s.Sessions.PriorReply(sess, c)
 	if out.Reply != nil {
 		return
 	}
@@ -124,7 +126,7 @@ func (s *State) commit(d *draft) {
 	s.meta.nextRevision()
 	for e := range d.edits.made {
 		if n := e.next; n != nil && !n.dir && n.generation == d.revision {
-			n.checksum = xxhash.Sum64(n.contents) // only now, or the master would work it out twice
+			n.checksum = xxhash.Sum64String(n.contents) // only now, or the master would work it out twice
 		}
 		s.Contents.markEdit(e)
 		s.replace(e.path, e.old, e.next)
@@ -154,7 +156,7 @@ func (s *State) Touches(c *pb.Command) []string {
 // Preview is Touches, and also returns the error if the command's change to the tree would fail.
 func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	sess := s.Session(c.Session)
-	if sess.PriorReply(c) != nil {
+	if s.Sessions.PriorReply(sess, c) != nil {
 		return nil, nil
 	}
 	d, err := s.draft(sess, c)

@@ -35,18 +35,22 @@ const (
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
-	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(s.Locks.len()), uint64(s.Interests.topics.byName.len), uint64(s.Sessions.Len()))
+	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.children.Len()), uint64(s.Locks.len()), uint64(s.Interests.topics.byName.len), uint64(s.Sessions.Len()))
 	h.numbers(uint64(len(s.Access.lists)), uint64(len(s.Accounts.byName)), uint64(len(s.Accounts.quotas)))
-	h.record(cellKey)
+	cell := s.meta.record()
+	cell.Sum = 0 // it is that of this replica's last save
+	h.message(cellKey, cell)
 	h.record(quotaKey(pb.Everyone))
 	h.node(name.Root) // mutant:V1-Audit
 
 	h.budget = auditBytes
-	next := s.tree.walk(s.meta.auditCursor, func(path string) bool {
+	next := s.tree.walk(s.meta.auditCursor, func(path string, _ *node) bool {
 		h.node(path)
 		return h.budget > 0
 	})
+	s.meta.verify()
 	s.meta.setAuditCursor(next)
+	s.meta.reseal()
 
 	h.budget = auditBytes
 	for _, token := range a.Sessions {
@@ -96,7 +100,7 @@ func (h *auditor) message(key string, m pb.Message) {
 func (h *auditor) file(path string, n *node) {
 	r, held := n.record(), n.checksum
 	if !n.spilled() {
-		held = xxhash.Sum64(n.contents)
+		held = xxhash.Sum64String(n.contents)
 	}
 	r.Contents, r.ExternalSize = nil, uint32(n.size())
 	h.message(nodeKey(path), r)
@@ -106,9 +110,10 @@ func (h *auditor) file(path string, n *node) {
 }
 
 func (h *auditor) node(path string) {
-	h.file(path, h.state.tree.nodes[path])
+	n := h.state.tree.nodes[path]
+	h.file(path, n)
 	h.lock(path)
-	h.account(h.state.tree.nodes[path].writer)
+	h.account(n.writer)
 	if aclName, ok := listName(path); ok && h.state.Access.lists[aclName] != nil {
 		h.list(h.state.Access.lists[aclName])
 	}
@@ -175,10 +180,13 @@ func (h *auditor) session(sess *Session) {
 	var sum uint64 // the same in any order
 	one := auditor{sum: xxhash.New()}
 	for _, in := range h.sampleInterests(sess) {
+		if !h.state.Interests.verifyInterest(sess, in) {
+			break
+		}
 		t := h.state.Interests.topic(in)
 		one.sum.Reset()
 		one.write([]byte(t.name))
-		one.numbers(in.number, uint64(len(t.sessions)), h.state.Sessions.Slots()[t.sessions[in.at]].Token)
+		one.numbers(in.number, uint64(len(t.sessions)), h.state.Sessions.Slots()[t.sessions[in.place()]].Token)
 		sum += one.sum.Sum64()
 	}
 	h.numbers(sum)

@@ -55,7 +55,7 @@ func (it *InterestTable) ScanCachers(of string) *CacherScan {
 			return sess.cachesByList() && (principal == pb.Everyone || sess.Principal() == principal) // mutant:A2-ScanCachers
 		}}
 	}
-	slots, readers := it.topics.bySlot[it.topics.find(of)].sessions, it.access.readers(of)
+	slots, readers := it.verifiedSlots(it.topics.find(of)), it.access.readers(of)
 	return &CacherScan{sessions: it.sessions, left: newSlotSet(slots, limit), isCacher: func(sess *Session) bool { return it.access.allows(sess, readers) }}
 }
 

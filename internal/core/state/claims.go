@@ -46,8 +46,8 @@ func (q *claimQueue) remove(c *Claim) {
 
 // head returns the first claims, up to a limit.
 func (q *claimQueue) head(limit int) []*Claim {
-	claims := make([]*Claim, 0, min(q.len, limit))
-	for c := q.first; len(claims) < cap(claims); c = c.next {
+	claims := make([]*Claim, 0, min(max(q.len, 0), limit))
+	for c := q.first; c != nil && len(claims) < limit; c = c.next {
 		claims = append(claims, c)
 	}
 	return claims
@@ -115,17 +115,42 @@ type claimIndex struct {
 	// Such a waiter is kept back only by an entry's limit on work, or after a restore.
 	grantable *btree.BTreeG[string]
 
+	grants     roster[uint64]    // the keys of granted
+	ofSessions roster[[2]uint64] // the token and ID of each claim that is in its session's claims
+
 	// changed has the claims' own records that changed since TakeChanges; nil stands for one that has gone.
 	changed map[claimKey]*pb.ClaimRecord
 }
 
 func newClaimIndex() claimIndex {
 	return claimIndex{
-		granted:   map[uint64]*Claim{},
-		delayed:   btree.NewG(32, func(a, b *Claim) bool { return a.number < b.number }),
-		grantable: btree.NewOrderedG[string](32),
-		changed:   map[claimKey]*pb.ClaimRecord{},
+		granted:    map[uint64]*Claim{},
+		delayed:    btree.NewG(32, func(a, b *Claim) bool { return a.number < b.number }),
+		grantable:  btree.NewOrderedG[string](32),
+		grants:     newRoster[uint64](),
+		ofSessions: newRoster[[2]uint64](),
+		changed:    map[claimKey]*pb.ClaimRecord{},
 	}
+}
+
+func (x *claimIndex) addGrant(c *Claim) {
+	x.granted[c.number] = c
+	x.grants.add(c.number)
+}
+
+func (x *claimIndex) removeGrant(c *Claim) {
+	delete(x.granted, c.number)
+	x.grants.remove(c.number)
+}
+
+func (x *claimIndex) addToSession(sess *Session, c *Claim) {
+	sess.claims.add(c)
+	x.ofSessions.add([2]uint64{c.Token, c.ID})
+}
+
+func (x *claimIndex) removeFromSession(sess *Session, c *Claim) {
+	sess.claims.remove(c)
+	x.ofSessions.remove([2]uint64{c.Token, c.ID})
 }
 
 // updateGrantable keeps grantable in step with a lock whose holders or waiters have changed.

@@ -78,16 +78,15 @@ type cachedContents struct {
 }
 
 func (cs *ContentStore) setContents(n *node, path string, contents []byte) {
-	n.contents, n.count = contents, 0
-	_, isList := listName(path)
-	n.external = len(contents) > cs.limits.Inline && !isList
-	if n.external {
+	n.shareContents(contents)
+	n.count = 0
+	if _, isList := listName(path); len(contents) > cs.limits.Inline && !isList {
 		n.count = uint32(len(contents))
 	}
 }
 
-func (n *node) isExternal() bool { return n != nil && n.external }
-func (n *node) spilled() bool    { return n.isExternal() && n.contents == nil }
+func (n *node) isExternal() bool { return n != nil && !n.dir && n.count > 0 }
+func (n *node) spilled() bool    { return n.isExternal() && n.contents == "" }
 
 // markEdit marks the records that an edit changes.
 func (cs *ContentStore) markEdit(e edit) {
@@ -111,7 +110,8 @@ func (cs *ContentStore) take(path string) []byte {
 		return nil
 	}
 	cs.saving = append(cs.saving, cachedContents{path, n.generation, n.size()})
-	return n.contents
+	cs.tree.verifyContents(path, n)
+	return n.sharedContents()
 }
 
 // sortSaving orders the contents that were taken, from the given one on.
@@ -147,7 +147,7 @@ func (cs *ContentStore) spill() (done bool) {
 		cs.recent = cs.recent[1:]
 		cs.recentBytes -= oldest.size
 		if n := cs.tree.nodes[oldest.path]; n != nil && n.generation == oldest.generation {
-			n.contents = nil
+			n.contents = ""
 		}
 	}
 	return cs.recentBytes <= cs.limits.Recent

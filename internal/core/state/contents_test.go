@@ -152,7 +152,7 @@ func TestAuditsAgreeWhereverContentsAre(t *testing.T) {
 			t.Fatalf("audit %d differs", i)
 		}
 	}
-	resident.tree.nodes["/0"].contents[7] ^= 1
+	resident.tree.nodes["/0"].sharedContents()[7] ^= 1
 	if resident.meta.auditCursor, spilled.meta.auditCursor = "", ""; auditAll(resident.State) == auditAll(spilled.State) {
 		t.Error("a bit that flips in memory goes unseen")
 	}

@@ -47,10 +47,13 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	d := s.newDraft(sess)
 	for _, op := range ops {
 		if err := d.do(op); err != nil {
+			d.verify(true)
 			return nil, err
 		}
 	}
+	d.verify(false)
 	if err := d.checkQuota(); err != nil {
+		d.verify(true)
 		return nil, err
 	}
 	return d, nil

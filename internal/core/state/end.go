@@ -36,6 +36,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	s.Locks.releaseSome(sess, ending == pb.SessionRecord_EXPIRED, out)
 	if sess.claims.len() > 0 || len(sess.interests) > s.meta.stepLimit(s.meta.steps.Interests) {
 		sess.ending = ending
+		s.Sessions.reseal(sess)
 		s.Accounts.chargeSession(sess)
 		out.Ending, out.Reply = sess, nil
 		return
@@ -50,7 +51,7 @@ func (lt *LockTable) releaseSome(sess *Session, expired bool, out *Outcome) {
 	// Newest first, so that no claim of its own is granted as an older one goes.
 	for left := lt.meta.stepLimit(lt.meta.steps.Claims); left > 0 && sess.claims.len() > 0; left-- {
 		c := sess.claims.newest()
-		sess.removeClaim(c)
+		lt.claims.removeFromSession(sess, c)
 		if expired && c.Granted() && c.Delay > 0 {
 			lt.delay(c, sess.account, out)
 		} else {
@@ -89,6 +90,7 @@ func (s *State) evict(id uint64, out *Outcome) {
 		return
 	}
 	sess.Evicted = true
+	s.Sessions.reseal(sess)
 	s.Sessions.mark(sess)
 	s.Locks.withdrawWaiting(sess, out)
 }
@@ -104,7 +106,7 @@ func (lt *LockTable) withdrawWaiting(sess *Session, out *Outcome) {
 	// Newest first, so that no claim of its own is granted as an older one goes.
 	for _, id := range slices.Backward(waiting) {
 		if c := sess.Claim(id); c != nil && !c.Granted() { // mutant:L4-withdrawWaiting
-			sess.removeClaim(c)
+			lt.claims.removeFromSession(sess, c)
 			lt.withdraw(c, out)
 		}
 	}

@@ -28,10 +28,9 @@ func (cs *ContentStore) Fetch(path string) *Fetch {
 
 // Scrub begins Fetches for about so many bytes of the saved contents, after those of the last call.
 func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {
-	cs.scrubCursor = cs.tree.walk(cs.scrubCursor, func(path string) bool {
-		n := cs.tree.nodes[path]
+	cs.scrubCursor = cs.tree.walk(cs.scrubCursor, func(path string, n *node) bool {
 		bytes -= scrubOverhead
-		if n.external && n.generation <= cs.savedRevision {
+		if n.isExternal() && n.generation <= cs.savedRevision {
 			fetches, bytes = append(fetches, cs.Fetch(path)), bytes-n.size()
 		}
 		return bytes > 0
@@ -60,7 +59,7 @@ func (cs *ContentStore) Verify(f *Fetch) error {
 func (cs *ContentStore) Fetched(f *Fetch) {
 	cs.spill()
 	if n := cs.fetchedNode(f); n.spilled() {
-		n.contents = f.Found
+		n.shareContents(f.Found)
 		cs.keep(cachedContents{f.Path, n.generation, n.size()})
 	}
 }

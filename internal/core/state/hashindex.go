@@ -2,7 +2,10 @@ package state
 
 import "hash/maphash"
 
-const indexShards = 256
+const (
+	indexShards  = 256
+	groupBuckets = 8 // fill a line of the processor's cache
+)
 
 // A hashIndex finds a slot by the hash of its key: a session's by its token, as
 // every KeepAlive must, and a topic's by its name, as every read must. It has no
@@ -14,8 +17,11 @@ const indexShards = 256
 // As in a map the hash is seeded, for clients have a say in the keys. Nothing
 // that can be seen depends on the seed.
 type hashIndex struct {
+	corruption *corruption
+
 	seed   maphash.Seed
-	odd    uint64 // drawn from the seed
+	odd    uint64    // drawn from the seed
+	probes [2]uint32 // see probe
 	shards [indexShards]shard
 	len    int
 }
@@ -23,6 +29,7 @@ type hashIndex struct {
 // A shard has each hash in the first free bucket from its home onward.
 type shard struct {
 	buckets []bucket // a power of two, and never full
+	parity  []uint32 // of the hashes in each group of buckets, to show that one which is not found was never there (S3)
 	used    int
 }
 
@@ -31,14 +38,18 @@ type bucket struct {
 	slot int32
 }
 
-func newHashIndex() *hashIndex {
-	x := &hashIndex{seed: maphash.MakeSeed()}
+func newHashIndex(found *corruption) *hashIndex {
+	x := &hashIndex{corruption: found, seed: maphash.MakeSeed()}
 	x.odd = maphash.String(x.seed, "odd") | 1
+	x.probes = x.probe()
 	for i := range x.shards {
-		x.shards[i].buckets = make([]bucket, 2)
+		x.shards[i].reset(2)
 	}
 	return x
 }
+
+// probe hashes two fixed keys. If the seed were altered, every key would seem absent.
+func (x *hashIndex) probe() [2]uint32 { return [2]uint32{x.hashToken(1<<32 + 1), x.hashName("/")} }
 
 // hashToken need only multiply, since a token is a hash already.
 func (x *hashIndex) hashToken(token uint64) uint32 { return max(uint32(token*x.odd>>32), 1) }
@@ -54,12 +65,47 @@ func (s *shard) wrap(i int) int { return i & (len(s.buckets) - 1) }
 // find returns the slot that has the hash and is the one wanted.
 func (x *hashIndex) find(hash uint32, wanted func(slot int32) bool) (slot int32, ok bool) {
 	s := x.shard(hash)
-	for i := s.home(hash); s.buckets[i].hash != 0; i = s.wrap(i + 1) {
+	i := s.home(hash)
+	for ; s.buckets[i].hash != 0; i = s.wrap(i + 1) {
 		if c := s.buckets[i]; c.hash == hash && wanted(c.slot) {
 			return c.slot, true
 		}
 	}
+	if !s.isSound(s.home(hash), i) || x.probe() != x.probes {
+		x.reportAltered()
+	}
 	return 0, false
+}
+
+func (x *hashIndex) reportAltered() {
+	x.corruption.report("the index of sessions or of cached names is altered")
+}
+
+// isSound checks the groups of the buckets from one to another.
+func (s *shard) isSound(from, to int) bool {
+	size := min(groupBuckets, len(s.buckets))
+	for i := from &^ (groupBuckets - 1); i <= from+s.wrap(to-from); i += size {
+		first := s.wrap(i)
+		parity := s.parity[first/groupBuckets]
+		for _, c := range s.buckets[first : first+size] {
+			parity ^= c.hash
+		}
+		if parity != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// reset gives the shard so many buckets, all free.
+func (s *shard) reset(buckets int) {
+	s.buckets = make([]bucket, buckets)
+	s.parity = make([]uint32, max(buckets/groupBuckets, 1))
+}
+
+func (s *shard) set(i int, c bucket) {
+	s.parity[i/groupBuckets] ^= s.buckets[i].hash ^ c.hash
+	s.buckets[i] = c
 }
 
 // add takes a slot that is not there.
@@ -67,8 +113,11 @@ func (x *hashIndex) add(hash uint32, slot int32) {
 	s := x.shard(hash)
 	s.used++
 	if s.used*2 > len(s.buckets) {
+		if !s.isSound(0, len(s.buckets)-1) {
+			x.reportAltered()
+		}
 		old := s.buckets
-		s.buckets = make([]bucket, 2*len(old))
+		s.reset(2 * len(old))
 		for _, c := range old {
 			if c.hash != 0 {
 				s.place(c)
@@ -84,7 +133,7 @@ func (s *shard) place(c bucket) {
 	for s.buckets[i].hash != 0 {
 		i = s.wrap(i + 1)
 	}
-	s.buckets[i] = c
+	s.set(i, c)
 }
 
 // remove takes out a slot that is there, and moves back those that had to pass it.
@@ -92,14 +141,19 @@ func (x *hashIndex) remove(hash uint32, slot int32) {
 	s := x.shard(hash)
 	hole := s.home(hash)
 	for s.buckets[hole] != (bucket{hash, slot}) {
+		if s.buckets[hole].hash == 0 {
+			x.reportAltered()
+			return
+		}
 		hole = s.wrap(hole + 1)
 	}
 	for i := s.wrap(hole + 1); s.buckets[i].hash != 0; i = s.wrap(i + 1) {
 		if s.wrap(i-s.home(s.buckets[i].hash)) >= s.wrap(i-hole) {
-			s.buckets[hole], hole = s.buckets[i], i
+			s.set(hole, s.buckets[i])
+			hole = i
 		}
 	}
-	s.buckets[hole] = bucket{}
+	s.set(hole, bucket{})
 	s.used--
 	x.len--
 }

@@ -11,7 +11,7 @@ import (
 
 func TestIndexAgreesWithAMap(t *testing.T) {
 	const keys = 5000
-	x, want, r := newHashIndex(), map[uint64]int32{}, rand.New(rand.NewPCG(1, 0))
+	x, want, r := newHashIndex(&corruption{}), map[uint64]int32{}, rand.New(rand.NewPCG(1, 0))
 	var keyOf []uint64
 	hash := func(key uint64) uint32 { return x.hashName(fmt.Sprint(key / 2)) } // so that keys share them
 	for step := range 40 * keys {
@@ -27,7 +27,7 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 		for key := uint64(0); step%1000 == 0 && key <= keys; key++ {
 			wantSlot, wantOK := want[key]
 			slot, ok := x.find(hash(key), func(slot int32) bool { return keyOf[slot] == key })
-			if slot != wantSlot || ok != wantOK || x.len != len(want) {
+			if slot != wantSlot || ok != wantOK || x.len != len(want) || x.corruption.first != nil {
 				t.Fatalf("step %d: key %d of %d has slot %d, %t; want %d, %t of %d", step, key, x.len, slot, ok, wantSlot, wantOK, len(want))
 			}
 		}

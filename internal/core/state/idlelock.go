@@ -10,20 +10,29 @@ package state
 type idleLock struct {
 	generation uint64
 	joinsNode  bool
+	seal       seal
 }
+
+func (l *lock) idle() idleLock { return idleLock{l.generation, l.joinsNode, l.seal} }
 
 // len returns how many locks there are, idle or not.
 func (lt *LockTable) len() int { return len(lt.byPath) + len(lt.idle) }
 
 // find returns the lock of a path, only to be read, or nil.
 func (lt *LockTable) find(path string) *lock {
-	if l := lt.byPath[path]; l != nil {
-		return l
+	l := lt.byPath[path]
+	if l == nil {
+		if idle, ok := lt.idle[lt.tree.nodes[path]]; ok {
+			l = &lock{path: path, generation: idle.generation, joinsNode: idle.joinsNode, seal: idle.seal}
+		}
 	}
-	if idle, ok := lt.idle[lt.tree.nodes[path]]; ok {
-		return &lock{path: path, generation: idle.generation, joinsNode: idle.joinsNode}
-	}
-	return nil
+	lt.verifyLock(path, l)
+	return l
+}
+
+func (lt *LockTable) addActive(l *lock) {
+	lt.byPath[l.path] = l
+	lt.active.add(l.path)
 }
 
 // activate is find for a caller that will change the lock. Unless that leaves it with a claim, the caller must then prune it.
@@ -33,7 +42,7 @@ func (lt *LockTable) activate(path string) *lock {
 	}
 	l := lt.find(path)
 	if l != nil {
-		lt.byPath[path] = l
+		lt.addActive(l)
 		delete(lt.idle, lt.tree.nodes[path])
 	}
 	return l
@@ -46,7 +55,8 @@ func (lt *LockTable) prune(path string) {
 		return
 	}
 	delete(lt.byPath, path)
-	lt.keepIdle(path, lt.tree.nodes[path], idleLock{l.generation, l.joinsNode})
+	lt.active.remove(path)
+	lt.keepIdle(path, lt.tree.nodes[path], l.idle())
 }
 
 // followNode moves an idle lock, if old has one, to the node that has replaced it. Either node may be nil.
@@ -60,6 +70,7 @@ func (lt *LockTable) followNode(path string, old, n *node) {
 func (lt *LockTable) keepIdle(path string, n *node, idle idleLock) {
 	if n == nil {
 		lt.changes.mark(lockKey(path)) // so that its record is deleted
+		lt.sum -= lockSum(path, idle.generation)
 		return
 	}
 	lt.idle[n] = idle

@@ -22,6 +22,8 @@ func (s *State) Epoch(term uint64) uint64 {
 // ephemeral file survives. The old cell's clients may not know that yet, so the new
 // cell is blocked from writing and from granting locks until its master unblocks each (R1).
 func (s *State) Reincarnate(incarnation uint64) error {
+	s.meta.verify()
+	defer s.meta.reseal()
 	if err := s.meta.reincarnate(incarnation); err != nil {
 		return err
 	}

@@ -19,9 +19,13 @@ func (lt *LockTable) PermitInspect(sess *Session, path string) *pb.Error {
 // Inspect says who holds a lock and who waits for it.
 func (lt *LockTable) Inspect(path string) (*pb.LockInfo, *pb.Error) {
 	if l := lt.find(path); l != nil {
-		return &pb.LockInfo{Generation: l.generation, Holders: describe(l.holders.head(maxInspected)), Waiters: describe(l.waiters.head(maxInspected))}, nil
+		return &pb.LockInfo{
+			Generation: l.generation,
+			Holders:    describe(lt.verifiedHead(&l.holders, maxInspected)), HolderCount: uint32(l.holders.len),
+			Waiters: describe(lt.verifiedHead(&l.waiters, maxInspected)), WaiterCount: uint32(l.waiters.len),
+		}, nil
 	}
-	if lt.tree.nodes[path] == nil {
+	if lt.tree.find(path) == nil {
 		return nil, notFound(path)
 	}
 	return &pb.LockInfo{}, nil
@@ -38,13 +42,13 @@ func describe(claims []*Claim) []*pb.LockInfo_Claim {
 // Claims lists up to limit of a lock's holders, and as many of its waiters.
 // Of their sessions it gives only the IDs.
 func (lt *LockTable) Claims(path string, limit int) (*pb.LockClaims, *pb.Error) {
-	l := lt.byPath[path]
-	if l == nil && lt.tree.nodes[path] == nil {
+	l := lt.find(path)
+	if l == nil && lt.tree.find(path) == nil {
 		return nil, notFound(path)
 	}
 	l = cmp.Or(l, &lock{})
 	return &pb.LockClaims{
-		Claims:  append(listClaims(l.holders.head(limit)), listClaims(l.waiters.head(limit))...),
+		Claims:  append(listClaims(lt.verifiedHead(&l.holders, limit)), listClaims(lt.verifiedHead(&l.waiters, limit))...),
 		Holders: uint32(l.holders.len), Waiters: uint32(l.waiters.len),
 	}, nil
 }

@@ -34,8 +34,9 @@ type InterestTable struct {
 	sessions *SessionTable
 
 	topics     topicSet
-	count      int // of all sessions' interests
-	bytes      int // that those would take in the log, with one event each
+	count      int    // of all sessions' interests
+	bytes      int    // that those would take in the log, with one event each
+	sum        uint64 // of their checksums
 	log        interestLog
 	prefetcher Prefetcher
 }
@@ -43,7 +44,7 @@ type InterestTable struct {
 func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) InterestTable {
 	return InterestTable{
 		changes: changes, meta: meta, tree: tree, access: access, accounts: accounts, sessions: sessions,
-		topics: topicSet{byName: newHashIndex()},
+		topics: topicSet{byName: newHashIndex(meta.corruption)},
 		log:    newInterestLog(),
 	}
 }
@@ -57,7 +58,7 @@ func (it *InterestTable) Sessions(name string) iter.Seq[*Session] {
 		if t == noTopic {
 			return
 		}
-		slots := it.topics.bySlot[t].sessions
+		slots := it.verifiedSlots(t)
 		if len(slots) >= sortSlotsMin {
 			slots = sortSlots(slots, len(it.sessions.bySlot))
 		}
@@ -120,9 +121,7 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 	in := interest{number: number, topic: it.topics.find(name)}
 	i, ok := sess.findTopic(in.topic)
 	if ok {
-		old := sess.interests[i].number
-		sess.interests[i].number = max(old, number)
-		return number > old
+		return it.renumber(sess, i, number)
 	}
 	if !hasRoom || number == 0 {
 		return false
@@ -136,12 +135,28 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 		sess.interests = make([]interest, 0, firstInterests)
 	}
 	t := it.topic(in)
-	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
+	in = newInterest(number, in.topic, len(t.sessions))
+	t.sessions = append(t.sessions, int32(sess.Slot))
+	t.slotsSum += slotSum(sess.Slot)
 	it.accounts.chargeInterest(sess, name, +1)
 	sess.insertInterest(i, in)
-	sess.namesHash += xxhash.Sum64String(name)
+	nameHash := xxhash.Sum64String(name)
+	sess.namesHash += nameHash
+	it.sum += interestSum(sess.Token, nameHash, number)
 	it.count++
 	it.bytes += eventBytes(name)
+	return true
+}
+
+// renumber reports whether the number is above that which the interest had.
+func (it *InterestTable) renumber(sess *Session, i int, number uint64) bool {
+	old := sess.interests[i]
+	if !it.verifyInterest(sess, old) || number <= old.number {
+		return false
+	}
+	sess.interests[i] = newInterest(number, old.topic, old.place())
+	nameHash := xxhash.Sum64String(it.topic(old).name)
+	it.sum += interestSum(sess.Token, nameHash, number) - interestSum(sess.Token, nameHash, old.number)
 	return true
 }
 
@@ -172,20 +187,27 @@ func (it *InterestTable) dropAll(sess *Session) {
 
 func (it *InterestTable) drop(sess *Session, i int) {
 	in := sess.interests[i]
+	if !it.verifyInterest(sess, in) {
+		return
+	}
 	t := it.topic(in)
 	last := len(t.sessions) - 1
 	moved := it.sessions.bySlot[t.sessions[last]]
-	if in.at == 0 {
+	if in.place() == 0 {
 		it.accounts.chargeTopic(sess, t, -1)
 		if last > 0 {
 			it.accounts.chargeTopic(moved, t, +1)
 		}
 	}
 	j, _ := moved.findTopic(in.topic)
-	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
+	moved.interests[j].maskedPlace ^= uint32(last ^ in.place())
+	t.sessions[in.place()] = t.sessions[last]
+	t.slotsSum -= slotSum(sess.Slot)
 	t.sessions = shrink(t.sessions[:last])
 	sess.deleteInterest(i)
-	sess.namesHash -= xxhash.Sum64String(t.name)
+	nameHash := xxhash.Sum64String(t.name)
+	sess.namesHash -= nameHash
+	it.sum -= interestSum(sess.Token, nameHash, in.number)
 	it.count--
 	it.bytes -= eventBytes(t.name)
 	it.accounts.chargeInterest(sess, t.name, -1)

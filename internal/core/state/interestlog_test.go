@@ -94,6 +94,7 @@ func TestSessionInheritsNoInterestFromAnEndedOneWithItsToken(t *testing.T) {
 	p := newRandomDriver(1)
 	openAs := func(id, nonce uint64) uint64 {
 		p.meta.revision = id - 1
+		p.meta.reseal()
 		open := &pb.Open{Nonce: nonce, Principal: &pb.Principal{Name: "mallory"}}
 		return p.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: open}}})[0].Opened.Token
 	}
@@ -117,8 +118,10 @@ func TestInterestOfAnEarlierReleaseMovesIntoTheInterestLog(t *testing.T) {
 	key := string(binary.BigEndian.AppendUint64([]byte{kindInterest}, token)) + "/f"
 	p.disk[key] = pb.Encode(&pb.Interest{Number: 7})
 	for range 2 {
-		if p.State = p.reload(t); !p.Lookup("/f").HasInterest(p.Session(token), 7) {
-			t.Fatal("the interest was lost")
+		var err error
+		p.save()
+		if p.State, err = load(p.disk); err != nil || !p.Lookup("/f").HasInterest(p.Session(token), 7) {
+			t.Fatal("the interest was lost:", err)
 		}
 	}
 	if p.disk[key] != nil {

@@ -15,6 +15,12 @@ import (
 
 const pageLanes = 16
 
+// A lane has the reply to its last change, whose Id is the request's, and that record's checksum.
+type lane struct {
+	*pb.Reply
+	sum uint64
+}
+
 // LaneBarVersion is the cell version from which a change can be finished without giving its session a new lane.
 const LaneBarVersion = 3
 
@@ -62,6 +68,7 @@ func (st *SessionTable) finish(sess *Session, c *pb.Command, r *pb.Reply) {
 	}
 	st.mark(sess)
 	sess.bar.raise(c)
+	st.reseal(sess)
 	st.accounts.chargeSession(sess)
 }
 
@@ -79,21 +86,23 @@ func lanePageKey(token uint64, page int) string {
 
 func (st *SessionTable) remember(sess *Session, lane uint32, r *pb.Reply) {
 	st.mark(sess)
-	sess.padLanes(int(lane) + 1)
-	sess.countText(sess.lanes[lane], -1)
-	sess.countText(r, +1)
-	sess.lanes[lane] = r
+	st.setLane(sess, int(lane), r)
 	st.accounts.chargeSession(sess)
 	if sess.paged && lane >= pageLanes {
 		st.changes.mark(lanePageKey(sess.Token, int(lane)/pageLanes))
 	}
 }
 
-// padLanes adds unused lanes until there are at least so many.
-func (sess *Session) padLanes(n int) {
-	for len(sess.lanes) < n {
-		sess.lanes = append(sess.lanes, unusedLane)
+// setLane first adds unused lanes until there is that one.
+func (st *SessionTable) setLane(sess *Session, i int, r *pb.Reply) {
+	for len(sess.lanes) <= i {
+		sess.lanes = append(sess.lanes, lane{Reply: unusedLane})
 	}
+	sess.countText(sess.lanes[i].Reply, -1)
+	sess.countText(r, +1)
+	st.sum -= sess.lanes[i].sum
+	sess.lanes[i] = lane{r, laneSum(sess.Token, i, r)}
+	st.sum += sess.lanes[i].sum
 }
 
 // mark notes that a session's own record must be saved.
@@ -116,10 +125,10 @@ func (st *SessionTable) markLanePages(sess *Session) {
 
 // lanePage returns the lanes of a page after the first, up to its last used one, or nil if none is used.
 // So a page's record does not change when a later page is first used.
-func (sess *Session) lanePage(page int) []*pb.Reply {
+func (sess *Session) lanePage(page int) []lane {
 	first := page * pageLanes
 	for end := min(first+pageLanes, len(sess.lanes)); end > first; end-- {
-		if !isUnused(sess.lanes[end-1]) {
+		if !isUnused(sess.lanes[end-1].Reply) {
 			return sess.lanes[first:end]
 		}
 	}
@@ -133,8 +142,9 @@ func (st *SessionTable) record(rest string) pb.Message {
 		return nil
 	}
 	if len(rest) > tokenLen {
-		if lanes := sess.lanePage(int(rest[tokenLen])); lanes != nil {
-			return &pb.SessionRecord{Lanes: slices.Clone(lanes)}
+		page := int(rest[tokenLen])
+		if lanes := sess.lanePage(page); lanes != nil {
+			return &pb.SessionRecord{Lanes: st.replies(sess, page*pageLanes, len(lanes))}
 		}
 		return nil
 	}
@@ -143,10 +153,28 @@ func (st *SessionTable) record(rest string) pb.Message {
 		lanes = lanes[:min(len(lanes), pageLanes)]
 	}
 	return &pb.SessionRecord{
-		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: slices.Clone(lanes), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
+		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: st.replies(sess, 0, len(lanes)), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
 		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
 		Grace: int64(sess.Grace), // mutant:own-grace-record
 	}
+}
+
+// replies returns those of so many lanes from the first on, to be saved.
+func (st *SessionTable) replies(sess *Session, first, count int) []*pb.Reply {
+	st.verifyLanes(sess, first, count)
+	replies := make([]*pb.Reply, count)
+	for i := range replies {
+		replies[i] = sess.lanes[first+i].Reply
+	}
+	return replies
+}
+
+// restoreLanes takes what replies returned.
+func (st *SessionTable) restoreLanes(sess *Session, first int, replies []*pb.Reply) {
+	for i, r := range replies {
+		st.setLane(sess, first+i, r)
+	}
+	st.accounts.chargeSession(sess)
 }
 
 // restoreLanePage takes a page, given the rest of its key. It comes after the session and its earlier pages.
@@ -160,11 +188,6 @@ func (st *SessionTable) restoreLanePage(rest string, value []byte) error {
 		return errOrphan
 	}
 	sess.paged = true
-	sess.padLanes(int(rest[tokenLen]) * pageLanes)
-	for _, reply := range r.Lanes {
-		sess.lanes = append(sess.lanes, reply)
-		sess.countText(reply, +1)
-	}
-	st.accounts.chargeSession(sess)
+	st.restoreLanes(sess, int(rest[tokenLen])*pageLanes, r.Lanes)
 	return nil
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"hash/maphash"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -30,6 +32,10 @@ type aclList struct {
 	path     string
 	everyone bool
 	members  map[string]struct{}
+
+	// A second opinion, for a list that is in force (S3). It is smaller than a roster, since a list never changes.
+	seed   maphash.Seed
+	hashes []uint64 // of the members, and of pb.Everyone if it has that; in order
 }
 
 func listPath(aclName string) string { return pb.ListDir + "/" + aclName }
@@ -42,8 +48,8 @@ func parseList(path string, n *node) *aclList {
 	if n == nil || n.dir {
 		return nil
 	}
-	l := &aclList{path: path, members: make(map[string]struct{}, min(countLines(n.contents), maxListLines))}
-	for line := range strings.Lines(string(n.contents)) {
+	l := &aclList{path: path, members: make(map[string]struct{}, min(countLines(n.sharedContents()), maxListLines))}
+	for line := range strings.Lines(n.contents) {
 		if member := strings.TrimSpace(line); member == pb.Everyone {
 			l.everyone = true
 		} else if member != "" && member[0] != '#' {
@@ -61,6 +67,25 @@ func (l *aclList) has(principal string) bool {
 	return ok
 }
 
+func (l *aclList) hashMembers() {
+	l.seed = maphash.MakeSeed()
+	l.hashes = make([]uint64, 0, len(l.members)+1)
+	for member := range l.members {
+		l.hashes = append(l.hashes, maphash.String(l.seed, member))
+	}
+	if l.everyone {
+		l.hashes = append(l.hashes, maphash.String(l.seed, pb.Everyone))
+	}
+	slices.Sort(l.hashes)
+}
+
+// hasHashOf is has, by the second opinion.
+func (l *aclList) hasHashOf(principal string) bool {
+	_, isMember := slices.BinarySearch(l.hashes, maphash.String(l.seed, principal))
+	_, hasEveryone := slices.BinarySearch(l.hashes, maphash.String(l.seed, pb.Everyone))
+	return isMember || hasEveryone
+}
+
 // reloadList keeps the lists in step with a node that has been put.
 func (ac *AccessControl) reloadList(path string, old, n *node) {
 	aclName, ok := listName(path)
@@ -68,6 +93,7 @@ func (ac *AccessControl) reloadList(path string, old, n *node) {
 		return
 	}
 	if l := parseList(path, n); l != nil {
+		l.hashMembers()
 		ac.lists[aclName] = l
 	} else {
 		delete(ac.lists, aclName)

@@ -8,7 +8,7 @@ import (
 // A ListingSnapshot is a directory's listing at one version, from which pages can be read after the directory has changed.
 // It is made in constant time, by sharing the tree's index, and holds memory only for the parts of that which change afterwards.
 type ListingSnapshot struct {
-	tree    tree // only its index
+	index   childIndex
 	access  listingAccess
 	version uint64
 }
@@ -30,12 +30,12 @@ func (l Lookup) MayHavePages() bool {
 
 // SnapshotListing returns the present version of a listing.
 func (s *State) SnapshotListing(of Lookup) *ListingSnapshot {
-	return &ListingSnapshot{tree{index: s.tree.index.Clone(), indexChanges: s.tree.indexChanges}, s.tree.listingAccess(of.node), of.Version()}
+	return &ListingSnapshot{s.tree.index.clone(), s.tree.listingAccess(of.node), of.Version()}
 }
 
 // ChangesSince returns how many nodes have been made or deleted since a snapshot, anywhere. Its memory grows with that.
 func (s *State) ChangesSince(snapshot *ListingSnapshot) uint64 {
-	return s.tree.indexChanges - snapshot.tree.indexChanges
+	return s.tree.index.changes - snapshot.index.changes
 }
 
 // SameReaders reports whether all who may read a listing now could also have read a snapshot of it when that was made (A1).
@@ -47,6 +47,6 @@ func (s *State) SameReaders(snapshot *ListingSnapshot, now Lookup) bool {
 func (ls *ListingSnapshot) Read(r *pb.Read) *pb.Answer {
 	path, _ := name.Parse(r.Name)
 	a := &pb.Answer{Version: ls.version}
-	a.Entries, a.More = ls.tree.page(path, r.After)
+	a.Entries, a.More = ls.index.page(path, r.After)
 	return a
 }

@@ -26,8 +26,10 @@ type LockTable struct {
 
 	byPath         map[string]*lock   // the locks that have claims
 	idle           map[*node]idleLock // the others, by the node at their path: see idlelock.go
+	active         roster[string]     // the keys of byPath
 	claims         claimIndex
-	promotionsLeft int // of StepLimits.Promotions, in the entry that is being applied
+	sum            uint64 // of the checksums of the locks and their claims
+	promotionsLeft int    // of StepLimits.Promotions, in the entry that is being applied
 }
 
 func newLockTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) LockTable {
@@ -35,6 +37,7 @@ func newLockTable(changes *changeSet, meta *cellMeta, tree *tree, access *Access
 		changes: changes, meta: meta, tree: tree, access: access, accounts: accounts, sessions: sessions,
 		byPath: map[string]*lock{},
 		idle:   map[*node]idleLock{},
+		active: newRoster[string](),
 		claims: newClaimIndex(),
 	}
 }
@@ -51,6 +54,7 @@ type lock struct {
 	waiters    claimQueue // all arrived after the holders; the first conflicts with them, unless the lock is grantable
 	split      bool       // each claim has a record of its own: see lockrecords.go
 	joinsNode  bool       // while it has no claims, it is saved in its node's record: likewise
+	seal       seal
 }
 
 // compatible reports whether a claim could hold the lock beside its present holders (P2).
@@ -58,8 +62,11 @@ func (l *lock) compatible(c *Claim) bool {
 	return l.holders.len == 0 || c.shared && l.holders.first.shared
 }
 
-// nextPosition returns a position after those of all its claims.
+// nextPosition returns a position after those of all its claims, or 0 if they have none.
 func (l *lock) nextPosition() uint64 {
+	if !l.split {
+		return 0
+	}
 	if last := cmp.Or(l.waiters.last, l.holders.last); last != nil {
 		return last.position + 1
 	}
@@ -74,13 +81,14 @@ type Claim struct {
 	// but keeps others out until the master ends its lock-delay.
 	Delayed bool
 
+	shared     bool
 	savesPayer bool    // its lock-delay began at payerVersion or later
 	payer      payerID // only in the lock-delay; zero if that began before a restart, unless it was saved
 	path       string
 	session    uint64 // the public ID, which outlives the session
-	shared     bool
 	number     uint64 // 0 while it waits
 	tag        uint64
+	sum        uint64 // its checksum, as of markClaim
 
 	position   uint64 // in a split lock, it rises in order of arrival
 	prev, next *Claim // in the lock's holders or waiters
@@ -100,12 +108,16 @@ func (c *Claim) Sequencer() *pb.Sequencer {
 // Claim returns the session's claim of that ID, or nil.
 func (sess *Session) Claim(id uint64) *Claim { return sess.claims.get(id) }
 
-func (sess *Session) addClaim(c *Claim) {
-	sess.claims.add(c)
-}
-
-func (sess *Session) removeClaim(c *Claim) {
-	sess.claims.remove(c)
+// Awaited is Session.Claim, for an answer that rests on it.
+func (lt *LockTable) Awaited(sess *Session, id uint64) *Claim {
+	c := sess.Claim(id)
+	if c != nil {
+		lt.verifyClaim(c)
+	}
+	if (c != nil) != lt.claims.ofSessions.has([2]uint64{sess.Token, id}) || c != nil && c.ID != id {
+		lt.meta.corruption.report("the claims of session %d are altered", sess.ID)
+	}
+	return c
 }
 
 // admits reports whether a claim that is first in line may be granted now.
@@ -126,7 +138,7 @@ func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creati
 	if sess.Evicted { // mutant:L4-permitClaim
 		return ErrEvicted
 	}
-	n := lt.tree.nodes[a.Path]
+	n := lt.tree.find(a.Path)
 	if n != nil {
 		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil { // mutant:A1-permitClaim
 			return err
@@ -178,7 +190,7 @@ func (lt *LockTable) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequenc
 	l := lt.activate(a.Path)
 	if l == nil {
 		l = &lock{path: a.Path}
-		lt.byPath[a.Path] = l
+		lt.addActive(l)
 	}
 	lt.markLock(l)
 	c := &Claim{Token: sess.Token, ID: id, Delay: time.Duration(a.LockDelay), path: l.path, session: sess.ID, shared: a.Shared, position: l.nextPosition()}
@@ -193,7 +205,7 @@ func (lt *LockTable) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequenc
 		lt.prune(a.Path)
 		return nil, lt.busy(a.Path)
 	}
-	sess.addClaim(c)
+	lt.claims.addToSession(sess, c)
 	return c.Sequencer(), nil
 }
 
@@ -201,33 +213,42 @@ func (lt *LockTable) grant(l *lock, c *Claim) {
 	c.number = lt.meta.nextRevision() // P3
 	c.tag = digest(c.Token, c.number)
 	if l.holders.len == 0 {
-		l.generation = c.number
+		lt.setGeneration(l, c.number)
 	}
 	l.holders.push(c)
-	lt.claims.granted[c.number] = c
+	lt.claims.addGrant(c)
 	lt.markClaim(l, c)
+}
+
+func (lt *LockTable) setGeneration(l *lock, generation uint64) {
+	sum := lockSum(l.path, generation)
+	lt.sum += sum - lockSum(l.path, l.generation)
+	l.generation = generation
+	l.seal = sealOf(sum)
 }
 
 func (lt *LockTable) release(sess *Session, command *pb.Command, out *Outcome) {
 	change := command.Change
 	switch c := sess.Claim(change.Release); {
 	case c != nil:
-		sess.removeClaim(c)
+		lt.claims.removeFromSession(sess, c)
 		lt.withdraw(c, out)
 	case change.Cancel && command.NoNewLane:
 		sess.bar.cancel(change.Release)
 	case change.Cancel:
 		sess.cancelled.add(change.Release)
 	}
+	lt.sessions.reseal(sess)
 }
 
 // withdraw takes a claim off its lock, and grants those that were behind it.
 func (lt *LockTable) withdraw(c *Claim, out *Outcome) {
+	lt.verifyClaim(c)
 	l := lt.byPath[c.path]
 	lt.markLock(l)
 	if c.Granted() {
 		l.holders.remove(c)
-		delete(lt.claims.granted, c.number)
+		lt.claims.removeGrant(c)
 	} else {
 		l.waiters.remove(c)
 	}
@@ -253,11 +274,12 @@ func (lt *LockTable) promote(path string, out *Outcome) {
 			lt.promotionsLeft--
 		}
 		c := l.waiters.first
+		lt.verifyClaim(c)
 		l.waiters.remove(c)
 		if sess := lt.sessions.get(c.Token); lt.mayBeGranted(sess, path) {
 			lt.grant(l, c)
 		} else {
-			sess.removeClaim(c)
+			lt.claims.removeFromSession(sess, c)
 			lt.markClaimGone(l, c)
 		}
 		out.Claims = append(out.Claims, c)
@@ -301,6 +323,7 @@ func (lt *LockTable) NextGrantable(after string) (path string) {
 }
 
 func (lt *LockTable) delay(c *Claim, payer *account, out *Outcome) {
+	lt.verifyClaim(c)
 	l := lt.byPath[c.path]
 	lt.markLock(l)
 	c.Delayed = true
@@ -327,6 +350,12 @@ func (lt *LockTable) Delayed(from uint64) iter.Seq[*Claim] {
 // holder returns the granted claim that a sequencer stands for, or nil.
 func (lt *LockTable) holder(seq *pb.Sequencer) *Claim {
 	c := lt.claims.granted[seq.Number]
+	if c != nil {
+		lt.verifyClaim(c)
+	}
+	if (c != nil) != lt.claims.grants.has(seq.Number) {
+		lt.meta.corruption.report("grant %d is missing, or has come back", seq.Number)
+	}
 	if c == nil || c.path != seq.Path || c.tag != seq.Tag || c.shared != seq.Shared {
 		return nil
 	}

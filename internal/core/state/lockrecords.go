@@ -64,15 +64,24 @@ func (lt *LockTable) markLock(l *lock) {
 
 // markClaim notes a claim's record as it is now, so that TakeChanges has nothing to do for it.
 func (lt *LockTable) markClaim(l *lock, c *Claim) {
+	lt.reseal(c)
 	if l.split {
 		lt.claims.changed[claimKey{l.path, c.position}] = c.record()
 	}
 }
 
 func (lt *LockTable) markClaimGone(l *lock, c *Claim) {
+	lt.sum -= c.sum
+	c.sum = 0
 	if l.split {
 		lt.claims.changed[claimKey{l.path, c.position}] = nil
 	}
+}
+
+func (lt *LockTable) reseal(c *Claim) {
+	lt.sum -= c.sum
+	c.sum = c.computeSum()
+	lt.sum += c.sum
 }
 
 // changedClaims turns what markClaim and markClaimGone noted into records.
@@ -105,7 +114,9 @@ func (lt *LockTable) recordInNode(path string) *pb.LockRecord {
 // restoreFromNode takes what recordInNode returned.
 func (lt *LockTable) restoreFromNode(path string, r *pb.LockRecord) {
 	if r != nil {
-		lt.idle[lt.tree.nodes[path]] = idleLock{generation: r.Generation, joinsNode: true}
+		l := &lock{path: path, joinsNode: true}
+		lt.setGeneration(l, r.Generation)
+		lt.idle[lt.tree.nodes[path]] = l.idle()
 	}
 }
 
@@ -146,8 +157,9 @@ func (lt *LockTable) restore(rest string, value []byte) error {
 	if err := decode(&r, value); err != nil {
 		return err
 	}
-	l := &lock{path: path, generation: r.Generation}
-	lt.byPath[path] = l
+	l := &lock{path: path, generation: lt.idle[lt.tree.nodes[path]].generation} // this record overrules the node's
+	lt.setGeneration(l, r.Generation)
+	lt.addActive(l)
 	delete(lt.idle, lt.tree.nodes[path])
 	for _, claim := range slices.Concat(r.Holders, r.Waiters) {
 		if err := lt.restoreClaim(l, 0, claim); err != nil {
@@ -181,9 +193,10 @@ func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) e
 		Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed, payer: payerID(r.Payer), savesPayer: r.Payer != 0,
 		path: l.path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag, position: position,
 	}
+	lt.reseal(c)
 	if c.Granted() {
 		l.holders.push(c)
-		lt.claims.granted[c.number] = c
+		lt.claims.addGrant(c)
 	} else {
 		l.waiters.push(c)
 	}
@@ -195,7 +208,7 @@ func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) e
 	case sess == nil:
 		return errOrphan
 	default:
-		sess.addClaim(c)
+		lt.claims.addToSession(sess, c)
 		lt.accounts.chargeSession(sess)
 	}
 	return nil

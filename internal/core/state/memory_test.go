@@ -29,6 +29,7 @@ var longestPrincipal = &pb.Principal{Name: strings.Repeat("p", 255), Role: pb.Pr
 func newFiller(version uint32) *filler {
 	f := &filler{randomDriver: newRandomDriver(1), version: version}
 	f.request, f.meta.revision = math.MaxInt64, 1<<62 // so that numbers take all the room that they can
+	f.meta.reseal()
 	return f
 }
 

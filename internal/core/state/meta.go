@@ -15,7 +15,8 @@ const savedCapVersion = 3
 // cellMeta is what the state knows of the cell as a whole. All of it but steps is
 // saved in one record, which each method that changes it marks as dirty.
 type cellMeta struct {
-	changes *changeSet
+	corruption *corruption
+	changes    *changeSet
 
 	version     uint32     // the cell version; 0 until the first entry, and it never falls
 	revision    uint64     // the highest number drawn so far
@@ -28,11 +29,25 @@ type cellMeta struct {
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool
 
+	savedSum uint64 // the whole state's, as of the last TakeChanges or the records that were loaded; 0 before SumVersion
+	sum      uint64 // this record's checksum; each of State's methods that changes the record ends with reseal
+
 	steps StepLimits
 }
 
-func newCellMeta(changes *changeSet) cellMeta {
-	return cellMeta{changes: changes, revision: rootRevision, leases: &pb.Leases{}, steps: defaultStepLimits}
+func newCellMeta(found *corruption, changes *changeSet) cellMeta {
+	m := cellMeta{corruption: found, changes: changes, revision: rootRevision, leases: &pb.Leases{}, steps: defaultStepLimits}
+	m.reseal()
+	return m
+}
+
+func (m *cellMeta) reseal() { m.sum = m.computeSum() }
+
+func (m *cellMeta) setSavedSum(sum uint64) {
+	if m.version >= SumVersion && sum != m.savedSum {
+		m.savedSum = sum
+		m.changes.mark(cellKey)
+	}
 }
 
 // nextRevision draws a number above all earlier ones.
@@ -114,6 +129,7 @@ func (m *cellMeta) stepLimit(limit int) int {
 func (m *cellMeta) record() *pb.CellRecord {
 	r := &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
 	r.MemberCaps = m.memberCaps.Proto()
+	r.Sum = m.savedSum
 	if m.version >= savedCapVersion && m.lastCap != (Footprint{}) {
 		r.LastCap = &pb.Footprint{Disk: uint64(m.lastCap.Disk), Memory: uint64(m.lastCap.Memory)}
 	}
@@ -128,5 +144,7 @@ func (m *cellMeta) restore(value []byte) error {
 	m.locksBlocked, m.writesBlocked = r.LocksBlocked, r.WritesBlocked
 	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
+	m.savedSum = r.Sum
+	m.reseal()
 	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
 }

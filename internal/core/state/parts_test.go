@@ -50,7 +50,7 @@ func TestEveryChangeToCellMetaIsMarkedAndSaved(t *testing.T) {
 		"incarnation":  func(m *cellMeta) { _ = m.reincarnate(1) },
 	} {
 		changes := newChangeSet()
-		m, loaded := newCellMeta(&changes), newCellMeta(nil)
+		m, loaded := newCellMeta(&corruption{}, &changes), newCellMeta(&corruption{}, nil)
 		m.version, m.locksBlocked, m.writesBlocked = 1, true, true
 		before := pb.Encode(m.record())
 		change(&m)
@@ -65,12 +65,12 @@ func TestEveryChangeToCellMetaIsMarkedAndSaved(t *testing.T) {
 }
 
 func TestTreeKeepsItsListingAndSizeInStep(t *testing.T) {
-	tr := newTree(&node{dir: true})
-	file, dir := &node{instance: 2, contents: []byte("abc")}, &node{instance: 3, dir: true}
+	tr := newTree(&corruption{}, &node{dir: true, writer: &account{}})
+	file, dir := &node{instance: 2, writer: &account{}, contents: "abc"}, &node{instance: 3, writer: &account{}, dir: true}
 	check := func(bytes int, want ...string) {
 		t.Helper()
 		var got []string
-		entries, _ := tr.page(name.Root, "")
+		entries, _ := tr.index.page(name.Root, "")
 		for _, e := range entries {
 			got = append(got, fmt.Sprint(e.Name, " ", e.Dir))
 		}
@@ -88,7 +88,7 @@ func TestTreeKeepsItsListingAndSizeInStep(t *testing.T) {
 
 func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 	changes := newChangeSet()
-	meta, accounts := newCellMeta(&changes), newAccountTable(&changes)
+	meta, accounts := newCellMeta(&corruption{}, &changes), newAccountTable(&corruption{}, &changes)
 	sessions := newSessionTable(&changes, &meta, &accounts)
 
 	var out Outcome
@@ -97,7 +97,7 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 	if sessions.get(sess.Token) != sess || sessions.ByID(sess.ID) != sess || accounts.sessionWeight.Memory == 0 {
 		t.Fatal("the session is not in every index, or is not charged")
 	}
-	file := &node{writer: sess.account, contents: []byte("abc")}
+	file := &node{writer: sess.account, contents: "abc"}
 	accounts.chargeNode("/f", nil, file)
 	sessions.remove(sess)
 	if a := accounts.byName["alice"]; a == nil || a.bytes != 3 || accounts.sessionWeight.Memory != 0 || sessions.Len() != 0 {
@@ -110,8 +110,8 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 }
 
 func TestLockTableGrantsInOrderOfArrival(t *testing.T) {
-	changes, tr := newChangeSet(), newTree(&node{dir: true})
-	meta, access, accounts := newCellMeta(&changes), newAccessControl(&tr), newAccountTable(&changes)
+	changes, tr := newChangeSet(), newTree(&corruption{}, &node{dir: true, writer: &account{}})
+	meta, access, accounts := newCellMeta(&corruption{}, &changes), newAccessControl(&tr), newAccountTable(&corruption{}, &changes)
 	sessions := newSessionTable(&changes, &meta, &accounts)
 	locks := newLockTable(&changes, &meta, &tr, &access, &accounts, &sessions)
 	locks.beginEntry()

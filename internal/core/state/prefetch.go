@@ -82,14 +82,14 @@ func (p *Prefetcher) prefetchSessions(all *SessionTable) {
 	p.sessions = p.likelySlots(p.sessions[:0], all.byToken)
 	for _, slot := range p.sessions {
 		sess := all.bySlot[slot]
-		p.sink += int(sess.Token) + len(sess.interests)
+		p.sink += int(sess.Token+sess.bar.through) + len(sess.interests)
 	}
 }
 
 func (p *Prefetcher) prefetchInterests(all *SessionTable) {
 	for _, slot := range p.sessions {
 		if ins := all.bySlot[slot].interests; len(ins) > 0 {
-			p.sink += int(ins[0].at + ins[len(ins)/2].at + ins[len(ins)-1].at)
+			p.sink += int(ins[0].topic + ins[len(ins)/2].topic + ins[len(ins)-1].topic)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (p *WritePrefetcher) Prefetch(s *State) {
 	}
 	for i := range all {
 		if sess, lane := s.Session(all[i].token), all[i].change.Lane; sess != nil && lane < uint32(len(sess.lanes)) {
-			all[i].last = sess.lanes[lane]
+			all[i].last = sess.lanes[lane].Reply
 		}
 	}
 	for i := range all {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -17,14 +18,31 @@ const maxQuotas = 2048
 
 // Quota returns the limits on a session's principal, or nil if it has none.
 func (at *AccountTable) Quota(sess *Session) *pb.Quota {
-	if len(at.quotas) == 0 || sess.Admin() {
+	if len(at.quotas)+len(at.quotaSums) == 0 || sess.Admin() {
 		return nil
 	}
 	return at.quotaOf(sess.Principal())
 }
 
 func (at *AccountTable) quotaOf(principal string) *pb.Quota {
-	return cmp.Or(at.quotas[principal], at.quotas[pb.Everyone])
+	at.verifyQuota(principal)
+	if q := at.quotas[principal]; q != nil {
+		return q
+	}
+	at.verifyQuota(pb.Everyone)
+	return at.quotas[pb.Everyone]
+}
+
+// replaceQuota gives a principal a quota of its own, or none if q is nil.
+func (at *AccountTable) replaceQuota(principal string, q *pb.Quota) {
+	at.sum += quotaSum(q) - at.quotaSums[principal]
+	if q == nil {
+		delete(at.quotas, principal)
+		delete(at.quotaSums, principal)
+		return
+	}
+	at.quotas[principal] = q
+	at.quotaSums[strings.Clone(principal)] = quotaSum(q)
 }
 
 // exceeds reports whether adding to what is used would break a limit; 0 is none.
@@ -100,11 +118,11 @@ func (at *AccountTable) setQuota(sess *Session, q *pb.Quota, out *Outcome) *pb.E
 	case !sess.Admin():
 		return pb.Errorf(pb.Code_PERMISSION, "%s may not set a quota: only administrators may", sess.Principal())
 	case max(q.Bytes, q.Files, q.Sessions, q.Interests, q.Writes) == 0:
-		delete(at.quotas, q.Principal)
+		at.replaceQuota(q.Principal, nil)
 	case at.quotas[q.Principal] == nil && len(at.quotas) >= maxQuotas:
 		return pb.Errorf(pb.Code_LIMIT, "a cell may have %d quotas at most; let the default, %q, stand for the usual one", maxQuotas, pb.Everyone)
 	default:
-		at.quotas[q.Principal] = q
+		at.replaceQuota(q.Principal, q)
 	}
 	at.changes.mark(quotaKey(q.Principal))
 	out.Notice = fmt.Sprintf("%s set the quota of %s to %d bytes, %d files, %d sessions, %d interests and %d writes a second (0 is no limit)",
@@ -120,7 +138,7 @@ func (at *AccountTable) Usage(sess *Session, principal string) ([]*pb.Usage, *pb
 		return nil, pb.Errorf(pb.Code_PERMISSION, "%s may not see the quota of %s: only administrators may", sess.Principal(), principal)
 	}
 	if sess.Admin() && principal == "" {
-		principals = slices.Sorted(maps.Keys(at.quotas))
+		principals = slices.Sorted(maps.Keys(at.quotaSums))
 	}
 	all := make([]*pb.Usage, len(principals))
 	for i, p := range principals {
@@ -134,6 +152,8 @@ func (at *AccountTable) Usage(sess *Session, principal string) ([]*pb.Usage, *pb
 }
 
 func (at *AccountTable) restoreQuota(principal string, value []byte) error {
-	at.quotas[principal] = &pb.Quota{}
-	return decode(at.quotas[principal], value)
+	q := &pb.Quota{}
+	err := decode(q, value)
+	at.replaceQuota(principal, q)
+	return err
 }

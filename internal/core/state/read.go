@@ -8,6 +8,8 @@ import (
 // A Lookup is all that deciding a read needs to know of a name, found once.
 // It is good until the next Apply.
 type Lookup struct {
+	interests *InterestTable
+
 	path    string
 	listing bool
 	node    *node // nil if the path is absent
@@ -16,12 +18,13 @@ type Lookup struct {
 
 // Lookup finds a name. One that somebody caches costs no visit to the tree.
 func (s *State) Lookup(of string) Lookup {
-	l := Lookup{topic: s.Interests.topics.find(of)}
+	l := Lookup{interests: &s.Interests, topic: s.Interests.topics.find(of)}
 	if l.path, l.listing = name.Parse(of); l.topic == noTopic || l.listing {
 		l.node = s.tree.nodes[l.path]
 	} else {
 		l.node = s.Interests.topics.bySlot[l.topic].node
 	}
+	s.tree.verify(l.path, l.node)
 	return l
 }
 
@@ -43,7 +46,7 @@ func (l Lookup) Spilled() bool { return !l.listing && l.node.spilled() }
 // later one, is committed.
 func (l Lookup) HasInterest(sess *Session, number uint64) bool {
 	i, ok := sess.findTopic(l.topic)
-	return ok && sess.interests[i].number >= number
+	return ok && l.interests.verifyInterest(sess, sess.interests[i]) && sess.interests[i].number >= number
 }
 
 // WouldForget reports whether a Forget of that number would remove an interest of the session's.
@@ -62,13 +65,17 @@ func (s *State) Read(r *pb.Read) *pb.Answer {
 	case l.listing && !n.dir:
 		a.NotDir = true
 	case l.listing:
-		a.Entries, a.More = s.tree.page(l.path, r.After)
+		a.Entries, a.More = s.tree.index.page(l.path, r.After)
+		if isWhole := r.After == "" && !a.More; isWhole && len(a.Entries) != int(n.count) {
+			s.corruption.report("%q lists %d of its %d children", l.path, len(a.Entries), n.count)
+		}
 	case n.spilled() && !r.StatOnly:
 		panic("state: read of contents that are not in memory")
 	default:
 		a.Stat = n.stat()
 		if !r.StatOnly {
-			a.Contents = n.contents
+			s.tree.verifyContents(l.path, n)
+			a.Contents = n.sharedContents()
 		}
 	}
 	return a

@@ -66,8 +66,9 @@ func (s *State) prepare(limit int) {
 	s.Contents.sortSaving(first)
 }
 
-// TakeChanges returns the changes since it was last called.
+// TakeChanges returns the changes since it was last called. They may be saved only if Damage is nil afterwards.
 func (s *State) TakeChanges() Changes {
+	s.meta.setSavedSum(s.Sum())
 	s.prepare(len(s.changes.dirty))
 	s.Contents.takenRevision = s.meta.revision
 	return Changes{s.changes.take(), s.Interests.log.take(), s.Locks.takeChangedClaims()}
@@ -86,6 +87,10 @@ func (s *State) record(key string) pb.Message {
 		return s.Sessions.record(rest)
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {
+			s.tree.verify(rest, n)
+			if !n.isExternal() {
+				s.tree.verifyContents(rest, n)
+			}
 			r := n.record()
 			r.Lock = s.Locks.recordInNode(rest)
 			return r
@@ -95,6 +100,7 @@ func (s *State) record(key string) pb.Message {
 			return l.record()
 		}
 	case kindQuota:
+		s.Accounts.verifyQuota(rest)
 		if q := s.Accounts.quotas[rest]; q != nil {
 			return q
 		}

@@ -109,20 +109,25 @@ func (s *State) restoreNode(path string, r *pb.NodeRecord) error {
 	if r.ExternalSize != 0 {
 		s.Contents.expect(path, r.Checksum)
 	}
-	s.replace(path, s.tree.nodes[path], &node{
+	n := &node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
-		listing: r.Listing, external: r.ExternalSize != 0, count: max(uint32(r.Children), r.ExternalSize), checksum: r.Checksum, contents: r.Contents,
+		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum,
 		acl: s.tree.sharedACL(path, r.Acl), writer: s.Accounts.account(r.Writer),
-	})
+	}
+	n.shareContents(r.Contents)
+	s.tree.verifyContents(path, n)
+	s.replace(path, s.tree.nodes[path], n)
 	s.Locks.restoreFromNode(path, r.Lock)
 	return nil
 }
 
 // Restored ends a series of Restores. It fails with ErrBadContents unless every
-// file had its contents among them, and there were no others.
+// file had its contents among them, and there were no others. It fails with ErrCorrupt
+// unless the rest add up to the sum that was saved with them.
 func (s *State) Restored() error {
 	if s.Contents.hashBalance != 0 {
 		return fmt.Errorf("%w, for at least one file", ErrBadContents)
 	}
-	return nil
+	s.verifyLoaded()
+	return s.Damage()
 }

@@ -40,33 +40,36 @@ type Session struct {
 	// Lease and Grace are the session lease and the grace period that it chose, or zero for the cell's own. They never change.
 	Lease, Grace time.Duration
 
-	role           pb.Principal_Role
+	role         pb.Principal_Role
+	accountIndex int32 // account.sessions[accountIndex] is this session
+	account      *account
+	bar          laneBar
+	cancelled    cancellations
+	sum          uint64 // the checksum of its own record, whose fields are all above so that a check visits little memory
+
 	interests      []interest      // in order of topic, unless there are positions
 	positions      map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
 	namesHash      uint64          // the sum of the hashes of its interests' names, for audits
-	account        *account
-	accountIndex   int32  // account.sessions[inAccount] is this session
-	charged        Weight // what the account has been charged for it; see chargeSession
-	text           int32  // bytes of the error messages and paths in lanes
-	mostEphemerals int32  // that the map has held
+	charged        Weight          // what the account has been charged for it; see chargeSession
+	text           int32           // bytes of the error messages and paths in lanes
+	mostEphemerals int32           // that the map has held
 
-	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
-	bar        laneBar
+	lanes      []lane
 	ephemerals map[string]struct{}
 	claims     sessionClaims
-	cancelled  cancellations
 }
 
 // PriorReply returns the reply to a command that must not take effect: it already
 // has, or another of the same or a higher number has in its lane, or the session
 // (nil) has ended or is ending. For a command that is still to be done it returns nil. This is P8.
-func (sess *Session) PriorReply(c *pb.Command) *pb.Reply {
+func (st *SessionTable) PriorReply(sess *Session, c *pb.Command) *pb.Reply {
 	if sess == nil || sess.Ending() && !ends(c) { // mutant:L4-PriorReply
 		return &pb.Reply{Id: c.Request, Error: ErrExpired}
 	}
 	if c.Change == nil {
 		return nil
 	}
+	st.verifyLanes(sess, int(c.Change.Lane), 1)
 	reply := sess.replyInLane(c)
 	if reply == nil && sess.bar.refuses(c) {
 		return &pb.Reply{Id: c.Request, Error: errBarred}
@@ -79,7 +82,7 @@ func (sess *Session) replyInLane(c *pb.Command) *pb.Reply {
 	if int(c.Change.Lane) >= len(sess.lanes) {
 		return nil
 	}
-	switch last := sess.lanes[c.Change.Lane]; {
+	switch last := sess.lanes[c.Change.Lane].Reply; {
 	case c.Request == last.Id && c.Change.Fingerprint != last.Fingerprint: // mutant:F3-replyInLane-3
 		return &pb.Reply{Id: c.Request, Error: errReused}
 	case c.Request == last.Id: // mutant:F3-replyInLane

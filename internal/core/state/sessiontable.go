@@ -23,6 +23,7 @@ type SessionTable struct {
 	byID    *btree.BTreeG[idAndSlot]
 	bySlot  []*Session // nil where free
 	free    []int      // the slots that are nil
+	sum     uint64     // of the checksums of the sessions and their lanes
 }
 
 // idAndSlot leads from a session's ID to its slot, which the garbage collector need not follow.
@@ -34,14 +35,23 @@ type idAndSlot struct {
 func newSessionTable(changes *changeSet, meta *cellMeta, accounts *AccountTable) SessionTable {
 	return SessionTable{
 		changes: changes, meta: meta, accounts: accounts,
-		byToken: newHashIndex(),
+		byToken: newHashIndex(meta.corruption),
 		byID:    btree.NewG(32, func(a, b idAndSlot) bool { return a.id < b.id }),
 	}
 }
 
 // get returns the open session that has the token, or nil.
 func (st *SessionTable) get(token uint64) *Session {
-	if slot, ok := st.byToken.find(st.byToken.hashToken(token), func(slot int32) bool { return st.bySlot[slot].Token == token }); ok {
+	hash := st.byToken.hashToken(token)
+	hasToken := func(slot int32) bool {
+		if int(uint32(slot)) >= len(st.bySlot) || st.bySlot[slot] == nil || st.byToken.hashToken(st.bySlot[slot].Token) != hash {
+			st.byToken.reportAltered()
+			return false
+		}
+		st.bySlot[slot].verify(st.meta.corruption)
+		return st.bySlot[slot].Token == token
+	}
+	if slot, ok := st.byToken.find(hash, hasToken); ok {
 		return st.bySlot[slot]
 	}
 	return nil
@@ -50,6 +60,7 @@ func (st *SessionTable) get(token uint64) *Session {
 // ByID returns the open session that has the public ID, or nil.
 func (st *SessionTable) ByID(id uint64) *Session {
 	if found, ok := st.byID.Get(idAndSlot{id: id}); ok {
+		st.bySlot[found.slot].verify(st.meta.corruption)
 		return st.bySlot[found.slot]
 	}
 	return nil
@@ -114,11 +125,23 @@ func (st *SessionTable) add(sess *Session, p *pb.Principal) {
 	st.byToken.add(st.byToken.hashToken(sess.Token), int32(sess.Slot))
 	st.byID.ReplaceOrInsert(idAndSlot{sess.ID, sess.Slot})
 	st.accounts.addSession(sess, p)
+	st.reseal(sess)
+}
+
+// reseal must follow at once on a change to a session's own record.
+func (st *SessionTable) reseal(sess *Session) {
+	st.sum -= sess.sum
+	sess.sum = sess.computeSum()
+	st.sum += sess.sum
 }
 
 // remove forgets a session that has no claims, interests or ephemeral files left. Its own record must be marked already.
 func (st *SessionTable) remove(sess *Session) {
 	st.markLanePages(sess)
+	st.sum -= sess.sum
+	for _, l := range sess.lanes {
+		st.sum -= l.sum
+	}
 	st.accounts.removeSession(sess)
 	st.byToken.remove(st.byToken.hashToken(sess.Token), int32(sess.Slot))
 	st.byID.Delete(idAndSlot{id: sess.ID})
@@ -160,10 +183,12 @@ func (st *SessionTable) byKey(rest string) *Session {
 
 // restore takes a session's own record, given the rest of its key.
 func (st *SessionTable) restore(rest string, r *pb.SessionRecord) {
-	st.add(&Session{
+	sess := &Session{
 		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease), // mutant:L4-restore
-		lanes: r.Lanes, cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane}, Grace: time.Duration(r.Grace),
-	}, r.Principal)
+		cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane}, Grace: time.Duration(r.Grace),
+	}
+	st.add(sess, r.Principal)
+	st.restoreLanes(sess, 0, r.Lanes)
 }
 
 // digest mixes a secret with a public number, and gives neither away.

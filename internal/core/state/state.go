@@ -21,9 +21,10 @@ import (
 // State itself has what involves many parts: applying a command (apply.go, draft.go, end.go),
 // saving and loading (records.go), and audits. It must not be copied.
 type State struct {
-	changes changeSet
-	meta    cellMeta
-	tree    tree
+	corruption corruption
+	changes    changeSet
+	meta       cellMeta
+	tree       tree
 
 	Contents  ContentStore
 	Access    AccessControl
@@ -43,15 +44,15 @@ func New() *State { return NewWith(DefaultContentsLimits) }
 // NewWith is New with other limits on the contents that are kept in memory.
 func NewWith(limits ContentsLimits) *State {
 	s := &State{changes: newChangeSet()}
-	s.meta = newCellMeta(&s.changes)
+	s.meta = newCellMeta(&s.corruption, &s.changes)
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
 	s.Access = newAccessControl(&s.tree)
-	s.Accounts = newAccountTable(&s.changes)
+	s.Accounts = newAccountTable(&s.corruption, &s.changes)
 	s.resetSessions()
 
 	root := newNode(rootRevision, s.Accounts.account(legacyPrincipal.Name))
 	root.dir = true
-	s.tree = newTree(root)
+	s.tree = newTree(&s.corruption, root)
 	s.Accounts.chargeNode(name.Root, nil, root)
 	return s
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -104,6 +105,9 @@ func (p *randomDriver) reload(t *testing.T) *State {
 			t.Fatal(err)
 		}
 	}
+	if err := errors.Join(p.Damage(), s.Restored()); err != nil || s.Sum() != p.Sum() {
+		t.Fatalf("after request %d the sum %x was read back as %x: %v", p.request, p.Sum(), s.Sum(), err)
+	}
 	return s
 }
 
@@ -153,10 +157,10 @@ func TestAuditsGoRoundAndFindOneBit(t *testing.T) {
 	good, bad := New(), New()
 	for _, s := range []*State{good, bad} {
 		for i := range 100 {
-			s.replace(fmt.Sprintf("/%03d", i), nil, &node{instance: 2, writer: s.Accounts.account("alice"), contents: make([]byte, 100<<10)})
+			s.replace(fmt.Sprintf("/%03d", i), nil, &node{instance: 2, writer: s.Accounts.account("alice"), contents: string(make([]byte, 100<<10))})
 		}
 	}
-	bad.tree.nodes["/095"].contents[7] ^= 1
+	bad.tree.nodes["/095"].sharedContents()[7] ^= 1
 	var differed []int
 	for i := range 10 {
 		if auditAll(good) != auditAll(bad) {

@@ -22,18 +22,47 @@ type topic struct {
 	name     string
 	node     *node   // the tree's, if the name is the path of one
 	sessions []int32 // their slots, in no order; never empty
+	slotsSum uint64  // of their slotSums
 }
 
 // An interest is one session's permission to cache one name.
 type interest struct {
 	number uint64 // the client's; a removal must name it or a higher one (C1)
 	topic  int32
-	at     int32 // the topic's sessions[at] is this session
+	// maskedPlace is its place, masked by a checksum of the rest. An interest has no room for a seal,
+	// but if it is altered its place is almost sure to lie beyond the end of the topic's list (S3).
+	maskedPlace uint32
 }
+
+// newInterest takes the place of the session in the topic's sessions.
+func newInterest(number uint64, topic int32, place int) interest {
+	in := interest{number: number, topic: topic}
+	in.maskedPlace = uint32(place) ^ in.mask()
+	return in
+}
+
+func (in interest) mask() uint32 {
+	return uint32(derivedChecksum.number(in.number).number(uint64(in.topic)))
+}
+func (in interest) place() int { return int(in.maskedPlace ^ in.mask()) }
 
 // find returns the slot of a name's topic, or noTopic.
 func (ts *topicSet) find(name string) int32 {
-	if t, ok := ts.byName.find(ts.byName.hashName(name), func(t int32) bool { return ts.bySlot[t].name == name }); ok {
+	hash := ts.byName.hashName(name)
+	hasName := func(t int32) bool {
+		var found string
+		if int(uint32(t)) < len(ts.bySlot) {
+			found = ts.bySlot[t].name
+		}
+		if found == name {
+			return true
+		}
+		if ts.byName.hashName(found) != hash {
+			ts.byName.reportAltered()
+		}
+		return false
+	}
+	if t, ok := ts.byName.find(hash, hasName); ok {
 		return t
 	}
 	return noTopic

@@ -19,7 +19,11 @@ const firstVersion = 1
 func (s *State) Version() uint32 { return s.meta.version }
 
 // BeginAtLeastAt raises the version of a state that is about to found a cell. A running cell's is raised only by its log.
-func (s *State) BeginAtLeastAt(cellVersion uint32) { s.meta.raiseVersion(cellVersion) }
+func (s *State) BeginAtLeastAt(cellVersion uint32) {
+	s.meta.verify()
+	s.meta.raiseVersion(cellVersion)
+	s.meta.reseal()
+}
 
 // VersionToPropose returns the version for a new master's entries. The first
 // master of a new cell chooses the newest that it supports.

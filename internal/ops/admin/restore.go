@@ -72,7 +72,7 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 			}
 			return add(state.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		})
-		return err
+		return errors.Join(err, st.Damage())
 	})
 }
 

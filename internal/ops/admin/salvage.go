@@ -180,9 +180,12 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 	return err
 }
 
-// changes returns, in key order, what makes the store into the backup. Locks are left
-// out: no restore keeps them, and one with very many claims may be too large to save.
+// changes returns, in key order, what makes the store into the backup. Unless the sum counts them, locks
+// are left out: no restore keeps them, and in cell version 1 one with very many claims may be too large to save.
 func (r *replay) changes() []storage.Record {
+	if r.state.Version() >= state.SumVersion {
+		return slices.Collect(r.state.TakeChanges().Records())
+	}
 	var changes []storage.Record
 	for _, key := range r.omitted {
 		changes = append(changes, storage.Record{Key: key, Delete: true})

@@ -150,5 +150,7 @@ func (m *model) inspect(path string) *pb.LockInfo {
 			info.Waiters = append(info.Waiters, claim)
 		}
 	}
+	info.HolderCount = uint32(len(info.Holders))
+	info.WaiterCount = uint32(len(info.Waiters))
 	return info
 }

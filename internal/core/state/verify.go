@@ -1,0 +1,145 @@
+package state
+
+// The checks that hold a record in memory to its checksum or seal, and an absence to a second structure (S3). See sum.go.
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+func (m *cellMeta) verify() {
+	if m.computeSum() != m.sum {
+		m.corruption.report("the cell's own record is altered")
+	}
+}
+
+// verify takes the node that was found at a path, or nil; a client may have made the path up. It returns that node's checksum.
+func (t *tree) verify(path string, n *node) uint64 {
+	if n == nil {
+		if path == name.Root || name.Check(path) == nil && t.index.has(path) {
+			t.corruption.report("%q is missing", path)
+		}
+		return 0
+	}
+	sum := n.computeSum(path)
+	if sealOf(sum) != n.seal {
+		t.corruption.report("%q is altered", path)
+	}
+	return sum
+}
+
+// verifyContents checks those of a node's that are in memory.
+func (t *tree) verifyContents(path string, n *node) {
+	if n.contents != "" && xxhash.Sum64String(n.contents) != n.checksum {
+		t.corruption.report("the contents of %q are altered", path)
+	}
+}
+
+// verify checks the nodes that a draft has only looked at. Those that it changes are checked as they are
+// replaced, unless it has failed: the master may log a failure as a refusal, which no other replica works out again.
+func (d *draft) verify(hasFailed bool) {
+	for _, e := range d.edits.all {
+		if hasFailed || e.next == e.old {
+			d.state.tree.verify(e.path, e.old)
+		}
+	}
+}
+
+// verifyList takes what a list, which may be nil, has said of a principal.
+func (ac *AccessControl) verifyList(aclName string, l *aclList, principal string, said bool) {
+	var isSound bool
+	if l == nil {
+		n := ac.tree.nodes[listPath(aclName)]
+		isSound = n == nil || n.dir
+	} else {
+		isSound = said && !l.everyone || said == l.hasHashOf(principal) // no accident puts a name in the set
+	}
+	if !isSound {
+		ac.tree.corruption.report("the list %q is not as its file has it", aclName)
+	}
+}
+
+func (at *AccountTable) verifyQuota(principal string) {
+	if quotaSum(at.quotas[principal]) != at.quotaSums[principal] {
+		at.corruption.report("the quota of %q is missing or altered", principal)
+	}
+}
+
+func (sess *Session) verify(found *corruption) {
+	if sess.computeSum() != sess.sum {
+		found.report("session %d is altered", sess.ID)
+	}
+}
+
+// verifyLanes checks those that the session has, of so many from the first on.
+func (st *SessionTable) verifyLanes(sess *Session, first, count int) {
+	for i := first; i < min(first+count, len(sess.lanes)); i++ {
+		if l := sess.lanes[i]; laneSum(sess.Token, i, l.Reply) != l.sum {
+			st.meta.corruption.report("lane %d of session %d is altered", i, sess.ID)
+		}
+	}
+}
+
+// verifyInterest checks that the interest's place is in its topic's list. That is seldom so by accident, and takes no visit to the list.
+func (it *InterestTable) verifyInterest(sess *Session, in interest) (isSound bool) {
+	isSound = int(uint32(in.topic)) < len(it.topics.bySlot) && in.place() < len(it.topic(in).sessions)
+	if !isSound {
+		it.meta.corruption.report("an interest of session %d is altered", sess.ID)
+	}
+	return isSound
+}
+
+// verifiedSlots returns those of a topic's sessions, or none if they are altered.
+func (it *InterestTable) verifiedSlots(topic int32) []int32 {
+	t := &it.topics.bySlot[topic]
+	var sum uint64
+	for _, slot := range t.sessions {
+		sum += slotSum(int(slot))
+	}
+	if sum != t.slotsSum {
+		it.meta.corruption.report("the cachers of %q are altered", t.name)
+		return nil
+	}
+	return t.sessions
+}
+
+func slotSum(slot int) uint64 { return uint64(derivedChecksum.number(uint64(slot))) }
+
+// verifyLock takes the lock that was found at a path, or nil. It checks all that decides whether that is busy.
+func (lt *LockTable) verifyLock(path string, l *lock) {
+	if lt.byPath[path] == nil && lt.active.has(path) {
+		lt.meta.corruption.report("the lock of %q is missing", path)
+	}
+	if l == nil {
+		return
+	}
+	isSound := l.path == path && sealOf(lockSum(path, l.generation)) == l.seal
+	for _, q := range []*claimQueue{&l.holders, &l.waiters} {
+		isSound = isSound && (q.len == 0) == (q.first == nil)
+		if q.first != nil {
+			lt.verifyClaim(q.first)
+		}
+	}
+	if !isSound {
+		lt.meta.corruption.report("the lock of %q is altered", path)
+	}
+}
+
+func (lt *LockTable) verifyClaim(c *Claim) {
+	if c.computeSum() != c.sum {
+		lt.meta.corruption.report("a claim on %q is altered", c.path)
+	}
+}
+
+// verifiedHead returns the first claims of a queue, up to a limit.
+func (lt *LockTable) verifiedHead(q *claimQueue, limit int) []*Claim {
+	claims := q.head(limit)
+	for _, c := range claims {
+		lt.verifyClaim(c)
+	}
+	if len(claims) != min(q.len, limit) {
+		lt.meta.corruption.report("a lock has %d claims in a queue of %d", len(claims), q.len)
+	}
+	return claims
+}
