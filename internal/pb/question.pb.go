@@ -686,8 +686,10 @@ type SlowWrites struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
 	ChangesWaitingForCachers uint32                 `protobuf:"varint,1,opt,name=changes_waiting_for_cachers,json=changesWaitingForCachers,proto3" json:"changes_waiting_for_cachers,omitempty"`
 	ChangesWaitingForLog     uint32                 `protobuf:"varint,2,opt,name=changes_waiting_for_log,json=changesWaitingForLog,proto3" json:"changes_waiting_for_log,omitempty"`
-	Current                  []*SlowWrite           `protobuf:"bytes,3,rep,name=current,proto3" json:"current,omitempty"` // oldest first
-	Recent                   []*SlowWrite           `protobuf:"bytes,4,rep,name=recent,proto3" json:"recent,omitempty"`   // long ones that are over, newest first
+	Current                  []*SlowWrite           `protobuf:"bytes,3,rep,name=current,proto3" json:"current,omitempty"`                             // oldest first
+	Recent                   []*SlowWrite           `protobuf:"bytes,4,rep,name=recent,proto3" json:"recent,omitempty"`                               // the last few long ones that are over, newest first
+	MoreCurrent              bool                   `protobuf:"varint,5,opt,name=more_current,json=moreCurrent,proto3" json:"more_current,omitempty"` // that list has been cut short
+	MoreRecent               bool                   `protobuf:"varint,6,opt,name=more_recent,json=moreRecent,proto3" json:"more_recent,omitempty"`    // this master has had earlier ones too
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -750,14 +752,29 @@ func (x *SlowWrites) GetRecent() []*SlowWrite {
 	return nil
 }
 
+func (x *SlowWrites) GetMoreCurrent() bool {
+	if x != nil {
+		return x.MoreCurrent
+	}
+	return false
+}
+
+func (x *SlowWrites) GetMoreRecent() bool {
+	if x != nil {
+		return x.MoreRecent
+	}
+	return false
+}
+
 // A SlowWrite is the wait of the changes to one name for those who cache it.
 type SlowWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	WaitedSeconds   float64                `protobuf:"fixed64,2,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
 	Changes         uint32                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`
-	Silent          uint32                 `protobuf:"varint,4,opt,name=silent,proto3" json:"silent,omitempty"`  // cachers that have not acknowledged; at least so many, if there are very many
-	Cachers         []*SlowWrite_Cacher    `protobuf:"bytes,5,rep,name=cachers,proto3" json:"cachers,omitempty"` // some of them; once it is over, the last that was waited for
+	Silent          uint32                 `protobuf:"varint,4,opt,name=silent,proto3" json:"silent,omitempty"`                           // cachers that have not acknowledged
+	MoreSilent      bool                   `protobuf:"varint,8,opt,name=more_silent,json=moreSilent,proto3" json:"more_silent,omitempty"` // the cachers were too many to look at all, so there may be more than that
+	Cachers         []*SlowWrite_Cacher    `protobuf:"bytes,5,rep,name=cachers,proto3" json:"cachers,omitempty"`                          // some of them; once it is over, the last that was waited for
 	EndedSecondsAgo float64                `protobuf:"fixed64,6,opt,name=ended_seconds_ago,json=endedSecondsAgo,proto3" json:"ended_seconds_ago,omitempty"`
 	Lapsed          bool                   `protobuf:"varint,7,opt,name=lapsed,proto3" json:"lapsed,omitempty"` // that last one never answered
 	unknownFields   protoimpl.UnknownFields
@@ -820,6 +837,13 @@ func (x *SlowWrite) GetSilent() uint32 {
 		return x.Silent
 	}
 	return 0
+}
+
+func (x *SlowWrite) GetMoreSilent() bool {
+	if x != nil {
+		return x.MoreSilent
+	}
+	return false
 }
 
 func (x *SlowWrite) GetCachers() []*SlowWrite_Cacher {
@@ -1231,18 +1255,23 @@ const file_question_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\"Y\n" +
 	"\vSessionList\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.bastion.v1.SessionSummaryR\bsessions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xe2\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xa6\x02\n" +
 	"\n" +
 	"SlowWrites\x12=\n" +
 	"\x1bchanges_waiting_for_cachers\x18\x01 \x01(\rR\x18changesWaitingForCachers\x125\n" +
 	"\x17changes_waiting_for_log\x18\x02 \x01(\rR\x14changesWaitingForLog\x12/\n" +
 	"\acurrent\x18\x03 \x03(\v2\x15.bastion.v1.SlowWriteR\acurrent\x12-\n" +
-	"\x06recent\x18\x04 \x03(\v2\x15.bastion.v1.SlowWriteR\x06recent\"\xe0\x02\n" +
+	"\x06recent\x18\x04 \x03(\v2\x15.bastion.v1.SlowWriteR\x06recent\x12!\n" +
+	"\fmore_current\x18\x05 \x01(\bR\vmoreCurrent\x12\x1f\n" +
+	"\vmore_recent\x18\x06 \x01(\bR\n" +
+	"moreRecent\"\x81\x03\n" +
 	"\tSlowWrite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\rR\achanges\x12\x16\n" +
-	"\x06silent\x18\x04 \x01(\rR\x06silent\x126\n" +
+	"\x06silent\x18\x04 \x01(\rR\x06silent\x12\x1f\n" +
+	"\vmore_silent\x18\b \x01(\bR\n" +
+	"moreSilent\x126\n" +
 	"\acachers\x18\x05 \x03(\v2\x1c.bastion.v1.SlowWrite.CacherR\acachers\x12*\n" +
 	"\x11ended_seconds_ago\x18\x06 \x01(\x01R\x0fendedSecondsAgo\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x1aj\n" +

@@ -238,7 +238,7 @@ func (Op_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
-// field other than id and timeout is set.
+// field other than id, timeout and checksum is set.
 type Request struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // rises within a session
@@ -254,7 +254,8 @@ type Request struct {
 	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
 	Timeout       int64       `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
 	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
-	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"` // answered once the interests are gone
+	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
+	Checksum      uint32      `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See docs/protocol.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +379,13 @@ func (x *Request) GetForgets() []*Forget {
 		return x.Forgets
 	}
 	return nil
+}
+
+func (x *Request) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // A Reply answers the request of the same id.
@@ -956,6 +964,7 @@ type Answer struct {
 	NotDir    bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
 	// If there are any, entries is left out. Apply them, in order, to the entries of the known version.
 	Edits         []*ListingEdit `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`
+	Checksum      uint32         `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's, unless the name is absent or unchanged. See docs/protocol.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1060,13 @@ func (x *Answer) GetEdits() []*ListingEdit {
 		return x.Edits
 	}
 	return nil
+}
+
+func (x *Answer) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // A ListingEdit removes some consecutive entries of a listing, and puts others in their place. It
@@ -1266,7 +1282,7 @@ type Stat struct {
 	Instance      uint64                 `protobuf:"varint,3,opt,name=instance,proto3" json:"instance,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	AclGeneration uint64                 `protobuf:"varint,5,opt,name=acl_generation,json=aclGeneration,proto3" json:"acl_generation,omitempty"`
-	Checksum      uint64                 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum      uint64                 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"` // XXH64 of a file's contents
 	Size          uint32                 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	Acl           *ACL                   `protobuf:"bytes,8,opt,name=acl,proto3" json:"acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2792,7 +2808,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\x8f\x04\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\xab\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -2809,7 +2825,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
 	"revalidate\x12,\n" +
-	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\"\xab\x04\n" +
+	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
+	"\bchecksum\x18\x0e \x01(\aR\bchecksum\"\xab\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2863,7 +2880,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05first\x18\a \x01(\bR\x05first\x12#\n" +
 	"\raccepts_edits\x18\b \x01(\bR\facceptsEdits\x12\x1d\n" +
 	"\n" +
-	"at_version\x18\t \x01(\x04R\tatVersion\"\xac\x02\n" +
+	"at_version\x18\t \x01(\x04R\tatVersion\"\xc8\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcacheable\x18\x02 \x01(\bR\tcacheable\x12\x1c\n" +
@@ -2873,7 +2890,9 @@ const file_request_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x14.bastion.v1.DirEntryR\aentries\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x17\n" +
 	"\anot_dir\x18\b \x01(\bR\x06notDir\x12-\n" +
-	"\x05edits\x18\t \x03(\v2\x17.bastion.v1.ListingEditR\x05edits\"c\n" +
+	"\x05edits\x18\t \x03(\v2\x17.bastion.v1.ListingEditR\x05edits\x12\x1a\n" +
+	"\bchecksum\x18\n" +
+	" \x01(\aR\bchecksum\"c\n" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +

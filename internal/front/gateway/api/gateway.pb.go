@@ -385,6 +385,7 @@ type WriteRequest struct {
 	IfHeld        *string                `protobuf:"bytes,4,opt,name=if_held,json=ifHeld,proto3,oneof" json:"if_held,omitempty"`                    // a sequencer
 	Ephemeral     bool                   `protobuf:"varint,5,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	Ticket        *Ticket                `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Checksum      *uint64                `protobuf:"fixed64,7,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"` // of the contents, as in a Stat; if they arrive with another, nothing is written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +462,13 @@ func (x *WriteRequest) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *WriteRequest) GetChecksum() uint64 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
 type DeleteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -535,6 +543,7 @@ type CommitRequest struct {
 	Ops           []*pb.Op               `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
 	IfHeld        *string                `protobuf:"bytes,2,opt,name=if_held,json=ifHeld,proto3,oneof" json:"if_held,omitempty"` // a sequencer, in place of the first operation's own
 	Ticket        *Ticket                `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Checksums     []uint64               `protobuf:"fixed64,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"` // none, or one for each operation, as in a WriteRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +595,13 @@ func (x *CommitRequest) GetIfHeld() string {
 func (x *CommitRequest) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
 	}
 	return nil
 }
@@ -1290,17 +1306,19 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xee\x01\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\x9c\x02\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12(\n" +
 	"\rif_generation\x18\x03 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1c\n" +
 	"\aif_held\x18\x04 \x01(\tH\x01R\x06ifHeld\x88\x01\x01\x12\x1c\n" +
 	"\tephemeral\x18\x05 \x01(\bR\tephemeral\x12*\n" +
-	"\x06ticket\x18\x06 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\x10\n" +
+	"\x06ticket\x18\x06 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\x12\x1f\n" +
+	"\bchecksum\x18\a \x01(\x06H\x02R\bchecksum\x88\x01\x01B\x10\n" +
 	"\x0e_if_generationB\n" +
 	"\n" +
-	"\b_if_held\"\xb5\x01\n" +
+	"\b_if_heldB\v\n" +
+	"\t_checksum\"\xb5\x01\n" +
 	"\rDeleteRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
 	"\rif_generation\x18\x02 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1c\n" +
@@ -1308,11 +1326,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18\x04 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\x10\n" +
 	"\x0e_if_generationB\n" +
 	"\n" +
-	"\b_if_held\"\x87\x01\n" +
+	"\b_if_held\"\xa5\x01\n" +
 	"\rCommitRequest\x12 \n" +
 	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\x12\x1c\n" +
 	"\aif_held\x18\x02 \x01(\tH\x00R\x06ifHeld\x88\x01\x01\x12*\n" +
-	"\x06ticket\x18\x03 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\n" +
+	"\x06ticket\x18\x03 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\x12\x1c\n" +
+	"\tchecksums\x18\x04 \x03(\x06R\tchecksumsB\n" +
 	"\n" +
 	"\b_if_held\"'\n" +
 	"\tCommitted\x12\x1a\n" +
