@@ -34,6 +34,18 @@ func cgroupOf(pid int) string {
 	return ""
 }
 
+func isFrozen(pid int) bool {
+	events, _ := os.ReadFile(cgroupOf(pid) + "/cgroup.events")
+	return strings.Contains(string(events), "frozen 1")
+}
+
+func awaitFrozen(t *testing.T, want bool, pids ...int) {
+	t.Helper()
+	for _, pid := range pids {
+		eventually(t, fmt.Sprintf("process %d's being frozen is %v", pid, want), func() bool { return isFrozen(pid) == want })
+	}
+}
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -147,28 +159,29 @@ func TestCgroupHoldsAChainOfProcesses(t *testing.T) {
 	c.wantNoWrites(log)
 }
 
-func TestProcessThatLeavesTheCgroupIsStopped(t *testing.T) {
+func TestProcessThatLeavesTheCgroupIsKilled(t *testing.T) {
 	t.Parallel()
 	c := startCell(t).withCgroup()
 	holder, _, pid := c.startWorker(worker)
 	expect.Is(t, os.WriteFile(cgroupOf(os.Getpid())+"/cgroup.procs", []byte(strconv.Itoa(pid)), 0), nil)
 	witness := c.startWitness([]int{pid, pid})
 	holder.signal(syscall.SIGSTOP)
-	expect.Equal(t, witness.wantExit(0), "T\nT\n")
+	wantSeenDead(witness)
 }
-
-const continuedEscape = "continued before the guardian looks again"
 
 // hardEscapes are the ways in which a job gets away from signals. Each returns a log that it then writes to.
 var hardEscapes = map[string]func(*cell) (log string){
-	continuedEscape: func(c *cell) string {
+	"continued before the guardian looks again": func(c *cell) string {
 		ticker, log := newTicker(c.t)
 		holder, guardian, pid := c.startWorker("exec " + ticker)
+		watcher, job := expect.That(os.FindProcess(guardian)).OK(c.t), expect.That(os.FindProcess(pid)).OK(c.t)
 		holder.signal(syscall.SIGSTOP)
 		c.bastion("lock", "/l", "--", "true").wantExit(0)
-		kill(c.t, guardian, syscall.SIGSTOP)
-		awaitAll(c.t, stopped, guardian)
-		kill(c.t, -pid, syscall.SIGCONT)
+		watcher.Signal(syscall.SIGSTOP) // without a cgroup both should have ended
+		eventually(c.t, "the guardian no longer runs", func() bool { return livenessOf(guardian) != running })
+		if job.Signal(syscall.SIGCONT) == nil {
+			syscall.Kill(-pid, syscall.SIGCONT)
+		}
 		return log
 	},
 	// A chain of processes that outruns a guardian on a busy machine ends in the same way.
@@ -227,12 +240,6 @@ func TestJobCannotEscapeFromACgroup(t *testing.T) {
 			c.wantNoWrites(escape(c))
 		})
 	}
-}
-
-func TestContinuedJobDoesNotRunWithoutACgroup(t *testing.T) {
-	t.Parallel()
-	c := startCell(t)
-	c.wantEscape(hardEscapes[continuedEscape](c))
 }
 
 func TestCgroupIsRemovedWhenHolderAndGuardianAreKilled(t *testing.T) {

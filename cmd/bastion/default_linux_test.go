@@ -19,6 +19,7 @@ var eitherWay = []func(*testing.T){
 	TestLockCommandDiesWithItsWatchers,
 	TestLockSparesChildrenThatItInherited,
 	TestLockForwardsSignals,
+	TestLockIsLostAfterTheGracePeriod,
 	TestLockCanBeEndedInJeopardy,
 	TestSIGTERMReachesAStepInAnotherGroup,
 	TestLockLendsTheTerminalAndTakesItBack,

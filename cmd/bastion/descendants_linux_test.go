@@ -65,9 +65,7 @@ func TestLockStopsEveryDescendantOfAFrozenHolder(t *testing.T) {
 		holder, _, pid := c.startWorker(script)
 		witness := c.startWitness([]int{pid, pid})
 		holder.signal(syscall.SIGSTOP)
-		if states := witness.wantExit(0); states != "T\nT\n" {
-			t.Fatalf("the next holder saw the worker in states %q, want it stopped", states)
-		}
+		wantSeenDead(witness)
 		holder.signal(syscall.SIGCONT)
 		holder.wantFailure(exitLockLost, "lock lost")
 		if state := livenessOf(pid); state != dead {
@@ -76,15 +74,11 @@ func TestLockStopsEveryDescendantOfAFrozenHolder(t *testing.T) {
 	})
 }
 
-func TestLockContinuesEveryDescendantAfterJeopardy(t *testing.T) {
+func TestEveryDescendantRunsThroughJeopardy(t *testing.T) {
 	forEachEscape(t, func(t *testing.T, script string) {
 		c := startCell(t, "--grace=45s")
 		holder, _, pid := c.startWorker(script)
-		kill(t, c.Processes[0].PID, syscall.SIGSTOP)
-		holder.stderr.await(t, "jeopardy")
-		awaitAll(t, stopped, pid)
-		kill(t, c.Processes[0].PID, syscall.SIGCONT)
-		awaitAll(t, running, pid)
+		c.passThroughJeopardy(holder, pid)
 	})
 }
 
@@ -111,9 +105,7 @@ func TestKernelKillsEveryDescendantIfHolderAndGuardianAreFrozen(t *testing.T) {
 		holder.signal(syscall.SIGSTOP)
 		awaitAll(t, stopped, holder.cmd.Process.Pid)
 		kill(t, guardian, syscall.SIGSTOP)
-		if states := witness.wantExit(0); strings.Trim(states, "ZX\n") != "" {
-			t.Fatalf("the next holder saw the worker in states %q, want it dead", states)
-		}
+		wantSeenDead(witness)
 		holder.signal(syscall.SIGCONT)
 		holder.wantFailure(exitLockLost, "lock lost")
 	})
@@ -138,11 +130,11 @@ func tripwires(guardian int) int {
 // job continues, the inner one must not, even for a moment.
 func TestNestedJobIsNotContinuedAfterItsOwnLockHasMoved(t *testing.T) {
 	t.Parallel()
-	outer, inner := startCell(t, "--grace=45s"), startCell(t)
+	outer, inner := startCell(t, "--grace=45s").withCgroup(), startCell(t)
 	log := filepath.Join(t.TempDir(), "log")
-	holder, _, pid := outer.startWorker(fmt.Sprintf(`bastion --cell %s lock /l -- sh -c 'echo $$; while :; do echo >>%s; done'`, inner.Cell, log))
+	holder, _, pid := outer.startWorker(fmt.Sprintf(`BASTION_CGROUP=off bastion --cell %s lock /l -- sh -c 'echo $$; while :; do echo >>%s; done'`, inner.Cell, log))
 	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
-	awaitAll(t, stopped, pid)
+	awaitFrozen(t, true, pid)
 	before := inner.bastion("lock", "/l", "--", "wc", "-c", log).wantExit(0)
 	kill(t, outer.Processes[0].PID, syscall.SIGCONT)
 	holder.wantFailure(exitLockLost, "safe again")
@@ -151,28 +143,26 @@ func TestNestedJobIsNotContinuedAfterItsOwnLockHasMoved(t *testing.T) {
 	}
 }
 
-// Both locks are in doubt, and only the outer one becomes safe again. The inner job must not be continued, even for a moment.
+// Both locks are in doubt, and only the outer one becomes safe again. The inner job must not be thawed, even for a moment.
 // The inner cell stays silent, or its holder would hear of the loss and kill the evidence.
 func TestNestedJobIsNotWokenWhileItsOwnLockIsInDoubt(t *testing.T) {
 	t.Parallel()
-	outer, inner := startCell(t, "--grace=5m"), startCell(t, "--grace=5m")
-	holder, _, pid := outer.startWorker(fmt.Sprintf(`bastion --cell %s lock /l -- %s`, inner.Cell, worker))
+	outer, inner := startCell(t, "--grace=5m").withCgroup(), startCell(t, "--grace=5m")
+	ticker, log := newTicker(t)
+	_, _, pid := outer.startWorker(fmt.Sprintf(`bastion --cell %s lock /l -- %s`, inner.Cell, ticker))
 	innerHolder := parentOf(t, parentOf(t, pid))
 	kill(t, inner.Processes[0].PID, syscall.SIGSTOP)
-	holder.stderr.await(t, "jeopardy")
+	awaitFrozen(t, true, pid)
+	before := sizeOf(t, log)
 	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
-	eventually(t, "both are in jeopardy", func() bool { return strings.Count(holder.stderr.String(), "jeopardy") == 2 })
-	awaitAll(t, stopped, innerHolder, pid)
-	before := contextSwitches(t, pid)
+	awaitFrozen(t, true, innerHolder)
 
 	kill(t, outer.Processes[0].PID, syscall.SIGCONT)
-	awaitAll(t, running, innerHolder) // children are continued first, so the job has had any SIGCONT by now
-	awaitAll(t, stopped, pid)
-	if after := contextSwitches(t, pid); after != before {
-		t.Fatalf("the job was continued without its lock: it had left a processor %d times, and then %d", before, after)
-	}
+	awaitFrozen(t, false, innerHolder)
+	outer.bastion("lock", "-w", "500ms", "/l", "--", "true").wantExit(exitNo) // which gives the inner job time to write
+	expect.Equal(t, sizeOf(t, log), before)
 	kill(t, inner.Processes[0].PID, syscall.SIGCONT)
-	awaitAll(t, running, pid)
+	awaitWrite(t, log)
 }
 
 func TestLockIsHeldUntilADaemonEnds(t *testing.T) {
@@ -272,23 +262,32 @@ func TestJobDoesNotOutliveTheLeaseOfAFrozenGuardian(t *testing.T) {
 	witness := c.startWitness([]int{pid, pid})
 	killSentry(t, holder.cmd.Process.Pid)
 	trace(t, guardian, 0)
-	if states := witness.wantExit(0); strings.Trim(states, "ZX\n") != "" {
-		t.Errorf("the next holder saw the worker in states %q, want it dead", states)
-	}
+	wantSeenDead(witness)
 	holder.wantFailure(exitLockLost, "guardian")
 }
 
 // The tracer holds the guardian at the start of its exit, with its files still open.
 func TestHolderStopsTheJobOfAGuardianThatCannotDie(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--grace=5m")
-	holder, guardian, pid := c.startWorker(escapes["a daemon"])
-	killSentry(t, holder.cmd.Process.Pid)
-	trace(t, guardian, unix.PTRACE_O_TRACEEXIT)
-	kill(t, c.Processes[0].PID, syscall.SIGKILL)
-	eventually(t, "the worker no longer runs", func() bool { return livenessOf(pid) != running })
-	holder.cmd.Process.Signal(syscall.SIGTERM)
-	awaitAll(t, dead, pid)
+	strand := func(c *cell) (holder *process, pid int) {
+		holder, pid = c.startSleeper("lock", "--lock-delay=1s", "/l")
+		killSentry(c.t, holder.cmd.Process.Pid)
+		trace(c.t, parentOf(c.t, pid), unix.PTRACE_O_TRACEEXIT)
+		kill(c.t, c.Processes[0].PID, syscall.SIGKILL)
+		return holder, pid
+	}
+	t.Run("without a cgroup", func(t *testing.T) {
+		t.Parallel()
+		_, pid := strand(startCell(t, "--grace=5m"))
+		awaitAll(t, dead, pid)
+	})
+	t.Run("with a cgroup", func(t *testing.T) {
+		t.Parallel()
+		holder, pid := strand(startCell(t, "--grace=5m").withCgroup())
+		eventually(t, "the worker no longer runs", func() bool { return isFrozen(pid) || livenessOf(pid) == dead })
+		holder.cmd.Process.Signal(syscall.SIGTERM)
+		awaitAll(t, dead, pid)
+	})
 }
 
 func TestHolderContinuesAStoppedGuardian(t *testing.T) {
@@ -353,7 +352,7 @@ func TestLockSaysWhatItCouldNotStop(t *testing.T) {
 			t.Parallel()
 			outlives := strings.Contains(ending, "outlives")
 			c := startCell(t, map[bool]string{true: "--grace=2s", false: "--grace=5m"}[outlives])
-			holder, pid, privileged := c.startSetuidJob("--allow-setuid")
+			holder, pid, privileged := c.startSetuidJob("--allow-setuid", "--lock-delay=0")
 			if !privileged {
 				t.Fatal("--allow-setuid had no effect")
 			}
@@ -375,7 +374,7 @@ func TestLockSaysWhatItCouldNotStop(t *testing.T) {
 // The outer lock must leave the inner guardian running, or its watchdog would kill the job.
 func TestNestedLockThatRunsAnotherCopyOfTheProgramKeepsItsGuardian(t *testing.T) {
 	t.Parallel()
-	outer, inner := startCell(t, "--grace=5m"), startCell(t, "--grace=5m")
+	outer, inner := startCell(t, "--grace=5m").withCgroup(), startCell(t, "--grace=5m")
 	program := filepath.Join(t.TempDir(), "bastion")
 	start(t, "cp", expect.That(os.Executable()).OK(t), program).wantExit(0)
 	holder, _, pid := outer.startWorker(fmt.Sprintf(`%s --cell %s lock /l -- %s`, program, inner.Cell, worker))
@@ -383,5 +382,6 @@ func TestNestedLockThatRunsAnotherCopyOfTheProgramKeepsItsGuardian(t *testing.T)
 	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
 	holder.stderr.await(t, "jeopardy")
 	inner.bastion("lock", "/l", "--", "true").wantExit(0) // so the inner lease has ended
-	expect.Equal(t, []liveness{livenessOf(innerGuardian), livenessOf(pid)}, []liveness{running, stopped})
+	expect.Equal(t, livenessOf(innerGuardian), running)
+	expect.Equal(t, isFrozen(pid), true)
 }

@@ -14,7 +14,7 @@ type holders struct {
 func TestEvictionFreesALockAndStopsItsHolder(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
-	holder := c.bastion("lock", "/l", "--", "sh", "-c", "echo holding; exec sleep 600")
+	holder := c.bastion("lock", "--lock-delay=0", "/l", "--", "sh", "-c", "echo holding; exec sleep 600")
 	holder.stdout.await(t, "holding")
 	c.bastion("evict", query[holders](c, "holders", "/l").Claims[0].Session.ID).wantExit(0)
 	c.bastion("lock", "-n", "/l", "--", "true").wantExit(0)

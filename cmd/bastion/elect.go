@@ -46,16 +46,19 @@ state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (
 			}
 			return name.Check(args[0])
 		},
+		PersistentPreRunE: g.resolveForJob,
 		RunE: func(_ *cobra.Command, args []string) error {
 			if want.path, want.address = args[0], args[1]; len(args) == 2 {
+				want.delay = time.Duration(job.delay.duration)
 				return g.conn.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.lead(ctx, c, want) })
 			}
 			job.argv = args[2:]
-			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
+			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client, delay time.Duration) (grant, error) {
+				want.delay = delay
+				return want.win(ctx, c)
+			})
 		},
 	}
-	// The lock-delay is off by default: see bastion.LockDelay for what it gains and costs, and journal/locks.md.
-	cmd.Flags().Var((*duration)(&want.delay), "lock-delay", "if this leader vanishes, keep others out for this much longer (at most 1m)")
 	job.addFlags(cmd)
 	return cmd
 }

@@ -30,14 +30,15 @@ func (c *cell) wantNoWrites(log string) {
 	}
 }
 
-// passThroughJeopardy silences the cell until the worker is stopped and the holder has said why.
+// passThroughJeopardy silences the cell until the holder has said so, and checks that the worker is neither stopped nor killed.
 func (c *cell) passThroughJeopardy(holder *process, worker int) {
 	c.t.Helper()
 	kill(c.t, c.Processes[0].PID, syscall.SIGSTOP)
 	holder.stderr.await(c.t, "jeopardy")
-	awaitAll(c.t, stopped, worker)
+	during := livenessOf(worker)
 	kill(c.t, c.Processes[0].PID, syscall.SIGCONT)
 	holder.stderr.await(c.t, "safe again")
+	expect.Equal(c.t, []liveness{during, livenessOf(worker)}, []liveness{running, running})
 }
 
 // chainLength is the number of generations after which a chain ends by itself.
@@ -75,66 +76,20 @@ func TestLockCatchesAChainOfProcessesInALargeJob(t *testing.T) {
 	})
 }
 
-func TestLockKillsAJobThatKeepsBeingContinued(t *testing.T) {
-	t.Parallel()
-	c := startCell(t)
-	holder, _, pid := c.startWorker(worker)
-	holder.signal(syscall.SIGSTOP)
-	c.bastion("lock", "/l", "--", "true").wantExit(0) // from now on the watchdog cannot be what kills it
-	eventually(t, "the worker is killed", func() bool {
-		if livenessOf(pid) == stopped {
-			_ = syscall.Kill(pid, syscall.SIGCONT) // it may have been killed since
-		}
-		return livenessOf(pid) == dead
-	})
-	holder.signal(syscall.SIGCONT)
-	holder.wantFailure(exitLockLost, "lock lost")
-}
-
-// Here the job is continued at once, while the guardian is still making sure that it has stopped.
-func TestLockDoesNotStopTheSameJobHundredsOfTimes(t *testing.T) {
-	t.Parallel()
-	c := startCell(t)
-	holder, _, pid := c.startWorker(worker)
-	holder.signal(syscall.SIGSTOP)
-	c.bastion("lock", "/l", "--", "true").wantExit(0)
-	continued := 0
-	for deadline := time.Now().Add(timeout); livenessOf(pid) != dead && time.Now().Before(deadline); {
-		if livenessOf(pid) == stopped {
-			_ = syscall.Kill(pid, syscall.SIGCONT) // it may have been killed since
-			continued++
-		}
-	}
-	if state := livenessOf(pid); state != dead || continued > 40 {
-		t.Errorf("the job was continued %d times without its lock, and is %s", continued, state)
-	}
-}
-
-// The job needs so little time that it may end before the guardian sees it running.
+// Somebody thaws the job, which needs so little time that it ends before the guardian freezes it again.
 func TestLockFailsIfTheJobEndsWhileTheLockIsInDoubt(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--grace=5m")
+	c := startCell(t, "--grace=5m").withCgroup()
 	j := c.startJob()
+	dir := cgroupOf(j.group[0])
 	kill(t, c.Processes[0].PID, syscall.SIGKILL)
 	j.stderr.await(t, "jeopardy")
 	io.WriteString(j.stdin, "\n")
 	eventually(t, "bastion lock exits", func() bool {
-		_ = syscall.Kill(-j.group[0], syscall.SIGCONT) // the group may have ended
+		_ = os.WriteFile(dir+"/cgroup.freeze", []byte("0"), 0) // it may have been removed
 		return j.exited()
 	})
 	j.wantFailure(exitLockLost, "in doubt")
-}
-
-func TestProgramWithTheGuardiansNameIsStopped(t *testing.T) {
-	t.Parallel()
-	c := startCell(t)
-	_, guardian, _ := startCell(t).startWorker(worker)
-	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", guardian))
-	program := filepath.Join(t.TempDir(), strings.TrimSpace(string(name)))
-	start(t, "sh", "-ec", `mkdir -p "${0%/*}"; printf '#!/bin/sh\necho $$; read line\n' >"$0"; chmod +x "$0"`, program).wantExit(0)
-	holder, _, pid := c.startWorker(program)
-	holder.signal(syscall.SIGSTOP)
-	awaitAll(t, stopped, pid)
 }
 
 // Run under this name, the test binary does what ssh-agent does, which hides it where /proc is mounted
@@ -191,9 +146,7 @@ func TestLockKillsAJobThatItCannotSee(t *testing.T) {
 		holder, _, pid := c.startHiddenJob()
 		witness := c.startWitness([]int{pid, pid})
 		holder.signal(syscall.SIGSTOP)
-		if states := witness.wantExit(0); strings.Trim(states, "ZX\n") != "" {
-			t.Errorf("the next holder saw the worker in states %q, want it dead", states)
-		}
+		wantSeenDead(witness)
 		holder.signal(syscall.SIGCONT)
 		holder.wantFailure(exitLockLost, "lock lost")
 	})
@@ -207,24 +160,11 @@ func TestLockKillsAJobThatItCannotSee(t *testing.T) {
 	})
 }
 
-// script(1) stops itself when it is told that its child has stopped, which is after both have been continued.
-func TestParentThatFollowsItsChildsStopIsContinued(t *testing.T) {
+// The orphan of a child from before the exec is outside the job's cgroup, and must not be taken for a part that has left it.
+func TestBystanderDoesNotEndAFrozenJob(t *testing.T) {
 	t.Parallel()
-	if exec.Command("script", "-qec", "true", "/dev/null").Run() != nil {
-		t.Skip("needs the script(1) of util-linux, and a pseudoterminal")
-	}
-	c := startCell(t, "--grace=45s")
-	holder, _, pid := c.startWorker(`script -qec 'echo $$; read line; exit 7' /dev/null`)
-	c.passThroughJeopardy(holder, pid)
-	io.WriteString(holder.stdin, "\n")
-	holder.wantExit(7)
-}
-
-// The holder adopts the orphans of a child that it had before its exec.
-func TestAdoptedBystanderIsContinuedAfterJeopardy(t *testing.T) {
-	t.Parallel()
-	c := startCell(t, "--grace=45s")
-	const script = `mkfifo $1; (read line <$1; sleep 60 >&- 2>&- & echo $!) & exec bastion --cell $0 lock /l -- sh -c 'echo $$; echo >$0; read line' $1`
+	c := startCell(t, "--grace=45s").withCgroup()
+	const script = `mkfifo $1; (read line <$1; sleep 60 >&- 2>&- & echo $!) & BASTION_CGROUP=auto exec bastion --cell $0 lock /l -- sh -c 'echo $$; echo >$0; read line' $1`
 	holder := start(t, "sh", "-c", script, c.Cell, filepath.Join(t.TempDir(), "started"))
 	eventually(t, "both run", func() bool { return strings.Count(holder.stdout.String(), "\n") == 2 })
 	pids := strings.Fields(holder.stdout.String())
@@ -243,21 +183,15 @@ func TestTimeoutsSIGINTDoesNotInterruptTheScript(t *testing.T) {
 	c.screen.await(t, "status 124")
 }
 
-// A tracer lets its process go on when it pleases, unless a SIGSTOP is waiting.
-func TestTracedJobIsSentAStop(t *testing.T) {
+// A tracer lets its process go on when it pleases.
+func TestTracedJobIsKilled(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	holder, _, pid := c.startWorker(worker)
 	trace(t, pid, 0)
+	witness := c.startWitness([]int{pid, pid})
 	holder.signal(syscall.SIGSTOP)
-	c.bastion("lock", "/l", "--", "true").wantExit(0)
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, rest, _ := strings.Cut(string(status), "SigPnd:")
-	var pending uint64
-	fmt.Sscanf(rest, "%x", &pending)
-	if pending&(1<<(syscall.SIGSTOP-1)) == 0 && livenessOf(pid) != dead {
-		t.Error("the lock has moved, and only the tracer keeps the job from running")
-	}
+	wantSeenDead(witness)
 }
 
 // buildServer has many idle threads, and keeps starting short-lived processes.
@@ -287,20 +221,16 @@ func TestJobThatCannotBeReadIsNotTakenForStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	holder.signal(syscall.SIGSTOP)
-	if states := witness.wantExit(0); strings.Trim(states, "TZX\n") != "" {
-		t.Errorf("the next holder saw the worker in states %q", states)
-	}
+	wantSeenDead(witness)
 }
 
 func TestProcessThatTakesTheGuardiansNameIsStopped(t *testing.T) {
 	t.Parallel()
-	c := startCell(t)
+	c := startCell(t).withCgroup()
 	holder, _, pid := c.startWorker(`read name </proc/$PPID/comm; printf %s $name >/proc/$$/comm && echo $$; read line`)
-	witness := c.startWitness([]int{pid, pid})
 	holder.signal(syscall.SIGSTOP)
-	if states := witness.wantExit(0); states != "T\nT\n" {
-		t.Errorf("the next holder saw the worker in states %q, want it stopped", states)
-	}
+	c.bastion("lock", "/l", "--", "true").wantExit(0)
+	expect.Equal(t, isFrozen(pid), true)
 }
 
 // A limit of zero is to holder and guardian what a limit that the job has used up is.

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/guard"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const guardianName = "lock-guardian"
@@ -21,9 +23,54 @@ type grant interface{ Sequencer() bastion.Sequencer }
 type guardedCommand struct {
 	argv        []string
 	allowSetuid bool
+	delay       lockDelay
+}
+
+// A lockDelay is the flag of that name.
+type lockDelay struct {
+	duration
+	given bool
+}
+
+func (d *lockDelay) Set(text string) error {
+	d.given = true
+	err := d.duration.Set(text)
+	if err == nil && time.Duration(d.duration) > pb.MaxLockDelay {
+		return fmt.Errorf("--lock-delay may be at most %v", pb.MaxLockDelay)
+	}
+	return err
+}
+
+// BASTION_CGROUP=off gains a job that stays in our cgroup, where it finds its limits, and saves one process; that gain was
+// not measured. It is not the default because such a job cannot be frozen, and can escape from signals. Set it only for a
+// program that looks for its limits in its own cgroup alone. See journal/lock-without-a-cgroup.md.
+func cgroupIsOff() bool { return os.Getenv("BASTION_CGROUP") == "off" }
+
+// lockDelay returns the one to ask for. By default a job that cannot be frozen
+// gets the grace period, so that it rides out about the same outages as one that can.
+func (job *guardedCommand) lockDelay(c *bastion.Client) time.Duration {
+	if job.delay.given || (!cgroupIsOff() && guard.CanFreeze()) {
+		return time.Duration(job.delay.duration)
+	}
+	return min(c.SessionGrace(), pb.MaxLockDelay)
+}
+
+// resolveForJob is resolve, unless a fresh process must hold the lock. That one reads the settings, which may come from a pipe.
+func (g *globals) resolveForJob(cmd *cobra.Command, args []string) error {
+	if hasJob := cmd.ArgsLenAtDash() >= 0; hasJob && findsDescendants {
+		switch delegated, status, err := guard.Delegate(); {
+		case err != nil:
+			return err
+		case delegated:
+			return exitError{status, errSilent}
+		}
+	}
+	return g.resolve(cmd, args)
 }
 
 func (job *guardedCommand) addFlags(cmd *cobra.Command) {
+	// With a cgroup the lock-delay is off by default: see bastion.LockDelay for what it gains and costs, and journal/locks.md.
+	cmd.Flags().Var(&job.delay, "lock-delay", "if this holder vanishes, keep others out for this much longer (at most 1m; for a command without a cgroup the default is the grace period)")
 	// --allow-setuid gains sudo and other set-uid programs inside the job; there is no gain in speed to measure. It is off
 	// because a process that has become another user cannot be signalled, and may run on without the lock. Turn it on only if
 	// the job needs such a program and 'sudo bastion lock' will not do. See journal/lock-descendants.md.
@@ -33,8 +80,11 @@ func (job *guardedCommand) addFlags(cmd *cobra.Command) {
 // findsDescendants is a variable so that a test on Linux can see what other systems do.
 var findsDescendants = guard.FindsDescendants
 
+// An acquirer gets a grant with the given lock-delay.
+type acquirer func(ctx context.Context, c *bastion.Client, delay time.Duration) (grant, error)
+
 // runHolding runs a command for as long as what acquire gets protects it.
-func (conn *connector) runHolding(path string, job guardedCommand, acquire func(context.Context, *bastion.Client) (grant, error)) error {
+func (conn *connector) runHolding(path string, job guardedCommand, acquire acquirer) error {
 	if !findsDescendants {
 		return &guard.StartError{Status: exitCannotRun, Reason: "the command was not run: only on Linux can all that it starts be stopped when the lock is in doubt"}
 	}
@@ -44,7 +94,11 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire func(
 	}
 	guard.UseSmallThreads()
 	signals := guard.CatchSignals()
-	c, lock, err := conn.awaitGrant(signals, acquire)
+	var delay time.Duration
+	c, lock, err := conn.awaitGrant(signals, func(ctx context.Context, c *bastion.Client) (grant, error) {
+		delay = job.lockDelay(c)
+		return acquire(ctx, c, delay) // mutant:L3-recordDelay
+	})
 	if exitStatus(err) == guard.SignalStatus(syscall.SIGINT) {
 		guard.DieOfInterrupt()
 	}
@@ -53,16 +107,14 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire func(
 	}
 
 	cell, _ := conn.addresses() // dial has checked them
-	// BASTION_CGROUP=off gains a job that stays in our cgroup, where it finds its limits, and saves one process; that gain was
-	// not measured. It is not the default because a job can escape from signals. Set it only for a program that looks for its
-	// limits in its own cgroup alone. See journal/bugs/job-escapes-from-signals.md.
 	result, err := guard.Run(c, guard.Command{
 		Argv:        job.argv,
 		Env:         append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+conn.certsDir, "BASTION_AS="+conn.as),
 		Guardian:    []string{self, guardianName},
 		Signals:     signals,
 		AllowSetuid: job.allowSetuid,
-		NoCgroup:    os.Getenv("BASTION_CGROUP") == "off",
+		NoCgroup:    cgroupIsOff(),
+		LockDelay:   delay, // mutant:L3-followDelay
 		Notify:      func(message string) { fmt.Fprintln(os.Stderr, "bastion:", message) },
 	})
 	if len(result.Survivors) > 0 {

@@ -4,8 +4,8 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion/internal/test/expect"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // fullPipe returns the name of a pipe that nobody reads, and that has no room.
@@ -32,15 +31,15 @@ func fullPipe(t *testing.T) string {
 // The first message says that the command has ended, a second after it has.
 func TestFullStderrDoesNotKeepTheJobStopped(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--grace=45s")
-	c.launcher = []string{"sh", "-c", `exec "$@" 2>"$0"`, fullPipe(t)}
+	c := startCell(t, "--grace=45s").withCgroup()
+	c.launcher = append(c.launcher, "sh", "-c", `exec "$@" 2>"$0"`, fullPipe(t))
 	holder, _, pid := c.startWorker(worker + " &")
 	c.launcher = nil
 	eventually(t, "the holder waits to write", func() bool { return waitsToWrite(holder.cmd.Process.Pid) })
 	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
-	awaitAll(t, stopped, pid)
+	awaitFrozen(t, true, pid)
 	kill(t, c.Processes[0].PID, syscall.SIGCONT)
-	awaitAll(t, running, pid)
+	awaitFrozen(t, false, pid)
 	holder.signal(syscall.SIGTERM)
 	holder.wantExit(143)
 }
@@ -78,62 +77,33 @@ func TestGuardianIgnoresSettingsThatFlagsOverrode(t *testing.T) {
 	c.bastion("--timeout=30s", "lock", "/l", "--", "true").wantExit(0)
 }
 
-// startBesideAScript runs a job from a script whose background subshell, when orphan is
-// called, starts a daemon and exits. That daemon is no part of the job, but the holder adopts it.
-// The daemon is run through prefix.
-func (c *cell) startBesideAScript(prefix string) (holder *process, guardian int, orphan func() (daemon int)) {
-	t := c.t
-	script := `exec 3<&0; (read line <&3; ` + prefix + `sh -c 'echo $$; exec sleep 300 >&- 2>&-' &) & exec "$@"`
-	c.launcher = []string{"sh", "-c", script, "sh"}
-	holder, guardian, _ = c.startWorker(worker)
-	c.launcher = nil
-	return holder, guardian, func() (daemon int) {
-		io.WriteString(holder.stdin, "\n")
-		eventually(t, "the daemon runs", func() bool { return strings.Count(holder.stdout.String(), "\n") == 3 })
-		fmt.Sscan(holder.stdout.String(), new(int), new(int), &daemon)
-		killAtTheEnd(t, daemon)
-		eventually(t, "the holder has adopted it", func() bool { return parentOf(t, daemon) == holder.cmd.Process.Pid })
-		return daemon
+// As under cron, or env -i.
+func TestCommandIsFoundAsFlockFindsIt(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	program := expect.That(exec.LookPath("bastion")).OK(t)
+	dir := t.TempDir()
+	expect.Is(t, os.WriteFile(dir+"/here", []byte("exit 7\n"), 0o700), nil)
+	expect.Is(t, os.WriteFile(dir+"/true", nil, 0o600), nil)
+	for _, tc := range []struct {
+		setting, command string
+		status           int
+	}{
+		{"NO_PATH=", "true", 0},
+		{"NO_PATH=", "here", 127},
+		{"PATH=", "here", 7},
+		{"PATH=" + dir + ":/bin:/usr/bin", "true", 0},
+		{"PATH=" + dir, "true", 126},
+	} {
+		start(t, "env", "-i", "-C", dir, tc.setting, program, "--cell", c.Cell, "lock", "/l", "--", tc.command).wantExit(tc.status)
 	}
 }
 
-func TestLostLockSparesAnAdoptedBystander(t *testing.T) {
+func TestCommandIsRefusedWithoutProcBeforeTheLockIsAskedFor(t *testing.T) {
 	t.Parallel()
-	needDropMarks(t)
-	c := startCell(t)
-	holder, _, orphan := c.startBesideAScript(dropMarks) // so that only the time of its adoption spares it
-	daemon := orphan()
-	kill(t, c.Processes[0].PID, syscall.SIGKILL)
-	holder.wantFailure(exitLockLost, "lock lost")
-	expect.Equal(t, livenessOf(daemon), running)
-}
-
-// adoptJustBeforeTheGuardianDies returns a daemon that the holder adopted while it was frozen, once the holder has exited.
-func adoptJustBeforeTheGuardianDies(t *testing.T, prefix string) (daemon int) {
-	holder, guardian, orphan := startCell(t, "--session-lease=1m").startBesideAScript(prefix)
-	holder.signal(syscall.SIGSTOP)
-	awaitAll(t, stopped, holder.cmd.Process.Pid)
-	daemon = orphan()
-	kill(t, guardian, syscall.SIGKILL)
-	awaitAll(t, dead, guardian)
-	holder.signal(syscall.SIGCONT)
-	holder.wantFailure(exitLockLost, "guardian")
-	return daemon
-}
-
-func TestBystanderAdoptedJustBeforeTheGuardianDiesIsSpared(t *testing.T) {
-	t.Parallel()
-	expect.Equal(t, livenessOf(adoptJustBeforeTheGuardianDies(t, "")), running)
-}
-
-func TestBystanderThatDropsItsMarkIsSpared(t *testing.T) {
-	t.Parallel()
-	needDropMarks(t)
-	daemon := adoptJustBeforeTheGuardianDies(t, dropMarks)
-	knownbug.Expect(t, func() error {
-		if state := livenessOf(daemon); state != running {
-			return fmt.Errorf("a process that was never part of the job is %s", state)
-		}
-		return nil
-	})
+	hideProc := []string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs empty /proc && exec "$@"`, "sh"}
+	if exec.Command(hideProc[0], append(hideProc[1:], "true")...).Run() != nil {
+		t.Skip("needs unshare, and permission to mount")
+	}
+	start(t, append(hideProc, "bastion", "lock", "/l", "--", "true")...).wantFailure(exitCannotRun, "/proc is not mounted")
 }

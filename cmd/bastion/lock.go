@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const forever = time.Duration(1<<63 - 1)
@@ -33,9 +32,11 @@ func (g *globals) lock() *cobra.Command {
 		Long: `Run a command while holding a lock, as flock(1) does, and exit with its status.
 
 PATH is created if need be. The command finds the lock's sequencer in BASTION_SEQUENCER.
-It and all its descendants are stopped while the lock is in doubt, and continued once it is
-safe. They are killed if the lock is lost (exit status 5) or if bastion dies. The lock is
-held until the last of them has ended.`,
+The lock is held until the command and all its descendants have ended. They are killed if the
+lock is lost (exit status 5) or if bastion dies.
+
+With a cgroup, which takes root or a delegated one, they are frozen while the lock is in doubt.
+Without one they run on under the lock-delay, and are killed before that can end.`,
 		Example: `  bastion lock /jobs/backup -- ./backup.sh
   bastion lock -n /jobs/hourly -- ./hourly.sh         # exit 1 if another machine is at it
   bastion lock --lock-delay 10s /db/primary -- ./db    # for a resource that checks no sequencers`,
@@ -45,25 +46,24 @@ held until the last of them has ended.`,
 			}
 			return name.Check(args[0])
 		},
+		PersistentPreRunE: g.resolveForJob,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if want.delay > pb.MaxLockDelay {
-				return fmt.Errorf("--lock-delay may be at most %v", pb.MaxLockDelay)
-			}
 			want.path, job.argv = args[0], args[1:]
 			if nonblock {
 				want.wait = 0
 			} else if !cmd.Flags().Changed("wait") {
 				want.wait = forever
 			}
-			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return g.conn.acquire(ctx, c, want) })
+			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client, delay time.Duration) (grant, error) {
+				want.delay = delay
+				return g.conn.acquire(ctx, c, want)
+			})
 		},
 	}
 	flags := cmd.Flags()
 	flags.BoolVarP(&want.shared, "shared", "s", false, "share the lock with other -s holders")
 	flags.BoolVarP(&nonblock, "nonblock", "n", false, "exit 1 at once if the lock is busy")
 	flags.VarP((*duration)(&want.wait), "wait", "w", "exit 1 if the lock is still busy after this long")
-	// The lock-delay is off by default: see bastion.LockDelay for what it gains and costs, and journal/locks.md.
-	flags.Var((*duration)(&want.delay), "lock-delay", "if this holder vanishes, keep others out for this much longer (at most 1m)")
 	job.addFlags(cmd)
 	return cmd
 }

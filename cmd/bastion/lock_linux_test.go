@@ -47,6 +47,13 @@ func (c *cell) startWitness(pids []int, flags ...string) *process {
 	return p
 }
 
+func wantSeenDead(witness *process) {
+	witness.t.Helper()
+	if states := witness.wantExit(0); strings.Trim(states, "ZX\n") != "" {
+		witness.t.Fatalf("the next holder saw processes in states %q, want them dead", states)
+	}
+}
+
 func (c *cell) awaitWaiters(n int) {
 	c.t.Helper()
 	eventually(c.t, fmt.Sprintf("%d wait for the lock", n), func() bool { return query[statResult](c, "stat", "/l").LockWaiters == n })
@@ -72,11 +79,8 @@ func TestLockSurvivesJeopardyWithNobodyReadingItsMessages(t *testing.T) {
 	c := startCell(t, "--grace=45s")
 	holder := start(t, "sh", "-c", `exec 3>&1; { bastion --cell $0 lock /l -- sh -c 'echo $$; read line' 2>&1 >&3; echo status $? >&3; } | true`, c.Cell)
 	holder.stdout.await(t, "\n")
-	var pid int
-	fmt.Sscan(holder.stdout.String(), &pid)
 	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
-	awaitAll(t, stopped, pid)
-	time.Sleep(2 * time.Second) // the job is stopped about a second before jeopardy is announced
+	time.Sleep(4 * time.Second) // the lease is 3 s
 	kill(t, c.Processes[0].PID, syscall.SIGCONT)
 	io.WriteString(holder.stdin, "\n")
 	if out := holder.wantExit(0); !strings.HasSuffix(out, "status 0\n") {
@@ -90,9 +94,7 @@ func TestLockStopsTheCommandOfAFrozenHolder(t *testing.T) {
 	j := c.startJob()
 	witness := c.startWitness(j.group, "--timeout=2s") // which does not bound the wait
 	kill(t, -j.cmd.Process.Pid, syscall.SIGSTOP)
-	if states := witness.wantExit(0); states != "T\nT\n" {
-		t.Fatalf("the next holder saw processes in states %q, want both stopped", states)
-	}
+	wantSeenDead(witness)
 
 	io.WriteString(j.stdin, "\n") // if it ever runs again, it exits 9
 	j.signal(syscall.SIGCONT)
@@ -102,17 +104,14 @@ func TestLockStopsTheCommandOfAFrozenHolder(t *testing.T) {
 
 func TestLockPausesInJeopardy(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--grace=45s")
+	c := startCell(t, "--grace=45s").withCgroup()
 	j := c.startJob()
 	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
 	j.stderr.await(t, "jeopardy")
-	awaitAll(t, stopped, j.group...)
-
-	kill(t, -j.group[0], syscall.SIGCONT) // nobody else may continue it
-	awaitAll(t, stopped, j.group...)
+	awaitFrozen(t, true, j.group...)
 
 	kill(t, c.Processes[0].PID, syscall.SIGCONT)
-	awaitAll(t, running, j.group...)
+	awaitFrozen(t, false, j.group...)
 	c.bastion("lock", "-n", "/l", "--", "true").wantExit(1)
 	j.finish()
 }
@@ -123,8 +122,12 @@ func TestLockCanBeEndedInJeopardy(t *testing.T) {
 	j := c.startJob()
 	kill(t, c.Processes[0].PID, syscall.SIGKILL)
 	j.stderr.await(t, "jeopardy")
+	want := 143
+	if cgroupOf(j.group[0]) != cgroupOf(j.guardian) {
+		want = 137 // a frozen job cannot act on a signal, so it is killed
+	}
 	j.signal(syscall.SIGTERM)
-	j.wantExit(137)
+	j.wantExit(want)
 	awaitAll(t, dead, j.group...)
 }
 
@@ -137,7 +140,6 @@ func TestLockIsLostAfterTheGracePeriod(t *testing.T) {
 			j := c.startJob()
 			kill(t, j.guardian, guardian)
 			kill(t, c.Processes[0].PID, syscall.SIGKILL)
-			awaitAll(t, stopped, j.group...)
 			j.wantFailure(5, "lock lost")
 			awaitAll(t, dead, j.group...)
 		})

@@ -37,13 +37,6 @@ func awaitAll(t *testing.T, want liveness, pids ...int) {
 	}
 }
 
-// contextSwitches returns how often a process has left a processor. A stopped process that is
-// continued must run in order to stop again, so the count rises however short the moment was.
-func contextSwitches(t *testing.T, pid int) int {
-	t.Helper()
-	return statusNumber(t, pid, "voluntary_ctxt_switches") + statusNumber(t, pid, "nonvoluntary_ctxt_switches")
-}
-
 func parentOf(t *testing.T, pid int) int {
 	t.Helper()
 	return statusNumber(t, pid, "PPid")

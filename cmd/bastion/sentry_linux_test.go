@@ -89,9 +89,6 @@ func (c *cell) killBothAtOnce(holder *process, guardian int) {
 func TestJobCannotEscapeWithoutACgroup(t *testing.T) {
 	t.Parallel()
 	for name, escape := range hardEscapes {
-		if name == continuedEscape {
-			continue // see TestContinuedJobDoesNotRunWithoutACgroup
-		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCell(t)
@@ -216,29 +213,6 @@ func TestCgroupIsKilledAndRemovedWithoutAShell(t *testing.T) {
 	eventually(t, "the cgroup is removed", func() bool { return !exists(dir) })
 }
 
-// The outer lock finds the orphan by its mark, and not below the inner guardian.
-func TestNestedJobsOrphanIsNotWokenWhileItsOwnLockIsInDoubt(t *testing.T) {
-	t.Parallel()
-	outer, inner := startCell(t, "--grace=5m"), startCell(t, "--grace=5m")
-	const orphan = `setsid -f sh -c 'read self rest </proc/self/stat; echo $self; exec sleep 300'`
-	holder, _, pid := outer.startWorker(fmt.Sprintf(`bastion --cell %s lock /l -- %s %s`, inner.Cell, enterPIDNamespace(t), orphan))
-	kill(t, inner.Processes[0].PID, syscall.SIGSTOP)
-	holder.stderr.await(t, "jeopardy")
-	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
-	eventually(t, "both are in jeopardy", func() bool { return strings.Count(holder.stderr.String(), "jeopardy") == 2 })
-	awaitAll(t, stopped, pid)
-	before := contextSwitches(t, pid)
-
-	kill(t, outer.Processes[0].PID, syscall.SIGCONT)
-	holder.stderr.await(t, "safe again")
-	outer.bastion("lock", "-w", "1s", "/l", "--", "true").wantExit(exitNo) // which gives the outer guardian time to continue its job
-	if after := contextSwitches(t, pid); after != before {
-		t.Fatalf("the orphan was continued without its lock: it had left a processor %d times, and then %d", before, after)
-	}
-	kill(t, inner.Processes[0].PID, syscall.SIGCONT)
-	awaitAll(t, running, pid)
-}
-
 func needAnotherUser(t *testing.T) {
 	if exec.Command("setpriv", "--reuid=65534", "true").Run() != nil {
 		t.Skip("needs setpriv and root")
@@ -267,7 +241,7 @@ func TestAnotherUsersOrphanDoesNotRunWithoutTheLock(t *testing.T) {
 		holder, pid := startOrphan(c)
 		witness := c.startWitness([]int{pid, pid})
 		holder.signal(syscall.SIGSTOP)
-		expect.Equal(t, witness.wantExit(0), "T\nT\n")
+		wantSeenDead(witness)
 	})
 }
 
@@ -319,19 +293,15 @@ func TestSentryKillsAFrozenHoldersJobThatDropsItsMark(t *testing.T) {
 	c.wantNoWrites(log)
 }
 
-// Two locks' jobs run side by side, and the script that became the first one's holder has left a child.
-func TestSentrySparesWhatIsNotItsJob(t *testing.T) {
+func TestSentrySparesAnotherLocksJob(t *testing.T) {
 	t.Parallel()
-	needDropMarks(t)
 	other := startCell(t, "--session-lease=1m").startJob()
 	c := startCell(t, "--session-lease=1m")
-	holder, guardian, orphan := c.startBesideAScript(dropMarks)
+	holder, guardian, _ := c.startWorker(worker)
 	sentry := sentryOf(t, holder.cmd.Process.Pid)
-	daemon := orphan()
 	c.freezeBoth(holder, guardian)
 	kill(t, guardian, syscall.SIGKILL)
 	awaitAll(t, dead, sentry)
-	expect.Equal(t, livenessOf(daemon), running)
 	other.finish()
 }
 
@@ -345,8 +315,8 @@ func TestSentryKillsADaemonThatItCannotSee(t *testing.T) {
 	awaitAll(t, dead, pid)
 }
 
-// The holder's death orphans the job's stopped process group, and the kernel then continues it. That races
-// with the sentry, which the test stops to draw the moment out.
+// The death of holder and guardian orphans the job's process group, and the kernel would continue
+// one that was only stopped. That races with the sentry, which the test stops to draw the moment out.
 func TestKernelDoesNotWakeAStoppedJobWithoutACgroup(t *testing.T) {
 	t.Parallel()
 	needPIDNamespace(t)
@@ -357,12 +327,13 @@ func TestKernelDoesNotWakeAStoppedJobWithoutACgroup(t *testing.T) {
 	stopSentry(t, holder)
 	holder.signal(syscall.SIGSTOP)
 	c.bastion("lock", "/l", "--", "true").wantExit(0)
-	awaitAll(t, stopped, pid)
 	io.WriteString(holder.stdin, "\n")
-	kill(t, guardian, syscall.SIGKILL)
-	eventually(t, "the holder has adopted the job", func() bool { return parentOf(t, pid) == holder.cmd.Process.Pid })
+	kill(t, guardian, syscall.SIGKILL) // the frozen holder has not reaped it
+	eventually(t, "the holder has adopted what is left of the job", func() bool {
+		return livenessOf(pid) == dead || slices.Contains(childrenOf(holder.cmd.Process.Pid), pid)
+	})
 	holder.signal(syscall.SIGKILL)
-	c.wantEscape(log)
+	c.wantNoWrites(log)
 }
 
 func TestJobThatDropsItsMarkCannotEscapeWithoutACgroup(t *testing.T) {

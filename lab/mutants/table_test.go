@@ -62,8 +62,6 @@ var table = []mutant{
 		never("L3-walkDescendants")},
 	{"L3", "a frozen guardian has no watchdog", command("TestKernelKillsEveryDescendantIfHolderAndGuardianAreFrozen"),
 		skip("L3-enforce")},
-	{"L3", "a job may be continued without end while its lock is in doubt", command("TestLockKillsAJobThatKeepsBeingContinued"),
-		skip("L3-keepStopped")},
 	{"L3", "a job outlives the death of its holder", command("TestLockCommandDiesWithItsWatchers"),
 		edit("L3-watch", "g.job.kill()\n\t\t\t\treturn", "g.tripwires.keepOnly(nil)\n\t\t\t\treturn")},
 	{"L3", "the guardian's death kills no process group", command("TestKernelKillsEveryDescendantIfHolderAndGuardianAreFrozen"),
@@ -72,8 +70,6 @@ var table = []mutant{
 		skip("L3-arm")},
 	{"L3", "a job has no mark", command("TestJobCannotEscapeWithoutACgroup"),
 		skip("L3-launch")},
-	{"L3", "an outer lock continues the job of an inner one", command("TestNestedJobIsNotWokenWhileItsOwnLockIsInDoubt"),
-		edit("L3-resume", "pids = append(pids, p.pid)\n\t\treturn p.name != guardianName", "pids = append(pids, p.pid)\n\t\treturn true")},
 	{"L3", "a client allows no grace period", script("failover_grace"),
 		edit("L3-extend", "r.Leases.Session+r.Leases.Grace", "r.Leases.Session")},
 

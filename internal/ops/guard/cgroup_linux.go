@@ -1,6 +1,6 @@
 package guard
 
-// Signals reach one process at a time. A job can outrun them, or undo them with SIGCONT, and we cannot send
+// Signals reach one process at a time. A job can outrun them, anybody can undo a SIGSTOP, and we cannot send
 // them to a process that we cannot find. A cgroup (version 2) has none of those faults, so the job gets one
 // wherever we are permitted to make it. It is a child of our own, and so under all the same limits.
 
@@ -13,12 +13,14 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // newCgroup returns noCgroup if we may not make one, or if the kernel cannot kill it, which needs Linux 5.14.
 func newCgroup() cgroup {
 	own := ownCgroup()
-	if own == noCgroup {
+	if own == noCgroup || unix.Access(own.path("cgroup.procs"), unix.W_OK) != nil { // or the job could not be moved out of it
 		return noCgroup
 	}
 	dir, err := os.MkdirTemp(string(own), "bastion-lock-")

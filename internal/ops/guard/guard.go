@@ -11,17 +11,17 @@
 // below it, so that it can find and signal them all (see tree). Where we may make
 // a cgroup the job is also put in one, which is frozen and killed as a whole.
 //
-// The holder never says "run" or "stop". After each renewal it says when the
-// lease ends, on a clock that all processes of the machine share. A directive that
-// is late, or never comes, therefore errs on the safe side:
+// The holder never says "run" or "stop". After each renewal it says until when the lock cannot move, on a clock that
+// all processes of the machine share. A directive that is late, or never comes, therefore errs on the safe side:
 //
-//   - In jeopardy, or if the holder is frozen, the guardian stops the job shortly
-//     before the lease ends. It continues the job when it is told of a renewal.
-//   - If the job does not stay stopped, or /proc hides a part of it, the guardian kills it.
+//   - With a cgroup, the guardian freezes the job shortly before the lease ends, and thaws
+//     it when it is told of a renewal. If a part of the job has left the cgroup, it kills the job.
+//   - Without one the job is never paused, since anybody can undo a SIGSTOP. It runs on through the
+//     lock-delay of its grant, and the guardian kills it shortly before that could end (see Command.LockDelay).
 //   - If the holder dies, the link closes and the guardian kills the job.
 //   - If the lock is lost or the guardian dies, the holder, which is a subreaper
 //     too, kills the job.
-//   - If the job has not been stopped when the lease ends, because the guardian
+//   - If the job has not been frozen or killed in time, because the guardian
 //     is frozen or too slow, the kernel kills the guardian (see watchdog).
 //   - When the guardian dies, the kernel kills the job's process groups, so that
 //     the holder need not be alive or awake (see tripwires). A third process, the sentry,
@@ -77,6 +77,10 @@ type StartError struct {
 
 func (e *StartError) Error() string { return e.Reason }
 
+func cannotStop(cause error) error {
+	return &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", cause)}
+}
+
 // A Session is the part of a [bastion.Client] that says whether its locks are safe.
 type Session interface {
 	Lease() (state bastion.State, left time.Duration, changed <-chan struct{})
@@ -95,8 +99,11 @@ type Command struct {
 	// AllowSetuid lets the job gain privileges from set-uid programs, with which
 	// it may become a user whose processes we are not permitted to stop.
 	AllowSetuid bool
-	// NoCgroup leaves the job in our own cgroup, and so to signals alone.
+	// NoCgroup leaves the job in our own cgroup, where it cannot be frozen.
 	NoCgroup bool
+	// LockDelay is the one that the cell recorded with the grant. The cell gives the lock to nobody else until
+	// that long after the lease has ended, unless the holder lets it go. So a job that cannot be frozen may run until then.
+	LockDelay time.Duration
 	// Notify is given messages for the user, such as that the lock is in jeopardy. It may block.
 	Notify func(message string)
 }
@@ -113,8 +120,15 @@ type Result struct {
 	missedSIGINT bool // ^C was typed while the job, and not our own process group, had the terminal
 }
 
+// CanFreeze reports whether a job is likely to get a cgroup. Safety does not rest on the answer: Run goes by what the job gets.
+func CanFreeze() bool {
+	c := newCgroup()
+	c.remove()
+	return c != noCgroup
+}
+
 // Run runs the command under the client's lease, and returns when the whole job has
-// ended, so that the caller may release the lock. A process may call it once.
+// ended, so that the caller may release the lock. A process may call it once, after [Delegate] has not delegated.
 func Run(client Session, cmd Command) (Result, error) {
 	reserveThreads(holderThreads)
 	c := noCgroup
@@ -131,7 +145,7 @@ func Run(client Session, cmd Command) (Result, error) {
 	defer c.remove()
 	below, err := adoptOrphans()
 	if err != nil {
-		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", err)}
+		return Result{}, cannotStop(err)
 	}
 	link, guardian, err := startGuardian(cmd, sentry.forGuardian)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +13,7 @@ import (
 
 const (
 	// recheck is how often the guardian looks at the job. Go's timers do not count
-	// time that the machine spends suspended, and anybody may continue a stopped process.
+	// time that the machine spends suspended.
 	recheck = 50 * time.Millisecond
 	// launchTimeout is how long a request to end waits for the command's exec, which may hang.
 	launchTimeout = time.Second
@@ -88,11 +87,11 @@ type guardian struct {
 	tripwires tripwires
 
 	lease     lease
-	paused    bool          // the job may have been stopped, and is owed a SIGCONT
-	pause     pauseRecord   // what has happened since then
-	resumedAt time.Duration // when the job was last continued; zero if the terminal has stopped it since
-	killedFor string        // why we killed a job that we could not keep stopped
+	frozen    bool   // the job's cgroup may have been frozen, by us or the holder
+	killedFor string // why we killed the job
 
+	launchOrder  *directive       // nil until the holder has sent it
+	running      bool             // it has been passed on, so the launcher may have become the command
 	launched     <-chan *outcome  // yields when the launcher has become the command or failed; nil afterwards
 	heldSignals  []syscall.Signal // wait for that, since the launcher's runtime would swallow some
 	launchExpiry <-chan time.Time
@@ -132,10 +131,6 @@ func (g *guardian) start(self, argv []string) error {
 func (g *guardian) watch() {
 	directives := receive[directive](g.holder)
 	command, childless := reap(g.group)
-	continued := make(chan os.Signal, 1)
-	signal.Notify(continued, syscall.SIGCONT)
-	var stopNoticed <-chan time.Time
-	g.handle(<-directives) // the first is a lease, without which we would stop the launcher
 	g.report(report{Started: g.group})
 	for childless != nil || g.jobLingers() {
 		select {
@@ -146,17 +141,13 @@ func (g *guardian) watch() {
 				return
 			}
 			g.catchUp(o, directives)
-		case <-continued:
-			g.paused = true // an enclosing guardian has left it to us to continue our job
 		case failed := <-g.launched:
 			g.launchEnded(failed)
 		case <-g.launchExpiry:
 			g.outcome = killedBy(g.endRequest)
 			g.job.kill()
 		case status := <-command:
-			stopNoticed = g.commandChanged(status)
-		case <-stopNoticed:
-			g.reportSIGSTOP()
+			g.commandChanged(status)
 		case <-childless:
 			childless = nil
 		}
@@ -172,15 +163,12 @@ func (g *guardian) jobLingers() bool {
 	return lingers
 }
 
-// catchUp handles o, and any leases that wait behind it, without enforcing each. To stop a job may take longer
+// catchUp handles o, and any leases that wait behind it, without enforcing each. To freeze a job may take longer
 // than the time between renewals, and a guardian that had fallen behind would then see only expired leases for ever.
 func (g *guardian) catchUp(o directive, waiting <-chan directive) {
 	for o.Lease != nil && len(waiting) > 0 {
 		g.handle(o)
 		o = <-waiting
-		if o.Lease == nil {
-			g.enforce() // or the command might be launched with no lease
-		}
 	}
 	g.handle(o)
 }
@@ -189,15 +177,17 @@ func (g *guardian) handle(o directive) {
 	switch {
 	case o.Lease != nil:
 		g.lease = *o.Lease
-		g.paused = g.paused || g.lease == lease{} // in jeopardy the holder stops the job itself
+		g.frozen = g.frozen || g.lease == lease{} // in jeopardy the holder freezes the job itself
 	case o.Launch:
 		g.cgroup = o.Cgroup
 		g.job.setCgroup(o.Cgroup)
 		g.job.setMark(o.Mark)
 		go g.tripwires.follow(g.job)
-		_ = g.launcher.send(o) // its death shows when it is reaped
+		g.launchOrder = &o
 	case o.Signal == syscall.SIGCONT:
-		g.paused = true // enforce continues the job, if it may run
+		if g.outcome == nil {
+			g.group.signal(o.Signal) // as a shell's fg does; it thaws no cgroup
+		}
 	case o.Signal != 0:
 		g.forwardSignal(o.Signal)
 	}
@@ -248,26 +238,12 @@ func (g *guardian) launchEnded(failed *outcome) {
 	}
 }
 
-// commandChanged acts on a stop or the end of the command. After a SIGSTOP it
-// returns a timer, since only time tells whether a guardian sent it.
-func (g *guardian) commandChanged(status syscall.WaitStatus) <-chan time.Time {
-	switch {
-	case !status.Stopped():
-		g.commandEnded(status)
-	case status.StopSignal() == syscall.SIGSTOP:
-		return time.After(2 * recheck)
-	default:
-		g.resumedAt = 0
+// commandChanged acts on a stop or the end of the command.
+func (g *guardian) commandChanged(status syscall.WaitStatus) {
+	if status.Stopped() {
 		g.report(report{Stopped: status.StopSignal()})
-	}
-	return nil
-}
-
-// reportSIGSTOP reports a command that stopped itself, as some editors do on ^Z.
-// If our holder is stopped as well, it was an enclosing guardian's doing.
-func (g *guardian) reportSIGSTOP() {
-	if !g.paused && isStopped(int(g.group)) && !isStopped(os.Getppid()) {
-		g.report(report{Stopped: syscall.SIGSTOP})
+	} else {
+		g.commandEnded(status)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 // leftoverNoticeDelay is how long the job may outlast its command before the user is told why we have not exited.
@@ -25,6 +26,9 @@ type holder struct {
 	mark     mark   // for the job
 	state    bastion.State
 	notices  notices
+
+	runsOn bool          // the job has been launched without a cgroup, and so runs through jeopardy
+	killAt time.Duration // when such a job must be dead; otherwise zero
 
 	// mayLaunch is sentry.ready while the launcher waits, and otherwise nil. The wait has no
 	// time limit, since a busy machine is no reason to refuse a job. A signal or the loss of the lock ends it.
@@ -45,13 +49,14 @@ func (h *holder) supervise() (Result, error) {
 	reports := receive[report](h.link)
 	changed := h.sendLease()
 	for {
-		h.job.noteOutsiders()
 		select {
 		case <-changed:
 			changed = h.sendLease()
+		case <-h.overdue():
+			h.abort() // the guardian should have killed the job, but may be in a state that not even SIGKILL ends
 		case sig := <-h.cmd.Signals:
 			h.forward(sig.(syscall.Signal))
-		case ready := <-h.mayLaunch:
+		case ready := <-h.whenSafe(h.mayLaunch):
 			if !ready {
 				h.abort()
 				return Result{}, &StartError{statusCannotRun, "the command was not run, since the sentry process failed to start; 'ulimit -u' or pids.max may be too low"}
@@ -72,6 +77,22 @@ func (h *holder) supervise() (Result, error) {
 	}
 }
 
+// overdue yields when a job that cannot be frozen has run for as long as it may.
+func (h *holder) overdue() <-chan time.Time {
+	if h.killAt == 0 {
+		return nil
+	}
+	return time.After(h.killAt - now())
+}
+
+// whenSafe keeps a job from starting in jeopardy.
+func (h *holder) whenSafe(ready <-chan bool) <-chan bool {
+	if h.state != bastion.Safe {
+		return nil
+	}
+	return ready
+}
+
 func (h *holder) handle(r report) {
 	switch {
 	case r.Started != 0:
@@ -80,6 +101,7 @@ func (h *holder) handle(r report) {
 	case r.Stopped != 0:
 		h.followStop(r.Stopped)
 	case r.Unstoppable != nil:
+		h.killAt = 0
 		h.notices.post(fmt.Sprintf("cannot stop %s of another user: the job is running while the lock is in doubt", describe(r.Unstoppable)))
 	case r.Evicted != nil:
 		h.notices.post(fmt.Sprintf("killed %s of another user, left behind in another PID namespace; only a cgroup lets the lock wait for that", describe(r.Evicted)))
@@ -96,10 +118,15 @@ func (h *holder) launch(g group) {
 		joined = noCgroup
 	}
 	h.job.setCgroup(joined)
+	h.runsOn = joined == noCgroup
+	h.sendLease()
 	h.mark.put(int(g)) // mutant:L3-launch
 	h.job.setMark(h.mark)
 	if h.tty != noTerminal {
 		h.listener = listenForInterrupt(g)
+	}
+	if h.listener != nil {
+		h.job.spare(h.listener.cmd.Process.Pid)
 	}
 	if interactive(ownGroup()) {
 		h.tty.lend(g)
@@ -134,12 +161,11 @@ func (h *holder) sendLease() <-chan struct{} {
 		// The job gets the terminal back before it runs: a shell that finds itself without one exits.
 		h.tty.lend(h.borrowed)
 		h.borrowed = 0
-		h.send(directive{Lease: newLease(asked, left)})
+		h.renew(asked, left)
 		if previous != state {
 			h.notices.post("the lock is safe again; the command continues")
 		}
 	case bastion.Jeopardy:
-		h.send(directive{Lease: &lease{}})
 		if previous != state {
 			h.enterJeopardy()
 		}
@@ -150,19 +176,37 @@ func (h *holder) sendLease() <-chan struct{} {
 	return changed
 }
 
-func (h *holder) enterJeopardy() {
-	refused := h.job.stop(stopPasses).refused // the guardian should have, but may be in a state that not even SIGKILL ends
-	h.borrowed = h.reclaimTerminal()          // or ^C would go to processes that cannot act on it
-	if len(refused) > 0 {
-		h.notices.post("the lock is in jeopardy")
-	} else {
-		h.notices.post("the lock is in jeopardy; the command is stopped until the cell answers")
+func (h *holder) renew(asked, left time.Duration) {
+	l := newLease(asked, left)
+	if h.runsOn {
+		l = newLease(asked, left+clock.LessDrift(h.cmd.LockDelay))
+		h.killAt = l.End
 	}
+	h.send(directive{Lease: l})
+}
+
+func (h *holder) enterJeopardy() {
+	if h.runsOn {
+		if left := h.killAt - now(); left > 0 {
+			h.notices.post(fmt.Sprintf("the lock is in jeopardy; the command will be killed within %v unless the cell answers", left.Round(100*time.Millisecond)))
+		}
+		return
+	}
+	h.send(directive{Lease: &lease{}})
+	// The guardian should have frozen the job, but may be in a state that not even SIGKILL ends.
+	if _, escaped := h.job.freeze(); escaped != 0 {
+		h.notices.post(escapeReason(escaped))
+		h.abort()
+		return
+	}
+	h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
+	h.notices.post("the lock is in jeopardy; the command is stopped until the cell answers")
 }
 
 func (h *holder) forward(sig syscall.Signal) {
 	h.gotSIGINT = h.gotSIGINT || sig == syscall.SIGINT
-	if h.state == bastion.Jeopardy && (sig == syscall.SIGINT || sig == syscall.SIGTERM) {
+	frozen := h.state == bastion.Jeopardy && !h.runsOn
+	if frozen && (sig == syscall.SIGINT || sig == syscall.SIGTERM) {
 		// The command may not run its handler now, and the user will not wait.
 		h.abortedBy = sig
 		h.abort()
@@ -182,7 +226,7 @@ func (h *holder) send(o directive) {
 // death closes the link, and that leads to killJob unless the job had already ended.
 func (h *holder) abort() {
 	h.mayLaunch = nil
-	h.job.noteOutsiders()
+	h.killAt = 0
 	_ = h.guardian.Kill() // first, or it would report the job's death as the command's own
 	h.job.kill()
 }

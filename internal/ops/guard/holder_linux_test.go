@@ -63,7 +63,7 @@ func startHeldSentry(t *testing.T, prefix ...string) (holder, sentry *os.Process
 		children := parent.children()
 		if i := slices.IndexFunc(children, func(pid int) bool {
 			p := readProcess(pid)
-			return p.stopped() && strings.HasPrefix(p.file("cmdline"), sentryName)
+			return p.state == 'T' && strings.HasPrefix(p.file("cmdline"), sentryName)
 		}); i >= 0 {
 			sentry, _ = os.FindProcess(children[i])
 		}

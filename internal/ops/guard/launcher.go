@@ -1,11 +1,13 @@
 package guard
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 )
 
@@ -14,6 +16,9 @@ const (
 	statusCannotRun = 126
 	statusNotFound  = 127
 )
+
+// defaultPath is where the C library looks for a command if PATH is unset.
+const defaultPath = "/bin:/usr/bin"
 
 // launchArg, before the guardian's usual arguments, makes the process a launcher.
 const launchArg = "launch"
@@ -29,17 +34,43 @@ func launch(guardian *link, argv []string) {
 }
 
 func execCommand(argv []string, allowSetuid bool) error {
-	path, err := exec.LookPath(argv[0])
-	if err != nil && !errors.Is(err, exec.ErrDot) { // the user's PATH asks for it, and a shell would obey
-		return err
-	}
 	if !allowSetuid {
 		runtime.LockOSThread() // the restriction is on a thread, which must be the one that calls exec
 		if err := forbidSetuid(); err != nil {
 			return err
 		}
 	}
-	err = syscall.Exec(path, argv, os.Environ())
+	if strings.Contains(argv[0], "/") {
+		return execFile(argv[0], argv)
+	}
+	return execFromPath(argv)
+}
+
+// execFromPath searches as execvp(3) does, and so flock(1). Go's LookPath finds
+// nothing if PATH is unset or empty, and does not tell of a file that may not be run.
+func execFromPath(argv []string) error {
+	dirs, set := os.LookupEnv("PATH")
+	if !set {
+		dirs = defaultPath
+	}
+	var result error = &exec.Error{Name: argv[0], Err: exec.ErrNotFound}
+	if argv[0] == "" {
+		return result
+	}
+	for dir := range strings.SplitSeq(dirs, ":") {
+		path := cmp.Or(dir, ".") + "/" + argv[0]
+		if _, err := os.Stat(path); err != nil {
+			continue
+		}
+		if result = execFile(path, argv); !errors.Is(result, fs.ErrPermission) && !errors.Is(result, fs.ErrNotExist) {
+			break
+		}
+	}
+	return result
+}
+
+func execFile(path string, argv []string) error {
+	err := syscall.Exec(path, argv, os.Environ())
 	if errors.Is(err, syscall.ENOEXEC) { // as execvp(3) does, take it for a script that has no #! line
 		_ = syscall.Exec("/bin/sh", append([]string{"/bin/sh", "--", path}, argv[1:]...), os.Environ())
 	}

@@ -8,14 +8,11 @@ const maxSlewPercent = 10
 
 // A lease says how long the job may run, in readings of now. The zero lease has always run out.
 type lease struct {
-	StopAt time.Duration // the guardian begins to stop the job
-	End    time.Duration // the job must be stopped or dead
+	StopAt time.Duration // the guardian begins to freeze or kill the job
+	End    time.Duration // the job must be frozen or dead
 }
 
-// newLease returns the deadlines for a session that was sure to last for left, when now was asked or later.
-//
-// The allowance for slewing is not taken out of the margin: a job that is stopped
-// early only waits for the next renewal, but one that is stopped late is killed.
+// newLease returns the deadlines for a lock that was sure not to move for left, when now was asked or later.
 func newLease(asked, left time.Duration) *lease {
 	end := asked + left*(100-maxSlewPercent)/100
 	return &lease{StopAt: end - margin(left), End: end}

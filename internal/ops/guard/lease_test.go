@@ -37,7 +37,7 @@ func TestGuardianThatHasFallenBehindGoesToTheLatestLease(t *testing.T) {
 	if g.lease != *latest {
 		t.Errorf("the guardian is about to enforce %+v, although it has been sent %+v", g.lease, *latest)
 	}
-	if !g.paused {
-		t.Error("the holder stopped the job in the jeopardy that was passed over, and nobody will continue it")
+	if !g.frozen {
+		t.Error("the holder froze the job in the jeopardy that was passed over, and nobody will thaw it")
 	}
 }

@@ -24,7 +24,7 @@ type directive struct {
 type report struct {
 	Started      group          // the launcher waits, in this group
 	Stopped      syscall.Signal // the terminal, or somebody else, stopped the command
-	Unstoppable  []int          // these processes should be stopped, and are not
+	Unstoppable  []int          // these processes should be dead, and we may not kill them
 	Evicted      []int          // these had the job's mark, and were killed because we may not wait for them
 	CommandEnded bool           // its descendants may not have
 	Outcome      *outcome       // the whole job has ended; this is the last report

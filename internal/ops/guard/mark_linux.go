@@ -20,14 +20,10 @@ import (
 // markLimits has room for the marks of three nested locks. Linux enforces only the second, for real-time threads.
 var markLimits = []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RTTIME, unix.RLIMIT_RSS}
 
-// A mark's highest bit tells its kind. None is as high as 2^63, since some programs take a limit for a signed number.
-const (
-	jobMarkBit      = 1 << 62
-	outsiderMarkBit = 1 << 61
-)
+// jobMarkBit is the highest bit of every mark. It is not 2^63, since some programs take a limit for a signed number.
+const jobMarkBit = 1 << 62
 
-func newJobMark() mark      { return mark(jobMarkBit | rand.Uint64N(jobMarkBit)) }
-func newOutsiderMark() mark { return mark(outsiderMarkBit | rand.Uint64N(outsiderMarkBit)) }
+func newJobMark() mark { return mark(jobMarkBit | rand.Uint64N(jobMarkBit)) }
 
 // put marks a process, and so its future descendants, if we are permitted to and it has a limit to spare.
 func (m mark) put(pid int) {
@@ -41,14 +37,6 @@ func (m mark) put(pid int) {
 			_ = unix.Prlimit(pid, resource, &limit, nil)
 			return
 		}
-	}
-}
-
-// putOnFamily marks a process and its present descendants. Parents come first, so that no new child is missed.
-func (m mark) putOnFamily(pid int) {
-	m.put(pid)
-	for _, child := range readProcess(pid).children() {
-		m.putOnFamily(child)
 	}
 }
 

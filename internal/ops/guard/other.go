@@ -24,19 +24,19 @@ type tree struct{ group group }
 // ownProgram is empty because the running program has no name apart from its file's.
 const ownProgram = ""
 
+func checkProc() error                    { return nil }
+func mayHaveBystanders() bool             { return false }
+func dieWithParent() *syscall.SysProcAttr { return nil }
+
 func adoptOrphans() (*tree, error)      { return &tree{}, nil }
 func (t *tree) setCgroup(cgroup)        {}
 func (t *tree) setMark(mark)            {}
 func (t *tree) setGuardian(int)         {}
-func (t *tree) noteOutsiders()          {}
+func (t *tree) spare(int)               {}
+func (t *tree) freeze() (bool, int)     { return false, 0 }
 func (t *tree) thaw() bool              { return true }
 func (t *tree) groups() map[group][]int { return map[group][]int{t.group: {}} }
 func (t *tree) kill() []int             { return t.refusals(syscall.SIGKILL) }
-func (t *tree) resumeParents()          {}
-
-func (t *tree) stop(int) stopResult {
-	return stopResult{stopped: true, refused: t.refusals(syscall.SIGSTOP)}
-}
 
 func (t *tree) signal(sig syscall.Signal, except group) {
 	if t.group != except {
@@ -55,11 +55,6 @@ func (t *tree) refusals(sig syscall.Signal) []int {
 
 // setGroup keeps the group after the command has ended, since it is all that we know of the job.
 func (t *tree) setGroup(g group) { t.group = cmp.Or(g, t.group) }
-
-func (t *tree) resume() bool {
-	t.group.signal(syscall.SIGCONT)
-	return true
-}
 
 // lingers reports whether the group has orphans, which are not our children.
 func (t *tree) lingers() (lingers bool, evicted []int) { return !t.group.empty(), nil }
@@ -90,6 +85,5 @@ func (tripwires) follow(*tree)             {}
 func (tripwires) keepOnly(map[group][]int) {}
 
 func markAsGuardian()         {}
-func isStopped(int) bool      { return false }
 func forbidSetuid() error     { return nil }
 func losesSetuid(string) bool { return false }

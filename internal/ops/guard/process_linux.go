@@ -24,7 +24,7 @@ type process struct {
 	pid int
 	stat
 	refused bool // we are not permitted to signal it, or one of its ancestors
-	nested  bool // it is a stray of a nested lock's job, and so not ours to continue
+	nested  bool // it is a stray of a nested lock's job, and so not ours to signal
 	unread  bool // a read of /proc failed for a reason that may pass, so we may have missed a thread or a child
 }
 
@@ -38,7 +38,6 @@ type stat struct {
 	threads int
 	exiting bool
 	started uint64
-	pending uint64 // the signals that wait for this thread, with signal 1 in the lowest bit
 }
 
 // read returns a file of the process, or the empty string. A walk reads several for each thread of
@@ -75,7 +74,7 @@ func parseStat(text string) stat {
 	// The name is in parentheses, and may contain any character.
 	from, to := strings.IndexByte(text, '('), strings.LastIndexByte(text, ')')
 	fields := strings.Fields(text[to+1:])
-	if from < 0 || to < from || len(fields) < 29 {
+	if from < 0 || to < from || len(fields) < 20 {
 		return stat{}
 	}
 	field := func(number int) uint64 { // as the manual numbers them
@@ -84,27 +83,17 @@ func parseStat(text string) stat {
 	}
 	return stat{
 		name: text[from+1 : to], state: fields[0][0], parent: int(field(4)), group: group(field(5)), session: int(field(6)),
-		exiting: field(9)&flagExiting != 0, threads: int(field(20)), started: field(22), pending: field(31),
+		exiting: field(9)&flagExiting != 0, threads: int(field(20)), started: field(22),
 	}
 }
 
-func (s stat) stopped() bool { return s.state == 'T' || s.state == 't' }
-func (s stat) dead() bool    { return s.state == 'Z' || s.state == 'X' }
-
-// mayRun reports whether a thread may execute another instruction of its program.
-// One with a SIGSTOP pending will not, however long it waits for a disk or a processor.
-// One in a tracing stop will, as soon as its tracer lets it.
-func (s stat) mayRun() bool {
-	return s.state != 'T' && !s.dead() && s.pending&(1<<(syscall.SIGSTOP-1)) == 0
-}
+func (s stat) dead() bool { return s.state == 'Z' || s.state == 'X' }
 
 func readProcess(pid int) *process {
 	p := &process{pid: pid}
 	p.stat = parseStat(p.file("stat"))
 	return p
 }
-
-func isStopped(pid int) bool { return readProcess(pid).stopped() }
 
 func (p *process) threadDir(tid int) string { return fmt.Sprintf("/proc/%d/task/%d", p.pid, tid) }
 
@@ -163,12 +152,6 @@ func isOurZombie(pid int) bool {
 	return err == nil && info.Signo != 0
 }
 
-// hidden reports whether p exists although /proc says nothing of it, and so nothing of its children.
-// With the mount option hidepid that is true of a process that forbids tracing, such as ssh-agent.
-func (p *process) hidden() bool {
-	return p.state == 0 && !p.unread && readProcess(p.pid).state == 0 && p.alive()
-}
-
 // isGuardian reports whether p is the guardian of a nested lock. Any process can take the
 // name, so it must also run our program, although that may be another copy or release.
 func (p *process) isGuardian() bool {
@@ -220,30 +203,4 @@ func (p *process) descendsFromUs() bool {
 		return readProcess(p.pid).descendsFromUs() // somebody else has just adopted it
 	}
 	return ancestor.parent == os.Getpid()
-}
-
-// mayControl reports whether p could be a shell of which child is a job.
-func (p *process) mayControl(child *process) bool {
-	return p.pid != os.Getpid() && p.name != guardianName && p.session == child.session && p.group != child.group && child.mayRun()
-}
-
-// stop sends SIGSTOP to each thread that may run, and reports whether there was one. A signal to the
-// process would go to one thread, and the others would run on for as long as that one is stuck in the kernel.
-//
-// The first time we send only that one signal, so that a process with thousands of threads does not delay its children's stop.
-func (p *process) stop(first bool) (acted bool, err error) {
-	if p.state == 0 || (first && p.threads > 1 && p.mayRun()) {
-		return p.state != 0, syscall.Kill(p.pid, syscall.SIGSTOP)
-	}
-	for _, tid := range p.threadIDs() {
-		thread := p.stat
-		if tid != p.pid {
-			thread = p.thread(tid)
-		}
-		if thread.mayRun() {
-			acted = true
-			err = errors.Join(err, unix.Tgkill(p.pid, tid, syscall.SIGSTOP))
-		}
-	}
-	return acted, err
 }

@@ -70,10 +70,7 @@ func startSentry(c cgroup, m mark) (sentry, error) {
 	defer input.Close()
 
 	// With one processor Go needs the fewest threads (see reserveThreads).
-	env := []string{"DIR=" + string(c), fmt.Sprint("MARK=", m), "PATH=/usr/bin:/bin", "GOMAXPROCS=1"}
-	if len(readProcess(os.Getpid()).children()) == 0 { // or only we can tell the job from our other descendants
-		env = append(env, fmt.Sprint("HOLDER=", os.Getpid()))
-	}
+	env := []string{"DIR=" + string(c), fmt.Sprint("MARK=", m), fmt.Sprint("HOLDER=", os.Getpid()), "PATH=/usr/bin:/bin", "GOMAXPROCS=1"}
 	program := selfCommand([]string{sentryName})
 	output, err := program.StdoutPipe()
 	if err != nil {
@@ -121,7 +118,6 @@ func (l sentryLink) setTimer(setting *unix.ItimerSpec) {
 	}
 }
 
-// runSentry is given the holder's number, or zero if the holder has descendants that are not part of the job.
 func runSentry(c cgroup, m mark, holder int) {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2)
 	_ = os.WriteFile("/proc/self/comm", []byte(sentryName), 0)
@@ -157,7 +153,7 @@ func guardianFails() bool {
 
 // killHoldersDescendants finds those that have dropped their mark, if the holder is alive to have adopted them.
 func killHoldersDescendants(holder int) {
-	if holder == 0 || os.Getppid() != holder {
+	if os.Getppid() != holder {
 		return
 	}
 	self := readProcess(os.Getpid())

@@ -21,6 +21,9 @@ func CatchSignals() <-chan os.Signal {
 		}
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the command would inherit an ignored one
+	if forwarded := signalsFromParent(); forwarded != nil {
+		return forwarded // and drop our own, or one that was sent to the process group would come twice
+	}
 	return caught
 }
 

@@ -44,7 +44,7 @@ func killStray(pid int) {
 }
 
 // startChain returns a job of one stray. Just after /proc has been listed, the stray is replaced by another, unless it has been
-// stopped or killed. The chain ends before it can use up a search's passes, but is longer than a search that finds nothing.
+// killed. The chain ends before it can use up a search's passes, but is longer than a search that finds nothing.
 func startChain(t *testing.T) (job *tree, newest func() *process) {
 	job = &tree{root: os.Getpid(), mark: newJobMark()}
 	pid, left := startStray(t, job.mark), 10
@@ -56,26 +56,13 @@ func startChain(t *testing.T) (job *tree, newest func() *process) {
 	t.Cleanup(func() { listProcesses = list })
 	listProcesses = func() ([]int, error) {
 		all, err := list()
-		if p := readProcess(pid); left > 0 && p.alive() && p.mayRun() {
+		if p := readProcess(pid); left > 0 && p.alive() {
 			pid, left = startStray(t, job.mark), left-1
 			killStray(p.pid)
 		}
 		return all, err
 	}
 	return job, func() *process { return readProcess(pid) }
-}
-
-func TestForkingOrphanInAnothersPIDNamespaceIsFoundToBeStopped(t *testing.T) {
-	job, newest := startChain(t)
-	var result stopResult
-	for !result.stopped { // as the guardian tries again, with its watchdog armed
-		result = job.stop(stopPasses)
-	}
-	for deadline := time.Now().Add(45 * time.Second); !newest().stopped(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the job was taken for stopped, and its process is in state %c", newest().state)
-		}
-	}
 }
 
 func TestForkingOrphanInAnothersPIDNamespaceIsFoundToBeKilled(t *testing.T) {
@@ -85,12 +72,12 @@ func TestForkingOrphanInAnothersPIDNamespaceIsFoundToBeKilled(t *testing.T) {
 	}
 }
 
-func TestJobIsNotTakenForStoppedIfTheSearchCannotFinish(t *testing.T) {
+func TestJobIsNotTakenForDeadIfTheSearchCannotFinish(t *testing.T) {
 	list := listProcesses
 	defer func() { listProcesses = list }()
 	listProcesses = func() ([]int, error) { return nil, syscall.ENOMEM }
 	job := &tree{root: os.Getpid(), mark: newJobMark()}
-	if job.stop(restopPasses).stopped {
+	if done, _ := job.converge(passesPerSearch, killIfAlive); done {
 		t.Error("the guardian would disarm its watchdog, without having looked for strays")
 	}
 }
@@ -142,7 +129,7 @@ func TestStrayIsReachedThoughTheDescendantsNeverSettle(t *testing.T) {
 	defer descendant.Wait()
 	defer descendant.Process.Kill()
 	reached := false
-	job.converge(restopPasses, func(p, _ *process) (bool, error) {
+	job.converge(passesPerSearch, func(p, _ *process) (bool, error) {
 		reached = reached || p.pid == stray
 		return true, nil
 	})

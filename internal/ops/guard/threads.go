@@ -16,6 +16,7 @@ const maxProcessors = 2
 const (
 	holderThreads   = 16
 	guardianThreads = 12
+	parentThreads   = 6 // of a fresh holder
 	sentryThreads   = 3
 )
 

@@ -26,7 +26,7 @@ const guardianName = "bastion/guard"
 const ownProgram = "/proc/self/exe"
 
 const (
-	// thoroughReads bounds how often a walk that stops or kills reads the children of a process that keeps getting new ones.
+	// thoroughReads bounds how often a walk that freezes or kills reads the children of a process that keeps getting new ones.
 	thoroughReads = 100
 	// quickReads is that bound for all other walks. A list costs a read for each thread, and they must not take long.
 	// The second read finds a child that the first skipped because an older one was reaped meanwhile.
@@ -34,8 +34,6 @@ const (
 	// passesPerSearch is how often converge looks for strays although the descendants have not settled, as they may never.
 	// A search of the machine costs far more than a walk, and a guardian that is short of processor time has none to waste.
 	passesPerSearch = 5
-	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
-	shellTimeout = 50 * time.Millisecond
 	// evictionTimeout is how long the lock is kept for the death of another user's strays.
 	evictionTimeout = 10 * time.Second
 )
@@ -49,33 +47,45 @@ const (
 // Where the job has a cgroup that does the work, and the walk finds only the processes that have left it.
 type tree struct {
 	root int // this process, except in the sentry, which walks the holder's tree
-	// outsiders are children that are not ours to signal, with their start times. They are those that this
-	// process had before its exec, such as the tee in `bastion lock ... > >(tee log)`, and their orphans.
+	// outsiders are children of the root that are no part of the job, such as the sentry, with their start times.
 	outsiders map[int]uint64
-	// outsiderMark is on the descendants of those first children, so that we know one that we adopt later.
-	outsiderMark mark
-	guardian     int // zero in the guardian's own tree
-	cgroup       cgroup
-	mark         mark         // the job's
-	group        atomic.Int64 // the command's, until it is seen to be empty
+	guardian  int // zero in the guardian's own tree
+	cgroup    cgroup
+	mark      mark         // the job's
+	group     atomic.Int64 // the command's, until it is seen to be empty
 
 	evicted      map[int]bool  // the strays of other users that lingers has killed
 	evictedFirst time.Duration // when it killed the first
 }
 
-// adoptOrphans makes this process a subreaper, and returns the tree of the processes that it starts from now on.
-func adoptOrphans() (*tree, error) {
+// checkProc returns why descendants cannot be found here, if they cannot.
+func checkProc() error {
 	self := os.Getpid()
 	if name, _ := os.Readlink("/proc/self"); name != strconv.Itoa(self) {
-		return nil, errors.New("/proc is not mounted, or belongs to another PID namespace")
+		return errors.New("/proc is not mounted, or belongs to another PID namespace")
 	}
 	if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%[1]d/children", self)); err != nil {
-		return nil, fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
+		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
-	t := &tree{root: self, outsiders: map[int]uint64{}, outsiderMark: newOutsiderMark()}
-	for _, pid := range readProcess(self).children() {
-		t.outsiders[pid] = readProcess(pid).started
-		t.outsiderMark.putOnFamily(pid)
+	return nil
+}
+
+// mayHaveBystanders reports whether this process has children, or is the first of a container, and so adopts everybody's orphans.
+func mayHaveBystanders() bool {
+	err := unix.Waitid(unix.P_ALL, 0, &unix.Siginfo{}, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
+	return os.Getpid() == 1 || !errors.Is(err, unix.ECHILD)
+}
+
+func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+
+// adoptOrphans makes this process a subreaper, and returns the tree of the processes that it starts from now on.
+func adoptOrphans() (*tree, error) {
+	if err := checkProc(); err != nil {
+		return nil, err
+	}
+	t := &tree{root: os.Getpid(), outsiders: map[int]uint64{}}
+	for _, pid := range readProcess(t.root).children() {
+		t.spare(pid)
 	}
 	return t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 }
@@ -89,28 +99,12 @@ func (t *tree) setMark(m mark)     { t.mark = m }
 
 func (t *tree) setGuardian(pid int) { t.guardian = pid }
 
-// isOutsider reports whether a child of ours is no part of the job, and remembers if so. While the guardian lives it adopts
-// all of the job's orphans, so any that the holder adopts are somebody else's.
-// After its death only the outsiders' mark tells them apart.
-func (t *tree) isOutsider(p *process) bool {
-	if started, ok := t.outsiders[p.pid]; ok && started == p.started {
-		return true
-	}
-	if t.guardian == 0 || p.pid == t.guardian {
-		return false
-	}
-	if g := readProcess(t.guardian); g.parent != os.Getpid() || g.exiting || g.dead() {
-		return t.outsiderMark.isOn(p.pid)
-	}
-	t.outsiders[p.pid] = p.started
-	return true
-}
+// spare notes that a child of ours is no part of the job.
+func (t *tree) spare(pid int) { t.outsiders[pid] = readProcess(pid).started }
 
-// noteOutsiders finds them while that is still possible.
-func (t *tree) noteOutsiders() {
-	for _, pid := range readProcess(os.Getpid()).children() {
-		t.isOutsider(readProcess(pid))
-	}
+func (t *tree) isOutsider(p *process) bool {
+	started, ok := t.outsiders[p.pid]
+	return ok && started == p.started
 }
 
 // A visitor is given a process and its parent, and returns whether to go on to what is below it.
@@ -302,70 +296,39 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 	return false, refused
 }
 
-// stop freezes the job's cgroup, and sends SIGSTOP to all of the job that is not in it.
+// freeze freezes the job's cgroup, and reports whether that is known to hold the whole job.
+// If a process is not in it, or /proc hides one and so its children, freeze returns that one.
 //
-// The guardian of a nested lock is left running, or its watchdog would kill it.
-// It does nothing while its holder is stopped, except to stop its own job.
-func (t *tree) stop(passes int) (result stopResult) {
-	frozen := t.cgroup.freeze(true) == nil
-	deadline, signalled := now()+shellTimeout, map[int]bool{}
-	result.stopped, result.refused = t.converge(passes, func(p, parent *process) (bool, error) {
-		inCgroup := frozen && t.cgroup.holds(p)
-		if p.pid == t.guardian || p.isGuardian() {
-			if inCgroup {
+// The guardian of a nested lock is let out, or its watchdog would kill it.
+// It does nothing while its holder is frozen, except to freeze or kill its own job.
+func (t *tree) freeze() (done bool, escaped int) {
+	if t.cgroup.freeze(true) != nil {
+		return false, 0
+	}
+	done, _ = t.converge(stopPasses, func(p, _ *process) (lookAgain bool, err error) {
+		switch {
+		case p.pid == t.guardian:
+		case p.isGuardian():
+			if t.cgroup.holds(p) {
 				t.cgroup.release(p.pid)
 			}
-			return false, nil
-		}
-		if inCgroup {
-			return false, nil
-		}
-		// A shell that sees its foreground job stop takes the terminal away from it.
-		for parent.mayControl(p) && now() < deadline && !isStopped(parent.pid) {
-			time.Sleep(100 * time.Microsecond)
-		}
-		acted, err := p.stop(!signalled[p.pid])
-		signalled[p.pid] = true
-		if err == nil && !parent.refused {
-			result.wasRunning = result.wasRunning || acted
-			if p.hidden() {
-				result.hidden = p.pid
+		case !t.cgroup.holds(p):
+			latest := readProcess(p.pid) // it may have ended between the reads
+			if !latest.alive() {
+				return false, nil
 			}
+			if p.unread || latest.unread || latest.exiting {
+				return true, nil
+			}
+			escaped = p.pid
 		}
-		return acted, err
+		return false, nil
 	})
-	return result
-}
-
-// resume continues the job, children first so that no parent sees one stopped, and reports whether it
-// found them all. The guardian of a nested lock continues its own job, if its own lease allows.
-func (t *tree) resume() (complete bool) {
-	var pids []int
-	complete = t.walk(func(p, _ *process) bool {
-		if p.nested {
-			return false
-		}
-		pids = append(pids, p.pid) // mutant:L3-resume
-		return p.name != guardianName
-	})
-	for _, pid := range slices.Backward(pids) {
-		_ = syscall.Kill(pid, syscall.SIGCONT) // it has died, or we could not stop it either
-	}
-	return complete
+	return done, escaped
 }
 
 // thaw is for the guardian alone, whose watchdog covers it if it is frozen just before.
 func (t *tree) thaw() bool { return t.cgroup == noCgroup || t.cgroup.freeze(false) == nil }
-
-// resumeParents continues each stopped process that has a child. It leaves the job of a nested lock to that lock's guardian.
-func (t *tree) resumeParents() {
-	t.walkDescendants(quickReads, func(p, parent *process) bool {
-		if parent.stopped() {
-			_ = syscall.Kill(parent.pid, syscall.SIGCONT)
-		}
-		return p.name != guardianName
-	})
-}
 
 // kill returns when the job is dead, apart from the processes that we are not permitted to kill.
 func (t *tree) kill() (survivors []int) {
