@@ -1,6 +1,8 @@
-"""Mutual TLS. A certificate names its holder in one URI, bastion://CELL/ROLE/NAME: see docs/security.md."""
+"""Mutual TLS. A certificate names its holder in one URI, bastion://CELL/ROLE/NAME: see docs/security.md.
 
-import contextlib
+Credentials must be read as internal/net/trust reads them. Both are tested with the cases in its testdata.
+"""
+
 import copy
 import os
 import re
@@ -12,13 +14,15 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
+from urllib import parse
 
 from . import errors
 from ._core.connector import Untrusted
 from ._steps import Steps, when_ready
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
-_CERTIFICATE = re.compile("-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL)
+_CERTIFICATE = re.compile("^-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL | re.MULTILINE)
+_IDENTITY = re.compile(r"([\w-]+(?:\.[\w-]+)*)/(client|admin|proxy|replica)/(\w[\w.@-]{0,63})", re.ASCII)
 REVIEW_INTERVAL = 1.0  # seconds
 
 
@@ -34,8 +38,7 @@ class Credentials:
             raise errors.Invalid(f"the credentials in {directory}: {e} ('bastion certs' makes them)") from e
 
     def _read(self) -> dict[str, str]:
-        paths = [self._directory / name for name in _FILES]
-        return {path.name: path.read_text("latin-1") for path in paths if path.name != "revoked" or path.exists()}
+        return {name: _read_text(self._directory / name) for name in _FILES}
 
     def secure(self, sock: socket.socket, timeout: float) -> Steps[ssl.SSLSocket]:
         """Do a handshake, and return the connection if the other end is a server of our cell."""
@@ -61,8 +64,20 @@ class Credentials:
                 self._bundle = self._bundle.renewed(self._directory, files)
         except (OSError, ValueError):
             # Keep to the last good reading while the directory is half replaced, or wrong. But a revocation must not wait.
-            with contextlib.suppress(OSError, ValueError):
-                self._bundle = self._bundle.also_revoking((self._directory / "revoked").read_text("latin-1"))
+            try:
+                self._bundle = self._bundle.also_revoking(_read_text(self._directory / "revoked"))
+            except OSError:
+                pass
+
+
+def _read_text(path: Path) -> str:
+    """Read a file however an editor has saved it. Each line then ends with a line feed alone."""
+    try:
+        return path.read_text("utf-8", "replace").replace("\ufeff", "")
+    except FileNotFoundError:
+        if path.name != "revoked":
+            raise
+        return ""
 
 
 class _Bundle:
@@ -70,27 +85,51 @@ class _Bundle:
 
     def __init__(self, directory: Path, files: dict[str, str]) -> None:
         self.files = files
-        own = _CERTIFICATE.search(files["tls.crt"])
-        if own is None:
-            raise ValueError("tls.crt holds no certificate in PEM")
-        self._identity = _identity(ssl.PEM_cert_to_DER_cert(own[0]))
-        self._revoked = _parse_revoked(files.get("revoked", ""))
+        self._identity = _identity(_certificates(files, "tls.crt")[0])
+        self._revoked, unreadable = _parse_revoked(files["revoked"])
+        if unreadable:
+            raise ValueError(f"revoked: {unreadable[0]!r} is not a serial number in hex; each line must begin with one or with #, in UTF-8")
         self._made: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
+        self._context = self._new_context(ssl.PROTOCOL_TLS_CLIENT, directory)
+        self._check_own(self._new_context(ssl.PROTOCOL_TLS_SERVER, directory))
 
-        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._context.minimum_version = ssl.TLSVersion.TLSv1_3
-        self._context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # an authority in ca.crt need not be a root
+    def _new_context(self, protocol: int, directory: Path) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # an authority in ca.crt need not be a root
         # Clients learn addresses from the cell itself, so a host name would prove nothing that the URI does not.
-        self._context.check_hostname = False
-        self._context.load_verify_locations(directory / "ca.crt")
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(cadata=b"".join(_certificates(self.files, "ca.crt")))
         try:
-            self._context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+            context.load_cert_chain(directory / "tls.crt", directory / "tls.key", _refuse_password)
         except ssl.SSLError:
             # A renewal that was cut short has replaced only the key, whose file has its certificate too.
-            spare = _CERTIFICATE.search(files["tls.key"])
+            spare = _CERTIFICATE.search(self.files["tls.key"])
             if spare is None or _identity(ssl.PEM_cert_to_DER_cert(spare[0])) != self._identity:
                 raise
-            self._context.load_cert_chain(directory / "tls.key")
+            context.load_cert_chain(directory / "tls.key", password=_refuse_password)
+        return context
+
+    def _check_own(self, judge: ssl.SSLContext) -> None:
+        """Hold our own certificate to the rules that servers will. The ssl module verifies only in a handshake, so do one in memory."""
+        up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._context.verify_mode = ssl.CERT_NONE  # for this connection alone, whose other end is ourselves
+        client = self._context.wrap_bio(down, up)
+        self._context.verify_mode = ssl.CERT_REQUIRED
+        server = judge.wrap_bio(up, down, server_side=True)
+        for end in client, server, client, server:
+            try:
+                end.do_handshake()
+            except ssl.SSLWantReadError:
+                pass
+            except ssl.SSLCertVerificationError as e:
+                raise ValueError(f"tls.crt does not pass under ca.crt: {e.verify_message}") from e
+        if self._is_revoked(_verified_chain(server)):
+            raise ValueError("tls.crt has been revoked")
+
+    def _is_revoked(self, chain: list[bytes]) -> bool:
+        return any(_serial(certificate) in self._revoked for certificate in chain)
 
     def renewed(self, directory: Path, files: dict[str, str]) -> "_Bundle":
         bundle = _Bundle(directory, files)
@@ -100,7 +139,7 @@ class _Bundle:
 
     def also_revoking(self, text: str) -> "_Bundle":
         """Return a bundle that heeds another list of revocations too, or this one if that adds nothing."""
-        revoked = self._revoked | _parse_revoked(text)
+        revoked = self._revoked | _parse_revoked(text)[0]
         if revoked == self._revoked:
             return self
         bundle = copy.copy(self)
@@ -131,13 +170,31 @@ class _Bundle:
             raise ValueError(f"its certificate is of cell {peer.cell}")
         if peer.role not in ("proxy", "replica"):
             raise ValueError(f"its certificate has the role {peer.role}")
-        if any(_serial(certificate) in self._revoked for certificate in chain):
+        if self._is_revoked(chain):
             raise ValueError("its certificate has been revoked")
 
 
-def _parse_revoked(text: str) -> set[int]:
-    lines = [line.split() for line in text.splitlines()]
-    return {int(fields[0], 16) for fields in lines if fields and not fields[0].startswith("#")}
+def _refuse_password() -> bytes:
+    raise ValueError("tls.key is encrypted")  # OpenSSL would ask at the terminal, while nothing renews the session
+
+
+def _certificates(files: dict[str, str], name: str) -> list[bytes]:
+    found = [ssl.PEM_cert_to_DER_cert(text) for text in _CERTIFICATE.findall(files[name])]
+    if not found:
+        raise ValueError(f"{name} holds no certificate in PEM")
+    return found
+
+
+def _parse_revoked(text: str) -> tuple[set[int], list[str]]:
+    """Return the serial numbers that lines begin with, and the first words of the other lines that are not comments."""
+    serials, unreadable = set(), []
+    for line in text.split("\n"):
+        word = re.search("[^ \t\xa0]+", line)
+        if word and re.fullmatch("[0-9a-fA-F]+", word[0]):
+            serials.add(int(word[0], 16))
+        elif word and not word[0].startswith("#"):
+            unreadable.append(word[0])
+    return serials, unreadable
 
 
 def explain(error: Exception) -> Exception:
@@ -177,8 +234,8 @@ def _identity(certificate: bytes) -> _Identity:
         parts = [contents for _, contents in _elements(extension)]
         if parts[0] == _SUBJECT_ALT_NAME:
             uris += [name.decode() for tag, name in _elements(_contents(parts[-1])) if tag == _URI]
-    ours = [uri for uri in uris if uri.startswith("bastion:")]
-    match = re.fullmatch("bastion://([^/]+)/([^/]+)/([^/]+)", ours[0]) if len(ours) == 1 else None
+    ours = [uri for uri in map(parse.urlsplit, uris) if uri.scheme == "bastion"]
+    match = _IDENTITY.fullmatch(ours[0].netloc + parse.unquote(ours[0].path)) if len(ours) == 1 else None
     if match is None:
         raise ValueError("a certificate must have exactly one URI of the form bastion://CELL/ROLE/NAME")
     return _Identity(*match.groups())

@@ -38,10 +38,13 @@ func readFiles(dir string) (f files, failure error) {
 		if err != nil && !(optional && errors.Is(err, fs.ErrNotExist)) {
 			failure = cmp.Or(failure, err)
 		}
-		f[name] = string(text)
+		f[name] = withoutBOMs(string(text))
 	}
 	return f, failure
 }
+
+// withoutBOMs removes the byte order marks that some editors add, also from the middle of files that were joined.
+func withoutBOMs(text string) string { return strings.ReplaceAll(text, "\ufeff", "") }
 
 // A bundle is one reading of a directory. It never changes.
 type bundle struct {
@@ -79,11 +82,11 @@ func parseBundle(f files) (b *bundle, err error) {
 	return b, nil
 }
 
-// alsoRevoking returns a bundle that heeds another RevokedFile too, or b itself if that adds nothing or cannot be parsed.
+// alsoRevoking returns a bundle that heeds another RevokedFile too, or b itself if that adds nothing.
 func (b *bundle) alsoRevoking(text string) *bundle {
 	text = b.files[RevokedFile] + "\n" + text
-	revoked, err := ParseRevoked(text)
-	if err != nil || len(revoked) == len(b.revoked) {
+	revoked, _ := ParseRevoked(text) // a line that cannot be read must not hide the others
+	if len(revoked) == len(b.revoked) {
 		return b
 	}
 	next := *b
@@ -143,6 +146,9 @@ func (b *bundle) parseOwn() (err error) {
 // ParseCertificates reads one or more certificates in PEM.
 func ParseCertificates(text string) (certs []*x509.Certificate, err error) {
 	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
 		cert, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, err
@@ -155,21 +161,25 @@ func ParseCertificates(text string) (certs []*x509.Certificate, err error) {
 	return certs, nil
 }
 
-// ParseRevoked reads a RevokedFile, and returns its serial numbers as Serial spells them.
-func ParseRevoked(text string) (map[string]bool, error) {
-	revoked := map[string]bool{}
-	for line := range strings.Lines(text) {
-		fields := strings.Fields(line)
+// ParseRevoked reads a RevokedFile, and returns its serial numbers as Serial spells them. It returns those that it
+// could read, even with an error. The Python client must agree: both are tested with the cases in testdata.
+func ParseRevoked(text string) (revoked map[string]bool, failure error) {
+	endsLine := func(r rune) bool { return r == '\n' || r == '\r' }
+	isBlank := func(r rune) bool { return r == ' ' || r == '\t' || r == '\u00a0' }
+	revoked = map[string]bool{}
+	for line := range strings.FieldsFuncSeq(withoutBOMs(text), endsLine) {
+		fields := strings.FieldsFunc(line, isBlank)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
 		number, ok := new(big.Int).SetString(fields[0], 16)
-		if !ok {
-			return nil, fmt.Errorf("%q is not a serial number in hex", fields[0])
+		if ok && !strings.ContainsAny(fields[0], "+-") {
+			revoked[number.Text(16)] = true
+		} else if failure == nil {
+			failure = fmt.Errorf("%q is not a serial number in hex; each line must begin with one or with #, in UTF-8", fields[0])
 		}
-		revoked[number.Text(16)] = true
 	}
-	return revoked, nil
+	return revoked, failure
 }
 
 // Serial returns a certificate's serial number, as RevokedFile lists it.

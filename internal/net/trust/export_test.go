@@ -2,6 +2,8 @@ package trust
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -16,4 +18,11 @@ func (c *Credentials) StopReloading() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.readAt = time.Now().Add(time.Hour)
+}
+
+// RevokedNow reads the directory again at once, and returns the serial numbers that are then refused.
+func (c *Credentials) RevokedNow() []string {
+	c.readAt = time.Time{}
+	b, _ := c.current()
+	return slices.Sorted(maps.Keys(b.revoked))
 }
