@@ -18,9 +18,7 @@ import logging
 import os
 import random
 import selectors
-import socket
 import threading
-import weakref
 from collections import deque
 from collections.abc import Callable
 from typing import Generic, NamedTuple, TypeVar
@@ -34,6 +32,7 @@ from ._core.lease import State, state_error
 from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
 from ._link import Link, Transport
+from ._waker import Waker
 
 log = logging.getLogger("bastion")
 
@@ -104,17 +103,16 @@ class Driver:
         self.status = Status()
         self.changed = Signal()  # the status, or the connector's refusal
         self.stopped = False  # there will be no more steps
+        self.on_finish: list[Callable[[], None]] = []  # called once its descriptors are closed
         self._on_stop = Signal()
+        self._exiting_thread: int | None = None
         self._process = _this_process()
         self._steps = 0  # begun, plus those ended: so it is odd during one
         self._posted: deque[Callable[[], None]] = deque()
 
-        self._wake_reader, self._wake_writer = socket.socketpair()
-        for end in self._wake_reader, self._wake_writer:
-            end.setblocking(False)
-            weakref.finalize(self, end.close).atexit = False  # no sooner, since any thread may still post
+        self._waker = Waker()
         self._selector = selectors.DefaultSelector()
-        self._selector.register(self._wake_reader, selectors.EVENT_READ)
+        self._selector.register(self._waker.reader, selectors.EVENT_READ)
 
         rand = random.SystemRandom()
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
@@ -124,6 +122,7 @@ class Driver:
             _threads.start(self._run, "bastion")
         except RuntimeError as e:
             self._selector.close()
+            self._waker.close()
             raise errors.LimitExceeded(f"a client needs a thread: {e}") from e
 
     # For any thread.
@@ -154,10 +153,7 @@ class Driver:
         if self.stopped or self.forked:
             return
         self._posted.append(action)
-        try:
-            self._wake_writer.send(b"\0")
-        except BlockingIOError:
-            pass  # it has been woken already
+        self._waker.wake()
 
     def wait(self, signal: Signal, ready: Callable[[], object], deadline: int, poll: float = MAX_WAIT) -> bool:
         """Wait until something is ready, the deadline comes, or there will be no more steps. Report whether it is ready."""
@@ -170,6 +166,8 @@ class Driver:
         finally:
             signal.waiters.discard(waiter)
             self._on_stop.waiters.discard(waiter)
+        if self._exiting_thread not in (None, threading.get_ident()):
+            threading.Event().wait()  # this is a daemon, which is about to die. An error would only make it print a traceback.
         return not self.forked and bool(ready())
 
     def result(self, outcome: Outcome[T], deadline: int) -> T:
@@ -212,6 +210,11 @@ class Driver:
         self.post(self.session.abandon)
         self.join(deadline)
 
+    def exit(self, work_goes_on: bool) -> None:
+        """Begin to end the session, as the last thing that the program does."""
+        self._exiting_thread = threading.get_ident()
+        self.post(lambda: self.session.exit(work_goes_on))
+
     def join(self, deadline: int) -> None:
         self.wait(self._on_stop, lambda: self.stopped, deadline)
 
@@ -242,16 +245,16 @@ class Driver:
             if not self.forked:
                 self.link.close()
                 self._selector.close()
+                self._waker.close()
+                for action in self.on_finish:
+                    action()
             self.stopped = True
             self._on_stop.notify()
 
     def _step(self, due: int) -> None:
         if self.forked:  # during the wait
             return
-        try:
-            self._wake_reader.recv(4096)
-        except BlockingIOError:
-            pass  # something else woke us
+        self._waker.drain()
         actions = [self._posted.popleft() for _ in range(len(self._posted))]
         frames = self.link.read()
         # The clock is read after all that the step will handle has arrived. With an earlier reading a process

@@ -18,6 +18,10 @@ from typing import NamedTuple
 SPARES, RESERVED = (8, 4) if sys.version_info[:2] == (3, 12) else (0, 0)
 
 
+class Thread(threading.Thread):
+    """One of ours, and not the application's."""
+
+
 class _Idle(NamedTuple):
     shared: deque["_Spare"]
     reserved: deque["_Spare"]
@@ -38,7 +42,7 @@ def start(work: Callable[[], None], name: str, *, connecting: bool = False) -> N
     """
     idle = _spares()
     try:
-        threading.Thread(target=work, name=name, daemon=True).start()
+        Thread(target=work, name=name, daemon=True).start()
     except RuntimeError:
         idle.started.wait()
         for pool in [idle.reserved, idle.shared] if connecting else [idle.shared]:
@@ -70,7 +74,7 @@ class _Spare:
         self._given = threading.Lock()  # locked until there is work. Unlike a SimpleQueue, it suits green threads too.
         self._given.acquire()
         try:
-            threading.Thread(target=self._run, name="spare-for-bastion", daemon=True).start()
+            Thread(target=self._run, name="spare-for-bastion", daemon=True).start()
         except RuntimeError:
             _start_natively(self._run)
 

@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
-from . import _clock, _tls, errors, op
+from . import _clock, _exit, _tls, errors, op
 from ._connection import Dialer
 from ._core import codec, messages
 from ._core.addresses import AddressBook, Placement
@@ -76,6 +76,7 @@ def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
             raise
         state = driver.state()
         if state is State.SAFE:
+            _exit.end_at_exit(driver)
             return Client(driver, options)
         driver.abandon()
         refusal = driver.session.refusal or driver.connector.refusal

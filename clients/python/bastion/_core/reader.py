@@ -78,6 +78,10 @@ class Reader:
         # A later entry has a higher number, and so is safe from this removal (C1).
         self.forgets.append(messages.Forget(name, self._calls.last_id))
 
+    def all_forgets(self) -> list[messages.Forget]:
+        """Return the removals of all the session's interests. They may be sent only after stop."""
+        return self.forgets + [messages.Forget(entry.name, self._calls.last_id) for entry in self._cache.entries]
+
     def invalidate(self, invalidation: messages.Invalidation) -> None:
         """Apply an invalidation from the master, after which it may be acknowledged."""
         self.invalidations += 1

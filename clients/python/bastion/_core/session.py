@@ -48,6 +48,7 @@ class Session:
         self._rand, self._notify = rand, notify
         self._closing = False  # it is closed here, and still asking the cell to end it
         self._forgetting = False  # a batch of removals of interest is in flight
+        self._lock_delays: dict[Claim, int] = {}  # of the claims that are granted, and not released
         self._control = messages.ClientFrame()  # all but requests, for the next flush
         self._fragments: Fragmenter | None = None  # None unless the present server takes them
         self._replies: ReplyAssembler | None = None  # likewise
@@ -245,6 +246,7 @@ class Session:
                 claim.refused = isinstance(result, (errors.Busy, errors.NotFound))
                 done(result)
             elif result.grant:
+                self._lock_delays[claim] = acquire.lock_delay
                 done(result.grant)
             else:
                 request = messages.Request(await_=messages.Await(claim.acquire.request.id))
@@ -256,6 +258,7 @@ class Session:
 
     def release(self, claim: Claim, done: Callable[[Result], None]) -> None:
         """End a claim, at whatever stage it is. The caller has stopped acting as its holder (L4)."""
+        self._lock_delays.pop(claim, None)
         released = errors.Released("the lock has been released")
         if claim.wait:
             self._calls.cancel(claim.wait, released)
@@ -287,6 +290,26 @@ class Session:
         self._closing = False
         if isinstance(result, messages.Reply):
             self.left_open = False
+
+    def exit(self, work_goes_on: bool) -> None:
+        """End the session of a program that has not closed it.
+
+        Locks that may still protect something are left to the lease and their lock-delays. Only the cache is then given up.
+        """
+        locks_needed = any(work_goes_on or delay for delay in self._lock_delays.values())
+        if not locks_needed or not self.leases.is_open:
+            self.close()
+            return
+        forgets = self.reader.all_forgets()
+        self.abandon()  # which ends all use of the cache, before the cell is told (L4)
+        batches = [forgets[i : i + MAX_FORGETS] for i in range(0, len(forgets), MAX_FORGETS)]
+
+        def send_next(_: Result | None = None) -> None:
+            self._closing = bool(batches)
+            if batches:
+                self._calls.enqueue(Call(messages.Request(forgets=batches.pop()), send_next, may_block=True))
+
+        send_next()
 
     def abandon(self, state: State = State.CLOSED) -> None:
         """End the session here without a word to the cell, as a crash would."""
