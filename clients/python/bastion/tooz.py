@@ -6,7 +6,6 @@ has an election in "leaders". docs/python.md says how the driver differs from ot
 """
 
 import contextlib
-import enum
 import functools
 import os
 import threading
@@ -16,41 +15,18 @@ from typing import Any, NamedTuple
 from urllib import parse
 
 import tooz
-from tooz import coordination, locking, utils
+from tooz import coordination, utils
 
 from . import _clock, election, errors
 from ._clock import remaining
+from ._tooz_calls import tooz_errors, wait_for
+from ._tooz_lock import BastionLock as BastionLock
+from ._tooz_names import Name, Names, quote, unquote
+from ._tooz_names import key as _key
+from ._tooz_options import read_options
 from .client import Client, connect
 from .election import _in_background
-from .lock import Lock
-from .values import File, Sequencer
-
-Name = bytes | str
-
-
-def _quote(name: Name) -> str:
-    """Turn any name into one level of a path."""
-    quoted = parse.quote(name, safe="")
-    return quoted.replace(".", "%2E") if quoted in (".", "..") else quoted
-
-
-def _key(group_id: Name) -> bytes:
-    """Return the one form of a name that may be given as str or as bytes."""
-    return group_id.encode() if isinstance(group_id, str) else group_id
-
-
-@contextlib.contextmanager
-def _tooz_errors() -> Iterator[None]:
-    try:
-        yield
-    except (errors.Jeopardy, errors.Expired, errors.Closed) as e:
-        raise coordination.ToozConnectionError(str(e)) from e
-    except errors.PermissionDenied as e:  # even if its outcome is unknown too, it is no timeout, and a retry would not help
-        raise tooz.ToozError(str(e)) from e
-    except (errors.Unavailable, errors.UnknownOutcome, errors.Overloaded) as e:
-        raise coordination.OperationTimedOut(str(e)) from e
-    except errors.Error as e:
-        raise tooz.ToozError(str(e)) from e
+from .values import File
 
 
 def _as_result(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -60,7 +36,7 @@ def _as_result(method: Callable[..., Any]) -> Callable[..., Any]:
     def wrapper(*args: Any, **kwargs: Any) -> Any:
         future: futures.Future[Any] = futures.Future()
         try:
-            with _tooz_errors():
+            with tooz_errors():
                 future.set_result(method(*args, **kwargs))
         except tooz.ToozError as e:
             future.set_exception(e)
@@ -69,16 +45,10 @@ def _as_result(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _wait_for(deadline: int) -> float:
-    """Return the time until a deadline, as a timeout that the threading module accepts."""
-    left = remaining(deadline)
-    return threading.TIMEOUT_MAX if left is None else min(left, threading.TIMEOUT_MAX)
-
-
 @contextlib.contextmanager
 def _in_turn(mutex: threading.Lock, deadline: int) -> Iterator[None]:
     """Hold a mutex. In an outage each holder uses up a whole timeout, so nobody waits for all who are ahead."""
-    if not mutex.acquire(timeout=_wait_for(deadline)):
+    if not mutex.acquire(timeout=wait_for(deadline)):
         raise errors.Unavailable("no answer from the cell within the timeout")
     try:
         yield
@@ -103,152 +73,6 @@ class _Membership(NamedTuple):
     client: Client  # with whose session it joined. If that has been replaced, the next heartbeat joins again.
 
 
-class _Stage(enum.Enum):
-    HELD = enum.auto()  # or lost with its session
-    RELEASING = enum.auto()
-    UNANSWERED = enum.auto()  # its release has failed, and may be repeated
-    RELEASED = enum.auto()  # and is kept only until its with block ends
-
-
-class _Grant(NamedTuple):
-    caller: object  # stands for the thread that asked for it
-    stage: _Stage = _Stage.HELD
-    in_block: bool = False  # a with block took it, and has yet to end
-
-
-def _is_live(lock: Lock, grant: _Grant) -> bool:
-    """Return whether a grant is neither given up nor lost. One in jeopardy may yet be held."""
-    return grant.stage is _Stage.HELD and not isinstance(lock._error(), (errors.Expired, errors.Closed))
-
-
-class BastionLock(locking.Lock):
-    """A tooz lock. Each acquire is a claimant of its own, so it is not reentrant, and threads may share one."""
-
-    def __init__(self, name: Name, path: str, driver: "BastionDriver") -> None:
-        super().__init__(name)
-        self._path, self._driver = path, driver
-        # Oldest first. There are several if they are shared, or if some have been lost.
-        self._grants: dict[Lock, _Grant] = {}
-        self._mutexes: dict[int, threading.RLock] = {}
-        self._local = threading.local()  # unlike current_thread, it tells all of eventlet's green threads apart
-
-    def _mutex(self) -> "threading.RLock":
-        """Return what guards changes of the table. A forked worker has its own, since a thread of the parent may have held that."""
-        return self._mutexes.setdefault(os.getpid(), threading.RLock())  # a signal handler may release
-
-    def _caller(self) -> object:
-        return vars(self._local).setdefault("caller", object())
-
-    def _callers_grants(self, in_block: bool = False) -> list[tuple[Lock, _Grant]]:
-        """Return the grants that this thread asked for, newest first. If there are none, return those of all threads, with the held ones last.
-
-        A thread whose grant was lost or released must not take for its own one that another has had since.
-        Nor must a forked worker take its parent's.
-        """
-        grants = [(lock, g) for lock, g in reversed(self._grants.copy().items()) if not lock._driver.forked]
-        grants = [(lock, g) for lock, g in grants if g.in_block or not (in_block or g.stage is _Stage.RELEASING)]
-        own = [(lock, g) for lock, g in grants if g.caller is self._caller()]
-        return own or sorted(grants, key=lambda pair: _is_live(*pair) if in_block else pair[1].stage is _Stage.HELD)
-
-    def __enter__(self, *args: Any, **kwargs: Any) -> "BastionLock":
-        self._local.entering = True
-        try:
-            super().__enter__(*args, **kwargs)
-        finally:
-            self._local.entering = False
-        return self
-
-    def __exit__(self, *raised: object) -> None:
-        """End one block. In a pool it may have begun on another thread, and under ExitStack.push with a plain acquire."""
-        with self._mutex():
-            blocks, grants = self._callers_grants(in_block=True), self._callers_grants()
-            own = [(lock, g) for lock, g in blocks + grants if g.caller is self._caller() and (g.in_block or _is_live(lock, g))]
-            if not grants:
-                return
-            lock, grant = (own or blocks or grants)[0]
-            self._end_block(lock, grant)
-            if grant.stage in (_Stage.RELEASING, _Stage.RELEASED):
-                return
-            self._set_stage(lock, _Stage.RELEASING)
-        self._settle(lock)
-
-    def _end_block(self, lock: Lock, grant: _Grant) -> None:
-        self._grants[lock] = grant._replace(in_block=False)
-        self._set_stage(lock, grant.stage)
-
-    def _set_stage(self, lock: Lock, stage: _Stage) -> None:
-        if grant := self._grants.get(lock):  # or else a signal handler has just released it
-            self._grants[lock] = grant._replace(stage=stage)
-            if stage is _Stage.RELEASED and not grant.in_block:
-                self._grants.pop(lock, None)
-
-    def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
-        wait, limit = utils.convert_blocking(blocking)
-        limit = timeout if limit is None else limit
-        wait = wait and limit != 0
-        deadline = _clock.deadline(limit if wait else self._driver.timeout)
-        with _tooz_errors():
-            client = self._driver.client()  # which has the driver's timeout, since a short limit might never be enough
-            try:
-                lock = client.lock(self._path, shared=shared, create=True, wait=wait, timeout=remaining(deadline))
-            except (errors.Busy, errors.Unavailable) as e:
-                if wait or isinstance(e, errors.Busy):
-                    return False
-                raise
-        with self._mutex():
-            in_block = getattr(self._local, "entering", False)
-            for earlier, grant in self._callers_grants(in_block=True)[:1]:
-                if not in_block and grant.caller is self._caller() and not _is_live(earlier, grant):  # the block takes its lock again
-                    in_block = True
-                    self._end_block(earlier, grant if grant.stage is _Stage.RELEASING else grant._replace(stage=_Stage.RELEASED))
-            self._grants[lock] = _Grant(self._caller(), in_block=in_block)
-        return True
-
-    def release(self) -> bool:
-        """Return false if the lock was not held, or was lost with its session. After an error, the next call is for the same grant."""
-        with self._mutex():
-            lock = next((lock for lock, g in self._callers_grants() if g.stage in (_Stage.HELD, _Stage.UNANSWERED)), None)
-            if lock is None:
-                return False
-            self._set_stage(lock, _Stage.RELEASING)
-        return self._settle(lock)
-
-    def _settle(self, lock: Lock) -> bool:
-        stage = _Stage.UNANSWERED
-        try:
-            released = self._release(lock)
-            stage = _Stage.RELEASED
-        finally:
-            with self._mutex():
-                self._set_stage(lock, stage)
-        return released
-
-    def _release(self, lock: Lock) -> bool:
-        deadline = self._driver._deadline()
-        with _tooz_errors():
-            try:
-                lock.release(remaining(deadline))
-            except (errors.Expired, errors.Closed):
-                return False
-        # Services make a lock for each object that they manage, and the files would pile
-        # up. A lock goes by its path, so one that another has taken outlasts its file.
-        with contextlib.suppress(errors.Error, tooz.ToozError):
-            self._driver._client_by(deadline).delete(self._path, timeout=remaining(deadline))
-        return True
-
-    def is_still_owner(self) -> bool:
-        return any(lock.held for lock, _ in self._callers_grants())
-
-    @property
-    def acquired(self) -> bool:
-        return self.is_still_owner()
-
-    @property
-    def sequencer(self) -> Sequencer | None:
-        """The proof of the caller's latest grant, for fencing. Tooz's interface has nothing like it."""
-        return next((lock.sequencer for lock, grant in self._callers_grants() if grant.stage is _Stage.HELD), None)
-
-
 class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     """Coordinates through a Bastion cell. The session renews itself, so heartbeat is needed only to recover from its loss."""
 
@@ -264,16 +88,16 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     def __init__(self, member_id: Name, parsed_url: parse.SplitResult, options: dict[str, Any]) -> None:
         super().__init__(member_id, parsed_url, options)
-        options = utils.collapse(options)
-        self.timeout = float(options.get("timeout", 10))
+        settings = read_options(parsed_url, options)
+        self.timeout = settings.timeout
         self._prefix = parsed_url.path.rstrip("/") or "/tooz"
         self._connect = functools.partial(
             connect,
-            parsed_url.netloc or "localhost:7400",
-            certs=options.get("certs"),
-            principal=options.get("principal"),
-            lease=float(options.get("lease", 0)),
-            grace=float(options.get("grace", 0)),
+            parse.unquote(parsed_url.netloc) or "localhost:7400",
+            certs=settings.certs,
+            principal=settings.principal,
+            lease=settings.lease,
+            grace=settings.grace,
             timeout=self.timeout,
         )
         self._client: Client | None = None
@@ -348,7 +172,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             last = self._last_changes.get(_key(group_id))
             if last:
                 try:
-                    last.exception(_wait_for(deadline))
+                    last.exception(wait_for(deadline))
                 except futures.TimeoutError:
                     raise errors.Unavailable("the cell has yet to answer an earlier change of this membership") from None
             yield self._client_by(deadline)
@@ -361,7 +185,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         """
         outcome = self._last_changes[_key(group_id)] = _in_background(functools.partial(method, *args, **kwargs))
         try:
-            outcome.result(_wait_for(deadline))
+            outcome.result(wait_for(deadline))
         except futures.TimeoutError:
             raise errors.UnknownOutcome("the cell has yet to confirm the change, which goes on") from None
 
@@ -369,7 +193,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         """Replace a session that has expired, and join its groups again. Its locks and terms are lost for good."""
         deadline = self._deadline()
         try:
-            with _tooz_errors():
+            with tooz_errors():
                 client = self._client_by(deadline)
                 for group_id, membership in self._memberships.copy().items():
                     if membership.client is not client:
@@ -400,10 +224,10 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     # Groups.
 
     def _group(self, group_id: Name) -> str:
-        return f"{self._prefix}/groups/{_quote(group_id)}"
+        return f"{self._prefix}/groups/{quote(group_id)}"
 
     def _member(self, group_id: Name, member_id: Name) -> str:
-        return f"{self._group(group_id)}/{_quote(member_id)}"
+        return f"{self._group(group_id)}/{quote(member_id)}"
 
     def _read_member(self, group_id: Name, member_id: Name, deadline: int) -> File:
         try:
@@ -411,9 +235,10 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         except errors.NotFound:
             raise coordination.MemberNotJoined(group_id, member_id) from None
 
-    def _names(self, path: str) -> set[bytes]:
-        deadline = self._deadline()
-        return {parse.unquote_to_bytes(name) for name in self._client_by(deadline).list(path, timeout=remaining(deadline)).names}
+    def _names(self, path: str, deadline: int) -> Names:
+        """Names come back as this member's id was given, since tooz's partitioner and applications compare them with that."""
+        levels = self._client_by(deadline).list(path, timeout=remaining(deadline)).names
+        return Names(unquote(level, like=self._member_id) for level in levels)
 
     @_as_result
     def create_group(self, group_id: Name) -> None:
@@ -436,11 +261,11 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             raise coordination.GroupNotEmpty(group_id) from None
 
     @_as_result
-    def get_groups(self) -> set[bytes]:
+    def get_groups(self) -> Names:
         try:
-            return self._names(f"{self._prefix}/groups")
+            return self._names(f"{self._prefix}/groups", self._deadline())
         except errors.NotFound:
-            return set()
+            return Names()
 
     @_as_result
     def join_group(self, group_id: Name, capabilities: object = b"") -> None:
@@ -482,11 +307,25 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             self._leaving.discard(key)
 
     @_as_result
-    def get_members(self, group_id: Name) -> set[bytes]:
+    def get_members(self, group_id: Name) -> Names:
+        return self._members(group_id, self._deadline())
+
+    def _members(self, group_id: Name, deadline: int) -> Names:
         try:
-            return self._names(self._group(group_id))
+            return self._names(self._group(group_id), deadline)
         except errors.NotFound:
             raise coordination.GroupNotCreated(group_id) from None
+
+    @_as_result
+    def get_members_with_capabilities(self, group_id: Name) -> dict[Name, Any]:
+        """A member that gave no capabilities has None."""
+        deadline = self._deadline()
+        members = {}
+        for member_id in self._members(group_id, deadline):
+            with contextlib.suppress(coordination.MemberNotJoined):  # it has just left
+                capabilities = utils.loads(self._read_member(group_id, member_id, deadline).data)
+                members[member_id] = None if capabilities == b"" else capabilities
+        return members
 
     @_as_result
     def get_member_capabilities(self, group_id: Name, member_id: Name) -> Any:
@@ -517,7 +356,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     # Elections and locks.
 
     def _election(self, group_id: Name) -> str:
-        return f"{self._prefix}/leaders/{_quote(group_id)}"
+        return f"{self._prefix}/leaders/{quote(group_id)}"
 
     def run_watchers(self, timeout: float | None = None) -> list[Any]:
         results: list[Any] = super().run_watchers(timeout)
@@ -527,13 +366,13 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def run_elect_coordinator(self) -> None:
         deadline = self._deadline()
         for group_id, hooks in list(self._hooks_elected_leader.items()):
-            with _tooz_errors():
+            with tooz_errors():
                 client, path = self._client_by(deadline), self._election(group_id)
                 # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
                 if (client, _key(group_id)) in self._terms or election.current(client, path, timeout=remaining(deadline)):
                     continue
                 try:
-                    term = election.campaign(client, path, _quote(self._member_id), wait=False, timeout=remaining(deadline))
+                    term = election.campaign(client, path, quote(self._member_id), wait=False, timeout=remaining(deadline))
                 except errors.Busy:
                     continue
                 self._terms[client, _key(group_id)] = term
@@ -545,15 +384,16 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         self._forget_parent()
         term = self._terms.pop((self._client, _key(group_id)), None)
         if term:
-            with _tooz_errors(), contextlib.suppress(errors.Expired, errors.Closed):
+            with tooz_errors(), contextlib.suppress(errors.Expired, errors.Closed):
                 term.resign(timeout=self.timeout)
         return term is not None
 
     @_as_result
-    def get_leader(self, group_id: Name) -> bytes | None:
+    def get_leader(self, group_id: Name) -> Name | None:
         deadline = self._deadline()
         leader = election.current(self._client_by(deadline), self._election(group_id), timeout=remaining(deadline))
-        return parse.unquote_to_bytes(leader.address) if leader else None
+        return unquote(leader.address, like=self._member_id) if leader else None
 
     def get_lock(self, name: Name) -> BastionLock:
-        return BastionLock(name, f"{self._prefix}/locks/{_quote(name)}", self)
+        with tooz_errors():
+            return BastionLock(name, f"{self._prefix}/locks/{quote(name)}", self)

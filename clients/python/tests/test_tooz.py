@@ -13,25 +13,15 @@ import bastion
 from bastion import _clock, election
 from bastion._core.protocol import SECOND
 
-from . import knownbug
 from .cell import PATIENCE, Cell, eventually, needs_cell
 
 
 @needs_cell
 @unittest.skipUnless(importlib.util.find_spec("tooz"), "tooz is not installed")
-class ToozTest(unittest.TestCase):
+class ToozCase(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.cell = Cell(cls.addClassCleanup, "--replicas=1")
-
-    def test_a_waiter_that_has_lost_the_right_to_write_has_not_timed_out(self):
-        import tooz
-
-        from bastion.tooz import _tooz_errors
-
-        with self.assertRaises(tooz.ToozError) as raised, _tooz_errors():
-            raise bastion.errors.PermissionDeniedInDoubt("no")
-        self.assertIs(type(raised.exception), tooz.ToozError)
 
     def start(self, member, **options):
         from bastion.tooz import BastionDriver
@@ -41,8 +31,23 @@ class ToozTest(unittest.TestCase):
         self.addCleanup(driver.stop)
         return driver
 
+    def lose_session(self, driver):
+        """End the session at once. To the driver that is the same as an expiry."""
+        driver.client().close()
+
+
+class ToozTest(ToozCase):
     def test_the_url_chooses_a_grace_period(self):
         self.assertEqual(self.start(b"a", grace=["7"])._client.grace, 7)
+
+    def test_a_waiter_that_has_lost_the_right_to_write_has_not_timed_out(self):
+        import tooz
+
+        from bastion._tooz_calls import tooz_errors
+
+        with self.assertRaises(tooz.ToozError) as raised, tooz_errors():
+            raise bastion.errors.PermissionDeniedInDoubt("no")
+        self.assertIs(type(raised.exception), tooz.ToozError)
 
     def test_a_heartbeat_recovers_the_groups_of_a_lost_session_but_not_its_locks(self):
         a, b = self.start(b"../a"), self.start(b"b")
@@ -54,10 +59,6 @@ class ToozTest(unittest.TestCase):
         eventually(lambda: a.heartbeat() and b.get_members(b"..").get() == {b"../a"})
         self.assertEqual(b.get_member_capabilities(b"..", b"../a").get(), {"weight": 2})
         self.assertFalse(lock.release())
-
-    def lose_session(self, driver):
-        """End the session at once. To the driver that is the same as an expiry."""
-        driver.client().close()
 
     def test_a_group_that_was_left_is_not_joined_again_however_it_was_named(self):
         driver = self.start(b"a")
@@ -273,9 +274,9 @@ class ToozTest(unittest.TestCase):
                 self.assertGreater(len(timeouts), 1)
 
     def test_an_endless_timeout_is_not_taken_for_none_at_all(self):
-        from bastion.tooz import _wait_for
+        from bastion._tooz_calls import wait_for
 
-        self.assertEqual(_wait_for(_clock.deadline(float("inf"))), threading.TIMEOUT_MAX)
+        self.assertEqual(wait_for(_clock.deadline(float("inf"))), threading.TIMEOUT_MAX)
 
     def test_a_stop_during_the_replacement_of_a_session_leaves_none_open(self):
         import tooz
@@ -327,207 +328,61 @@ class ToozTest(unittest.TestCase):
         self.assertTrue(done)
         self.assertRaises(coordination.OperationTimedOut, done.pop().result().get)
 
-    def test_a_thread_that_lost_a_lock_neither_owns_nor_releases_the_grant_of_another(self):
-        driver = self.start(b"a")
-        lock = driver.get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as other:
-            self.assertTrue(lock.acquire())
-            lost = lock.sequencer
-            self.cell.command("evict", str(driver.client().session_id))
-            eventually(lambda: not lock.is_still_owner())
-            self.assertTrue(other.submit(lock.acquire).result())
-            self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, lost, False))
-            self.assertTrue(other.submit(lock.is_still_owner).result())
-        self.assertTrue(lock.release())  # a thread with no grant of its own may release another's
+    def test_members_share_all_the_work_however_their_ids_are_given(self):
+        drivers = [self.start(member) for member in ("a", b"b", "\u00e5")]
+        rings = [driver.join_partitioned_group("group") for driver in drivers]
+        for driver in drivers:
+            driver.run_watchers()
+        self.assertEqual({sum(ring.belongs_to_self(job) for ring in rings) for job in range(100)}, {1})
 
-    def test_a_block_whose_lock_was_released_neither_owns_nor_releases_the_next_grant(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as other:
-            with lock:
-                self.assertTrue(lock.release() and other.submit(lock.acquire).result())
-                self.assertEqual((lock.is_still_owner(), lock.sequencer, lock.release()), (False, None, False))
-            self.assertTrue(other.submit(lock.is_still_owner).result())
-        self.assertTrue(lock.release())
+    def test_names_come_back_as_the_members_id_was_given(self):
+        text, raw, joined = self.start("a"), self.start(b"\xff"), []
+        text.create_group("group").get()
+        text.watch_join_group("group", lambda event: joined.append(event.member_id))
+        text.watch_elected_as_leader("group", lambda event: None)
+        text.join_group("group", {"weight": 2}).get()
+        text.run_watchers()
+        raw.join_group("group").get()
+        self.assertEqual((joined, text.get_leader("group").get(), text.get_groups().get()), (["a"], "a", {"group"}))
+        self.assertEqual(text.get_members_with_capabilities("group").get(), {"a": {"weight": 2}, b"\xff": None})
+        self.assertEqual(raw.get_members("group").get(), {b"a", b"\xff"})
+        self.assertTrue("group" in raw.get_groups().get() and b"group" in text.get_groups().get())
 
-    def test_threads_take_turns_to_acquire_and_release_for_each_other(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as a, futures.ThreadPoolExecutor(1) as b:
-            for take, give in (lock.__enter__, lambda: lock.__exit__(None, None, None)), (lock.acquire, lock.release):
-                for taker, giver in (a, b), (b, a):
-                    self.assertTrue(taker.submit(take).result())
-                    giver.submit(give).result()
-                    self.assertFalse(taker.submit(lock.is_still_owner).result())
+    def test_a_long_name_beyond_ascii_is_limited_by_its_own_size(self):
+        import tooz
 
-    def test_shared_blocks_that_end_on_other_threads_leave_nothing_held(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as a, futures.ThreadPoolExecutor(1) as b:
-            for thread in a, b:
-                thread.submit(lock.__enter__, shared=True).result()
-            lock.__exit__(None, None, None)
-            b.submit(lock.__exit__, None, None, None).result()
-        self.assertFalse(lock.is_still_owner())
+        name = "\u6771" * 80 + "/ %41"
+        driver = self.start(name)
+        driver.join_group_create(name)
+        self.assertEqual(driver.get_members(name).get(), {name})
+        with driver.get_lock(name):
+            self.assertFalse(driver.get_lock(name.encode()).acquire(blocking=False))
+        self.assertRaisesRegex(tooz.ToozError, "takes 258 bytes", driver.get_lock, "\u6771" * 86)
 
-    def test_a_block_releases_a_lock_that_it_has_taken_again(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with lock:
-            self.assertTrue(lock.release() and lock.acquire())
-        self.assertTrue(lock.acquire(blocking=False))
+    def test_a_lock_has_the_path_that_earlier_releases_give_it(self):
+        with self.start(b"a").get_lock("z\u00fcrich: a") as lock:
+            self.assertEqual(lock.sequencer.path, f"/{self.id()}/locks/z%C3%BCrich%3A%20a")
 
-    def test_a_block_releases_a_lock_that_it_took_again_after_its_session_was_lost(self):
-        driver = self.start(b"a")
-        with driver.get_lock(b"lock") as lock:
-            self.lose_session(driver)
-            self.assertTrue(lock.acquire())
-        self.assertTrue(lock.acquire(blocking=False))
+    def test_no_option_is_dropped(self):
+        import tooz
 
-    def test_another_thread_is_given_the_grant_that_replaced_a_lost_one(self):
-        driver = self.start(b"a")
-        lock = driver.get_lock(b"lock")
-        self.assertTrue(lock.acquire())
-        self.lose_session(driver)
-        self.assertTrue(lock.acquire())
-        with futures.ThreadPoolExecutor(1) as other:
-            self.assertEqual(other.submit(lambda: lock.sequencer).result(), lock.sequencer)
-            self.assertTrue(other.submit(lock.release).result())
+        from bastion.tooz import BastionDriver
 
-    def test_a_signal_handler_releases_in_the_middle_of_a_call(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        self.assertTrue(lock.acquire())
-        with lock._mutex():
-            self.assertTrue(lock._mutex().acquire(blocking=False), "the handler would wait for ever")
-            lock._mutex().release()
-            self.assertTrue(lock.release())
+        def make(query, **keywords):
+            url = parse.urlsplit(f"bastion://{self.cell.addresses}?{query}")
+            return BastionDriver(b"a", url, {**parse.parse_qs(url.query), **{name: [value] for name, value in keywords.items()}})
 
-    def test_known_issue_a_release_for_a_lost_grant_on_a_third_thread_frees_the_next(self):
-        driver = self.start(b"a")
-        lock = driver.get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as first, futures.ThreadPoolExecutor(1) as second:
-            self.assertTrue(first.submit(lock.acquire).result())
-            self.lose_session(driver)
-            self.assertTrue(second.submit(lock.acquire).result())
-            lock.release()  # for the first
-            with knownbug.expect(self):
-                self.assertTrue(second.submit(lock.is_still_owner).result())
-
-    def test_an_exit_stack_releases_a_lock_that_was_pushed(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with contextlib.ExitStack() as stack:
-            self.assertTrue(lock.acquire())
-            stack.push(lock)
-        self.assertTrue(lock.acquire(blocking=False))
-
-    def test_a_block_that_lost_its_lock_and_ends_on_another_thread_frees_no_other(self):
-        driver = self.start(b"a")
-        lock = driver.get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as first, futures.ThreadPoolExecutor(1) as second:
-            first.submit(lock.__enter__).result()
-            self.lose_session(driver)
-            second.submit(lock.__enter__).result()
-            lock.__exit__(None, None, None)
-            self.assertTrue(second.submit(lock.is_still_owner).result())
-
-    def test_a_block_that_ends_while_another_thread_releases_for_it_frees_no_other(self):
-        lock, release = self.start(b"a").get_lock(b"lock"), bastion.Lock.release
-        released, ended = threading.Event(), threading.Event()
-
-        def slowly(lock, timeout):
-            release(lock, timeout)
-            if not released.is_set():
-                released.set()
-                ended.wait(PATIENCE)
-
-        with futures.ThreadPoolExecutor(1) as worker, futures.ThreadPoolExecutor(1) as second:
-            with mock.patch.object(bastion.Lock, "release", slowly), lock:
-                releasing = worker.submit(lock.release)
-                self.assertTrue(released.wait(PATIENCE))
-                second.submit(lock.__enter__).result()
-            ended.set()
-            self.assertTrue(releasing.result() and second.submit(lock.is_still_owner).result())
-
-    def test_known_issue_a_block_that_has_released_its_lock_leaves_another_grant_held(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as other:
-            with lock:
-                self.assertTrue(lock.release() and other.submit(lock.acquire).result())  # for this block
-            with knownbug.expect(self):
-                self.assertFalse(lock.is_still_owner())
-
-    def test_a_release_is_repeated_on_another_thread_of_a_pool(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with futures.ThreadPoolExecutor(1) as holder, futures.ThreadPoolExecutor(1) as other:
-            self.assertTrue(lock.acquire())
-            with self.release_timing_out():
-                lock.release()
-            self.assertTrue(holder.submit(lock.acquire).result() and other.submit(lock.release).result())
-            self.assertTrue(holder.submit(lock.is_still_owner).result())
-
-    def test_known_issue_a_release_that_is_repeated_on_the_next_holders_thread_frees_its_grant(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        self.assertTrue(lock.acquire())
-        with self.release_timing_out():
-            lock.release()
-        self.assertTrue(lock.acquire())  # for another task of a pool
-        lock.release()
-        with knownbug.expect(self):
-            self.assertTrue(lock.is_still_owner())
-
-    @contextlib.contextmanager
-    def release_timing_out(self):
-        from tooz import coordination
-
-        release = bastion.Lock.release
-
-        def unconfirmed(lock, timeout):
-            release(lock, timeout)
-            raise bastion.UnknownOutcome("the cell has yet to confirm the release")
-
-        with self.assertRaises(coordination.OperationTimedOut), mock.patch.object(bastion.Lock, "release", unconfirmed):
-            yield
-
-    def test_a_release_that_is_repeated_after_a_timeout_is_for_the_same_grant(self):
-        driver = self.start(b"a")
-        for own in True, False:
-            with self.subTest(own=own), futures.ThreadPoolExecutor(1) as other:
-                lock = driver.get_lock(str(own))
-                self.assertTrue(lock.acquire() if own else other.submit(lock.acquire).result())
-                with self.release_timing_out():
-                    lock.release()
-                self.assertTrue(other.submit(lock.acquire).result())
-                self.assertTrue(lock.release())
-                self.assertTrue(other.submit(lock.is_still_owner).result())
-                self.assertTrue(other.submit(lock.release).result())
-
-    def test_a_block_releases_its_shared_grant_though_the_release_of_an_inner_one_timed_out(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        with lock(shared=True), self.release_timing_out(), lock(shared=True):
-            pass
-        self.assertFalse(lock.is_still_owner())
-
-    def test_known_issue_the_release_after_one_that_timed_out_frees_no_other_grant(self):
-        lock = self.start(b"a").get_lock(b"lock")
-        self.assertTrue(lock.acquire(shared=True) and lock.acquire(shared=True))
-        with self.release_timing_out():
-            lock.release()
-        lock.release()
-        with knownbug.expect(self):
-            self.assertFalse(lock.is_still_owner())
-
-    def test_a_forked_worker_takes_locks_of_its_own_and_leaves_its_parent_alone(self):
-        driver = self.start(b"a")
-        driver.join_group_create(b"group")
-        with driver.get_lock(b"parent") as lock:
-            pid = os.fork()
-            if pid == 0:
-                try:
-                    self.assertIsNone(lock.sequencer)
-                    self.assertFalse(lock.is_still_owner() or lock.release() or driver.get_lock(b"parent").acquire(blocking=False))
-                    with driver.get_lock(b"child"):
-                        pass
-                    driver.stop()
-                    os._exit(0)
-                finally:
-                    os._exit(1)
-            self.assertEqual(os.waitpid(pid, 0)[1], 0)
-            driver.client().check(lock.sequencer)
-        self.assertEqual(driver.get_members(b"group").get(), {b"a"})
-        self.assertEqual(driver.client().list(f"/{self.id()}/locks").names, [])
+        for query, complaint in {
+            "cert=/etc/bastion": "no option 'cert'; there are certs",
+            "lock_timeout=5": "no option",
+            "certs=": "no value",
+            "certs": "no value",
+            "certs=a&certs=b": "twice",
+            "lease=3s": "seconds",
+            "lease=3;certs=a": "seconds",
+            "timeout=-1": "seconds",
+            "principal=a#b&certs=a": "%23",
+        }.items():
+            self.assertRaisesRegex(tooz.ToozError, complaint, make, query)
+        self.assertRaisesRegex(tooz.ToozError, "no option", make, "", cert="a")
+        self.assertEqual(make("timeout=3&lease=4", timeout=5, lock_timeout=60).timeout, 5)
