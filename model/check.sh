@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml and cache.pml with Spin, and identity/ and copies/ with their own checkers.
+# Checks the models: lease.pml, session.pml, job.pml and cache.pml with Spin, and identity/ and copies/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -40,6 +40,7 @@ check_copies() {
 
 check_lease() { check_with_spin "$@"; }
 check_session() { check_with_spin "$@"; }
+check_job() { check_with_spin "$@"; }
 # Breadth first, because its states are all within a few dozen steps, but a depth-first search goes millions deep.
 check_cache() { order=-DBFS check_with_spin "$@"; }
 
