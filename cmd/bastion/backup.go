@@ -139,13 +139,16 @@ func (g *globals) verify() *cobra.Command {
 
 func (g *globals) restore() *cobra.Command {
 	var cfg replica.Config
-	var incarnation uint64
+	var how admin.Restoration
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Like init, for a new cell that begins with a backup's files",
 		Long: `Like init, for a new cell that begins with a backup's files.
 
-Stop the old cell for good first. Then run this on each new replica, with the same file,
+Stop the old cell for good first: this refuses while one of the backup's members answers. In TLS,
+give it the replica's --certs, so that it can tell them from new replicas at the same addresses.
+
+Run this on each new replica, with the same file,
 incarnation and members, and a cell name that has not been used before. A FILE of - is standard
 input, which is first copied to a temporary file in TMPDIR.
 
@@ -159,9 +162,12 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 'bastion status' shows how much is left.`,
 		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod.1", 1),
 		Args:    argCount(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(_ *cobra.Command, args []string) (err error) {
 			cfg.Logger = g.out.logger()
-			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Restore(args[0], incarnation, cfg, p) })
+			if how.Credentials, err = g.conn.credentials(); err != nil {
+				return err
+			}
+			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Restore(args[0], how, cfg, p) })
 			if err != nil {
 				return err
 			}
@@ -170,7 +176,8 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 	}
 	identityFlags(cmd, &cfg)
 	planFlags(cmd, &cfg.Plan)
-	cmd.Flags().Uint64Var(&incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
+	cmd.Flags().Uint64Var(&how.Incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
+	cmd.Flags().BoolVar(&how.AsCopy, "as-copy", false, "make a separate cell, as for a rehearsal: the old one may go on serving, and its id does not lead to the copy")
 	require(cmd, "incarnation")
 	return cmd
 }

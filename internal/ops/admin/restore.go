@@ -8,14 +8,11 @@ import (
 	"io"
 	"os"
 
-	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/version"
 )
-
-// planVersion is the first cell version whose releases all know of a consensus.Plan.
-const planVersion = 3
 
 // Verify reads a backup as a restore would.
 func Verify(file string, progress Progress) (Summary, error) {
@@ -33,7 +30,7 @@ func Verify(file string, progress Progress) (Summary, error) {
 
 // Restore founds one replica of a new cell from a backup. Every founder must be
 // given the same file and incarnation.
-func Restore(file string, incarnation uint64, cfg replica.Config, progress Progress) (Summary, error) {
+func Restore(file string, how Restoration, cfg replica.Config, progress Progress) (Summary, error) {
 	f, err := openRereadable(file, progress)
 	if err != nil {
 		return Summary{}, err
@@ -48,16 +45,19 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 	if cfg.Cell == summary.Cell {
 		return summary, fmt.Errorf("give the new cell a name other than %q, so that no replica of the old one can join it", cfg.Cell)
 	}
-	if err := st.Reincarnate(incarnation); err != nil {
+	if err := st.Reincarnate(how.Incarnation); err != nil {
 		return summary, err
 	}
-	if err := checkNeighbours(cfg, summary.Cell, incarnation); err != nil {
+	if err := checkNeighbours(cfg, summary.Cell, how.Incarnation); err != nil {
 		return summary, err
 	}
-	if cfg.Plan != (consensus.Plan{}) {
-		st.BeginAtLeastAt(planVersion)
+	if !how.AsCopy {
+		if err := checkStopped(summary, cfg.Cell, how.Credentials); err != nil { // mutant:R1-stopped
+			return summary, err
+		}
+		cfg.Ancestors = summary.Lineage()
 	}
-	cfg.Ancestors = summary.Lineage()
+	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
 	return summary, replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {
 		for r := range st.TakeChanges().Records() {

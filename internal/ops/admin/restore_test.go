@@ -39,7 +39,7 @@ func startRestored(ctx context.Context, t *testing.T, backup string) (*bastion.C
 	}
 	summary, err := Verify(backup, nil)
 	must(t, err)
-	_, err = Restore(backup, summary.Incarnation+1, cfg, nil)
+	_, err = Restore(backup, Restoration{Incarnation: summary.Incarnation + 1, AsCopy: true}, cfg, nil)
 	must(t, err)
 	r, err := replica.Start(cfg)
 	must(t, err)
@@ -119,7 +119,7 @@ func TestRestoredDirectoryStatesItsBackupsVersion(t *testing.T) {
 	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, backup)
 	must(t, errors.Join(err, c.Close(), cell.Close()))
 	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: "127.0.0.1:1"}}, Dir: t.TempDir()}
-	_, err = Restore(backup, 1, cfg, nil)
+	_, err = Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
 	must(t, err)
 
 	version.Cell = shipped
@@ -140,7 +140,7 @@ func TestCellThatIsRestoredWithAPlanShutsOutReleasesThatKnowOfNone(t *testing.T)
 		Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}},
 		Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Plan: consensus.Plan{RequireProof: true},
 	}
-	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), 9, cfg, nil)
+	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9, AsCopy: true}, cfg, nil)
 	must(t, err)
 	r, err := replica.Start(cfg)
 	must(t, err)
@@ -150,7 +150,7 @@ func TestCellThatIsRestoredWithAPlanShutsOutReleasesThatKnowOfNone(t *testing.T)
 	must(t, err)
 	defer func() { must(t, c.Close()) }()
 	expectFiles(ctx, t, c, map[string]string{"/small": "hello"})
-	if status, err := bastion.FetchStatus(ctx, r.Addr()); err != nil || status.Version != planVersion {
+	if status, err := bastion.FetchStatus(ctx, r.Addr()); err != nil || status.Version != int(version.Cell.Newest) {
 		t.Errorf("the cell's version is %d, %v", status.Version, err)
 	}
 }
@@ -174,7 +174,7 @@ func TestRestoreRefusesAnIncarnationThatANeighbourHasReached(t *testing.T) {
 	parent := t.TempDir()
 	restore := func(cell, name string, incarnation uint64) (string, error) {
 		cfg := replica.Config{Cell: cell, Name: name, Members: []replica.Member{{Name: name, Addr: "127.0.0.1:1"}}, Dir: filepath.Join(parent, cell+name)}
-		_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), incarnation, cfg, nil)
+		_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: incarnation, AsCopy: true}, cfg, nil)
 		return cfg.Dir, err
 	}
 	for _, step := range []struct {

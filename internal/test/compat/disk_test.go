@@ -100,10 +100,11 @@ func TestRecordedDirectoryStarts(t *testing.T) {
 }
 
 func TestRecordedBackupsRestore(t *testing.T) {
-	restores := func(t *testing.T, file string, want uint32) {
+	restores := func(t *testing.T, file string) {
+		want := version.Cell.Newest
 		want = max(want, version.Floor)
 		cfg := singleReplica(t, "restored")
-		_, err := admin.Restore(file, 1, cfg, nil)
+		_, err := admin.Restore(file, admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
 		check(t, err)
 		wantFiles(t, cfg)
 		whileServing(t, cfg, func(ctx context.Context, _ *bastion.Client) {
@@ -113,13 +114,13 @@ func TestRecordedBackupsRestore(t *testing.T) {
 		})
 	}
 	for _, name := range []string{"format-1.backup", "format-2.backup"} {
-		t.Run(name, func(t *testing.T) { restores(t, filepath.Join("testdata", "unversioned", name), 1) })
+		t.Run(name, func(t *testing.T) { restores(t, filepath.Join("testdata", "unversioned", name)) })
 	}
 	eachCellVersion(t, func(t *testing.T, v uint32) {
 		restores(t, cellFixture(t, v, "cell.backup", func() []byte {
 			_, backup := generateCell(t)
 			return backup
-		}), v)
+		}))
 	})
 }
 

@@ -33,7 +33,7 @@ func (b Bastion) Serve(self cell.Node, replicas []cell.Node) []string {
 
 // Restore is Found for a cell that begins with a backup.
 func (b Bastion) Restore(backup string, self cell.Node, replicas []cell.Node) []string {
-	return append(b.replica("restore", self, replicas), backup, "--incarnation", "1")
+	return append(b.replica("restore", self, replicas), backup, "--incarnation", "1", "--as-copy")
 }
 
 func (b Bastion) replica(command string, self cell.Node, replicas []cell.Node) []string {
