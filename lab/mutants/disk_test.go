@@ -2,6 +2,9 @@ package mutants
 
 func init() {
 	noHole := catcher{"storage", "TestLogHasNoHoleAfterAFailedSync"}
+	gaps := catcher{"state", "TestStateRemembersWhatItsLatestMastersSkipped"}
+	past := catcher{"relay", "TestRelayFollowsNoMasterThatLacksWhatItHasSeen"}
+	lostPast := catcher{"relay", "TestRelayPassesOnNothingForAClientThatSawALostPast"}
 	table = append(table, []mutant{
 		{"S3", "the log is read from the page cache", noHole,
 			edit("S3-log", "settle,", "func() error { _ = settle; return nil },")},
@@ -19,5 +22,20 @@ func init() {
 
 		{"witness", "a copy with the same inode is believed", catcher{"storage", "TestWitnessFileKeepsItsWordsOnlyOnItsOwnMachine"},
 			edit("witness-seal", "w.isSealed()", "true")},
+
+		{"R1", "a restore does not ask whether the old cell lives", catcher{"admin", "TestRestoreIsRefusedWhileTheOldCellAnswers"},
+			edit("R1-stopped", "err != nil", "false")},
+		{"R1", "only the backup's own name is looked for", catcher{"admin", "TestWhatCountsAsASignOfTheOldCell"},
+			edit("R1-related", "backup.isRelatedTo(welcome)", "backup.Cell == welcome.Cell")},
+
+		{"R2", "no revision is skipped", gaps, never("R2-skip")},
+		{"R2", "the revision that is skipped to is in the gap", gaps, edit("R2-gap", "to-1", "to")},
+		{"V1", "revisions are skipped at every version", catcher{"master", "TestNoRevisionIsSkippedBelowItsVersion"},
+			edit("V1-skip", "state.SkipVersion", "state.SkipVersion-1")},
+		{"R2", "a proxy remembers no revision", past, skip("R2-note")},
+		{"R2", "it follows a master that is behind it", past, edit("R2-behind", "isNew &&", "false && isNew &&")},
+		{"R2", "it follows one that has gone on without its revision", past, skip("R2-skipped")},
+		{"R2", "it sends a new master the calls of a client that saw more", lostPast, never("R2-resend")},
+		{"R2", "it takes new calls from that client", lostPast, never("R2-FromClient")},
 	}...)
 }

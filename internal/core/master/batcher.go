@@ -73,6 +73,7 @@ type batcher struct {
 	version uint32        // the cell version
 	cap     *pb.Footprint // the cell's cap, or nil (B1)
 
+	skipTo     uint64           // the first entries carry it: see history.go
 	memberCaps state.MemberCaps // an entry with an audit carries them, unless the state has them already
 
 	unproposed, proposed []*proposal // oldest first
@@ -242,6 +243,7 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	if len(p.batch.Commands) > 0 {
 		p.batch.Cap = b.cap
 	}
+	p.batch.SkipTo = b.pendingSkip()
 	p.batch.MemberCaps = nil
 	if p.batch.Audit != nil && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
 		p.batch.MemberCaps = b.memberCaps.Proto()

@@ -114,15 +114,17 @@ func (t *linkTable) grantCredit(reads, calls bool) {
 }
 
 // flush hands over all that is queued. Shared tells the proxies that several principals are calling (B3).
-func (t *linkTable) flush(epoch uint64, shared bool, send func(to LinkID, batch *pb.Downlink)) {
+func (t *linkTable) flush(epoch, revision uint64, shared bool, send func(to LinkID, batch *pb.Downlink)) {
 	for _, l := range t.open {
 		l.endUrgentBatch()
 		for _, batch := range l.full {
 			batch.Epoch, batch.Shared = epoch, shared
+			batch.Revision = revision
 			send(l.id, batch)
 		}
 		for _, batch := range l.bulk {
 			batch.Epoch, batch.Shared = epoch, shared
+			batch.Revision = revision
 			send(l.id, batch)
 		}
 		l.full, l.bulk = slices.Delete(l.full, 0, len(l.full)), nil

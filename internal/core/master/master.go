@@ -258,7 +258,7 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 		m.roomAt = m.now
 	}
 	m.links.grantCredit(reads, calls)
-	m.links.flush(m.epoch, m.admission.cpu.callers.Several(m.now), send)
+	m.links.flush(m.epoch, m.state.Revision(), m.admission.cpu.callers.Several(m.now), send)
 	return more
 }
 

@@ -51,6 +51,9 @@ func (n *Node) becomeMaster(now clock.Instant) {
 		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory,
 	}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)
+	if n.cfg.TimeOfDay != nil {
+		n.master.CountFrom(n.cfg.TimeOfDay())
+	}
 	n.master.RecordStatsIn(&n.masterStats)
 	n.spaces.takeOffice(n.consensus, n.state, n.master)
 	n.electionsWon++

@@ -7,6 +7,7 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
@@ -25,6 +26,8 @@ type Config struct {
 	Seeds       []*pb.Address // the replicas, until the log says who they are
 	Release     string        // names the program; see version.Release
 	Budget      budget.Server // for the master's pools and the log
+	// TimeOfDay is read as this replica becomes master, for master.CountFrom. If it is nil no revisions are skipped.
+	TimeOfDay func() time.Time
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
 	// Marks are those that the disk holds: see Save.

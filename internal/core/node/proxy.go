@@ -105,8 +105,13 @@ func (n *Node) report(now clock.Instant) {
 	status, replicas, proxyList := n.Status(now), n.Replicas(), n.proxies.proxyList(now)
 	followed, _ := n.consensus.WayToMaster(now)
 	backlogged := n.isBacklogged(now)
+	var history *pb.History
+	if n.master != nil {
+		history = n.master.History()
+	}
 	for _, p := range n.proxies.links {
 		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed, Backlogged: backlogged}
+		report.History = history
 		report.Ancestors = n.consensus.Ancestors()
 		n.out.ToProxy(p.link, &pb.Downlink{Report: report})
 	}

@@ -35,6 +35,9 @@ type client struct {
 	token     uint64 // 0 until its session is open, and then never changed
 	opening   *call  // its unanswered Open, if it has one
 
+	seen        uint64 // the highest revision that it had seen when it connected
+	sawLostPast bool   // the master lacks that revision, so nothing more is passed on for it
+
 	connectedAt clock.Instant
 	leaseUntil  clock.Instant // the end of the last session lease that was granted by this connection
 

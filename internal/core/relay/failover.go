@@ -6,6 +6,9 @@ import "github.com/tallowmere/bastion/internal/pb"
 
 // BelongTo says which cell this is. The relay follows no master of any other (P13).
 func (r *Relay) BelongTo(cell uint64) {
+	if cell != r.cell.id {
+		r.past = pastSeen{}
+	}
 	r.cell.setID(cell, 0)
 	r.follow()
 }
@@ -47,7 +50,7 @@ func (r *Relay) echo(to string) {
 
 // follow turns to the newest master, and gives it all that is unanswered.
 func (r *Relay) follow() {
-	master, epoch := r.cell.ownMaster()
+	master, epoch := r.vetMaster(r.cell.ownMaster())
 	if master == r.uplink.master && epoch == r.uplink.epoch {
 		return
 	}
@@ -74,6 +77,9 @@ func (r *Relay) resend(master string, epoch uint64) {
 	}
 	for _, id := range r.clients.ids() {
 		c := r.clients.byID[id]
+		if c.sawLostPast { // mutant:R2-resend
+			continue
+		}
 		r.uplink.requeue(r.now, c, r.clients.isCurrent(c)) // mutant:handover-resend
 	}
 	r.sendKeepAlives()

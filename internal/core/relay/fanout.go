@@ -14,6 +14,7 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	if d.Report != nil {
 		r.takeReport(name, d.Report)
 	}
+	r.past.note(d.Revision) // mutant:R2-note
 	r.deliverLeases(d)
 	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
 	// client could use its id again between the two, and have one read's answer cached as another's.
@@ -116,5 +117,6 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 func (r *Relay) sendReply(c *client, id uint64, shared *pb.Reply) {
 	r.stats.countReply(shared)
 	f := &pb.ServerFrame{Replies: []*pb.Reply{shared.For(id)}, Busy: r.busy.isBusy(r.now), NoRoom: r.admission.isNoRoom(shared)}
+	f.Revision = r.past.revision
 	r.out.ToClient(c.id, f, false)
 }

@@ -36,6 +36,7 @@ type Relay struct {
 	contents  contentCache // made afresh for each master
 
 	cell          cellView
+	past          pastSeen
 	statusQueries statusQueries
 	connectivity  connectivity
 

@@ -55,6 +55,7 @@ func (r *Relay) answerStatus() {
 	for _, q := range r.statusQueries.takeReady(r.now, &r.cell) {
 		if answer == nil || probe != q.probe {
 			answer, probe = &pb.Reply{Status: r.cell.status(q.probe)}, q.probe
+			answer.Status.Refusals = append(answer.Status.Refusals, r.past.describe()...)
 		}
 		r.finishCall(r.clients.byID[q.client], q.id, answer)
 	}

@@ -35,6 +35,9 @@ func (r *Relay) SessionlessConns() []ClientID {
 func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	r.advance(now)
 	c := r.clients.byID[id]
+	if c.sawLostPast { // mutant:R2-FromClient
+		return
+	}
 	if f.Ping && !f.Routine {
 		r.busy.notePing(now, &c.lastPingPeriod, r.clients.len(), r.uplink.master != "")
 	}

@@ -63,7 +63,8 @@ type Session struct {
 	rand       *rand.Rand
 	notify     func(State)
 	secret, id uint64
-	refusal    error // why the cell would not open it
+	seen       uint64 // the highest revision that a reply has rested on
+	refusal    error  // why the cell would not open it
 
 	closing  bool     // Closed here, and still asking the cell to end it
 	leftOpen bool     // Closed here, and the cell has not confirmed the end
@@ -112,6 +113,9 @@ func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
 
 // Secret is that with which to resume the session; 0 until it is open.
 func (s *Session) Secret() uint64 { return s.secret }
+
+// Seen returns the highest revision that the session has seen. Each hello must give it, so that a cell which has lost it is known (R2).
+func (s *Session) Seen() uint64 { return s.seen }
 
 // Refusal is why the cell would not open the session, which is then Closed; or nil.
 func (s *Session) Refusal() error { return s.refusal }

@@ -50,6 +50,9 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 			s.endedByCell()
 		}
 	}
+	if s.secret != 0 { // until then the frame may be from any cell
+		s.seen = max(s.seen, f.Revision)
+	}
 	if f.FragmentTaken {
 		s.fragments.taken(s.lease.now, s.Granted())
 	}

@@ -34,6 +34,7 @@ type Outcome struct {
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.meta.verify()
 	s.meta.raiseVersion(b.Version)
+	s.meta.skip(b.SkipTo)
 	s.Locks.beginEntry()
 	s.cap = capOf(b)
 	s.meta.noteCap(s.cap)

@@ -70,6 +70,9 @@ func (m *cellMeta) computeSum() uint64 {
 	if m.version >= savedCapVersion {
 		h = h.footprint(m.lastCap)
 	}
+	for _, length := range m.gaps {
+		h = h.number(length)
+	}
 	var caps uint64
 	for member, limit := range m.memberCaps {
 		caps += cellChecksum.number(member).footprint(limit).end()

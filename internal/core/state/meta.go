@@ -20,6 +20,7 @@ type cellMeta struct {
 
 	version     uint32     // the cell version; 0 until the first entry, and it never falls
 	revision    uint64     // the highest number drawn so far
+	gaps        pb.Gaps    // the latest runs of revisions that were skipped
 	leases      *pb.Leases // the longest that any master may have granted
 	auditCursor string     // the path at which the next audit begins
 	lastCap     Footprint  // of the last entry that had a cap; it is saved only from savedCapVersion
@@ -129,6 +130,7 @@ func (m *cellMeta) stepLimit(limit int) int {
 func (m *cellMeta) record() *pb.CellRecord {
 	r := &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
 	r.MemberCaps = m.memberCaps.Proto()
+	r.Gaps = m.gaps
 	r.Sum = m.savedSum
 	if m.version >= savedCapVersion && m.lastCap != (Footprint{}) {
 		r.LastCap = &pb.Footprint{Disk: uint64(m.lastCap.Disk), Memory: uint64(m.lastCap.Memory)}
@@ -144,6 +146,7 @@ func (m *cellMeta) restore(value []byte) error {
 	m.locksBlocked, m.writesBlocked = r.LocksBlocked, r.WritesBlocked
 	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
+	m.gaps = r.Gaps
 	m.savedSum = r.Sum
 	m.reseal()
 	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)

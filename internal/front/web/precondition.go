@@ -36,6 +36,7 @@ func (p preconditions) noneMatchHolds(etag string) bool {
 
 // revisionsInReach is more than a cell can draw while one request is on its way: at a million a second
 // it takes twelve days. A restored cell skips further, but no request outlasts a restore, which ends its session.
+// So does a new master, but to a number that nobody could have put in a tag beforehand.
 const revisionsInReach = 1 << 40
 
 // holdAfter reports whether the preconditions hold for every later generation that a file can have when the request lands.

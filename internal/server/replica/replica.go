@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -125,6 +126,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			LeaseBounds: r.cfg.LeaseBounds,
 			Seeds:       r.cfg.seeds(),
 			Budget:      r.cfg.budget(),
+			TimeOfDay:   time.Now,
 			Release:     release(),
 			Disputed:    dispute,
 			Marks:       r.disk.marks,

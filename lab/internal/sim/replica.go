@@ -126,6 +126,7 @@ func (r *replica) start() {
 		Leases:      t.leases(),
 		Seeds:       r.seeds,
 		LeaseBounds: r.settings.bounds,
+		TimeOfDay:   r.unreliableTimeOfDay,
 
 		CacherScanStep: r.settings.cacherScanStep,
 		FanoutRate:     r.settings.fanoutRate,
@@ -140,6 +141,11 @@ func (r *replica) start() {
 			p.start()
 		}
 	}
+}
+
+// unreliableTimeOfDay is wrong by up to a minute at each reading, so that a master often counts from below its predecessor's gap (R2).
+func (r *replica) unreliableTimeOfDay() time.Time {
+	return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(r.now + r.upTo(time.Minute))
 }
 
 // crash ends the process. A power cut ends the machine too, and with it the witness.

@@ -1,0 +1,23 @@
+package master
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// CountFrom has all that the master issues come after the revision that stands for a time of day (R2).
+// Call it before any other method.
+func (m *Master) CountFrom(timeOfDay time.Time) { m.batcher.skipTo = m.state.RevisionAt(timeOfDay) }
+
+// History says which revisions the cell has issued, for proxies to compare with those that they have seen.
+func (m *Master) History() *pb.History { return m.state.History(m.batcher.skipTo) }
+
+// pendingSkip returns what the next entry must skip to, or zero. Each says so until one has been applied.
+func (b *batcher) pendingSkip() uint64 {
+	if b.version < state.SkipVersion || !b.state.WouldSkip(b.skipTo) { // mutant:V1-skip
+		return 0
+	}
+	return b.skipTo
+}

@@ -1,0 +1,101 @@
+package relay
+
+// If all of a cell's disks are put back to old images, no replica can tell. But whoever saw
+// the lost part of its past can: the revision that it saw is one that the cell now lacks (R2).
+// So a relay follows no master that lacks a revision which it has passed on, and passes
+// on nothing for a client that has seen such a revision. See state/history.go.
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// pastSeen is what a relay knows of its cell's past.
+type pastSeen struct {
+	revision uint64  // the highest that any answer has rested on
+	gaps     pb.Gaps // of the master that is followed, if any
+	refused  string  // the master that lacks revision, if any
+	skipped  bool    // it has gone on without that revision. Otherwise it may merely not know that it has been replaced.
+
+	turnedAway []ClientID // since the last TakeTurnedAway
+}
+
+func (p *pastSeen) note(revision uint64) {
+	if !p.skipped {
+		p.revision = max(p.revision, revision)
+	}
+}
+
+func (p *pastSeen) describe() []string {
+	switch {
+	case p.skipped:
+		return []string{wentBack(p.revision, "proxy").Message}
+	case p.refused != "":
+		return []string{fmt.Sprintf("the server that was asked has seen revision %d, which %s lacks: "+
+			"either %[2]s is master no longer, or the cell has gone back in time and needs its newest disks", p.revision, p.refused)}
+	}
+	return nil
+}
+
+func wentBack(revision uint64, witness string) *pb.Error {
+	return pb.Errorf(pb.Code_INVALID, "the cell has gone back in time: it lacks revision %d, which this %s has seen. "+
+		"Stop its replicas, and put their newest disks back; or to accept the loss, back it up, 'bastion restore' that, and restart its callers", revision, witness)
+}
+
+// vetMaster returns the master that it is given, or none if that lacks a revision which the relay has seen.
+func (r *Relay) vetMaster(master string, epoch uint64) (string, uint64) {
+	history := r.cell.reports[master].GetHistory()
+	gaps := pb.Gaps(history.GetGaps())
+	// A report is older than the answers that follow it, so only a new master's revision can be compared.
+	isNew := master != r.uplink.master || epoch != r.uplink.epoch
+	isBehind := isNew && history != nil && history.Revision < r.past.revision // mutant:R2-behind
+	r.past.skipped = gaps.Has(r.past.revision)                                // mutant:R2-skipped
+	if isBehind || r.past.skipped {
+		r.past.refused = master
+		r.past.gaps = nil
+		return "", 0
+	}
+	hasNewGap := gaps.End() != r.past.gaps.End()
+	r.past.refused = ""
+	r.past.gaps = gaps
+	if hasNewGap && len(gaps) > 0 {
+		for _, c := range r.clients.byID {
+			r.vetClient(c)
+		}
+	}
+	return master, epoch
+}
+
+func (r *Relay) vetClient(c *client) {
+	if !c.sawLostPast && r.past.gaps.Has(c.seen) {
+		c.sawLostPast = true
+		r.past.turnedAway = append(r.past.turnedAway, c.id)
+	}
+}
+
+// SetClientSeen says which revision a client gave in its hello. Call it before FromClient.
+func (r *Relay) SetClientSeen(id ClientID, revision uint64) {
+	c := r.clients.byID[id]
+	c.seen = revision
+	r.vetClient(c)
+}
+
+// TakeTurnedAway returns, in no order, the clients that have been found to have seen
+// a past which the cell has lost. Hang up on them: they are told why when they call again.
+func (r *Relay) TakeTurnedAway() []ClientID {
+	ids := r.past.turnedAway
+	r.past.turnedAway = nil
+	return ids
+}
+
+// WentBack returns an error if the cell has lost a revision that the relay has seen, or else the one that a client has.
+func (r *Relay) WentBack(seenByClient uint64) *pb.Error {
+	switch {
+	case r.past.skipped:
+		return wentBack(r.past.revision, "proxy")
+	case r.past.gaps.Has(seenByClient):
+		return wentBack(seenByClient, "client")
+	}
+	return nil
+}
