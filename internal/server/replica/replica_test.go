@@ -193,7 +193,7 @@ func tamper(t *testing.T, cell *testcell.Cell, i int, word, instead string) bool
 			}
 			return nil
 		}))
-		return forged
+		return withSums(t, view, forged)
 	})
 	return len(forged) > 0
 }
