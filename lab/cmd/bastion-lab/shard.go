@@ -2,23 +2,28 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/server/tuning"
 	"github.com/tallowmere/bastion/lab/internal/driver"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/local"
 	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
 // driverHeap is how much of a driver's heap gets huge pages, whichever system it drives.
@@ -30,6 +35,7 @@ type driverFlags struct {
 	system    systemFlags
 	cell, out string
 	certs     string
+	profile   string
 }
 
 func (f *driverFlags) register(cmd *cobra.Command) {
@@ -107,6 +113,7 @@ func shardCommand() *cobra.Command {
 	flags.IntVar(&f.Shard, "shard", 0, "which shard this is, counting from 0")
 	flags.IntVar(&f.Shards, "shards", 1, "how many there are")
 	flags.StringVar(&f.Board, "board", "", "the `address` at which shard 0 listens for the others")
+	flags.StringVar(&f.profile, "profile", "", "save a CPU profile of the 10 s after the warm-up in this `file`")
 	flags.StringVar(&start, "start", "", "the `time` at which the warm-up begins, in Unix seconds or RFC 3339; - reads it from stdin once the sessions are open")
 	return cmd
 }
@@ -132,11 +139,30 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 			return err
 		}
 	}
+	var profiling errgroup.Group
+	if f.profile != "" {
+		profiling.Go(func() error { return f.saveProfile(ctx, start) })
+	}
 	part, err := shard.Run(ctx, start)
 	if err != nil {
 		return err
 	}
-	return part.Save(f.out)
+	return errors.Join(part.Save(f.out), profiling.Wait())
+}
+
+func (f *driverFlags) saveProfile(ctx context.Context, start history.Time) error {
+	w, err := workload.Parse(f.Workload, f.Scale)
+	if err != nil {
+		return err
+	}
+	clock.Sleep(ctx, start.Add(w.Warmup.Duration).Sub(history.Now()))
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return err
+	}
+	clock.Sleep(ctx, min(local.ProfileTime, w.Duration.Duration))
+	pprof.StopCPUProfile()
+	return os.WriteFile(f.profile, profile.Bytes(), 0o666)
 }
 
 // showProgress goes on until the program ends.

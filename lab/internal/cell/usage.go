@@ -25,12 +25,12 @@ func (s *Server) Usage() (cpu time.Duration, resident int64) {
 	if s.process == nil {
 		return s.spent, 0
 	}
-	used, pages := readStat(s.process.Pid)
-	return s.spent + used, pages * int64(os.Getpagesize())
+	used, resident := ProcessUsage(s.process.Pid)
+	return s.spent + used, resident
 }
 
-// readStat returns zeros for a process that has just exited.
-func readStat(pid int) (cpu time.Duration, residentPages int64) {
+// ProcessUsage is Cell.Usage for any process. It returns zeros for one that has exited.
+func ProcessUsage(pid int) (cpu time.Duration, resident int64) {
 	const (
 		tick              = 10 * time.Millisecond // USER_HZ, which is fixed
 		utime, stime, rss = 14, 15, 24            // as proc_pid_stat(5) numbers them
@@ -45,5 +45,5 @@ func readStat(pid int) (cpu time.Duration, residentPages int64) {
 		n, _ := strconv.ParseInt(string(fields[number-afterCommand]), 10, 64) // the kernel writes numbers
 		return n
 	}
-	return time.Duration(field(utime)+field(stime)) * tick, field(rss)
+	return time.Duration(field(utime)+field(stime)) * tick, field(rss) * int64(os.Getpagesize())
 }

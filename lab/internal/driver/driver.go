@@ -81,6 +81,10 @@ func (d *driver) finish(start history.Time) *figures.Part {
 // inParallel does n untimed things, and stops at the first that fails or is
 // not done within callTimeout.
 func inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
+	return inParallelUpTo(ctx, width, n, do)
+}
+
+func inParallelUpTo(ctx context.Context, width, n int, do func(ctx context.Context, i int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	for range min(n, width) {

@@ -106,10 +106,19 @@ func (d *driver) makeDirs(ctx context.Context, helperSessions helperSessions) er
 
 func (d *driver) makeFiles(ctx context.Context, helperSessions helperSessions, fileset string) error {
 	paths := d.layout.files[fileset]
-	return inParallel(ctx, len(paths), func(ctx context.Context, i int) (err error) {
+	return inParallelUpTo(ctx, d.creationWidth(fileset), len(paths), func(ctx context.Context, i int) (err error) {
 		if size, exists := d.w.File(fileset, i); exists {
 			_, err = helperSessions.member(i).write(ctx, history.Change{Path: paths[i]}, size, "")
 		}
 		return err
 	})
+}
+
+// creationWidth is how many files of a set are created at once. Small ones are bound by the wait for a commit.
+func (d *driver) creationWidth(fileset string) int {
+	const bytes, most = 2 << 20, 4096
+	if d.System.Traits().Peer {
+		return width
+	}
+	return min(max(bytes/(d.w.Filesets[fileset].Size.Median+1), width), most)
 }

@@ -55,6 +55,8 @@ type Servers struct {
 	UnprovokedElections int            `json:"unprovoked_elections"`
 	CPUSeconds          float64        `json:"server_cpu_s"`
 	RSSMiB              float64        `json:"server_rss_mib"`
+	DriverCPUSeconds    float64        `json:"driver_cpu_s"`
+	DriverRSSMiB        float64        `json:"driver_rss_mib"`
 	LinkLagMs           float64        `json:"link_lag_ms,omitempty"`
 }
 
@@ -155,6 +157,7 @@ func (r *Result) Print(w io.Writer) error {
 	line("cache hit ratio %.3f, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms", r.CacheHitRatio, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
 	if r.Servers != nil {
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
+		line("drivers: %.1f s of CPU, %.0f MiB", r.DriverCPUSeconds, r.DriverRSSMiB)
 		if r.LinkLagMs > 0 {
 			line("slowed packets came %.2f ms later than was asked for, on average", r.LinkLagMs)
 		}

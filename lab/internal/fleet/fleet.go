@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/local"
+	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
@@ -96,7 +97,7 @@ func Run(ctx context.Context, cfg local.Config, sessions int, window time.Durati
 	life, stop := context.WithCancel(ctx)
 	defer t.sessionSet.running.Wait()
 	defer stop()
-	cfg.System, cfg.Proxies, cfg.Beside = profiled{cfg.System}, 1, t.watch
+	cfg.System, cfg.Proxies, cfg.Beside = system.Profiled{System: cfg.System}, 1, t.watch
 	cfg.Before = func(ctx context.Context, c *cell.Cell) error { return t.openSessions(ctx, life, c) }
 	if t.Writers, err = local.Run(ctx, cfg); err != nil {
 		return nil, err
@@ -120,7 +121,7 @@ func (t *trial) openSessions(ctx, life context.Context, c *cell.Cell) error {
 	t.Empty = t.loadOver(ctx, master, t.window/5)
 
 	t.cfg.Report("opening %d sessions on shared connections; the master's profiles are at http://%v/debug/pprof/",
-		t.Sessions, httpAddr(t.replica(master).Node))
+		t.Sessions, system.ProfileAddr(t.replica(master).Node))
 	t.sessionSet.start(life, status, t.w, t.Sessions)
 	began := time.Now()
 	if err := t.sessionSet.awaitWarm(ctx, t.Sessions, t.cfg.Report); err != nil {

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -81,15 +78,6 @@ func (t *trial) replica(name string) *cell.Server {
 	return nil
 }
 
-// profiled is a system whose replicas serve Go's profiles.
-type profiled struct{ system.System }
-
-func (p profiled) Serve(self cell.Node, replicas []cell.Node) []string {
-	return append(p.System.Serve(self, replicas), "--http", httpAddr(self).String(), "--pprof")
-}
-
-func httpAddr(n cell.Node) netip.AddrPort { return netip.AddrPortFrom(n.Addr.Addr(), n.Addr.Port()+1) }
-
 // A memoryUsage is a replica's memory, in bytes.
 type memoryUsage struct {
 	heap, resident float64
@@ -111,19 +99,10 @@ var heapAlloc = regexp.MustCompile(`# HeapAlloc = (\d+)`)
 
 // liveHeap has a replica collect its garbage, to see what is left.
 func liveHeap(ctx context.Context, n cell.Node) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/debug/pprof/heap?gc=1&debug=1", httpAddr(n)), nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
+	profile, err := system.FetchProfile(ctx, n, "heap?gc=1&debug=1")
 	found := heapAlloc.FindSubmatch(profile)
 	if found == nil {
-		return 0, errors.Join(fmt.Errorf("%s gave no heap profile (%s)", n.Name, response.Status), err)
+		return 0, errors.Join(fmt.Errorf("%s gave no heap profile", n.Name), err)
 	}
 	return strconv.ParseFloat(string(found[1]), 64)
 }

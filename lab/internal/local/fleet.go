@@ -71,6 +71,9 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 			file, "--scale", fmt.Sprint(r.Scale), "--cell", strings.Join(r.cell.ClientAddrs(), ","), "--root", Root,
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
+		if r.Profiles != "" {
+			s.cmd.Args = append(s.cmd.Args, "--profile", r.profileFile(fmt.Sprint("driver", i)))
+		}
 		s.cmd.Env = append(slices.Clone(settings), os.Environ()...)
 		if err := f.launch(s, prepare, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
 			return f, err
@@ -163,14 +166,20 @@ func (f *fleet) finish(ctx context.Context) (parts []*figures.Part, err error) {
 	if err := f.awaitAll(ctx, f.done); err != nil {
 		return nil, err
 	}
+	parts = make([]*figures.Part, len(f.shards))
+	return parts, atOnce(len(parts), func(i int) (err error) {
+		parts[i], err = figures.Load(f.shards[i].out)
+		return err
+	})
+}
+
+func (f *fleet) usage() (cpu time.Duration, resident int64) {
 	for _, s := range f.shards {
-		part, err := figures.Load(s.out)
-		if err != nil {
-			return nil, err
-		}
-		parts = append(parts, part)
+		used, held := cell.ProcessUsage(s.cmd.Process.Pid)
+		cpu += used
+		resident += held
 	}
-	return parts, nil
+	return cpu, resident
 }
 
 func (f *fleet) stop() {

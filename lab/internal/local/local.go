@@ -46,6 +46,8 @@ type Config struct {
 	// place. With Keep the logs and histories are left there.
 	Dir  string
 	Keep bool
+	// Profiles, unless it is empty, is a directory for CPU profiles of the servers and drivers.
+	Profiles string
 	// PauseToIsolate pauses the servers that the workload would cut off.
 	PauseToIsolate bool
 	Report         func(format string, args ...any)
@@ -97,6 +99,9 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	}
 	if err := r.secure(); err != nil {
 		return nil, err
+	}
+	if r.Profiles != "" {
+		r.System = system.Profiled{System: r.System}
 	}
 	parts, servers, err := r.withCell(ctx)
 	if err != nil {
@@ -204,8 +209,15 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 			abort(err)
 		}
 	})
+	players.Go(func() {
+		if r.Profiles != "" && sleepUntil(playing, begin) {
+			if err := r.profileServers(playing); err != nil {
+				r.Report("a profile is missing: %v", err)
+			}
+		}
+	})
 	beside := r.startBeside(ctx, begin)
-	servers := r.measure(ctx, start, begin)
+	servers := r.measure(ctx, fleet, start, begin)
 	parts, err := fleet.finish(ctx)
 	return parts, servers, errors.Join(err, <-beside)
 }
@@ -221,25 +233,45 @@ func (r *run) startBeside(ctx context.Context, begin time.Time) <-chan error {
 	return done
 }
 
-// measure watches the servers from the start of the warm-up to the end of the
+// measure watches the processes from the start of the warm-up to the end of the
 // timed part, and counts CPU time for the timed part only.
-func (r *run) measure(ctx context.Context, start, begin time.Time) *figures.Servers {
+func (r *run) measure(ctx context.Context, drivers *fleet, start, begin time.Time) *figures.Servers {
 	sleepUntil(ctx, begin)
-	before, peak := r.cell.Usage()
-	cpu, end := before, begin.Add(r.w.Duration.Duration)
+	ofServers, ofDrivers := newUsageMeter(r.cell.Usage), newUsageMeter(drivers.usage)
+	end := begin.Add(r.w.Duration.Duration)
 	for time.Now().Before(end) && sleepUntil(ctx, time.Now().Add(min(time.Second, time.Until(end)))) {
-		var resident int64
-		cpu, resident = r.cell.Usage()
-		peak = max(peak, resident)
+		ofServers.sample()
+		ofDrivers.sample()
 	}
 	changes, unprovoked := r.masters.changesSince(start, begin)
 	return &figures.Servers{
 		MasterChanges:       changes,
 		UnprovokedElections: unprovoked,
 		LinkLagMs:           float64(r.cell.LinkLag().Microseconds()) / 1000,
-		CPUSeconds:          (cpu - before).Seconds(),
-		RSSMiB:              float64(peak >> 20),
+		CPUSeconds:          ofServers.cpu.Seconds(),
+		RSSMiB:              float64(ofServers.peak >> 20),
+		DriverCPUSeconds:    ofDrivers.cpu.Seconds(),
+		DriverRSSMiB:        float64(ofDrivers.peak >> 20),
 	}
+}
+
+// A usageMeter has the CPU time that some processes have used since it was made, and the peak of their memory.
+type usageMeter struct {
+	usage       func() (cpu time.Duration, resident int64)
+	before, cpu time.Duration
+	peak        int64
+}
+
+func newUsageMeter(usage func() (time.Duration, int64)) *usageMeter {
+	m := &usageMeter{usage: usage}
+	m.before, m.peak = usage()
+	return m
+}
+
+func (m *usageMeter) sample() {
+	cpu, resident := m.usage()
+	m.cpu = max(m.cpu, cpu-m.before) // a driver that has exited counts for nothing
+	m.peak = max(m.peak, resident)
 }
 
 // sleepUntil returns false if ctx ends first.

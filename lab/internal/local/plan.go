@@ -49,6 +49,14 @@ func (r *run) plan() (err error) {
 			return err
 		}
 	}
+	if r.Profiles != "" {
+		if r.TLS || r.System.Traits().Peer {
+			return errors.New("the lab profiles only Bastion, in the clear: leave out --profiles")
+		}
+		if err := os.MkdirAll(r.Profiles, 0o777); err != nil {
+			return err
+		}
+	}
 	room := connectionsPerProcess()
 	if r.System.Traits().Peer {
 		if r.Proxies > 0 || r.w.Has(workload.DiskFaults...) {

@@ -1,0 +1,46 @@
+package system
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+)
+
+// Profiled starts Bastion's servers so that they serve Go's profiles, in the clear.
+type Profiled struct{ System }
+
+// Serve implements cell.Commands.
+func (p Profiled) Serve(self cell.Node, replicas []cell.Node) []string {
+	return append(p.System.Serve(self, replicas), "--http", ProfileAddr(self).String(), "--pprof")
+}
+
+// Proxy implements cell.Commands.
+func (p Profiled) Proxy(self cell.Node, replicas []cell.Node) []string {
+	return append(p.System.Proxy(self, replicas), "--http", ProfileAddr(self).String(), "--pprof")
+}
+
+// ProfileAddr returns where a Profiled server listens for HTTP.
+func ProfileAddr(n cell.Node) netip.AddrPort {
+	return netip.AddrPortFrom(n.Addr.Addr(), n.Addr.Port()+1)
+}
+
+// FetchProfile asks a Profiled server for what is under /debug/pprof/.
+func FetchProfile(ctx context.Context, n cell.Node, query string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/debug/pprof/%s", ProfileAddr(n), query), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s gave no profile (%s)", n.Name, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
