@@ -77,7 +77,7 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 		if s.WorkingSet == 0 {
 			a.item = s.distribution.Draw(src.Rand)
 		} else {
-			a.item = src.IntN(min(s.WorkingSet, len(s.paths)))
+			a.item = src.IntN(min(s.WorkingSet, s.paths.count))
 		}
 		a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
 		if src.advance(); a.session != nil {
@@ -140,7 +140,7 @@ var ended = func() context.Context {
 }()
 
 func (s *session) alter(stream *stream, item int) (history.Change, error) {
-	change := history.Change{Path: stream.paths[item]}
+	change := history.Change{Path: stream.paths.at(item)}
 	if stream.Op == workload.Delete {
 		return s.delete(s.ctx, change.Path)
 	}

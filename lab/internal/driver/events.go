@@ -70,7 +70,7 @@ func (sh *Shard) victims(n int, o workload.Occurrence, silentUntil map[slot]time
 }
 
 func (sh *Shard) publish(o workload.Occurrence) {
-	t := figures.Timing{Path: sh.layout.files[o.On][o.Item], Due: sh.begin.Add(o.Begin), End: history.Never}
+	t := figures.Timing{Path: sh.layout.files[o.On].at(o.Item), Due: sh.begin.Add(o.Begin), End: history.Never}
 	size, _ := sh.w.File(o.On, o.Item)
 	if written, err := sh.helpers[0].write(sh.working, history.Change{Path: t.Path}, size, ""); err != nil {
 		sh.meter.problem("publish", err)

@@ -78,8 +78,9 @@ func (sh *Shard) readBackFiles(ctx context.Context, stored *atomic.Int64) error 
 	for _, c := range sh.recorder.History().Changes {
 		changed[c.Path] = true
 	}
-	add := func(paths []string, deletable bool) {
-		for i, path := range paths {
+	add := func(paths pathSet, deletable bool) {
+		for i := range paths.count {
+			path := paths.at(i)
 			if ours := i%sh.Shards == sh.Shard; ours || changed[path] {
 				files = append(files, file{target{path: path, deletable: deletable}, ours})
 			}

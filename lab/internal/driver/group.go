@@ -29,12 +29,12 @@ type stream struct {
 	*workload.Stream
 	index        int // in the group
 	distribution *workload.Distribution
-	paths        []string // by item
+	paths        pathSet
 	deletable    bool
 }
 
 func (s *stream) target(item int) target {
-	return target{path: s.paths[item], dir: s.Op == workload.List, deletable: s.deletable}
+	return target{path: s.paths.at(item), dir: s.Op == workload.List, deletable: s.deletable}
 }
 
 func (s *stream) cached() bool {

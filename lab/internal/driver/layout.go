@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"path"
+	"strconv"
 
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
@@ -10,30 +11,44 @@ import (
 // locksPerDir spreads a lockset's locks, and their holders' addresses.
 const locksPerDir = 1000
 
-// A layout gives every item of a workload its path, once, so that no operation
-// has to build one.
+// A layout gives every item of a workload its path.
 type layout struct {
-	files     map[string][]string // by fileset
+	files     map[string]pathSet  // by fileset
 	fileDirs  map[string][]string // by fileset
-	locks     map[string][]string // by lockset
-	addresses map[string][]string // by lockset: where each lock's holder writes
+	locks     map[string]pathSet  // by lockset
+	addresses map[string]pathSet  // by lockset: where each lock's holder writes
 	groupDirs map[string][]string // by group: where its ephemeral files are
 	dirs      []string            // all that have anything in them
 }
 
+// A pathSet has the paths of some numbered items. It builds each when asked:
+// kept, ten million would take half a gigabyte in every driver.
+type pathSet struct {
+	dirs   []string
+	count  int
+	perDir int // 0 if the items are the directories themselves
+}
+
+func (p pathSet) at(item int) string {
+	if p.perDir == 0 {
+		return p.dirs[item]
+	}
+	return p.dirs[item/p.perDir] + "/" + strconv.Itoa(item)
+}
+
 func newLayout(w *workload.Workload, root string) *layout {
 	l := &layout{
-		files: map[string][]string{}, fileDirs: map[string][]string{}, groupDirs: map[string][]string{},
-		locks: map[string][]string{}, addresses: map[string][]string{},
+		files: map[string]pathSet{}, fileDirs: map[string][]string{}, groupDirs: map[string][]string{},
+		locks: map[string]pathSet{}, addresses: map[string]pathSet{},
 	}
 	for name, f := range w.Filesets {
 		l.fileDirs[name] = l.addDirs(path.Join(root, "files", name), f.Dirs())
-		l.files[name] = spread(l.fileDirs[name], f.Count, f.PerDir)
+		l.files[name] = pathSet{l.fileDirs[name], f.Count, f.PerDir}
 	}
 	for name, set := range w.Locksets {
 		dirs := (set.Count + locksPerDir - 1) / locksPerDir
-		l.locks[name] = spread(l.addDirs(path.Join(root, "locks", name), dirs), set.Count, locksPerDir)
-		l.addresses[name] = spread(l.addDirs(path.Join(root, "leaders", name), dirs), set.Count, locksPerDir)
+		l.locks[name] = pathSet{l.addDirs(path.Join(root, "locks", name), dirs), set.Count, locksPerDir}
+		l.addresses[name] = pathSet{l.addDirs(path.Join(root, "leaders", name), dirs), set.Count, locksPerDir}
 	}
 	for name, g := range w.Groups {
 		if g.Ephemeral != nil {
@@ -45,7 +60,12 @@ func newLayout(w *workload.Workload, root string) *layout {
 
 // Paths returns where the files of a fileset are, by item.
 func Paths(w *workload.Workload, root, fileset string) []string {
-	return newLayout(w, root).files[fileset]
+	set := newLayout(w, root).files[fileset]
+	paths := make([]string, set.count)
+	for i := range paths {
+		paths[i] = set.at(i)
+	}
+	return paths
 }
 
 func (l *layout) addDirs(parent string, n int) []string {
@@ -57,22 +77,15 @@ func (l *layout) addDirs(parent string, n int) []string {
 	return dirs
 }
 
-func spread(dirs []string, count, perDir int) []string {
-	paths := make([]string, count)
-	for i := range paths {
-		paths[i] = fmt.Sprintf("%s/%d", dirs[i/perDir], i)
-	}
-	return paths
-}
-
 // targets returns the paths of the items that a stream chooses among.
-func (l *layout) targets(s *workload.Stream) []string {
+func (l *layout) targets(s *workload.Stream) pathSet {
 	switch s.Op {
 	case workload.List:
-		if dirs := l.fileDirs[s.On]; dirs != nil {
-			return dirs
+		dirs := l.fileDirs[s.On]
+		if dirs == nil {
+			dirs = l.groupDirs[s.On]
 		}
-		return l.groupDirs[s.On]
+		return pathSet{dirs: dirs, count: len(dirs)}
 	case workload.Lock, workload.Check:
 		return l.locks[s.On]
 	case workload.Leader:

@@ -25,8 +25,8 @@ type lockClaim struct {
 
 func (s *session) newLockClaim(lockset string, item int) *lockClaim {
 	return &lockClaim{
-		session: s, address: s.layout.addresses[lockset][item],
-		claim: history.Claim{Grant: history.Grant{Lock: s.layout.locks[lockset][item]}},
+		session: s, address: s.layout.addresses[lockset].at(item),
+		claim: history.Claim{Grant: history.Grant{Lock: s.layout.locks[lockset].at(item)}},
 	}
 }
 

@@ -65,11 +65,11 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 	}
 	for _, name := range workload.Names(d.w.Locksets) {
 		locks := d.layout.locks[name]
-		report("creating %d locks of %s", len(locks), name)
-		err := inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
+		report("creating %d locks of %s", locks.count, name)
+		err := inParallelUpTo(ctx, d.creationWidth(0), locks.count, func(ctx context.Context, i int) error {
 			err := system.ErrTryAgain
 			for errors.Is(err, system.ErrTryAgain) {
-				_, err = helperSessions.member(i).conn.Write(ctx, locks[i], nil, system.Write{})
+				_, err = helperSessions.member(i).conn.Write(ctx, locks.at(i), nil, system.Write{})
 			}
 			return err
 		})
@@ -106,19 +106,19 @@ func (d *driver) makeDirs(ctx context.Context, helperSessions helperSessions) er
 
 func (d *driver) makeFiles(ctx context.Context, helperSessions helperSessions, fileset string) error {
 	paths := d.layout.files[fileset]
-	return inParallelUpTo(ctx, d.creationWidth(fileset), len(paths), func(ctx context.Context, i int) (err error) {
+	return inParallelUpTo(ctx, d.creationWidth(d.w.Filesets[fileset].Size.Median), paths.count, func(ctx context.Context, i int) (err error) {
 		if size, exists := d.w.File(fileset, i); exists {
-			_, err = helperSessions.member(i).write(ctx, history.Change{Path: paths[i]}, size, "")
+			_, err = helperSessions.member(i).write(ctx, history.Change{Path: paths.at(i)}, size, "")
 		}
 		return err
 	})
 }
 
-// creationWidth is how many files of a set are created at once. Small ones are bound by the wait for a commit.
-func (d *driver) creationWidth(fileset string) int {
+// creationWidth is how many files of some size are created at once. Small ones are bound by the wait for a commit.
+func (d *driver) creationWidth(size int) int {
 	const bytes, most = 2 << 20, 4096
 	if d.System.Traits().Peer {
 		return width
 	}
-	return min(max(bytes/(d.w.Filesets[fileset].Size.Median+1), width), most)
+	return min(max(bytes/(size+1), width), most)
 }

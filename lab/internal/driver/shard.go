@@ -50,7 +50,7 @@ func NewShard(cfg Config) (*Shard, error) {
 	sh.working, sh.giveUp = context.WithCancel(context.Background())
 	for _, e := range d.w.Events {
 		if e.Do == workload.Publish {
-			sh.published[d.layout.files[e.On][e.Item]] = true
+			sh.published[d.layout.files[e.On].at(e.Item)] = true
 		}
 	}
 	return sh, nil
@@ -90,8 +90,8 @@ func (sh *Shard) issueFirstSequencers(ctx context.Context) error {
 	var locks []string
 	for name, paths := range sh.layout.locks {
 		if sh.w.Uses(workload.Check, name) {
-			for i := sh.Shard; i < len(paths); i += sh.Shards {
-				locks = append(locks, paths[i])
+			for i := sh.Shard; i < paths.count; i += sh.Shards {
+				locks = append(locks, paths.at(i))
 			}
 		}
 	}
