@@ -1,8 +1,8 @@
 package driver
 
 import (
-	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -15,7 +15,15 @@ type arrival struct {
 	stream  *stream
 	due     history.Time
 	item    int
-	variant bool // a shared lock, or a check of an older sequencer
+	working *workingItem // that item, if the stream has a working set
+	variant bool         // a shared lock, or a check of an older sequencer
+}
+
+func (a arrival) target() target {
+	if a.working != nil {
+		return a.stream.target(a.working.path)
+	}
+	return a.stream.target(a.stream.paths.at(a.item))
 }
 
 // A poisson is a Poisson process.
@@ -72,12 +80,17 @@ func (sh *Shard) sources() (reads, others []source) {
 // draw appends what is due by now, leaving out any that finds no session live.
 func (src source) draw(batch []arrival, now history.Time) []arrival {
 	s, first := src.stream, len(batch)
+	if src.next > now {
+		return batch
+	}
+	src.group.mu.Lock()
+	defer src.group.mu.Unlock()
 	for n := 0; src.next <= now && n < maxBatch; n++ {
 		a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next}
 		if s.WorkingSet == 0 {
 			a.item = s.distribution.Draw(src.Rand)
 		} else {
-			a.item = src.IntN(min(s.WorkingSet, s.paths.count))
+			a.item = src.IntN(s.workingItems())
 		}
 		a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
 		if src.advance(); a.session != nil {
@@ -85,13 +98,25 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 		}
 	}
 	if s.WorkingSet > 0 {
-		// In a loop of its own the processor waits for all of these at once.
-		for i := first; i < len(batch); i++ {
-			a := &batch[i]
-			a.item = a.session.workingSets[s.index][a.item]
-		}
+		s.findWorkingItems(batch[first:])
+	}
+	for _, a := range batch[first:] {
+		a.session.busy.Add(1)
 	}
 	return batch
+}
+
+// findWorkingItems turns places in working sets into items. It also touches what a hit will
+// need, since in a loop without locks the processor waits for the memory of all at once.
+func (s *stream) findWorkingItems(batch []arrival) {
+	var touched uint64
+	for i := range batch {
+		a := &batch[i]
+		a.working = &a.session.working[s.firstWorking+a.item]
+		a.item = a.working.item
+		touched += uint64(a.working.path[0]) + a.session.id
+	}
+	runtime.KeepAlive(touched)
 }
 
 // perform does an operation and times it.
@@ -99,7 +124,7 @@ func (sh *Shard) perform(a arrival) {
 	s := a.session
 	defer s.busy.Done()
 	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
-	switch name := a.stream.target(a.item); t.op {
+	switch name := a.target(); t.op {
 	case workload.Read, workload.List, workload.Leader:
 		s.noteCached(name.path)
 		_, t.err = s.read(s.ctx, name)
@@ -120,32 +145,13 @@ func (sh *Shard) perform(a arrival) {
 	sh.meter.record(t)
 }
 
-// performHit is perform for a read that the cache can answer. For any other it
-// does nothing, and returns false.
-func (sh *Shard) performHit(a arrival) bool {
-	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
-	if _, err := a.session.read(ended, a.stream.target(a.item)); err != nil {
-		return false
-	}
-	sh.meter.record(t)
-	a.session.busy.Done()
-	return true
-}
-
-// ended is a context that has.
-var ended = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
-}()
-
 func (s *session) alter(stream *stream, item int) (history.Change, error) {
 	change := history.Change{Path: stream.paths.at(item)}
 	if stream.Op == workload.Delete {
 		return s.delete(s.ctx, change.Path)
 	}
 	if stream.Op == workload.CAS {
-		f, err := s.get(s.ctx, stream.target(item), history.Read, s.conn.Peek)
+		f, err := s.get(s.ctx, stream.target(change.Path), history.Read, s.conn.Peek)
 		if err != nil {
 			return change, err
 		}

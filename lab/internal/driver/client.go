@@ -109,17 +109,22 @@ func (c *client) get(ctx context.Context, t target, source history.Source, how f
 	return f, nil
 }
 
-// found records the state of a file. Its bytes are summed afresh every time: a
-// cache that handed out the same memory again might have written over it.
+// found records the state of a file.
 func (c *client) found(call history.Call, source history.Source, t target, f system.File) {
-	switch {
-	case f.Version != 0 || f.Data != "":
-		c.recorder.Answer(call, source, t.path, history.Value{Version: f.Version, Sum: history.SumString(f.Data)})
-	case t.deletable:
+	if v := valueOf(f); v == (history.Value{}) && t.deletable {
 		c.recorder.Absence(call, source, t.path)
-	default:
-		c.recorder.Answer(call, source, t.path, history.Value{})
+	} else {
+		c.recorder.Answer(call, source, t.path, v)
 	}
+}
+
+// valueOf sums a file's bytes afresh every time: a cache that handed out the
+// same memory again might have written over it.
+func valueOf(f system.File) history.Value {
+	if f.Version == 0 && f.Data == "" {
+		return history.Value{}
+	}
+	return history.Value{Version: f.Version, Sum: history.SumString(f.Data)}
 }
 
 func (c *client) list(ctx context.Context, dir string) (version uint64, err error) {

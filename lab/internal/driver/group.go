@@ -13,9 +13,10 @@ import (
 // expiry never act on the same one at once.
 type group struct {
 	*workload.Group
-	name    string
-	streams []*stream
-	slots   []int // those of this shard
+	name         string
+	streams      []*stream
+	slots        []int // those of this shard
+	workingItems int   // of each session, in all streams
 	// silenceable is set if any session of the group may be frozen or crashed.
 	silenceable bool
 
@@ -31,11 +32,15 @@ type stream struct {
 	distribution *workload.Distribution
 	paths        pathSet
 	deletable    bool
+	firstWorking int // where its working set begins in session.working
 }
 
-func (s *stream) target(item int) target {
-	return target{path: s.paths.at(item), dir: s.Op == workload.List, deletable: s.deletable}
+func (s *stream) target(path string) target {
+	return target{path: path, dir: s.Op == workload.List, deletable: s.deletable}
 }
+
+// workingItems returns the size of each session's working set.
+func (s *stream) workingItems() int { return min(s.WorkingSet, s.paths.count) }
 
 func (s *stream) cached() bool {
 	return isRead(s.Op)
@@ -60,7 +65,8 @@ func (d *driver) newGroups() (groups []*group) {
 		dealt += g.Sessions
 		for i, s := range g.Ops {
 			deletable := s.Op != workload.Leader && d.w.Uses(workload.Delete, s.On)
-			g.streams = append(g.streams, &stream{s, i, d.w.Distribution(s), d.layout.targets(s), deletable})
+			g.streams = append(g.streams, &stream{s, i, d.w.Distribution(s), d.layout.targets(s), deletable, g.workingItems})
+			g.workingItems += g.streams[i].workingItems()
 		}
 		g.silenceable = g.Churn.Crash > 0
 		for _, e := range d.w.Events {
@@ -82,17 +88,13 @@ func (g *group) add(s *session) {
 	g.bySlot[s.slot] = s
 }
 
-// pick returns a random live session, marked busy, or nil if there is none.
+// pick returns a random live session, or nil if there is none. The caller holds g.mu until it has marked that busy.
 func (g *group) pick(r *rand.Rand) *session {
 	point := r.Float64() // drawn in any case, so that later draws do not depend on it
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	if len(g.live) == 0 {
 		return nil
 	}
-	s := g.live[int(point*float64(len(g.live)))]
-	s.busy.Add(1)
-	return s
+	return g.live[int(point*float64(len(g.live)))]
 }
 
 // take removes and returns the session in a slot, or if that is not live, or

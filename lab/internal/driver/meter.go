@@ -46,7 +46,7 @@ type readSecond struct {
 // A timing is the fate of one operation.
 type timing struct {
 	op              workload.Op
-	due, began      history.Time
+	due, began, end history.Time
 	path            string // of a change to a file
 	revision        uint64
 	err             error
@@ -67,12 +67,24 @@ func isRead(op workload.Op) bool {
 
 // record notes that an operation has just ended.
 func (m *meter) record(t timing) {
-	end := history.Now()
+	t.end = history.Now()
 	if t.err != nil && !t.failureExpected {
 		m.problem(string(t.op), t.err)
 	}
+	m.recordEnded(t)
+}
+
+// recordEnded notes operations whose ends are known.
+func (m *meter) recordEnded(timings ...timing) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for i := range timings {
+		m.add(&timings[i])
+	}
+}
+
+func (m *meter) add(t *timing) {
+	end := t.end
 	if t.err == nil {
 		m.progress.count(isChange(t.op), end.Sub(t.due))
 	}

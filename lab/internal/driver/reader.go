@@ -23,6 +23,7 @@ const (
 // the miss that it was, or holding it back would flatter the cache.
 type reader struct {
 	hit       func(arrival) bool // does it, if it is one
+	flush     func()             // follows some hits
 	recount   func()             // turns a hit into a miss
 	fillers   *pool
 	unlimited history.Time // from then on maxFills does not apply
@@ -56,6 +57,7 @@ func (r *reader) submit(arrivals []arrival) {
 		}
 	}
 	r.fillers.submit(r.fills)
+	r.flush()
 }
 
 func (r *reader) holding() int { return len(r.missed) }

@@ -18,6 +18,7 @@ func TestMissesWaitTheirTurnAndHitsDoNot(t *testing.T) {
 		cache.Store(cachedName, true)
 		r := &reader{
 			unlimited: history.Never,
+			flush:     func() {},
 			recount:   func() { recounted.Add(1) },
 			hit: func(a arrival) bool {
 				_, ok := cache.Load(a.item)

@@ -15,7 +15,11 @@ import (
 
 // A session is one of the workload's clients.
 type session struct {
+	// A hit needs only these three.
 	*client
+	working []workingItem  // the working sets of all streams
+	busy    sync.WaitGroup // its operations, its locks and its campaign
+
 	shard *Shard
 	group *group
 	slot  int
@@ -23,9 +27,8 @@ type session struct {
 	place int // in group.live, and guarded with it
 	gate  *gate
 
-	ephemeral   string
-	workingSets [][]int // by stream
-	watches     []*watch
+	ephemeral string
+	watches   []*watch
 
 	// ctx is that of its operations. It ends if the session crashes.
 	ctx    context.Context
@@ -34,7 +37,6 @@ type session struct {
 	stay  context.Context
 	leave context.CancelFunc
 
-	busy     sync.WaitGroup // its operations, its locks and its campaign
 	watching sync.WaitGroup
 	silenced atomic.Bool // ever
 
@@ -57,8 +59,11 @@ func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, 
 		s.cached = map[string]struct{}{}
 	}
 	r := sh.w.Rand("session "+g.name, slot, turn)
+	s.working = make([]workingItem, 0, g.workingItems)
 	for _, stream := range g.streams {
-		s.workingSets = append(s.workingSets, stream.distribution.Distinct(r, stream.WorkingSet))
+		for _, item := range stream.distribution.Distinct(r, stream.WorkingSet) {
+			s.working = append(s.working, workingItem{path: stream.paths.at(item), item: item})
+		}
 	}
 	if e := g.Ephemeral; e != nil {
 		s.ephemeral = fmt.Sprintf("%s/%d.%d", sh.layout.groupDirs[g.name][slot%e.Dirs], slot, turn)
@@ -68,6 +73,10 @@ func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, 
 		}
 	}
 	return s, nil
+}
+
+func (s *session) workingSet(of *stream) []workingItem {
+	return s.working[of.firstWorking:][:of.workingItems()]
 }
 
 // begin sets the session campaigning, and has arrivals sent to it.
@@ -113,6 +122,7 @@ func (s *session) forget(left history.Time) {
 	s.cancel()
 	s.busy.Wait()
 	s.watching.Wait()
+	s.settleHits()
 	s.cache.remove(s.conn)
 	for _, w := range s.watches {
 		w.report(left)

@@ -159,7 +159,8 @@ func (sh *Shard) play(ctx context.Context) error {
 }
 
 func (sh *Shard) newReader(fillers *pool) *reader {
-	r := &reader{hit: sh.performHit, recount: sh.cache.recount, fillers: fillers, unlimited: history.Never}
+	hits := &hitter{meter: sh.meter}
+	r := &reader{hit: hits.perform, flush: hits.flush, recount: sh.cache.recount, fillers: fillers, unlimited: history.Never}
 	if sh.System.Traits().Peer {
 		// A peer's stall is long enough for the misses of one server to take every place.
 		r.unlimited = sh.begin

@@ -31,8 +31,8 @@ func (s *session) subscribe(ctx context.Context) error {
 		if !stream.Watch {
 			continue
 		}
-		for _, item := range s.workingSets[stream.index] {
-			w := &watch{target: stream.target(item), session: s}
+		for _, item := range s.workingSet(stream) {
+			w := &watch{target: stream.target(item.path), session: s}
 			if slices.ContainsFunc(s.watches, func(other *watch) bool { return other.path == w.path }) {
 				continue
 			}

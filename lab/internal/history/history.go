@@ -75,14 +75,20 @@ type Call struct {
 	Start, End Time
 }
 
-func (s *Span) add(c Call) {
-	if s.Count == 0 || c.End < s.FirstEnd {
-		s.FirstEnd = c.End
+func (c Call) span() Span {
+	return Span{Count: 1, FirstEnd: c.End, LastStart: c.Start, Session: c.Session}
+}
+
+func (s *Span) add(c Call) { s.merge(c.span()) }
+
+func (s *Span) merge(other Span) {
+	if s.Count == 0 || other.FirstEnd < s.FirstEnd {
+		s.FirstEnd = other.FirstEnd
 	}
-	if s.Count == 0 || c.Start > s.LastStart {
-		s.LastStart, s.Session = c.Start, c.Session
+	if s.Count == 0 || other.LastStart > s.LastStart {
+		s.LastStart, s.Session = other.LastStart, other.Session
 	}
-	s.Count++
+	s.Count += other.Count
 }
 
 // A Source is how a client learned something.

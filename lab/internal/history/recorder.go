@@ -68,6 +68,34 @@ func (r *Recorder) Claim(c Claim) {
 // Answer records the state in which a name was found. Use it for an absence
 // only if the name is never deleted.
 func (r *Recorder) Answer(c Call, source Source, path string, v Value) {
+	r.answers(c.span(), source, path, v)
+}
+
+// A Tally has one reader's latest reads of one name, which all got the same answer.
+// They are not in the history until it is settled.
+type Tally struct {
+	value Value
+	span  Span
+}
+
+// Repeat is Answer for a Read. While the answer stays the same it touches only the tally.
+func (r *Recorder) Repeat(t *Tally, c Call, path string, v Value) {
+	if t.value != v {
+		r.Settle(t, path)
+		t.value = v
+	}
+	t.span.add(c)
+}
+
+// Settle moves a tally's reads into the history.
+func (r *Recorder) Settle(t *Tally, path string) {
+	if t.span.Count > 0 {
+		r.answers(t.span, Read, path, t.value)
+		t.span = Span{}
+	}
+}
+
+func (r *Recorder) answers(calls Span, source Source, path string, v Value) {
 	s := r.lock(path)
 	defer s.Unlock()
 	key := answerKey{path, source, v}
@@ -77,7 +105,7 @@ func (r *Recorder) Answer(c Call, source Source, path string, v Value) {
 		s.answers[key] = i
 		s.Answers = append(s.Answers, Answer{Path: path, Source: source, Value: v})
 	}
-	s.Answers[i].add(c)
+	s.Answers[i].merge(calls)
 }
 
 // Absence records that a name which may be deleted was not found. Two such
