@@ -31,8 +31,8 @@ type target struct {
 	deletable bool
 }
 
-func (d *driver) dial(ctx context.Context, dialer system.Dialer, lease time.Duration) (*client, error) {
-	conn, err := d.System.Dial(ctx, d.Cell, dialer, lease)
+func (d *driver) dial(ctx context.Context, dialer system.Dialer, terms system.Terms) (*client, error) {
+	conn, err := d.System.Dial(ctx, d.Cell, dialer, terms)
 	if err != nil {
 		return nil, err
 	}
@@ -41,12 +41,13 @@ func (d *driver) dial(ctx context.Context, dialer system.Dialer, lease time.Dura
 	return c, nil
 }
 
-// noteLease holds the library, and so the cell, to the lease that it now claims.
-func (c *client) noteLease() {
+// noteLease holds the library, and so the cell, to the lease that it now claims, and returns what is left of that.
+func (c *client) noteLease() (left time.Duration) {
 	now := history.Now()
-	if left := c.conn.SafeFor(); left > 0 {
+	if left = c.conn.SafeFor(); left > 0 {
 		c.safeUntil.Store(max(c.safeUntil.Load(), int64(now.Add(left))))
 	}
+	return left
 }
 
 func (c *client) close(ctx context.Context) {

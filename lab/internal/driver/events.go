@@ -97,18 +97,6 @@ func (sh *Shard) churn(ctx context.Context, g *group) {
 	}
 }
 
-// checkLeases notes every session's lease, and replaces those that have expired.
-func (sh *Shard) checkLeases(ctx context.Context) {
-	for sleep(ctx, time.Second) {
-		for _, s := range liveSessions(sh.groups) {
-			if s.noteLease(); s.conn.Err() != nil && s.group.takeIfLive(s) {
-				sh.background.Go(func() { s.retire(sh.working) })
-				sh.replace(ctx, s, history.Now())
-			}
-		}
-	}
-}
-
 // replace gives a session's slot to a new one at some time, unless ctx, the
 // run, has ended by then.
 func (sh *Shard) replace(ctx context.Context, old *session, at history.Time) {

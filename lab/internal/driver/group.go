@@ -1,9 +1,11 @@
 package driver
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 
+	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
@@ -15,8 +17,9 @@ type group struct {
 	*workload.Group
 	name         string
 	streams      []*stream
-	slots        []int // those of this shard
-	workingItems int   // of each session, in all streams
+	timeouts     system.Timeouts // of its sessions
+	slots        []int           // those of this shard
+	workingItems int             // of each session, in all streams
 	// silenceable is set if any session of the group may be frozen or crashed.
 	silenceable bool
 
@@ -52,6 +55,8 @@ func (d *driver) newGroups() (groups []*group) {
 	dealt := 0
 	for _, name := range workload.Names(d.w.Groups) {
 		g := &group{Group: d.w.Groups[name], name: name, bySlot: map[int]*session{}}
+		g.timeouts = d.System.Timeouts(g.Lease.Duration)
+		g.timeouts.Grace = cmp.Or(g.Grace.Duration, g.timeouts.Grace)
 		hand := hands[name]
 		if d.System.Traits().Peer {
 			// A peer's writers, all in one process, do not recover from a cold start.

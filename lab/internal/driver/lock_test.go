@@ -16,7 +16,7 @@ type scriptedCell struct {
 	session scriptedSession
 }
 
-func (c scriptedCell) Dial(context.Context, []string, system.Dialer, time.Duration) (system.Session, error) {
+func (c scriptedCell) Dial(context.Context, []string, system.Dialer, system.Terms) (system.Session, error) {
 	return &c.session, nil
 }
 

@@ -127,6 +127,16 @@ func (m *meter) recordRead(due, end history.Time) {
 	}
 }
 
+// lapse notes that a live session's cache lease has run out.
+func (m *meter) lapse(at history.Time) {
+	m.update(func(p *figures.Part) {
+		m.progress.Lapses++
+		if at >= m.begin && at < m.end {
+			p.CachesLapsed++
+		}
+	})
+}
+
 func observe(h *hdrhistogram.Histogram, d time.Duration) {
 	_ = h.RecordValue(min(max(int64(d), 0), h.HighestTrackableValue())) // it is in range
 }
@@ -168,7 +178,7 @@ func (m *meter) finish() *figures.Part {
 type Progress struct {
 	Sessions       int // open now
 	Reads, Changes int
-	Errors         int
+	Errors, Lapses int
 	SlowestChange  time.Duration
 }
 
@@ -187,11 +197,12 @@ func (p *Progress) Add(other Progress) {
 	p.Reads += other.Reads
 	p.Changes += other.Changes
 	p.Errors += other.Errors
+	p.Lapses += other.Lapses
 	p.SlowestChange = max(p.SlowestChange, other.SlowestChange)
 }
 
 // Over describes the progress made in a stretch of time.
 func (p Progress) Over(d time.Duration) string {
-	return fmt.Sprintf("%d sessions, %.0f reads/s, %.0f changes/s, slowest change %v, %d errors",
-		p.Sessions, float64(p.Reads)/d.Seconds(), float64(p.Changes)/d.Seconds(), p.SlowestChange.Round(100*time.Microsecond), p.Errors)
+	return fmt.Sprintf("%d sessions, %.0f reads/s, %.0f changes/s, slowest change %v, %d caches lapsed, %d errors",
+		p.Sessions, float64(p.Reads)/d.Seconds(), float64(p.Changes)/d.Seconds(), p.SlowestChange.Round(100*time.Microsecond), p.Lapses, p.Errors)
 }

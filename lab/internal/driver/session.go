@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
 // A session is one of the workload's clients.
@@ -38,7 +39,8 @@ type session struct {
 	leave context.CancelFunc
 
 	watching sync.WaitGroup
-	silenced atomic.Bool // ever
+	silenced atomic.Bool  // ever
+	woke     atomic.Int64 // the history.Time at which its last silence ended; Never while one lasts
 
 	mu     sync.Mutex
 	cached map[string]struct{} // all it has read; nil unless it may be silenced
@@ -49,7 +51,7 @@ type session struct {
 func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, error) {
 	s := &session{shard: sh, group: g, slot: slot, turn: turn, gate: newGate(sh.network.dial)}
 	var err error
-	if s.client, err = sh.dial(ctx, s.gate.dial, g.Lease.Duration); err != nil {
+	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd}); err != nil {
 		return nil, err
 	}
 	sh.cache.add(s.conn)
@@ -85,6 +87,7 @@ func (s *session) begin() {
 		s.busy.Go(s.campaign)
 	}
 	s.group.add(s)
+	s.shard.leases.add(s)
 }
 
 // noteCached notes what the cache may hold from now on.
@@ -100,6 +103,9 @@ func (s *session) noteCached(path string) {
 func (s *session) failureExpected() bool {
 	return s.silenced.Load() && (s.conn.Err() != nil || s.gate.isShut.Load())
 }
+
+// awakeSince reports whether the session has not been silent since a time.
+func (s *session) awakeSince(t history.Time) bool { return history.Time(s.woke.Load()) < t }
 
 // problem notes the failure of something that is not timed.
 func (s *session) problem(doing string, err error) {
@@ -131,16 +137,17 @@ func (s *session) forget(left history.Time) {
 
 // silence shuts the session's gate for d, which may be for ever.
 func (s *session) silence(d time.Duration) figures.Silence {
-	timeouts := s.System.Timeouts(s.group.Lease.Duration)
+	timeouts := s.group.timeouts
 	s.silenced.Store(true)
 	if d >= timeouts.Lease-timeouts.Renewal {
 		s.mayExpire.Store(true)
 	}
 	s.noteLease()
+	s.woke.Store(int64(history.Never))
 	s.gate.shut()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Lease: timeouts.Lease, Cached: slices.Collect(maps.Keys(s.cached))}
+	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Timeouts: timeouts, Cached: slices.Collect(maps.Keys(s.cached))}
 }
 
 func (s *session) report(silence figures.Silence) {
@@ -154,6 +161,7 @@ func (s *session) freeze(d time.Duration) {
 		sleepUntil(s.ctx, silence.From.Add(d))
 		s.noteLease() // one that it should no longer claim would show as two holders
 		silence.Until = history.Now()
+		s.woke.Store(int64(silence.Until))
 		s.gate.open()
 		s.report(silence)
 		s.group.add(s)

@@ -21,7 +21,7 @@ const helperCount = 4
 func (d *driver) newHelperSessions(ctx context.Context) (helperSessions, error) {
 	clients := make(helperSessions, helperCount)
 	err := inParallel(ctx, helperCount, func(ctx context.Context, i int) (err error) {
-		clients[i], err = d.dial(ctx, d.network.dial, 0)
+		clients[i], err = d.dial(ctx, d.network.dial, system.Terms{})
 		return err
 	})
 	if err != nil {

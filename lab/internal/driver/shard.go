@@ -18,6 +18,7 @@ type Shard struct {
 	groups     []*group
 	helpers    helperSessions
 	grantBoard *grantBoard
+	leases     leaseWatch
 	published  map[string]bool
 	opened     []*session // from Open until Run
 
@@ -139,7 +140,7 @@ func (sh *Shard) play(ctx context.Context) error {
 	var players sync.WaitGroup
 	players.Go(func() { sh.playEvents(ctx) })
 	players.Go(func() { sh.measure(ctx) })
-	players.Go(func() { sh.checkLeases(running) })
+	players.Go(func() { sh.watchLeases(running) })
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
 	}

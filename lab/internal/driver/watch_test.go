@@ -30,7 +30,7 @@ func (*laggingPeer) Traits() system.Traits {
 	return system.Traits{Peer: true, Allowances: check.Allowances{LaggingReads: true}}
 }
 
-func (l *laggingPeer) Dial(context.Context, []string, system.Dialer, time.Duration) (system.Session, error) {
+func (l *laggingPeer) Dial(context.Context, []string, system.Dialer, system.Terms) (system.Session, error) {
 	life := peer.NewLifetime()
 	cache := peer.NewCache(life, func(_ context.Context, _ peer.Name, feed peer.Feed) (peer.State, error) {
 		first := peer.State{File: system.File{Version: 1}}

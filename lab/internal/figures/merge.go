@@ -96,6 +96,7 @@ func (r *run) sumCounts(result *Result) {
 		result.Sessions += p.Sessions
 		result.Connections += p.Connections
 		result.StoredBytes += p.StoredBytes
+		result.CachesLapsed += p.CachesLapsed
 		result.LeadersLost += p.LeadersLost
 		result.StaleWrites.Attempted += p.StaleWrites
 		for problem, n := range p.Errors {

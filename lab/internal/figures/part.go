@@ -40,6 +40,7 @@ type Part struct {
 
 	Sessions, Connections int          // at the end of the warm-up
 	Cache                 system.Stats // from then to the end
+	CachesLapsed          int          // likewise
 	StoredBytes           int64
 	StaleWrites           int
 	LeadersLost           int
@@ -69,10 +70,10 @@ type Timing struct {
 
 // A Silence is a freeze or a crash of one session.
 type Silence struct {
-	Session     uint64
-	From, Until history.Time  // Until is Never for a crash
-	Lease       time.Duration // the session's
-	Cached      []string      // the files and directories it had read
+	Session         uint64
+	From, Until     history.Time // Until is Never for a crash
+	system.Timeouts              // the session's
+	Cached          []string     // the files and directories it had read
 }
 
 // A Watcher is one session's watch on a file that is published.

@@ -43,6 +43,7 @@ type Result struct {
 	Connections       int     `json:"connections"`
 	StoredBytes       int64   `json:"stored_bytes"`
 	CacheHitRatio     float64 `json:"cache_hit_ratio"`
+	CachesLapsed      int     `json:"caches_lapsed"`
 	InvalidationsPerS float64 `json:"invalidations_per_s"`
 	DriverLagP99Ms    float64 `json:"driver_lag_p99_ms"`
 
@@ -154,7 +155,8 @@ func (r *Result) Print(w io.Writer) error {
 		}
 	}
 	line("%d changes held by silent cachers: p99 %.1f ms, max %.1f ms", r.Held.Count, r.Held.P99Ms, r.Held.MaxMs)
-	line("cache hit ratio %.3f, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms", r.CacheHitRatio, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
+	line("cache hit ratio %.3f, %d caches lapsed, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms",
+		r.CacheHitRatio, r.CachesLapsed, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
 	if r.Servers != nil {
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
 		line("drivers: %.1f s of CPU, %.0f MiB", r.DriverCPUSeconds, r.DriverRSSMiB)

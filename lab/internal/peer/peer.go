@@ -6,6 +6,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -30,6 +31,9 @@ const (
 	// TunedTimeout is how soon a tuned peer suspects a silent server.
 	TunedTimeout = consensus.DefaultElectionTimeout
 )
+
+// ErrNoGrace refuses a session that asks for a grace period.
+var ErrNoGrace = errors.New("only Bastion has grace periods: leave out the group's grace")
 
 // Base is the part of a system.System that the peers share.
 type Base struct{}

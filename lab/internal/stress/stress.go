@@ -37,7 +37,7 @@ func dial(ctx context.Context, s system.System, cell []string) (system.Session, 
 	defer cancel()
 	return s.Dial(ctx, cell, func(ctx context.Context, addr string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	}, 0)
+	}, system.Terms{})
 }
 
 func makeRoot(ctx context.Context, at local.Stage) error {

@@ -57,7 +57,7 @@ func (b Bastion) Proxy(self cell.Node, replicas []cell.Node) []string {
 func (Bastion) Timeouts(lease time.Duration) Timeouts {
 	lease = cmp.Or(lease, bastion.DefaultSessionLease)
 	granted := &pb.Leases{Session: int64(lease), Cache: int64(bastion.DefaultCacheLease)}
-	return Timeouts{Lease: lease, Renewal: granted.RenewalInterval(0), Grace: bastion.DefaultGrace}
+	return Timeouts{Lease: lease, Renewal: granted.RenewalInterval(0), Grace: bastion.DefaultGrace, Cache: min(bastion.DefaultCacheLease, lease)}
 }
 
 // Traits implements System.
@@ -74,17 +74,25 @@ func masterOf(ctx context.Context, addr string, opts ...bastion.Option) (string,
 }
 
 // Dial implements System.
-func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, lease time.Duration) (Session, error) {
-	return dialBastion(ctx, addrs, dial, lease)
+func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
+	if terms.Herd {
+		return dialBastion(ctx, addrs, dial, terms, bastion.WithPrincipal(herdName, true))
+	}
+	return dialBastion(ctx, addrs, dial, terms)
 }
 
-func dialBastion(ctx context.Context, addrs []string, dial Dialer, lease time.Duration, opts ...bastion.Option) (Session, error) {
+func dialBastion(ctx context.Context, addrs []string, dial Dialer, terms Terms, opts ...bastion.Option) (Session, error) {
+	lease := terms.Lease
+	opts = append(opts, withGrace(terms.Grace)...)
 	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial), bastion.WithLease(lease))...)
 	if err != nil {
 		return nil, err
 	}
 	if granted := c.SessionLease(); lease != 0 && granted != lease {
 		return nil, errors.Join(fmt.Errorf("the cell grants a lease of %v, not %v", granted, lease), c.Shutdown(ctx))
+	}
+	if granted := grantedGrace(c); terms.Grace != 0 && granted != terms.Grace {
+		return nil, errors.Join(fmt.Errorf("the cell grants a grace period of %v, not %v", granted, terms.Grace), c.Shutdown(ctx))
 	}
 	return client{c}, nil
 }

@@ -20,9 +20,9 @@ import (
 // A System is a coordination service: its servers and its client library.
 type System interface {
 	cell.Commands
-	// Dial opens a session with some of the addresses, on connections from dial. The lease
-	// is zero for the system's default. If any other cannot be granted, Dial fails.
-	Dial(ctx context.Context, addrs []string, dial Dialer, lease time.Duration) (Session, error)
+	// Dial opens a session with some of the addresses, on connections from dial.
+	// It fails if the terms cannot be granted.
+	Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error)
 	// Master asks one server who is master, by name or by address. That is
 	// empty if the server does not know.
 	Master(ctx context.Context, addr string) (name string, epoch uint64, err error)
@@ -46,11 +46,19 @@ var ErrTryAgain = fmt.Errorf("%w, and it may be tried again", bastion.ErrUnknown
 // A Dialer makes a connection.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
+// Terms are what a session asks for. Zero is the system's default.
+type Terms struct {
+	Lease, Grace time.Duration
+	// Herd asks to be the principal that herds are, if the system has principals.
+	Herd bool
+}
+
 // Timeouts are a session's, on a system with its shipped defaults.
 type Timeouts struct {
 	Lease   time.Duration // of a session
 	Renewal time.Duration // between renewals of it
 	Grace   time.Duration // that a failover adds to it
+	Cache   time.Duration // the cache lease; zero if the system has none
 }
 
 // A Session is one client. It is safe for concurrent use.

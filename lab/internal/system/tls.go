@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/authority"
@@ -16,6 +16,7 @@ import (
 const (
 	clientPrefix = "lab-"
 	principals   = 50 // about as many as a fleet has services
+	herdName     = "herd"
 	proxyName    = "proxy"
 	listName     = "lab"
 )
@@ -32,12 +33,14 @@ type SecureBastion struct {
 	certs   string
 	names   []string
 	clients []*bastion.Credentials
+	herd    func() (*bastion.Credentials, error)
 }
 
 // Secure takes the credentials in a directory that 'bastion certs' made: those
-// named lab-* for the clients, and for Guard those of admin.
+// named lab-* for the clients, those of herd for any herd, and for Guard those of admin.
 func (b Bastion) Secure(certs string) (*SecureBastion, error) {
 	s := &SecureBastion{Bastion: b, certs: certs}
+	s.herd = sync.OnceValues(func() (*bastion.Credentials, error) { return bastion.LoadCredentials(filepath.Join(certs, herdName)) })
 	dirs, _ := filepath.Glob(filepath.Join(certs, clientPrefix+"*"))
 	if len(dirs) == 0 {
 		return nil, fmt.Errorf("%s has no credentials for the lab's clients: run bastion certs issue --dir %[1]s lab-1 lab-2", certs)
@@ -54,7 +57,7 @@ func (b Bastion) Secure(certs string) (*SecureBastion, error) {
 
 // IssueCertificates makes all that Secure needs for a cell on this machine.
 func IssueCertificates(certs string, replicas int) error {
-	roles := map[string]string{"admin": "admin", proxyName: "proxy"}
+	roles := map[string]string{"admin": "admin", proxyName: "proxy", herdName: "client"}
 	for i := range replicas {
 		roles[fmt.Sprint("r", i+1)] = "replica"
 	}
@@ -90,8 +93,15 @@ func (s *SecureBastion) Master(ctx context.Context, addr string) (string, uint64
 }
 
 // Dial implements System.
-func (s *SecureBastion) Dial(ctx context.Context, addrs []string, dial Dialer, lease time.Duration) (Session, error) {
-	return dialBastion(ctx, addrs, dial, lease, s.anyClient())
+func (s *SecureBastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
+	if !terms.Herd {
+		return dialBastion(ctx, addrs, dial, terms, s.anyClient())
+	}
+	creds, err := s.herd()
+	if err != nil {
+		return nil, err
+	}
+	return dialBastion(ctx, addrs, dial, terms, bastion.WithCredentials(creds))
 }
 
 // Guard makes root, with an ACL that admits the lab's clients by a list. All
@@ -112,7 +122,7 @@ func (s *SecureBastion) Guard(ctx context.Context, addrs []string, root string) 
 		}
 	}
 	_, err = admin.Commit(ctx,
-		bastion.OpWrite(bastion.ListDir+"/"+listName, []byte(strings.Join(s.names, "\n")+"\n")),
+		bastion.OpWrite(bastion.ListDir+"/"+listName, []byte(strings.Join(s.names, "\n")+"\n"+herdName+"\n")),
 		bastion.OpSetACL(root, bastion.ACL{Read: listName, Write: listName}))
 	return err
 }

@@ -49,6 +49,8 @@ type Lockset struct {
 type Group struct {
 	Sessions  int
 	Lease     Duration // that they ask for; zero for the system's default
+	Grace     Duration // likewise
+	Herd      bool     // they are one principal's, and their operations are timed apart
 	Ephemeral *Ephemeral
 	Churn     Churn
 	Elect     *Elect

@@ -44,7 +44,11 @@ type session struct {
 }
 
 // Dial implements system.System.
-func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, lease time.Duration) (_ system.Session, err error) {
+func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, terms system.Terms) (_ system.Session, err error) {
+	if terms.Grace != 0 {
+		return nil, peer.ErrNoGrace
+	}
+	lease := terms.Lease
 	if lease%time.Second != 0 {
 		return nil, fmt.Errorf("etcd's leases are whole seconds, and %v is not", lease)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
 const (
@@ -85,7 +87,7 @@ func TestAChangeDuringAnAbsenceIsToldThoughTheNextServerFails(t *testing.T) {
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
-		}, 0)
+		}, system.Terms{})
 		if err != nil {
 			t.Fatal(err)
 		}

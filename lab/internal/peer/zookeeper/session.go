@@ -40,7 +40,11 @@ type session struct {
 }
 
 // Dial implements system.System.
-func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, lease time.Duration) (_ system.Session, err error) {
+func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, terms system.Terms) (_ system.Session, err error) {
+	if terms.Grace != 0 {
+		return nil, peer.ErrNoGrace
+	}
+	lease := terms.Lease
 	if shortest, longest := 2*sys.tick(), sys.Timeouts(0).Lease; lease != 0 && (lease < shortest || lease > longest) {
 		return nil, fmt.Errorf("these ZooKeeper servers grant leases from %v to %v, and not %v", shortest, longest, lease)
 	}

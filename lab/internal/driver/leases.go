@@ -1,0 +1,90 @@
+package driver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/lab/internal/history"
+)
+
+const (
+	// leaseTick is how late a lease may be looked at. A shorter lapse may go unseen.
+	leaseTick = 10 * time.Millisecond
+	// lookAgain is the wait for a renewal that is overdue.
+	lookAgain = 250 * time.Millisecond
+)
+
+// A leaseWatch looks at each session's lease once for each renewal: at the moment
+// when its cache lease would run out, had that renewal not come.
+type leaseWatch struct {
+	mu      sync.Mutex
+	joining []watchedLease
+}
+
+type watchedLease struct {
+	session *session
+	lookAt  history.Time
+	lapsed  bool // at the last look
+}
+
+// add has a session watched until it leaves.
+func (w *leaseWatch) add(s *session) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.joining = append(w.joining, watchedLease{session: s})
+}
+
+func (w *leaseWatch) takeJoining() (joining []watchedLease) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	joining, w.joining = w.joining, nil
+	return joining
+}
+
+// watchLeases notes every session's lease, counts lapses, and replaces the sessions that have expired.
+func (sh *Shard) watchLeases(ctx context.Context) {
+	var leases []watchedLease
+	for sleep(ctx, leaseTick) {
+		leases = append(leases, sh.leases.takeJoining()...)
+		now := history.Now()
+		for i := len(leases) - 1; i >= 0; i-- {
+			switch l := &leases[i]; {
+			case l.lookAt > now:
+			case l.session.stay.Err() == nil:
+				sh.lookAtLease(ctx, l)
+			default:
+				last := len(leases) - 1
+				leases[i] = leases[last]
+				leases = slices.Delete(leases, last, last+1)
+			}
+		}
+	}
+}
+
+func (sh *Shard) lookAtLease(ctx context.Context, l *watchedLease) {
+	s, timeouts := l.session, l.session.group.timeouts
+	left := s.noteLease()
+	now := history.Now()
+	if left == 0 && s.conn.Err() != nil && s.group.takeIfLive(s) {
+		sh.background.Go(func() { s.retire(sh.working) })
+		sh.replace(ctx, s, now)
+	}
+	if timeouts.Cache == 0 {
+		l.lookAt = now.Add(time.Second)
+		return
+	}
+	// Both leases count from the same KeepAlive.
+	cacheLeft := left - clock.LessDrift(timeouts.Lease) + clock.LessDrift(timeouts.Cache)
+	lapsed := cacheLeft <= 0
+	if lapsed && !l.lapsed && s.awakeSince(now.Add(-timeouts.Cache)) {
+		sh.meter.lapse(now)
+	}
+	l.lapsed = lapsed
+	l.lookAt = now.Add(min(cacheLeft, 2*timeouts.Renewal))
+	if lapsed {
+		l.lookAt = now.Add(lookAgain)
+	}
+}
