@@ -42,8 +42,9 @@ type session struct {
 	silenced atomic.Bool  // ever
 	woke     atomic.Int64 // the history.Time at which its last silence ended; Never while one lasts
 
-	mu     sync.Mutex
-	cached map[string]struct{} // all it has read; nil unless it may be silenced
+	mu        sync.Mutex
+	cached    map[string]struct{} // all it has read; nil unless it may be silenced
+	forgotten bool                // it hears no more events
 }
 
 // open opens a session in a slot, with its ephemeral file. It is not yet
@@ -125,6 +126,9 @@ func (s *session) retire(ctx context.Context) {
 
 // forget lets go of a session that is over.
 func (s *session) forget(left history.Time) {
+	s.mu.Lock()
+	s.forgotten = true
+	s.mu.Unlock()
 	s.cancel()
 	s.busy.Wait()
 	s.watching.Wait()

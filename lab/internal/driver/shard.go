@@ -19,7 +19,6 @@ type Shard struct {
 	helpers    helperSessions
 	grantBoard *grantBoard
 	leases     leaseWatch
-	published  map[string]bool
 	opened     []*session // from Open until Run
 
 	start      history.Time // of the warm-up
@@ -47,13 +46,8 @@ func NewShard(cfg Config) (*Shard, error) {
 	if cfg.Shards > 1 && cfg.Board == "" && NeedsBoard(d.w) {
 		return nil, errors.New("this workload's shards must hear of each other's locks: give all the same --board, an address of shard 0's machine")
 	}
-	sh := &Shard{driver: d, groups: d.newGroups(), grantBoard: newGrantBoard(), published: map[string]bool{}}
+	sh := &Shard{driver: d, groups: d.newGroups(), grantBoard: newGrantBoard()}
 	sh.working, sh.giveUp = context.WithCancel(context.Background())
-	for _, e := range d.w.Events {
-		if e.Do == workload.Publish {
-			sh.published[d.layout.files[e.On].at(e.Item)] = true
-		}
-	}
 	return sh, nil
 }
 

@@ -2,10 +2,8 @@ package driver
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/figures"
@@ -20,9 +18,16 @@ const catchUp = 15 * time.Second
 type watch struct {
 	target
 	session *session
-	last    atomic.Pointer[system.File] // the latest event
-	// timed is nil unless the file is published. It belongs to follow.
-	timed *figures.Watcher
+	timed   bool // the workload changes the name
+
+	// Guarded by session.mu.
+	last    system.File // the latest event
+	told    bool        // there has been one
+	unread  bool        // no read has begun since
+	reading bool        // readAgain is running
+
+	from      history.Time
+	sightings []figures.Sighting // if timed; they belong to readAgain
 }
 
 // subscribe watches the working sets of the streams that ask for it.
@@ -32,47 +37,69 @@ func (s *session) subscribe(ctx context.Context) error {
 			continue
 		}
 		for _, item := range s.workingSet(stream) {
-			w := &watch{target: stream.target(item.path), session: s}
+			w := &watch{target: stream.target(item.path), session: s, timed: stream.changed}
 			if slices.ContainsFunc(s.watches, func(other *watch) bool { return other.path == w.path }) {
 				continue
 			}
 			s.noteCached(w.path)
-			var events iter.Seq[system.File]
-			if _, err := s.outOfJeopardy(ctx, func() (err error) {
-				events, err = s.conn.Watch(ctx, w.path, w.dir)
-				return err
-			}); err != nil {
+			call, err := s.outOfJeopardy(ctx, func() error { return s.conn.Follow(ctx, w.path, w.dir, w.hear) })
+			if err != nil {
 				return err
 			}
-			if s.shard.published[w.path] {
-				w.timed = &figures.Watcher{Session: s.id, Path: w.path, From: history.Now()}
-			}
+			w.from = call.End
 			s.watches = append(s.watches, w)
-			s.watching.Go(func() { w.follow(events) })
 		}
 	}
 	return nil
 }
 
-// follow reads again after every event.
-func (w *watch) follow(events iter.Seq[system.File]) {
+// hear records an event, and has the name read again.
+func (w *watch) hear(event system.File) {
 	s := w.session
-	for event := range events {
-		if !s.gate.wait(s.ctx.Done()) {
-			return
-		}
-		if !w.dir && event.Version != 0 {
-			s.found(history.Call{Session: s.id, End: history.Now()}, history.Read, w.target, event)
-		}
-		w.last.Store(&event)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.forgotten {
+		return
+	}
+	if !w.dir && event.Version != 0 {
+		s.found(history.Call{Session: s.id, End: history.Now()}, history.Read, w.target, event)
+	}
+	w.last = event
+	w.told = true
+	w.unread = true
+	if !w.reading {
+		w.reading = true
+		s.watching.Go(w.readAgain)
+	}
+}
+
+// readAgain reads until no event has come since the last read began.
+func (w *watch) readAgain() {
+	s := w.session
+	for s.gate.wait(s.ctx.Done()) && w.takeUnread() {
 		version, err := s.read(s.ctx, w.target)
 		if s.stay.Err() == nil { // a read may lose the race with the session's close
 			s.problem("read after an event", err)
 		}
-		if err == nil && w.timed != nil {
-			w.timed.Sightings = append(w.timed.Sightings, figures.Sighting{At: history.Now(), Version: version})
+		if err == nil && w.timed {
+			w.sightings = append(w.sightings, figures.Sighting{At: history.Now(), Version: version})
 		}
 	}
+}
+
+// takeUnread reports whether readAgain must go on.
+func (w *watch) takeUnread() bool {
+	w.session.mu.Lock()
+	defer w.session.mu.Unlock()
+	w.reading = w.unread
+	w.unread = false
+	return w.reading
+}
+
+func (w *watch) lastEvent() (last system.File, told bool) {
+	w.session.mu.Lock()
+	defer w.session.mu.Unlock()
+	return w.last, w.told
 }
 
 // latestWatched fetches each watched file once, and returns their versions, if
@@ -115,27 +142,24 @@ func (w *watch) recordLastEvent(ctx context.Context, quiet history.Time, latest 
 		if err != nil {
 			return err
 		}
-		last := w.last.Load()
-		if (last == nil || last.Version != version || version < latest) && history.Now() < quiet.Add(catchUp) {
+		last, told := w.lastEvent()
+		if (!told || last.Version != version || version < latest) && history.Now() < quiet.Add(catchUp) {
 			sleep(ctx, 10*time.Millisecond)
 			continue
-		}
-		if last == nil {
-			last = new(system.File)
 		}
 		if call.End = history.Now(); w.dir {
 			s.recorder.Answer(call, history.DirWatch, w.path, history.Value{Version: last.Version})
 		} else {
-			s.found(call, history.FileWatch, w.target, *last)
+			s.found(call, history.FileWatch, w.target, last)
 		}
 		return nil
 	}
 }
 
-// report hands in the sightings, once follow has returned.
+// report hands in the sightings, once nothing reads again.
 func (w *watch) report(left history.Time) {
-	if w.timed != nil {
-		w.timed.Until = left
-		w.session.meter.update(func(p *figures.Part) { p.Watchers = append(p.Watchers, *w.timed) })
+	if w.timed {
+		watcher := figures.Watcher{Session: w.session.id, Path: w.path, From: w.from, Until: left, Sightings: w.sightings}
+		w.session.meter.update(func(p *figures.Part) { p.Watchers = append(p.Watchers, watcher) })
 	}
 }

@@ -181,7 +181,20 @@ func (c *Cache) List(ctx context.Context, dir string) (uint64, iter.Seq[string],
 	return state.Version, slices.Values(state.Children), err
 }
 
-// Watch implements system.Session.
+// Follow implements system.Session.
+func (c *Cache) Follow(ctx context.Context, path string, children bool, tell func(system.File)) error {
+	events, err := c.Watch(ctx, path, children)
+	if err == nil {
+		go func() {
+			for e := range events {
+				tell(e)
+			}
+		}()
+	}
+	return err
+}
+
+// Watch returns the events that Follow tells of.
 func (c *Cache) Watch(ctx context.Context, path string, children bool) (iter.Seq[system.File], error) {
 	name := Name{path, children}
 	state, err := c.get(ctx, name)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -94,24 +95,30 @@ func dialBastion(ctx context.Context, addrs []string, dial Dialer, terms Terms, 
 	if granted := grantedGrace(c); terms.Grace != 0 && granted != terms.Grace {
 		return nil, errors.Join(fmt.Errorf("the cell grants a grace period of %v, not %v", granted, terms.Grace), c.Shutdown(ctx))
 	}
-	return client{c}, nil
+	return &client{c: c}, nil
 }
 
-type client struct{ c *bastion.Client }
+type client struct {
+	c *bastion.Client
 
-func (c client) Read(ctx context.Context, path string) (File, error) {
+	mu       sync.Mutex
+	watchers int           // made so far
+	toFollow chan followed // leads to the goroutine that has room for the next
+}
+
+func (c *client) Read(ctx context.Context, path string) (File, error) {
 	f, err := c.c.Read(ctx, path)
 	return File{f.Generation, f.Data}, err
 }
 
-func (c client) Fetch(ctx context.Context, path string) (File, error) {
+func (c *client) Fetch(ctx context.Context, path string) (File, error) {
 	f, err := c.c.Fetch(ctx, path)
 	return File{f.Generation, f.Data}, err
 }
 
-func (c client) Peek(ctx context.Context, path string) (File, error) { return c.Fetch(ctx, path) }
+func (c *client) Peek(ctx context.Context, path string) (File, error) { return c.Fetch(ctx, path) }
 
-func (c client) List(ctx context.Context, dir string) (uint64, iter.Seq[string], error) {
+func (c *client) List(ctx context.Context, dir string) (uint64, iter.Seq[string], error) {
 	l, err := c.c.List(ctx, dir)
 	return l.Version, func(yield func(string) bool) {
 		for i := range l.Len() {
@@ -122,26 +129,7 @@ func (c client) List(ctx context.Context, dir string) (uint64, iter.Seq[string],
 	}, err
 }
 
-func (c client) Watch(ctx context.Context, path string, children bool) (iter.Seq[File], error) {
-	watch := c.c.Watch
-	if children {
-		watch = c.c.WatchChildren
-	}
-	w, err := watch(ctx, path)
-	if err != nil {
-		return nil, err
-	}
-	return func(yield func(File) bool) {
-		defer w.Close()
-		for e := range w.Events() {
-			if !yield(File{e.Version, e.File.Data}) {
-				return
-			}
-		}
-	}, nil
-}
-
-func (c client) Write(ctx context.Context, path string, data []byte, how Write) (uint64, error) {
+func (c *client) Write(ctx context.Context, path string, data []byte, how Write) (uint64, error) {
 	var options []bastion.WriteOption
 	if how.Ephemeral {
 		options = append(options, bastion.Ephemeral())
@@ -159,16 +147,16 @@ func (c client) Write(ctx context.Context, path string, data []byte, how Write) 
 	return c.c.Write(ctx, path, data, options...)
 }
 
-func (c client) Delete(ctx context.Context, path string) (uint64, error) {
+func (c *client) Delete(ctx context.Context, path string) (uint64, error) {
 	return c.c.Delete(ctx, path)
 }
 
-func (c client) Mkdir(ctx context.Context, path string) error {
+func (c *client) Mkdir(ctx context.Context, path string) error {
 	_, err := c.c.Mkdir(ctx, path, bastion.Parents())
 	return err
 }
 
-func (c client) Acquire(ctx context.Context, path string, shared, wait bool) (Lock, error) {
+func (c *client) Acquire(ctx context.Context, path string, shared, wait bool) (Lock, error) {
 	acquire := c.c.TryAcquire
 	if wait {
 		acquire = c.c.Acquire
@@ -184,7 +172,7 @@ func (c client) Acquire(ctx context.Context, path string, shared, wait bool) (Lo
 	return Lock{l.Sequencer().String(), l.Sequencer().Number, l.Release}, nil
 }
 
-func (c client) Check(ctx context.Context, text string) error {
+func (c *client) Check(ctx context.Context, text string) error {
 	sequencer, err := bastion.ParseSequencer(text)
 	if err != nil {
 		return err
@@ -192,14 +180,14 @@ func (c client) Check(ctx context.Context, text string) error {
 	return c.c.Check(ctx, sequencer)
 }
 
-func (c client) SafeFor() time.Duration {
+func (c *client) SafeFor() time.Duration {
 	if state, left, _ := c.c.Lease(); state == bastion.Safe {
 		return left
 	}
 	return 0
 }
 
-func (c client) AwaitSafe(ctx context.Context) error {
+func (c *client) AwaitSafe(ctx context.Context) error {
 	for {
 		state, _, changed := c.c.Lease()
 		if state != bastion.Jeopardy {
@@ -213,14 +201,14 @@ func (c client) AwaitSafe(ctx context.Context) error {
 	}
 }
 
-func (c client) Err() error { return c.c.Err() }
+func (c *client) Err() error { return c.c.Err() }
 
-func (c client) Stats() Stats {
+func (c *client) Stats() Stats {
 	s := c.c.Stats()
 	return Stats{s.Hits, s.Misses, s.Invalidations}
 }
 
-func (c client) Close(ctx context.Context) error {
+func (c *client) Close(ctx context.Context) error {
 	if err := c.c.Shutdown(ctx); err != nil {
 		return err
 	}
@@ -230,7 +218,7 @@ func (c client) Close(ctx context.Context) error {
 	return nil
 }
 
-func (c client) Abandon() {
+func (c *client) Abandon() {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	_ = c.c.Shutdown(ctx) // it can only say that the close was not sent

@@ -71,9 +71,9 @@ type Session interface {
 	// Peek is the read before a swap, which will find out if it was behind.
 	Peek(ctx context.Context, path string) (File, error)
 	List(ctx context.Context, dir string) (version uint64, names iter.Seq[string], err error)
-	// Watch returns the events of a file, or of a directory's children: first
-	// the present state, and then changes until the session ends.
-	Watch(ctx context.Context, path string, children bool) (iter.Seq[File], error)
+	// Follow tells of the events of a file, or of a directory's children: first the present
+	// state, and then changes until the session ends. They come one at a time, and tell must not wait.
+	Follow(ctx context.Context, path string, children bool, tell func(File)) error
 
 	Write(ctx context.Context, path string, data []byte, how Write) (revision uint64, err error)
 	Delete(ctx context.Context, path string) (revision uint64, err error)
