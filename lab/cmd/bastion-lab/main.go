@@ -38,9 +38,10 @@ func main() {
 		SilenceUsage:  true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(runCommand(), simCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
-	root.AddCommand(tortureCommand(), compareCommand(), peakCommand(), etcdCommand())
+	root.AddCommand(runCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
+	root.AddCommand(compareCommand(), peakCommand(), etcdCommand())
 	root.AddCommand(overloadCommand(), offerCommand(), neighboursCommand(), fleetCommand())
+	root.AddCommand(ownCommands()...)
 
 	// There are files to remove, even if whoever was reading our output has gone.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)

@@ -87,7 +87,7 @@ func demoCommand() *cobra.Command {
 }
 
 func readWorkload(file string, scale float64, amendments ...string) ([]byte, error) {
-	text, err := os.ReadFile(file)
+	text, err := workload.ReadFile(file)
 	if err == nil {
 		text, err = workload.Amend(text, amendments...)
 	}

@@ -220,7 +220,7 @@ func mergeCommand() *cobra.Command {
 					return err
 				}
 			}
-			result, err := figures.Merge(parts, clockError)
+			result, err := figures.Merge(parts, nil, clockError)
 			if err != nil {
 				return err
 			}

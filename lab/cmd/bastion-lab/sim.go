@@ -1,3 +1,5 @@
+//go:build !against
+
 package main
 
 import (

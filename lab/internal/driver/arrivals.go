@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"time"
@@ -124,39 +126,58 @@ func (sh *Shard) perform(a arrival) {
 	s := a.session
 	defer s.busy.Done()
 	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
+	ctx := s.ctx
+	if s.group.Herd {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, a.due.Add(herdPatience).Sub(t.began))
+		defer cancel()
+	}
 	switch name := a.target(); t.op {
 	case workload.Read, workload.List, workload.Leader:
 		s.noteCached(name.path)
-		_, t.err = s.read(s.ctx, name)
+		_, t.err = s.read(ctx, name)
 	case workload.Write, workload.CAS, workload.Delete:
 		var change history.Change
-		change, t.err = s.alter(a.stream, a.item)
+		change, t.err = s.alter(ctx, a.stream, a.item)
 		t.path, t.revision = name.path, change.Revision
 	case workload.Lock:
-		t.err = s.tryLock(a.stream, a.item, a.variant)
+		t.err = s.tryLock(ctx, a.stream, a.item, a.variant)
 	case workload.Check:
 		issued, ok := sh.grantBoard.sequencer(name.path, a.variant)
 		if !ok {
 			return // the news of its first grant is still on its way
 		}
-		_, t.err = s.check(s.ctx, issued.Grant, issued.Sequencer)
+		_, t.err = s.check(ctx, issued.Grant, issued.Sequencer)
 	}
-	t.failureExpected = t.err != nil && s.failureExpected()
-	sh.meter.record(t)
+	t.failureExpected = t.err != nil && (s.failureExpected() || errors.Is(ctx.Err(), context.DeadlineExceeded))
+	s.record(t)
 }
 
-func (s *session) alter(stream *stream, item int) (history.Change, error) {
+// herdPatience is how long a herd's callers wait. Without a limit it would go on long after its time.
+const herdPatience = time.Second
+
+// record notes that one of the session's operations has just ended.
+func (s *session) record(t timing) {
+	if s.group.Herd {
+		// Under another name it is neither a change nor a read, and a herd is meant to fall behind.
+		t.op = "herd_" + t.op
+		t.began = history.Never
+	}
+	s.meter.record(t)
+}
+
+func (s *session) alter(ctx context.Context, stream *stream, item int) (history.Change, error) {
 	change := history.Change{Path: stream.paths.at(item)}
 	if stream.Op == workload.Delete {
-		return s.delete(s.ctx, change.Path)
+		return s.delete(ctx, change.Path)
 	}
 	if stream.Op == workload.CAS {
-		f, err := s.get(s.ctx, stream.target(change.Path), history.Read, s.conn.Peek)
+		f, err := s.get(ctx, stream.target(change.Path), history.Read, s.conn.Peek)
 		if err != nil {
 			return change, err
 		}
 		change.Swap, change.Expected = true, f.Version
 	}
 	size, _ := s.w.File(stream.On, item)
-	return s.write(s.ctx, change, size, "")
+	return s.write(ctx, change, size, "")
 }

@@ -72,7 +72,10 @@ func (d *driver) nextNumber() uint64 {
 
 func (d *driver) finish(start history.Time) *figures.Part {
 	p := d.meter.finish()
-	p.Workload, p.Scale, p.Timeouts = d.Workload, d.Scale, d.System.Timeouts(0)
+	p.Workload, p.Scale = d.Workload, d.Scale
+	if n := d.network.starved.Load(); n > 0 {
+		p.Errors["dialing: a driver ran out of descriptors; give more --shards"] = int(n)
+	}
 	p.Allowances = d.System.Traits().Allowances
 	p.Shard, p.Shards, p.Start, p.History = d.Shard, d.Shards, start, d.recorder.History()
 	return p

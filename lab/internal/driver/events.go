@@ -1,9 +1,10 @@
 package driver
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -13,10 +14,14 @@ import (
 // playEvents does the events that befall clients. Those that befall servers
 // are for whoever runs the cell.
 func (sh *Shard) playEvents(ctx context.Context) {
-	silentUntil := map[slot]time.Duration{}
 	for n, o := range sh.w.Schedule() {
-		if !sleepUntil(ctx, sh.begin.Add(o.Begin)) {
+		drawn := sh.shuffleSlots(n, o) // which takes too long to be done when the fault is due
+		if (len(drawn) > 0 || o.Do == workload.Publish) && !sleepUntil(ctx, sh.begin.Add(o.Begin)) {
 			return
+		}
+		var victims []*session
+		for _, d := range drawn {
+			victims = append(victims, sh.victims(d, o)...)
 		}
 		switch o.Do {
 		case workload.Publish:
@@ -24,45 +29,72 @@ func (sh *Shard) playEvents(ctx context.Context) {
 				sh.background.Go(func() { sh.publish(o) })
 			}
 		case workload.FreezeClients:
-			for _, s := range sh.victims(n, o, silentUntil) {
+			for _, s := range victims {
 				s.freeze(o.End - o.Begin)
 			}
-		case workload.CrashClients:
-			for _, s := range sh.victims(n, o, silentUntil) {
-				s.crash()
-				sh.replace(ctx, s, sh.begin.Add(o.End))
-			}
+		case workload.CrashClients, workload.LoseZone:
+			crash(victims...)
+			sh.background.Go(func() { sh.startBatch(ctx, n, victims, sh.begin.Add(o.End)) })
 		default:
 		}
 	}
 }
 
-// victims takes this shard's victims of the nth occurrence. Every shard draws
-// the same slots from the whole group, and keeps those that are its own.
-func (sh *Shard) victims(n int, o workload.Occurrence, silentUntil map[slot]time.Duration) (taken []*session) {
-	g := sh.groups[slices.IndexFunc(sh.groups, func(g *group) bool { return g.name == o.Group })]
-	r := sh.w.Rand("victims", n)
-	var holders map[int]bool
-	if o.Do == workload.FreezeClients {
-		holders = sh.grantBoard.holding(g.name)
-	}
-	var first, rest []int
-	for _, number := range r.Perm(g.Sessions) {
-		switch {
-		case silentUntil[slot{g.name, number}] > o.Begin:
-		case holders[number]:
-			first = append(first, number)
-		default:
-			rest = append(rest, number)
+// A draw is the order in which an occurrence takes the slots of a whole group. It is the same in every shard.
+type draw struct {
+	group *group
+	slots []int
+	rand  *rand.Rand
+}
+
+// shuffleSlots returns a draw for each group that the nth occurrence strikes.
+func (sh *Shard) shuffleSlots(n int, o workload.Occurrence) (drawn []draw) {
+	for _, g := range sh.groups {
+		if g.name != o.Group && o.Do != workload.LoseZone {
+			continue
 		}
+		r := sh.w.Rand("victims", n)
+		slots := r.Perm(g.Sessions)
+		if o.Do == workload.LoseZone && g.Elect != nil {
+			spreadOverLocks(slots, sh.w.Locksets[g.Elect.On].Count)
+		}
+		drawn = append(drawn, draw{g, slots, r})
 	}
-	drawn := append(first, rest...)
-	for _, number := range drawn[:min(o.Count, len(drawn))] {
-		silentUntil[slot{g.name, number}] = o.End
+	return drawn
+}
+
+// spreadOverLocks puts one candidate of every lock before the second of any, since a service keeps its candidates in different zones.
+func spreadOverLocks(slots []int, locks int) {
+	rank, ahead := make([]int, len(slots)), make([]int, locks)
+	for _, slot := range slots {
+		rank[slot] = ahead[slot%locks]
+		ahead[slot%locks]++
+	}
+	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(rank[a], rank[b]) })
+}
+
+// victims takes those of a draw's victims that are this shard's.
+func (sh *Shard) victims(d draw, o workload.Occurrence) (taken []*session) {
+	g, left := d.group, o.Victims(d.group.Group)
+	order := d.slots
+	if o.Do == workload.FreezeClients {
+		holders := sh.grantBoard.holding(g.name)
+		first := slices.DeleteFunc(slices.Clone(order), func(number int) bool { return !holders[number] })
+		order = slices.Concat(first, slices.DeleteFunc(order, func(number int) bool { return holders[number] }))
+	}
+	for _, number := range order {
+		if left == 0 {
+			break
+		}
+		if g.silentUntil[number] > o.Begin {
+			continue
+		}
+		left--
+		g.silentUntil[number] = o.End
 		if _, ours := slices.BinarySearch(g.slots, number); !ours {
 			continue
 		}
-		if s := g.take(number, r); s != nil {
+		if s := g.take(number, d.rand); s != nil {
 			taken = append(taken, s)
 		}
 	}
@@ -89,30 +121,10 @@ func (sh *Shard) churn(ctx context.Context, g *group) {
 			continue
 		}
 		if crashes {
-			s.crash()
+			crash(s)
 		} else {
 			sh.background.Go(func() { s.retire(sh.working) })
 		}
 		sh.replace(ctx, s, p.next)
 	}
-}
-
-// replace gives a session's slot to a new one at some time, unless ctx, the
-// run, has ended by then.
-func (sh *Shard) replace(ctx context.Context, old *session, at history.Time) {
-	g, slot, turn := old.group, old.slot, old.turn
-	sh.background.Go(func() {
-		for ; at < sh.end && sleepUntil(ctx, at); at = history.Now().Add(time.Second) {
-			turn++
-			s, err := sh.open(sh.working, g, slot, turn)
-			if err == nil {
-				if err = s.subscribe(s.ctx); err == nil {
-					s.begin()
-					return
-				}
-				s.retire(sh.working)
-			}
-			sh.meter.problem("opening a session", err)
-		}
-	})
 }

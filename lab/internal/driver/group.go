@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -22,6 +23,8 @@ type group struct {
 	workingItems int             // of each session, in all streams
 	// silenceable is set if any session of the group may be frozen or crashed.
 	silenceable bool
+	// silentUntil has, for every slot of the whole group, the end of the last event that struck it. It belongs to playEvents.
+	silentUntil []time.Duration
 
 	mu     sync.Mutex
 	live   []*session
@@ -58,6 +61,7 @@ func (d *driver) newGroups() (groups []*group) {
 		g := &group{Group: d.w.Groups[name], name: name, bySlot: map[int]*session{}}
 		g.timeouts = d.System.Timeouts(g.Lease.Duration)
 		g.timeouts.Grace = cmp.Or(g.Grace.Duration, g.timeouts.Grace)
+		g.silentUntil = make([]time.Duration, g.Sessions)
 		hand := hands[name]
 		if d.System.Traits().Peer {
 			// A peer's writers, all in one process, do not recover from a cold start.
@@ -77,7 +81,7 @@ func (d *driver) newGroups() (groups []*group) {
 		}
 		g.silenceable = g.Churn.Crash > 0
 		for _, e := range d.w.Events {
-			g.silenceable = g.silenceable || e.Group == name
+			g.silenceable = g.silenceable || e.Group == name || e.Do == workload.LoseZone
 		}
 		groups = append(groups, g)
 	}

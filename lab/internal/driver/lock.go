@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"context"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/figures"
@@ -31,10 +32,10 @@ func (s *session) newLockClaim(lockset string, item int) *lockClaim {
 }
 
 // tryLock is the first half of the lock operation. The second goes on by itself.
-func (s *session) tryLock(stream *stream, item int, shared bool) (err error) {
+func (s *session) tryLock(ctx context.Context, stream *stream, item int, shared bool) (err error) {
 	t := s.newLockClaim(stream.On, item)
 	t.claim.Shared = shared
-	if t.lock, err = s.acquire(s.ctx, &t.claim); t.claim.Outcome != history.Done {
+	if t.lock, err = s.acquire(ctx, &t.claim); t.claim.Outcome != history.Done {
 		s.recorder.Claim(t.claim)
 		return err
 	}
@@ -42,7 +43,7 @@ func (s *session) tryLock(stream *stream, item int, shared bool) (err error) {
 	s.busy.Go(func() {
 		due := t.hold(t.claim.End.Add(stream.Hold.Duration), false)
 		began, err := history.Now(), t.end()
-		s.meter.record(timing{op: opRelease, due: due, began: began, err: err, failureExpected: s.failureExpected()})
+		s.record(timing{op: opRelease, due: due, began: began, err: err, failureExpected: s.failureExpected()})
 	})
 	return nil
 }
@@ -130,7 +131,7 @@ func (t *lockClaim) hold(until history.Time, check bool) history.Time {
 			return until
 		case now >= nextCheck:
 			valid, err := s.check(s.ctx, t.claim.Grant, t.lock.Sequencer)
-			s.meter.record(timing{op: opHolderCheck, due: nextCheck, began: now, err: err, failureExpected: s.failureExpected()})
+			s.record(timing{op: opHolderCheck, due: nextCheck, began: now, err: err, failureExpected: s.failureExpected()})
 			if !valid {
 				t.lost = true
 				return history.Now()

@@ -46,8 +46,8 @@ type readSecond struct {
 // A timing is the fate of one operation.
 type timing struct {
 	op              workload.Op
-	due, began, end history.Time
-	path            string // of a change to a file
+	due, began, end history.Time // began is Never if its lag does not count
+	path            string       // of a change to a file
 	revision        uint64
 	err             error
 	failureExpected bool // it went down with a session that we silenced
@@ -97,7 +97,9 @@ func (m *meter) add(t *timing) {
 		m.opStats[t.op] = sum
 	}
 	sum.Offered++
-	observe(m.lag, t.began.Sub(t.due))
+	if t.began != history.Never {
+		observe(m.lag, t.began.Sub(t.due))
+	}
 	switch {
 	case t.err == nil:
 		sum.Completed++

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -14,9 +15,10 @@ import (
 
 // A network makes one process's connections, and counts those that are open.
 type network struct {
-	shard  int
-	dialed atomic.Uint64
-	open   atomic.Int64
+	shard   int
+	dialed  atomic.Uint64
+	open    atomic.Int64
+	starved atomic.Int64 // dials that failed for want of a descriptor, as no separate client's would
 }
 
 // sources is how many loopback addresses a process dials from. One address has
@@ -31,6 +33,9 @@ func (n *network) dial(ctx context.Context, addr string) (net.Conn, error) {
 		dialer.Control = choosePortLate
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if errors.Is(err, unix.EMFILE) {
+		n.starved.Add(1)
+	}
 	if err != nil {
 		return nil, err
 	}

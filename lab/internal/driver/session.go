@@ -172,10 +172,19 @@ func (s *session) freeze(d time.Duration) {
 	})
 }
 
-// crash silences the session for good. Its connection stays open, as that of a
-// machine that has lost power does.
-func (s *session) crash() {
-	silence := s.silence(time.Duration(history.Never))
+// crash silences sessions for good, all before any is cleared away. Their
+// connections stay open, as those of a machine that has lost power do.
+func crash(sessions ...*session) {
+	silences := make([]figures.Silence, len(sessions))
+	for i, s := range sessions {
+		silences[i] = s.silence(time.Duration(history.Never))
+	}
+	for i, s := range sessions {
+		s.clearAway(silences[i])
+	}
+}
+
+func (s *session) clearAway(silence figures.Silence) {
 	s.report(silence)
 	s.shard.keepCrashed(s.gate)
 	s.shard.background.Go(func() {

@@ -51,7 +51,7 @@ func NewShard(cfg Config) (*Shard, error) {
 	return sh, nil
 }
 
-// Open opens the sessions, with their ephemeral files and their watches.
+// Open opens the sessions, with their ephemeral files, their watches and full caches.
 func (sh *Shard) Open(ctx context.Context) (err error) {
 	if sh.Shards > 1 && NeedsBoard(sh.w) {
 		if err := sh.grantBoard.connect(ctx, sh.Board, sh.Shard, sh.Shards); err != nil {
@@ -64,19 +64,7 @@ func (sh *Shard) Open(ctx context.Context) (err error) {
 	if err := sh.issueFirstSequencers(ctx); err != nil {
 		return while("trying the locks", err)
 	}
-	for _, g := range sh.groups {
-		sessions := make([]*session, len(g.slots))
-		if err := inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
-			sessions[i], err = sh.open(ctx, g, g.slots[i], 0)
-			return err
-		}); err != nil {
-			return while("opening sessions", err)
-		}
-		sh.opened = append(sh.opened, sessions...)
-	}
-	return while("watching", inParallel(ctx, len(sh.opened), func(ctx context.Context, i int) error {
-		return sh.opened[i].subscribe(ctx)
-	}))
+	return sh.startFleet(ctx)
 }
 
 // issueFirstSequencers takes and releases each lock that will be checked, so

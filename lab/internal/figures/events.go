@@ -69,6 +69,9 @@ func (r *run) sumEvents(result *Result) {
 			recoveredS:  min(o.End+recovery, next).Seconds(),
 		})
 	}
+	if r.servers != nil {
+		result.countMasterChanges()
+	}
 }
 
 // worstSecond looks at the seconds from one up to, but not including, another.
@@ -80,12 +83,10 @@ func (r *Result) worstSecond(from, until int) *WorstSecond {
 	return &WorstSecond{slices.Max(r.SecondP99Ms[from:until]), slices.Max(r.SecondReadP99Ms[from:until])}
 }
 
-// SetServers adds the servers' figures to what Merge returned.
-func (r *Result) SetServers(servers *Servers) {
-	r.Servers = servers
+func (r *Result) countMasterChanges() {
 	for i, e := range r.Events {
 		n := 0
-		for _, c := range servers.MasterChanges {
+		for _, c := range r.MasterChanges {
 			if c.AtS >= e.AtS && c.AtS < e.recoveredS {
 				n++
 			}

@@ -25,11 +25,10 @@ events: [{at: 10.5s, do: slow_master, delay: 1s, for: 4s}, {at: 30s, do: cut_lin
 		t.Fatal(err)
 	}
 	shard.ReadSeconds[12].Waits, shard.ReadSeconds[30].Failed = slow.Export(), 1
-	r, err := Merge([]*Part{setup, shard}, 0)
+	r, err := Merge([]*Part{setup, shard}, &Servers{MasterChanges: []MasterChange{{AtS: 10}, {AtS: 11}, {AtS: 15}, {AtS: 25}, {AtS: 31}}}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.SetServers(&Servers{MasterChanges: []MasterChange{{AtS: 10}, {AtS: 11}, {AtS: 15}, {AtS: 25}, {AtS: 31}}})
 	e, last := r.Events[0], r.Events[1]
 	if e.FirstSecond.P99Ms != 1000 || e.During.P99Ms != 2000 || e.Recovery.P99Ms != 3000 || e.Afterwards.P99Ms != 4000 || *e.MasterChanges != 2 {
 		t.Errorf("the first event: %+v, with %d changes of master", e, *e.MasterChanges)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -23,40 +24,52 @@ const infinite = 1e9
 // A run is the parts of one run, side by side.
 type run struct {
 	*workload.Workload
-	timeouts   system.Timeouts
-	parts      []*Part // the set-up, then the shards in order
+	servers    *Servers // nil unless the lab ran them
+	parts      []*Part  // the set-up, then the shards in order
 	shards     []*Part
 	begin, end history.Time // of the timed part
 	silences   map[uint64][]Silence
+	holds      map[string][]hold // by name
+	relists    map[uint64]bool   // the revisions that changed a listing
 }
 
 // Merge checks and sums up a run, from its set-up and all its shards. No two
-// of their clocks may have differed by more than clockError.
-func Merge(parts []*Part, clockError time.Duration) (*Result, error) {
+// of their clocks may have differed by more than clockError. The servers' figures may be nil.
+func Merge(parts []*Part, servers *Servers, clockError time.Duration) (*Result, error) {
 	r, err := assemble(parts)
 	if err != nil {
 		return nil, err
 	}
-	var histories []*history.History
-	for _, p := range r.parts {
-		histories = append(histories, p.History)
-	}
-	report := check.Histories(histories, clockError, r.parts[0].Allowances)
-	result := &Result{
-		Workload: r.Name, Scale: r.Scale, ClockErrorMs: ms(clockError),
-		Violations: report.Total(), ViolationsByKind: report.Violations, ViolationExamples: report.Examples,
-		CheckedOps:  report.Checked,
-		StaleReads:  report.StaleReads,
-		StaleWrites: StaleWrites{Accepted: report.StaleWritesAccepted},
-		Publishes:   r.publishes(),
-		HandoverMs:  r.handovers(),
-	}
+	result := &Result{Workload: r.Name, Scale: r.Scale, ClockErrorMs: ms(clockError), Servers: servers}
+	var checking sync.WaitGroup
+	checking.Go(func() { r.check(result, clockError) })
+	r.servers = servers
+	r.holds = r.findHolds()
+	r.relists = r.creationsAndDeletions()
+	result.HandoverMs = r.handovers()
+	result.Starts = r.starts()
+	r.sumWatchers(result)
 	r.sumCounts(result)
 	r.sumOps(result)
 	r.sumChanges(result)
 	r.sumReads(result)
 	r.sumEvents(result)
+	checking.Wait()
 	return result, nil
+}
+
+func (r *run) check(result *Result, clockError time.Duration) {
+	var histories []*history.History
+	for _, p := range r.parts {
+		histories = append(histories, p.History)
+	}
+	report := check.Histories(histories, clockError, r.parts[0].Allowances)
+	result.Violations = report.Total()
+	result.ViolationsByKind = report.Violations
+	result.ViolationExamples = report.Examples
+	result.CheckedOps = report.Checked
+	result.StaleReads = report.StaleReads
+	result.StaleWrites.Accepted = report.StaleWritesAccepted
 }
 
 func assemble(parts []*Part) (*run, error) {
@@ -71,7 +84,7 @@ func assemble(parts []*Part) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Workload: w, timeouts: setup.Timeouts, parts: parts, shards: shards, silences: map[uint64][]Silence{}}
+	r := &run{Workload: w, parts: parts, shards: shards, silences: map[uint64][]Silence{}}
 	r.begin = shards[0].Start.Add(w.Warmup.Duration)
 	r.end = r.begin.Add(w.Duration.Duration)
 	for i, p := range shards {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
-	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
 const plan = `
@@ -23,8 +22,7 @@ func second(s float64) history.Time {
 func part(shard, shards int) *Part {
 	return &Part{
 		Workload: []byte(plan), Scale: 1, Shard: shard, Shards: shards, Start: second(0),
-		Timeouts: system.Timeouts{Lease: 12 * time.Second, Grace: 45 * time.Second},
-		History:  new(history.History), Lag: NewHistogram().Export(),
+		History: new(history.History), Lag: NewHistogram().Export(),
 	}
 }
 
@@ -32,7 +30,7 @@ func merge(t *testing.T, fill func(*Part)) *Result {
 	t.Helper()
 	shard := part(0, 1)
 	fill(shard)
-	result, err := Merge([]*Part{shard, part(0, 0)}, 0)
+	result, err := Merge([]*Part{shard, part(0, 0)}, nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +148,7 @@ func TestMergeNeedsEveryPartOfOneRun(t *testing.T) {
 		"once":        {part(0, 0), part(0, 2)},
 		"another run": {part(0, 0), part(0, 2), late},
 	} {
-		if _, err := Merge(parts, 0); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Merge(parts, nil, 0); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("error %v, want %q", err, want)
 		}
 	}

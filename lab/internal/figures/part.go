@@ -22,7 +22,6 @@ type Part struct {
 	// The workload file and its scale, so that a merge needs nothing else.
 	Workload   []byte
 	Scale      float64
-	Timeouts   system.Timeouts
 	Allowances check.Allowances
 
 	Shard, Shards int          // both 0 for the set-up
@@ -37,6 +36,7 @@ type Part struct {
 	Silences     []Silence
 	Publications []Timing
 	Watchers     []Watcher
+	Batches      []Batch
 
 	Sessions, Connections int          // at the end of the warm-up
 	Cache                 system.Stats // from then to the end

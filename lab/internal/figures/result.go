@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/check"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -28,6 +29,8 @@ type Result struct {
 	Ops                  map[string]OpFigures `json:"ops"`
 	Errors               map[string]int       `json:"errors"`
 	Publishes            []Publish            `json:"publishes"`
+	WatchMs              WatchMs              `json:"watch_ms"`
+	Starts               []Start              `json:"starts"`
 	HandoverMs           Handovers            `json:"handover_ms"`
 
 	Violations        int                `json:"violations"`
@@ -53,6 +56,7 @@ type Result struct {
 // Servers are the figures that only whoever runs the servers can give.
 type Servers struct {
 	MasterChanges       []MasterChange `json:"master_changes"`
+	Rejoins             []*Rejoin      `json:"rejoins,omitempty"`
 	UnprovokedElections int            `json:"unprovoked_elections"`
 	CPUSeconds          float64        `json:"server_cpu_s"`
 	RSSMiB              float64        `json:"server_rss_mib"`
@@ -70,6 +74,7 @@ type Percentile struct {
 // Held sums up the changes that a silent session's cache held up.
 type Held struct {
 	Count int     `json:"count"`
+	Share float64 `json:"share"` // of all changes
 	P99Ms float64 `json:"p99_ms"`
 	MaxMs float64 `json:"max_ms"`
 }
@@ -90,6 +95,34 @@ type Publish struct {
 	AckMs         float64 `json:"ack_ms"`
 	LastWatcherMs float64 `json:"last_watcher_ms"`
 	Watchers      int     `json:"watchers"`
+}
+
+// WatchMs sums up how long the changes that were not held took to reach their last live watcher.
+type WatchMs struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// A Start is how long a batch of sessions took to become current.
+type Start struct {
+	AtS      float64 `json:"at_s"`
+	Sessions int     `json:"sessions"`
+	CurrentS float64 `json:"current_s"`
+}
+
+// A Rejoin is how long a replica took, from its restart, to answer and to catch up.
+type Rejoin struct {
+	Replica  string  `json:"replica"`
+	AtS      float64 `json:"at_s"`
+	AnswersS float64 `json:"answers_s"`
+	CurrentS float64 `json:"current_s"`
+}
+
+// NewRejoin returns that of a replica which has yet to do either.
+func NewRejoin(replica string, at time.Duration) *Rejoin {
+	return &Rejoin{Replica: replica, AtS: at.Seconds(), AnswersS: infinite, CurrentS: infinite}
 }
 
 // Handovers sum up the changes of elected holders, by how the last one left.
@@ -154,10 +187,17 @@ func (r *Result) Print(w io.Writer) error {
 			line("%d handovers after %s: p50 %.1f ms, max %.1f ms", h.Count, []string{"a resignation", "silence"}[i], h.P50, h.Max)
 		}
 	}
-	line("%d changes held by silent cachers: p99 %.1f ms, max %.1f ms", r.Held.Count, r.Held.P99Ms, r.Held.MaxMs)
+	for _, s := range r.Starts {
+		line("%d sessions started at %.1f s were current in %.1f s", s.Sessions, s.AtS, s.CurrentS)
+	}
+	line("%d changes reached their last watcher: p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.WatchMs.Count, r.WatchMs.P50, r.WatchMs.P99, r.WatchMs.Max)
+	line("%d changes held by silent cachers (%.2f%%): p99 %.1f ms, max %.1f ms", r.Held.Count, 100*r.Held.Share, r.Held.P99Ms, r.Held.MaxMs)
 	line("cache hit ratio %.3f, %d caches lapsed, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms",
 		r.CacheHitRatio, r.CachesLapsed, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
 	if r.Servers != nil {
+		for _, j := range r.Rejoins {
+			line("%s, restarted at %.1f s, answered in %.1f s and was current in %.1f s", j.Replica, j.AtS, j.AnswersS, j.CurrentS)
+		}
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
 		line("drivers: %.1f s of CPU, %.0f MiB", r.DriverCPUSeconds, r.DriverRSSMiB)
 		if r.LinkLagMs > 0 {

@@ -56,6 +56,7 @@ type Result struct {
 	GapMs        float64 `json:"gap_ms"`
 	SessionsLost int     `json:"sessions_lost"`
 	CachesLapsed int     `json:"caches_lapsed"`
+	Revalidated  int     `json:"entries_revalidated"`
 
 	HeapPerSession float64 `json:"heap_bytes_per_session"`
 	RSSPerSession  float64 `json:"rss_bytes_per_session,omitempty"` // see Report.Add
@@ -146,7 +147,8 @@ func (t *trial) openSessions(ctx, life context.Context, c *cell.Cell) error {
 func (t *trial) watch(ctx context.Context, at local.Stage) error {
 	clock.Sleep(ctx, time.Until(at.Begin))
 	t.sessionSet.countLost()
-	old := t.sessionSet.count().master
+	atBegin := t.sessionSet.count()
+	old := atBegin.master
 	t.Steady = t.loadOver(ctx, old, t.window)
 
 	before := t.sample()
@@ -160,6 +162,9 @@ func (t *trial) watch(ctx context.Context, at local.Stage) error {
 	t.Failover = t.sample().since(before, successor)
 
 	clock.Sleep(ctx, time.Until(at.End))
-	t.SessionsLost, t.CachesLapsed = t.sessionSet.countLost()
-	return t.sessionSet.count().err
+	t.SessionsLost = t.sessionSet.countLost()
+	atEnd := t.sessionSet.count()
+	t.CachesLapsed = atEnd.lapses - atBegin.lapses
+	t.Revalidated = atEnd.revalidations - atBegin.revalidations
+	return atEnd.err
 }

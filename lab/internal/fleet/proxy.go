@@ -55,8 +55,13 @@ type session struct {
 	lastRead       uint32
 	nonce          uint64 // of its Open, which a repeat must keep
 	open, warm     bool   // it has been opened; it has had all its interests at once
-	lost, lapsed   bool
-	renewedAt      clock.Instant // when the latest KeepAlive to be answered was sent
+	lost           bool
+	lapsed         bool              // its cache lease has run out since the last renewal
+	versions       [interests]uint64 // as last read
+	// A lapse voids what was cached, and one call at a time asks whether that is still good.
+	voided, revalidating uint16
+	revalidation         uint64        // the number of that call
+	renewedAt            clock.Instant // when the latest KeepAlive to be answered was sent
 }
 
 // A sessionStats counts what sessions have seen so far.
@@ -64,6 +69,7 @@ type sessionStats struct {
 	master                  string
 	warm                    int
 	renewals, invalidations int
+	lapses, revalidations   int
 	bytes                   map[string]int // from each replica
 	err                     error          // the first that no session should have met
 }
@@ -177,20 +183,26 @@ func (s *simulatedProxy) receive(now clock.Instant, id relay.ClientID, f *pb.Ser
 		s.sessionStats.invalidations++
 		answer.Acks = append(answer.Acks, &pb.Ack{Epoch: inv.Epoch, Id: inv.Id})
 		for i, name := range sess.interests {
-			if s.names[name] == inv.Name {
+			if inv.All || s.names[name] == inv.Name {
 				sess.stale |= 1 << i
 			}
 		}
 	}
 	if f.Renewal != nil {
 		s.sessionStats.renewals++
-		sess.age(now)
+		if s.age(now, sess); sess.lapsed {
+			sess.lapsed = false
+			sess.voided = 1<<interests - 1
+		}
 		sess.renewedAt = max(sess.renewedAt, clock.Instant(f.Renewal.KeepAlive))
 	}
 	for _, r := range f.Replies {
-		if s.answered(sess, r); r.Opened != nil {
-			answer.Requests = s.reads(sess)
+		if s.answered(sess, r); r.Opened != nil || r.Id == sess.revalidation {
+			answer.Requests = append(answer.Requests, s.reads(sess)...)
 		}
+	}
+	if r := s.revalidate(sess); r != nil {
+		answer.Requests = append(answer.Requests, r)
 	}
 	sess.lost = sess.lost || f.Ended
 	if len(answer.Acks)+len(answer.Requests) > 0 {
@@ -206,7 +218,12 @@ func (s *simulatedProxy) answered(sess *session, r *pb.Reply) {
 		sess.open, sess.stale = r.Opened != nil, 1<<interests-1
 		return
 	}
+	if r.Id == sess.revalidation {
+		sess.revalidated(r.Revalidated.GetGood())
+		return
+	}
 	bit := uint16(1) << (r.Id % interests)
+	sess.versions[r.Id%interests] = r.Answer.GetVersion()
 	if sess.reading &^= bit; !r.Answer.GetCacheable() {
 		sess.stale |= bit
 	}
@@ -217,8 +234,11 @@ func (s *simulatedProxy) answered(sess *session, r *pb.Reply) {
 }
 
 // age notes what a real client would have suffered by now for want of a renewal.
-func (sess *session) age(now clock.Instant) {
+func (s *simulatedProxy) age(now clock.Instant, sess *session) {
 	silence := now.Sub(sess.renewedAt)
-	sess.lapsed = sess.lapsed || silence >= clock.LessDrift(pb.DefaultCacheLease)
+	if !sess.lapsed && silence >= clock.LessDrift(pb.DefaultCacheLease) {
+		sess.lapsed = true
+		s.sessionStats.lapses++
+	}
 	sess.lost = sess.lost || silence >= clock.LessDrift(pb.DefaultSessionLease)
 }

@@ -95,6 +95,8 @@ func (c *sessionSet) count() sessionStats {
 		sum.master, sum.err = cmp.Or(sum.master, s.sessionStats.master), cmp.Or(sum.err, s.sessionStats.err)
 		sum.warm += s.sessionStats.warm
 		sum.renewals += s.sessionStats.renewals
+		sum.lapses += s.sessionStats.lapses
+		sum.revalidations += s.sessionStats.revalidations
 		sum.invalidations += s.sessionStats.invalidations
 		for replica, n := range s.sessionStats.bytes {
 			sum.bytes[replica] += n
@@ -104,21 +106,18 @@ func (c *sessionSet) count() sessionStats {
 	return sum
 }
 
-// countLost counts the sessions that have been lost, and those whose cache lease has lapsed since the last count.
-func (c *sessionSet) countLost() (lost, lapsed int) {
+// countLost counts the sessions that have been lost. It also brings the count of lapses up to date.
+func (c *sessionSet) countLost() (lost int) {
 	for _, s := range c.proxies {
 		s.mu.Lock()
 		now := clock.Now()
 		for i := range s.sessions {
 			sess := &s.sessions[i]
-			if sess.age(now); sess.lost {
+			if s.age(now, sess); sess.lost {
 				lost++
-			}
-			if sess.lapsed {
-				lapsed, sess.lapsed = lapsed+1, false
 			}
 		}
 		s.mu.Unlock()
 	}
-	return lost, lapsed
+	return lost
 }

@@ -36,12 +36,26 @@ func pause(s *cell.Server) (func() error, error) {
 	return infallible(s.Resume), nil
 }
 
+// cutPower ends a server so that nobody hears of it, and brings it back as from a reboot.
+func (r *run) cutPower(s *cell.Server) (func() error, error) {
+	s.Pause() // at once, since the firewall takes its time
+	err := s.Isolate()
+	s.Kill()
+	s.Resume()
+	if slices.Contains(r.cell.Replicas, s) && !r.System.Traits().Peer {
+		err = errors.Join(err, s.ForgetWitness())
+	}
+	return func() error { return errors.Join(s.Rejoin(), s.Restart()) }, err
+}
+
 // fault returns what an event does to each of its victims, while a replica is master.
 func (r *run) fault(e *workload.Event, master *cell.Server) fault {
 	switch e.Do {
 	case workload.KillMaster, workload.KillReplica, workload.KillCell, workload.KillProxy:
 		return kill
-	case workload.StopMaster:
+	case workload.LoseZone:
+		return r.cutPower
+	case workload.StopMaster, workload.StopReplica:
 		return func(s *cell.Server) (func() error, error) { return s.Restart, s.Terminate(stopTimeout) }
 	case workload.PauseMaster, workload.PauseReplica, workload.PauseProxy:
 		return pause
@@ -61,7 +75,7 @@ func (r *run) fault(e *workload.Event, master *cell.Server) fault {
 		return func(s *cell.Server) (func() error, error) {
 			return s.Impair(cell.Impairment{Delay: e.Delay.Duration, Loss: e.Loss, Rate: float64(e.Rate)})
 		}
-	case workload.StarveMaster:
+	case workload.StarveMaster, workload.StarveServers:
 		return func(s *cell.Server) (func() error, error) { return infallible(s.Starve(e.Share)), nil }
 	case workload.CutMasterFromProxies:
 		return func(s *cell.Server) (func() error, error) { return s.CutFromAllBut(r.cell.Replicas) }
@@ -77,6 +91,14 @@ func (r *run) fault(e *workload.Event, master *cell.Server) fault {
 // victims draws the servers for the nth occurrence. That of cut_link is the follower.
 func (r *run) victims(n int, e *workload.Event, master *cell.Server) []*cell.Server {
 	switch {
+	case e.Do == workload.StarveServers:
+		return r.cell.Servers()
+	case e.Do == workload.LoseZone:
+		zone := append(r.victims(n, &workload.Event{Do: workload.KillReplica, Count: 1}, master), master)
+		if proxies := workload.InOneZone(len(r.cell.Proxies)); proxies > 0 {
+			zone = append(zone, r.victims(n, &workload.Event{Do: workload.KillProxy, Count: proxies}, master)...)
+		}
+		return zone
 	case e.Do == workload.KillCell || e.Do.SlowsCell():
 		return r.cell.Replicas
 	case e.Do.StrikesMaster() && e.Do != workload.CutLink:
@@ -88,6 +110,9 @@ func (r *run) victims(n int, e *workload.Event, master *cell.Server) []*cell.Ser
 	}
 	r.w.Rand("servers", n).Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	candidates = slices.DeleteFunc(candidates, func(s *cell.Server) bool { return s == master || e.Count > 0 && !s.Up() })
+	if e.Do == workload.StopReplica {
+		slices.SortStableFunc(candidates, func(a, b *cell.Server) int { return cmp.Compare(r.restarts.count[a], r.restarts.count[b]) })
+	}
 	if e.Count == 0 {
 		return candidates
 	}
@@ -117,8 +142,8 @@ func (r *run) injectFaults(ctx context.Context, begin time.Time) error {
 	struck, undos := map[int][]*cell.Server{}, map[int][]func() error{}
 	defer func() {
 		for n, undo := range undos {
-			if schedule[n].Do == workload.StarveMaster { // the one fault that would outlive the cell
-				_ = undo[0]() // it cannot fail
+			if schedule[n].Share > 0 { // starving is the one fault that would outlive the cell
+				_ = atOnce(len(undo), func(i int) error { return undo[i]() }) // it cannot fail
 			}
 		}
 	}()
@@ -133,6 +158,9 @@ func (r *run) injectFaults(ctx context.Context, begin time.Time) error {
 			r.Report("%s end of %s: %v", seconds(b.at), o.Do, names(struck[b.n]))
 			if err := atOnce(len(undo), func(i int) error { return undo[i]() }); err != nil {
 				return fmt.Errorf("end of %s: %w", o.Do, err)
+			}
+			if o.Do.Restarts() {
+				r.noteRestarts(ctx, struck[b.n], b.at)
 			}
 			continue
 		}

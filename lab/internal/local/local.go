@@ -71,18 +71,20 @@ type Stage struct {
 
 type run struct {
 	Config
-	w       *workload.Workload
-	dir     string
-	cell    *cell.Cell
-	masters *masterWatch
-	certs   string
+	w        *workload.Workload
+	dir      string
+	cell     *cell.Cell
+	masters  *masterWatch
+	certs    string
+	logs     system.Logged // nil for a peer
+	restarts restarts
 
 	serverCores, driverCores cell.Cores
 }
 
 // Run runs a workload. Whatever it returns, it leaves no process behind.
 func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
-	r := &run{Config: cfg}
+	r := &run{Config: cfg, restarts: restarts{count: map[*cell.Server]int{}}}
 	if r.w, err = workload.Parse(cfg.Workload, cfg.Scale); err != nil {
 		return nil, err
 	}
@@ -100,6 +102,7 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	if err := r.secure(); err != nil {
 		return nil, err
 	}
+	r.logs, _ = r.System.(system.Logged)
 	if r.Profiles != "" {
 		r.System = system.Profiled{System: r.System}
 	}
@@ -108,11 +111,8 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 		return nil, err
 	}
 	r.Report("checking every answer")
-	if result, err = figures.Merge(parts, history.LocalClockError); err != nil {
-		return nil, err
-	}
-	result.SetServers(servers)
-	return result, nil
+	servers.Rejoins = r.restarts.rejoins
+	return figures.Merge(parts, servers, history.LocalClockError)
 }
 
 func (r *run) secure() (err error) {
@@ -193,6 +193,7 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 	}
 	playing, stop := context.WithCancel(ctx)
 	var players sync.WaitGroup
+	defer r.restarts.following.Wait()
 	defer players.Wait()
 	defer stop()
 	players.Go(func() { fleet.showProgress(playing, r.w, r.Report) })

@@ -97,8 +97,10 @@ func connections(w *workload.Workload) float64 {
 		n += g.Churn.Rate * (1 + g.Churn.Crash*(w.Warmup.Duration+w.Duration.Duration).Seconds())
 	}
 	for _, o := range w.Schedule() {
-		if o.Do == workload.CrashClients {
-			n += float64(min(o.Count, w.Groups[o.Group].Sessions))
+		for name, g := range w.Groups {
+			if o.Do == workload.LoseZone || o.Do == workload.CrashClients && o.Group == name {
+				n += float64(o.Victims(g))
+			}
 		}
 	}
 	return n
@@ -126,6 +128,9 @@ func proxiesFor(w *workload.Workload, room float64) int {
 		changes += g.Rate(workload.Write, workload.CAS, workload.Delete)
 	}
 	needed := int(math.Ceil(max(connections(w)*imbalance/room, changes/changesPerProxy)))
+	if w.Has(workload.LoseZone) {
+		needed = max(needed, 2) // with the spare, one in each zone
+	}
 	var earlier []workload.Occurrence
 	inAll, atOnce := 0, 1
 	for _, o := range w.Schedule() {

@@ -74,6 +74,21 @@ func masterOf(ctx context.Context, addr string, opts ...bastion.Option) (string,
 	return status.Master, status.Epoch, err
 }
 
+// Applied implements Logged.
+func (Bastion) Applied(ctx context.Context, replica cell.Node) (uint64, error) {
+	return appliedBy(ctx, replica)
+}
+
+func appliedBy(ctx context.Context, replica cell.Node, opts ...bastion.Option) (uint64, error) {
+	status, err := bastion.FetchStatus(ctx, replica.Addr.String(), opts...)
+	for _, r := range status.Replicas {
+		if r.Name == replica.Name && r.State != "unreachable" {
+			return r.Applied, nil
+		}
+	}
+	return 0, errors.Join(fmt.Errorf("%s has not reported", replica.Name), err)
+}
+
 // Dial implements System.
 func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
 	if terms.Herd {

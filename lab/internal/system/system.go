@@ -31,6 +31,11 @@ type System interface {
 	Traits() Traits
 }
 
+// A Logged system can say how much of the log a replica has applied.
+type Logged interface {
+	Applied(ctx context.Context, replica cell.Node) (index uint64, err error)
+}
+
 // Traits are the ways in which a system differs from Bastion.
 type Traits struct {
 	// Peer is set for another project's servers. They have no proxies, their

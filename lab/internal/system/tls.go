@@ -92,6 +92,11 @@ func (s *SecureBastion) Master(ctx context.Context, addr string) (string, uint64
 	return masterOf(ctx, addr, s.anyClient())
 }
 
+// Applied implements Logged.
+func (s *SecureBastion) Applied(ctx context.Context, replica cell.Node) (uint64, error) {
+	return appliedBy(ctx, replica, s.anyClient())
+}
+
 // Dial implements System.
 func (s *SecureBastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
 	if !terms.Herd {

@@ -19,6 +19,9 @@ const (
 	NarrowMaster         Action = "narrow_master"
 	StarveMaster         Action = "starve_master"
 	CutMasterFromProxies Action = "cut_master_from_proxies"
+	StarveServers        Action = "starve_servers"
+	LoseZone             Action = "lose_zone"
+	StopReplica          Action = "stop_replica"
 	KillReplica          Action = "kill_replica"
 	PauseReplica         Action = "pause_replica"
 	IsolateReplica       Action = "isolate_replica"
@@ -42,8 +45,8 @@ var (
 	DiskFaults = []Action{SlowDisk, SlowDisks}
 	// Impairments delay, lose or ration packets.
 	Impairments = []Action{SlowMaster, NarrowMaster, SlowLinks}
-	// LinkFaults strike some of a server's traffic, and not all.
-	LinkFaults = append([]Action{CutMasterFromProxies, CutLink, CutProxies}, Impairments...)
+	// LinkFaults must tell whose each connection is.
+	LinkFaults = append([]Action{CutMasterFromProxies, CutLink, CutProxies, LoseZone}, Impairments...)
 	// Isolations cut a server off from everything.
 	Isolations = []Action{IsolateMaster, IsolateReplica}
 )
@@ -55,11 +58,16 @@ func (a Action) SickensMaster() bool {
 
 // StrikesMaster reports whether the action may be expected to depose the master.
 func (a Action) StrikesMaster() bool {
-	return a == KillMaster || a == StopMaster || a == PauseMaster || a == IsolateMaster || a == KillCell || a.SickensMaster()
+	return a == KillMaster || a == StopMaster || a == PauseMaster || a == IsolateMaster || a == KillCell || a == LoseZone || a.SickensMaster()
 }
 
 // SlowsCell reports whether the action slows all replicas alike.
-func (a Action) SlowsCell() bool { return a == SlowLinks || a == SlowDisks }
+func (a Action) SlowsCell() bool { return a == SlowLinks || a == SlowDisks || a == StarveServers }
+
+// Restarts reports whether the action ends by starting its victims again.
+func (a Action) Restarts() bool {
+	return slices.Contains([]Action{KillMaster, StopMaster, KillReplica, StopReplica, WipeReplica, KillCell, KillProxy, LoseZone}, a)
+}
 
 // StrikesProxies reports whether the action is done to the processes that hold client connections.
 func (a Action) StrikesProxies() bool { return a == KillProxy || a == PauseProxy || a == CutProxies }
@@ -83,6 +91,20 @@ type Event struct {
 	Group string
 	On    string
 	Item  int
+}
+
+// zones is how many a fleet is spread over.
+const zones = 3
+
+// InOneZone returns how many of n go with a lost zone.
+func InOneZone(n int) int { return (n + zones/2) / zones }
+
+// Victims returns how many sessions the event takes from a group that it strikes.
+func (e *Event) Victims(g *Group) int {
+	if e.Do == LoseZone {
+		return InOneZone(g.Sessions)
+	}
+	return min(e.Count, g.Sessions)
 }
 
 // An Occurrence is one happening of an event. Its times count from the end of

@@ -27,6 +27,7 @@ var (
 		CutMasterFromProxies: {"for"}, CutLink: {"for"}, SlowLinks: {"delay", "loss", "for"}, SlowDisks: {"delay", "for"},
 		KillProxy: {"count", "for"}, PauseProxy: {"count", "for"}, CutProxies: {"count", "for"},
 		FreezeClients: {"group", "count", "for"}, CrashClients: {"group", "count", "for"},
+		StarveServers: {"share", "for"}, LoseZone: {"for"}, StopReplica: {"for"},
 		Publish: {"on", "item"},
 	}
 )
@@ -122,7 +123,7 @@ func (w *Workload) validateEvent(e *Event) error {
 		need(e.Do != SlowLinks || e.Delay.Duration > 0 || e.Loss > 0, "slow_links needs a delay, a loss or both"),
 		need(inRange(e.Loss, 1), "loss must be from 0 to 1"),
 		need(e.Do != NarrowMaster || e.Rate > 0, "narrow_master needs a rate"),
-		need(e.Do != StarveMaster || e.Share > 0 && e.Share < 1, "starve_master needs a share above 0 and below 1"),
+		need(!slices.Contains(fields, "share") || e.Share > 0 && e.Share < 1, string(e.Do)+" needs a share above 0 and below 1"),
 		need(!slices.Contains(fields, "group") || w.Groups[e.Group] != nil, "group must name a group"),
 		need(e.Do != Publish || files != nil && e.Item >= 0 && e.Item < files.Count, "on and item must name a file of a fileset"),
 		onlyFields(string(e.Do), fields, map[string]bool{

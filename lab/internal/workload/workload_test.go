@@ -2,7 +2,6 @@ package workload
 
 import (
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,7 +42,7 @@ func TestShippedFilesParse(t *testing.T) {
 		t.Fatal("found no workloads")
 	}
 	for _, file := range files {
-		text, err := os.ReadFile(file)
+		text, err := ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
 		}
