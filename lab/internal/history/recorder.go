@@ -2,7 +2,6 @@ package history
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 	"sync"
 )
@@ -120,17 +119,17 @@ func (r *Recorder) Absence(c Call, source Source, path string) {
 
 // Listing records the names that a directory was found to hold.
 func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[string]) {
-	v := Value{Version: version}
-	for name := range names {
-		v.Sum = bits.RotateLeft64(v.Sum, 23)*31 + SumString(name)
-	}
+	scratch := scratches.Get().(*scratch)
+	defer scratches.Put(scratch)
+	v := Value{Version: version, Sum: scratch.sum(names)}
 	s := r.lock(dir)
 	defer s.Unlock()
 	key := answerKey{dir, Read, v}
 	i, seen := s.listings[key]
 	if !seen {
-		given := slices.Collect(names)
-		sorted := slices.Compact(slices.Sorted(names))
+		given, sorted := scratch.names, slices.Clone(scratch.names)
+		slices.Sort(sorted)
+		sorted = slices.Compact(sorted)
 		i = len(s.Listings)
 		s.listings[key] = i
 		s.Listings = append(s.Listings, Listing{
@@ -142,6 +141,25 @@ func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[st
 		s.names[dir] = sorted
 	}
 	s.Listings[i].add(c)
+}
+
+// A scratch is room to sum a listing in.
+type scratch struct {
+	names []string
+	text  []byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// sum leaves the names in s. Each is in cold memory of its own, and
+// loops that only copy let the processor wait for many at once.
+func (s *scratch) sum(names iter.Seq[string]) uint64 {
+	s.names = slices.AppendSeq(s.names[:0], names)
+	s.text = s.text[:0]
+	for _, name := range s.names {
+		s.text = append(append(s.text, name...), '/')
+	}
+	return Sum(s.text)
 }
 
 // without returns what is in a but not in b. Both are sorted.
