@@ -66,7 +66,7 @@ func (s *session) campaign() {
 		}
 		until := history.Never
 		if elect.Hold.Duration > 0 {
-			until = max(t.claim.End, s.shard.start).Add(time.Duration(r.ExpFloat64() * float64(elect.Hold.Duration)))
+			until = t.claim.End.Add(time.Duration(r.ExpFloat64() * float64(elect.Hold.Duration)))
 		}
 		t.lead(until, elect.Check)
 	}

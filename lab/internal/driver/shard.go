@@ -19,7 +19,6 @@ type Shard struct {
 	helpers    helperSessions
 	grantBoard *grantBoard
 	leases     leaseWatch
-	opened     []*session // from Open until Run
 
 	start      history.Time // of the warm-up
 	begin, end history.Time // of the timed part
@@ -102,10 +101,6 @@ func (sh *Shard) Run(ctx context.Context, start history.Time) (*figures.Part, er
 	defer context.AfterFunc(ctx, sh.giveUp)()
 	defer time.AfterFunc(sh.end.Add(callTimeout).Sub(history.Now()), sh.giveUp).Stop()
 
-	for _, s := range sh.opened {
-		s.begin()
-	}
-	sh.opened = nil
 	if err := sh.play(ctx); err != nil {
 		return nil, err
 	}

@@ -10,25 +10,28 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/history"
 )
 
-// startFleet opens the first session of every slot, and fills its cache.
+// startFleet opens the first session of every slot, and fills its cache. Each campaigns as soon as it can:
+// if all waited for the warm-up, that would begin with news for every watcher of every leader.
 func (sh *Shard) startFleet(ctx context.Context) error {
-	due := history.Now()
+	batch := figures.Batch{Occurrence: figures.FirstStart, Due: history.Now()}
 	for _, g := range sh.groups {
-		sessions := make([]*session, len(g.slots))
-		if err := inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
-			if sessions[i], err = sh.open(ctx, g, g.slots[i], 0); err != nil {
+		if err := inParallel(ctx, len(g.slots), func(ctx context.Context, i int) error {
+			s, err := sh.open(ctx, g, g.slots[i], 0)
+			if err != nil {
 				return while("opening sessions", err)
 			}
-			if err := sessions[i].subscribe(ctx); err != nil {
+			if err := s.subscribe(ctx); err != nil {
 				return while("watching", err)
 			}
-			return while("reading the working sets", sessions[i].readUnwatched(ctx))
+			s.begin()
+			return while("reading the working sets", s.readUnwatched(ctx))
 		}); err != nil {
 			return err
 		}
-		sh.opened = append(sh.opened, sessions...)
+		batch.Sessions += len(g.slots)
 	}
-	sh.reportBatch(figures.Batch{Occurrence: figures.FirstStart, Sessions: len(sh.opened), Due: due, Current: history.Now()})
+	batch.Current = history.Now()
+	sh.reportBatch(batch)
 	return nil
 }
 

@@ -127,9 +127,7 @@ func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[st
 	key := answerKey{dir, Read, v}
 	i, seen := s.listings[key]
 	if !seen {
-		given, sorted := scratch.names, slices.Clone(scratch.names)
-		slices.Sort(sorted)
-		sorted = slices.Compact(sorted)
+		given, sorted := scratch.names, scratch.sort()
 		i = len(s.Listings)
 		s.listings[key] = i
 		s.Listings = append(s.Listings, Listing{
@@ -138,15 +136,15 @@ func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[st
 			Removed:    without(s.names[dir], sorted),
 			Disordered: !slices.Equal(given, sorted),
 		})
-		s.names[dir] = sorted
+		s.names[dir] = append(s.names[dir][:0], sorted...)
 	}
 	s.Listings[i].add(c)
 }
 
 // A scratch is room to sum a listing in.
 type scratch struct {
-	names []string
-	text  []byte
+	names, sorted []string
+	text          []byte
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -160,6 +158,13 @@ func (s *scratch) sum(names iter.Seq[string]) uint64 {
 		s.text = append(append(s.text, name...), '/')
 	}
 	return Sum(s.text)
+}
+
+// sort returns the distinct names in order.
+func (s *scratch) sort() []string {
+	s.sorted = append(s.sorted[:0], s.names...)
+	slices.Sort(s.sorted)
+	return slices.Compact(s.sorted)
 }
 
 // without returns what is in a but not in b. Both are sorted.

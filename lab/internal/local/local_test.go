@@ -14,8 +14,8 @@ func TestProcessesLeaveRoomForADeadProxysClients(t *testing.T) {
 		events          string
 		proxies, shards int
 	}{
-		{"", 6, 7},
-		{"  - {at: 1s, do: kill_proxy, count: 2, for: 1s}\n  - {at: 9s, do: pause_proxy, for: 1s}\n", 8, 7},
+		{"", 6, 12},
+		{"  - {at: 1s, do: kill_proxy, count: 2, for: 1s}\n  - {at: 9s, do: pause_proxy, for: 1s}\n", 8, 12},
 	} {
 		w, err := workload.Parse([]byte(string(workloads.Tallowmere)+c.events), 1)
 		if err != nil {

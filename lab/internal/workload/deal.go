@@ -5,7 +5,8 @@ import "slices"
 // What one driver process can hold, and deal out in a second with time to spare.
 const (
 	sessionsPerShard = 18_000
-	arrivalsPerShard = 100_000
+	arrivalsPerShard = 40_000
+	namesPerArrival  = 50 // to check so many in a listing costs as much as a cache hit
 	changesPerShard  = 20_000
 )
 
@@ -17,7 +18,7 @@ type ShardRange struct{ First, Count int }
 // and a writer should not wait because readers in its process have woken.
 func (w *Workload) AssignShards(shards int) (hands map[string]ShardRange, apart bool) {
 	names, counts := Names(w.Groups), map[string]int{}
-	loadPerShard := func(name string) float64 { return w.Groups[name].weight() / float64(counts[name]) } // infinite at first
+	loadPerShard := func(name string) float64 { return w.weight(w.Groups[name]) / float64(counts[name]) } // infinite at first
 	for range shards {
 		worst := names[0]
 		for _, name := range names {
@@ -42,13 +43,24 @@ func (w *Workload) AssignShards(shards int) (hands map[string]ShardRange, apart 
 }
 
 // weight is how many shards the group needs.
-func (g *Group) weight() float64 {
+func (w *Workload) weight(g *Group) float64 {
 	rate := 0.0
 	for _, s := range g.Ops {
-		rate += s.Rate
+		rate += s.Rate * (1 + float64(w.namesListed(s))/namesPerArrival)
 	}
 	// KeepAlives and changes add up, since the same threads do both. Cache hits have their own.
 	return max(float64(g.Sessions)/sessionsPerShard+g.Rate(Write, CAS, Delete)/changesPerShard, rate/arrivalsPerShard)
+}
+
+// namesListed returns about how many names each of a stream's answers has.
+func (w *Workload) namesListed(s *Stream) int {
+	if s.Op != List {
+		return 0
+	}
+	if f := w.Filesets[s.On]; f != nil {
+		return min(f.Count, f.PerDir)
+	}
+	return w.Groups[s.On].Sessions / w.Items(s)
 }
 
 // Rate returns how many operations of some kinds are due in a second.
