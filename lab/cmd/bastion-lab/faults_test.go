@@ -50,6 +50,7 @@ func TestSickCellsAreSlower(t *testing.T) {
 		{"slow_master, delay: 60ms", 60, true},
 		{"narrow_master, rate: 20KiB", 100, true},
 		{"starve_master, share: 0.9", 30, true},
+		{"starve_servers, share: 0.75", 25, false},
 	}
 	var list []string
 	for i, e := range events {
@@ -74,5 +75,41 @@ func TestFaultsOfLinksStrikeAPeer(t *testing.T) {
 		if e := r.Events[i]; e.During.P99Ms < waitMs {
 			t.Errorf("%s: the p99 was only %v ms", e.Do, e.During.P99Ms)
 		}
+	}
+}
+
+// A third of the leaders die with the master. With the default grace period none would be replaced within the run.
+func TestALostZoneReturns(t *testing.T) {
+	t.Parallel()
+	const groups = "groups: {g: {sessions: 90, lease: 3s, grace: 5s, elect: {on: l}}, " +
+		"w: {sessions: 9, ops: [{op: read, on: f, rate: 50, working_set: 20, watch: true}, {op: write, on: f, rate: 50}]}}"
+	r := play(t, 15, "{at: 0.5s, do: lose_zone, for: 3s}", "--set", groups, "--set", "locksets: {l: {count: 30}}")
+	if len(r.Starts) != 2 || r.Starts[0].Sessions != 99 || r.Starts[1].Sessions != 33 || r.Starts[1].CurrentS > 12 {
+		t.Errorf("starts %+v, want 99 sessions and then 33", r.Starts)
+	}
+	if len(r.Rejoins) != 2 || r.Rejoins[0].CurrentS > 60 || r.Rejoins[1].CurrentS > 60 {
+		t.Errorf("%d replicas were restarted, or they did not catch up", len(r.Rejoins))
+	}
+	if len(r.MasterChanges) == 0 || !r.MasterChanges[0].Provoked {
+		t.Errorf("changes of master: %+v", r.MasterChanges)
+	}
+	if r.HandoverMs.Silent.Count == 0 || r.Held.Count == 0 || r.Held.Share > 0.6 || r.WatchMs.Count == 0 {
+		t.Errorf("handovers %+v, held %+v, watches %+v", r.HandoverMs, r.Held, r.WatchMs)
+	}
+}
+
+func TestAHerdIsTimedApartAndLapsesAreCounted(t *testing.T) {
+	t.Parallel()
+	const groups = "groups: {g: {sessions: 5, ops: [{op: read, on: f, rate: 50}]}, h: {sessions: 2, herd: true, ops: [{op: write, on: f, rate: 50}]}}"
+	const events = "{at: 0s, do: stop_replica, for: 0s}, {at: 1s, do: cut_proxies, for: 2.6s}, {at: 4s, do: stop_replica, for: 0s}"
+	r := play(t, 5, events, "--set", groups, "--tls", "--replicas", "3")
+	if herd := r.Ops["herd_write"]; herd.Completed == 0 || herd.Completed == herd.Offered || herd.Failed > 0 || r.WorstSecondP99Ms != 0 {
+		t.Errorf("the herd's writes: %+v, want some given up; the others' worst second is %v, want none", herd, r.WorstSecondP99Ms)
+	}
+	if r.CachesLapsed == 0 {
+		t.Error("no cache lapsed while every proxy was cut off")
+	}
+	if len(r.Rejoins) != 2 || r.Rejoins[0].Replica == r.Rejoins[1].Replica {
+		t.Errorf("%d replicas were restarted, or one twice", len(r.Rejoins))
 	}
 }

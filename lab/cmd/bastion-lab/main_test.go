@@ -106,6 +106,9 @@ func everyOperationAndEvent(t *testing.T, tls string) {
 	if len(r.Publishes) != 3 || r.Publishes[0].Watchers == 0 || r.HandoverMs.Resigned.Count == 0 || r.Held.Count == 0 || r.CPUSeconds == 0 {
 		t.Errorf("some figures are missing: %+v", r)
 	}
+	if len(r.Starts) != 2 || r.Starts[0].Sessions != 32 || r.Starts[1].Sessions != 2 {
+		t.Errorf("starts %+v", r.Starts)
+	}
 	if left, _ := os.ReadDir(data); len(left) > 0 {
 		t.Errorf("it left %v behind", left)
 	}

@@ -62,6 +62,7 @@ func runCommand() *cobra.Command {
 	f.register(cmd)
 	cmd.Flags().Float64Var(&f.Scale, "scale", 1, "multiply sessions, rates and counts by this")
 	cmd.Flags().StringArrayVar(&amendments, "set", nil, "replace a top-level key of the file, as in 'duration: 30m' or 'events: []'")
+	cmd.Flags().IntVar(&f.Replicas, "replicas", local.Replicas, "how many the cell has")
 	cmd.Flags().StringVar(&f.Profiles, "profiles", "", "save CPU profiles of the 10 s after the warm-up in this `directory`")
 	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out the events that do these `actions`, such as slow_disk")
 	return cmd

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
 const plan = `
@@ -13,6 +14,8 @@ duration: 100s
 groups: {g: {sessions: 1}}
 events: [{at: 50s, do: kill_master}]
 `
+
+var shipped = system.Bastion{}.Timeouts(0)
 
 // second returns a time in a run that starts at second 0.
 func second(s float64) history.Time {
@@ -70,7 +73,7 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 func TestAStallAfterTheLastChangeIsDueIsAGapUnlessItIsHeld(t *testing.T) {
 	for path, want := range map[string]float64{"/cached": 1500, "/other": 3500} {
 		r := merge(t, func(p *Part) {
-			p.Silences = []Silence{{From: second(97), Until: history.Never, Cached: []string{"/cached"}}}
+			p.Silences = []Silence{{From: second(97), Until: history.Never, Timeouts: shipped, Cached: []string{"/cached"}}}
 			p.Changes = []Timing{change(path, 98, 103), change("/a", 99, 99.5)}
 		})
 		if r.LongestGapMs != want {
@@ -91,12 +94,18 @@ func TestHeldChanges(t *testing.T) {
 		{"before the silence", second(10), second(16), change("/d/a", 8, 9), 0},
 		{"after waking", second(10), second(16), change("/d/a", 17, 18), 0},
 		{"after expiry", second(10), history.Never, change("/d/a", 23, 24), 0},
-		{"in a failover's grace", second(45), history.Never, change("/d/a", 90, 91), 1},
+		{"under way at the silence", second(10), second(16), change("/d/a", 9.9, 12), 1},
+		{"due long before the silence", second(10), second(16), change("/d/a", 7, 12), 0},
+		{"after the cache lease", second(10), history.Never, change("/d/a", 12.4, 14), 0},
+		{"after waking within the cache lease", second(10), second(11), change("/d/a", 11.5, 12), 0},
+		{"just after a failover", second(45), history.Never, change("/d/a", 52, 53), 1},
+		{"after a failover that it did not live to see", second(30), history.Never, change("/d/a", 52, 53), 0},
+		{"later in a failover's grace", second(45), history.Never, change("/d/a", 53, 54), 0},
 		{"a creation in a listed directory", second(10), second(16), Timing{"/d/c", second(11), second(14), 7}, 1},
 		{"a rewrite in a listed directory", second(10), second(16), Timing{"/d/c", second(11), second(14), 8}, 0},
 	} {
 		r := merge(t, func(p *Part) {
-			p.Silences = []Silence{{From: c.from, Until: c.until, Cached: []string{"/d/a", "/d"}}}
+			p.Silences = []Silence{{From: c.from, Until: c.until, Timeouts: shipped, Cached: []string{"/d/a", "/d"}}}
 			p.History.Changes = []history.Change{{Path: "/d/c", Revision: 7}, {Path: "/d/c", Revision: 8}}
 			p.Changes = []Timing{c.change}
 		})
@@ -150,6 +159,19 @@ func TestMergeNeedsEveryPartOfOneRun(t *testing.T) {
 	} {
 		if _, err := Merge(parts, nil, 0); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("error %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAHoldBeginsAgainAtEachChangeOfMasterWithinTheSessionsGrace(t *testing.T) {
+	for grace, want := range map[time.Duration]int{45 * time.Second: 2, 5 * time.Second: 1} {
+		shard, timeouts := part(0, 1), shipped
+		timeouts.Grace = grace
+		shard.Silences = []Silence{{From: second(10), Until: history.Never, Timeouts: timeouts, Cached: []string{"/a"}}}
+		shard.Changes = []Timing{change("/a", 21, 22), change("/a", 51, 52), change("/a", 61, 62)}
+		r, err := Merge([]*Part{shard, part(0, 0)}, &Servers{MasterChanges: []MasterChange{{AtS: 20}, {AtS: 60}}}, 0)
+		if err != nil || r.Held.Count != want {
+			t.Errorf("with a grace period of %v: %+v and %v, want %d held", grace, r.Held, err, want)
 		}
 	}
 }

@@ -202,7 +202,7 @@ func (r *run) breaksQuorum(victims []*cell.Server) bool {
 			}
 		}
 	}
-	return after < before && after <= replicas/2
+	return after < before && after <= r.Replicas/2
 }
 
 func atOnce(n int, act func(i int) error) error {

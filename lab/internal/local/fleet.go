@@ -89,7 +89,7 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 // real fleet's would. So where memory is plenty it is put off until that is used,
 // unless the clients are few: at their rates the fresh pages would cost far more.
 func (r *run) driverRuntime() []string {
-	const least, most, few = 3 << 30, 7 << 30, 500
+	const least, most, few = 2 << 30, 7 << 30, 500
 	cores := runtime.GOMAXPROCS(0)
 	threads := fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards)))
 	if room := freeMemory() / 2 / float64(r.Shards); r.w.Sessions() > few && room >= least && !math.IsInf(room, 1) {

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	replicas = 5
+	// Replicas is how many a cell has unless it is told otherwise.
+	Replicas = 5
 	// Root is the directory that a run has to itself.
 	Root = "/lab"
 	// leadTime lets every shard hear the start, and the first elections end.
@@ -40,6 +41,7 @@ type Config struct {
 	Shard []string
 	// Proxies and Shards are numbers of processes, or Enough.
 	Proxies, Shards int
+	Replicas        int // 0 for the usual number
 	// ServerCores, unless it is 0, is how many cores the servers are held to. The drivers get the others.
 	ServerCores int
 	// Dir is where the run makes its temporary directory, "" for the usual
@@ -120,7 +122,7 @@ func (r *run) secure() (err error) {
 		return nil
 	}
 	r.certs = filepath.Join(r.dir, "certs")
-	if err := system.IssueCertificates(r.certs, replicas); err != nil {
+	if err := system.IssueCertificates(r.certs, r.Replicas); err != nil {
 		return err
 	}
 	r.Shard = slices.Concat(r.Shard, []string{"--certs", r.certs})
@@ -130,10 +132,10 @@ func (r *run) secure() (err error) {
 
 func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *figures.Servers, err error) {
 	r.Report("%s at scale %g: %d sessions in %d drivers, against %d replicas and %d proxies",
-		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, replicas, r.Proxies)
+		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, r.Replicas, r.Proxies)
 	linkFaults := r.w.Has(workload.LinkFaults...)
 	r.cell, err = cell.Start(cell.Config{
-		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.DiskFaults...),
+		Commands: r.System, Dir: r.dir, Replicas: r.Replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.DiskFaults...),
 		OwnAddresses: linkFaults, SlowLinks: r.w.Has(workload.Impairments...),
 		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork() && !linkFaults, Cores: r.serverCores, ProxyPriority: r.clientPriority(),
 	})

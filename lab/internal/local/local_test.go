@@ -63,8 +63,8 @@ func TestAFaultAccountsForOneElection(t *testing.T) {
 
 func TestHowManyChangesOfMasterEachEventProvokes(t *testing.T) {
 	for want, actions := range [][]workload.Action{
-		0: {workload.SlowLinks, workload.SlowDisks, workload.KillProxy, workload.PauseProxy, workload.CutProxies, workload.KillReplica},
-		1: {workload.KillMaster, workload.PauseMaster, workload.IsolateMaster, workload.StopMaster, workload.KillCell},
+		0: {workload.SlowLinks, workload.SlowDisks, workload.KillProxy, workload.PauseProxy, workload.CutProxies, workload.KillReplica, workload.StarveServers},
+		1: {workload.KillMaster, workload.PauseMaster, workload.IsolateMaster, workload.StopMaster, workload.KillCell, workload.LoseZone},
 		2: {workload.SlowMaster, workload.NarrowMaster, workload.StarveMaster, workload.CutMasterFromProxies, workload.SlowDisk, workload.CutLink},
 	} {
 		for _, do := range actions {

@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -44,6 +45,9 @@ func connectionsPerProcess() float64 {
 }
 
 func (r *run) plan() (err error) {
+	if r.Replicas = cmp.Or(r.Replicas, Replicas); r.Replicas < 3 {
+		return errors.New("give three replicas or more")
+	}
 	if r.ServerCores != 0 {
 		if r.serverCores, r.driverCores, err = cell.SplitCores(r.ServerCores); err != nil {
 			return err
@@ -168,7 +172,7 @@ func PeerScale(text []byte) (float64, error) {
 				losses += o.Count
 			}
 		}
-		share := min(math.Pow(replicas/(replicas-1.0), float64(max(losses, 1)))/replicas, 1)
+		share := min(math.Pow(Replicas/(Replicas-1.0), float64(max(losses, 1)))/Replicas, 1)
 		if connections(w)*share*imbalance <= connectionsPerProcess()*peerShare {
 			return w.Scale, nil
 		}
