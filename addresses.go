@@ -2,10 +2,9 @@ package bastion
 
 import (
 	"math/rand/v2"
-	"net"
 	"slices"
-	"strings"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -39,6 +38,7 @@ const maxUnverifiedProxies = 2
 // An addressBook chooses where to connect next. Each client goes round the
 // addresses in an order of its own, so those of a dead proxy spread evenly.
 type addressBook struct {
+	cell            address.Cell // as it was given; never changed
 	placement       Placement
 	given, replicas []string
 	proxies         []string // a few, from the latest Welcome; never the whole list of proxies
@@ -50,14 +50,11 @@ type addressBook struct {
 }
 
 func newAddressBook(cell string, placement Placement) (addressBook, error) {
-	b := addressBook{placement: placement}
-	for addr := range strings.SplitSeq(cell, ",") {
-		addr = strings.TrimSpace(addr)
-		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
-			return b, pb.Errorf(pb.Code_INVALID, "cell address %q is not of the form host:port", addr)
-		}
-		b.given = append(b.given, addr)
+	parsed, err := address.ParseCell(cell)
+	if err != nil {
+		return addressBook{}, err
 	}
+	b := addressBook{cell: parsed, placement: placement, given: slices.Clone(parsed.Addrs)}
 	rand.Shuffle(len(b.given), func(i, j int) { b.given[i], b.given[j] = b.given[j], b.given[i] })
 	return b, nil
 }

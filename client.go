@@ -33,6 +33,8 @@ type Option func(*options)
 type options struct {
 	dial        wire.Dialer
 	lookUpAhead func(addrs []string) // nil if the dialer is the application's, and so has its own idea of names
+	lookUp      wire.LookUp          // likewise
+	certified   bool                 // dial checks the servers' certificates
 	cacheBytes  int
 	principal   *pb.Principal
 	credentials *trust.Credentials
@@ -45,7 +47,7 @@ type options struct {
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
 // Several goroutines may call dial at once.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
-	return func(o *options) { o.dial, o.lookUpAhead = dial, nil }
+	return func(o *options) { o.dial, o.lookUpAhead, o.lookUp = dial, nil, nil }
 }
 
 // WithPrincipal says who the client is, to a cell that runs in the clear and
@@ -89,10 +91,11 @@ func WithIdlePing() Option { return func(o *options) { o.idlePing = true } }
 func WithVigilance() Option { return WithIdlePing() }
 
 func newOptions(opts []Option) options {
-	o := options{dial: wire.DialerFrom(nil), lookUpAhead: wire.LookUpAhead, cacheBytes: 64 << 20}
+	o := options{dial: wire.DialerFrom(nil), lookUpAhead: wire.LookUpAhead, lookUp: wire.LookUpServers, cacheBytes: 64 << 20}
 	for _, opt := range opts {
 		opt(&o)
 	}
+	o.certified = o.credentials != nil
 	o.dial = o.credentials.ClientDialer(reportingConnects(o.dial))
 	return o
 }
@@ -111,8 +114,10 @@ type Client struct {
 // comma-separated addresses. It tries until ctx ends, or fails sooner with
 // ErrPermission if credentials are the trouble. The session outlives ctx.
 //
-// If the addresses lead to different cells, it takes the one that most of them
-// lead to, and without such a majority it takes none.
+// "NAME@ADDR,ADDR" and "ID@ADDR,ADDR" mean only that cell, and any one of the addresses
+// is then enough, as it is with credentials. 'bastion status' prints the form with the id,
+// which stays good after a restore. In the clear, a bare list means the cell that
+// answers at, or lists, more than half of its addresses. If none does, Dial takes none.
 func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	o := newOptions(opts)
 	connector, err := newConnector(cell, o)
@@ -174,8 +179,8 @@ func openOnce(ctx context.Context, cell string, o options, connector *connector)
 		if refusal := c.driver.session.Refusal(); refusal != nil {
 			return nil, refusal
 		}
-		if c.driver.dialErr != nil {
-			return nil, fmt.Errorf("%w (last attempt: %v)", err, c.driver.dialErr) //nolint:errorlint // only the first gives the kind
+		if why := connector.explain(c.driver.dialErr); why != nil {
+			return nil, fmt.Errorf("%w (last attempt: %v)", err, why) //nolint:errorlint // only the first gives the kind
 		}
 		return nil, fmt.Errorf("%w (it may have no master)", err)
 	}

@@ -1,120 +1,71 @@
 package bastion
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync"
-	"time"
+	"fmt"
 
-	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/survey"
 )
 
-var errNotTimed = errors.New("its greeting was slow, and a second one failed")
+func newSurvey(book addressBook, o options) *survey.Survey {
+	census := dial.NewCensus(dial.Config{Cell: book.cell, Certified: o.certified, Pinned: book.placement == Pinned})
+	return &survey.Survey{Census: census, Dial: o.dial, LookUp: o.lookUp, Principal: o.principal, Every: maxBackoff}
+}
 
 // confirm turns each answer into a failure, unless it came from the cell that the given addresses mean (P13).
-// So nothing is learned from a stray, and no session is opened there.
+// So nothing is learned from another cell, and no session is opened there.
 func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 	for _, a := range finished {
-		k.vote.Note(a.addr, a.result.server, a.result.welcome)
+		k.survey.Note(survey.Greeting{Addr: a.addr, Server: a.result.server, Welcome: a.result.welcome})
 	}
 	for _, a := range finished {
 		l := a.result
-		if l.welcome.GetCellId() == 0 || a.err != nil && l.welcome.Error.GetCode() != pb.Code_OVERLOADED {
+		if a.err != nil && l.welcome.GetError().GetCode() != pb.Code_OVERLOADED {
 			continue
 		}
-		err := k.collectVotes(ctx, l, time.Since(a.began))
-		if err == nil {
-			err = k.vote.Check(l.welcome)
+		if err := k.checkCell(ctx, l.welcome); err != nil { // mutant:identity-confirm
+			l.server.PutLast()
+			if l.conn != nil {
+				l.conn.Close()
+			}
+			a.result.conn, a.result.welcome = nil, nil
+			a.err = fmt.Errorf("%s: %w", a.addr, err)
 		}
-		if err == nil {
-			continue
-		}
-		l.server.PutLast()
-		if l.conn != nil {
-			l.conn.Close()
-		}
-		a.result.conn, a.result.welcome, a.err = nil, nil, err
 	}
 }
 
-// collectVotes greets the given addresses that have yet to vote, until a server's cell is known to be the one.
-// That server took so long to answer, and the others are allowed for it, since it may be we who are slow or far away.
-// But the time may also have been spent in an outage. So a slow server is greeted again meanwhile, and the shorter time counts (P10).
-// If that fails there is no telling, so the caller is to dial afresh, but only once. It may use Check only if there is no error.
-func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took time.Duration) error {
-	given := distinct(k.book.given)
-	known := slices.Concat(k.vote.Behind(), given)
-	voters := slices.DeleteFunc(slices.Clone(known), k.vote.HasVoted)
-	if len(voters) == 0 || k.vote.IsSettled(candidate.welcome) {
-		return ctx.Err()
+// checkCell returns nil if a server is of the cell that is meant. If there is no telling yet, it greets the others until there is.
+// A server that has joined no cell passes too if it has the right name, since it can only be asked for status.
+func (k *connector) checkCell(ctx context.Context, w *pb.Welcome) error {
+	isDecided := func(survey.Greeting) bool { return k.survey.Meant(k.purpose) != nil }
+	switch matches := k.book.cell.Identity.Matches(w); {
+	case w.CellId == 0 && matches:
+		return nil
+	case w.CellId == 0:
+		return fmt.Errorf("this server has yet to join a cell, and is not known to be of %q", k.book.cell.Identity)
+	case matches && !isDecided(survey.Greeting{}):
+		k.survey.Run(ctx, isDecided)
 	}
-	var greetings sync.WaitGroup
-	defer greetings.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results, tookAgain := make(chan dialResult, len(given)*(1+wire.MaxVotersPerName)), make(chan time.Duration, 1)
-	failedAgain, mayDialAfresh := make(chan struct{}, 1), took > dialTimeout && !k.dialedAfresh
-	if began, timeout := time.Now(), took+took/4; took > connectStagger {
-		again := candidate.addr
-		if candidate.server.Addr.IsValid() { // its name could lead to another server, which may be hung
-			again = candidate.server.Addr.String()
-		}
-		greetings.Go(func() {
-			if k.greet(ctx, again, timeout).welcome.GetCellId() == candidate.welcome.CellId {
-				tookAgain <- time.Since(began)
-			} else if mayDialAfresh {
-				failedAgain <- struct{}{}
-			}
-		})
+	if !k.survey.Means(w.CellId, k.purpose) {
+		return fmt.Errorf("this is another cell, called %q", w.Cell)
 	}
-	var askedAt time.Time // of the latest voter
-	for running := 0; running+len(voters) > 0 && !k.vote.IsSettled(candidate.welcome); {
-		timeout := k.vote.Patience(candidate.welcome, took)
-		wait := timeout
-		if len(voters) > 0 {
-			wait = min(connectStagger+took, timeout/time.Duration(len(known)))
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-failedAgain:
-			k.dialedAfresh = true
-			return errNotTimed
-		case again := <-tookAgain:
-			took = min(took, again)
-			continue
-		case l := <-results:
-			running--
-			k.vote.Note(l.addr, l.server, l.welcome)
-			for _, addr := range k.vote.Behind() {
-				if !slices.Contains(known, addr) && !k.vote.HasVoted(addr) {
-					known, voters = append(known, addr), append(voters, addr)
-				}
-			}
-		case <-clock.After(time.Until(askedAt.Add(wait))):
-			if len(voters) == 0 && len(results) == 0 {
-				return ctx.Err()
-			}
-		}
-		if len(voters) > 0 && !k.vote.IsSettled(candidate.welcome) {
-			addr := voters[0]
-			greetings.Go(func() { results <- k.greet(ctx, addr, timeout) })
-			voters, running, askedAt = voters[1:], running+1, time.Now()
-		}
-	}
-	return ctx.Err()
+	return nil
 }
 
-// greet returns a server's answer, if there is one, and no connection.
-func (k *connector) greet(ctx context.Context, addr string, timeout time.Duration) dialResult {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	l, err := k.dial(ctx, addr, 0)
-	if err == nil {
-		l.conn.Close()
+// keepToCell binds the connector, for good, to the cell that has just opened its session.
+func (k *connector) keepToCell() {
+	k.cell = k.lastCell
+	k.cellID = k.lastCellID
+	k.survey = nil
+}
+
+// explain returns why it has not found its cell, given the error of its last attempt.
+func (k *connector) explain(last error) error {
+	if k.cellID != 0 {
+		return last
 	}
-	return dialResult{addr: addr, welcome: l.welcome, server: l.server}
+	return cmp.Or(k.survey.Doubt(k.purpose), last)
 }

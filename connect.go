@@ -1,7 +1,6 @@
 package bastion
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,9 +12,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/survey"
 )
 
 const (
@@ -34,17 +35,18 @@ const (
 type connector struct {
 	dialer
 	book  addressBook
-	vote  *wire.CellVote
 	round addressQueue
 	// repeats counts how often each host name has been put back into the round, for the sake of its other servers.
 	repeats map[string]int
+
+	survey  *survey.Survey // finds which cell is meant; of no use once cellID is set
+	purpose dial.Purpose
 
 	patient  patientHandshake
 	greeting greeting // of the latest race
 	// crowdedUntil is how long no handshake gives way, because a server has shown that it is alive but has too many.
 	crowdedUntil time.Time
 	nearEnd      bool // the session has less than lastStretch left
-	dialedAfresh bool // a vote has been broken off for want of a second greeting
 
 	// These count from when a connection was last of use.
 	rounds            int // begun
@@ -58,7 +60,9 @@ type connector struct {
 	untrusted map[givenServer]bool // and those that we could not trust
 	others    map[string]int       // for each host name, how many servers it stands for beside the last that was reached
 
-	lastCellID uint64 // the cell's id in the latest Welcome that had one
+	// The cell's name and id in the latest Welcome that had an id.
+	lastCell   string
+	lastCellID uint64
 
 	cooldownUntil clock.Instant // a move has failed, and till then only a drain prompts another
 }
@@ -79,8 +83,8 @@ type givenServer struct {
 type dialer struct {
 	transport wire.Dialer
 	principal *pb.Principal
-	cell      string // the name that it first heard; it will talk to no other
-	cellID    uint64 // likewise that of the cell which opened its session; zero until then
+	cell      string // the name of the cell that opened its session, and empty until then; it will talk to no other
+	cellID    uint64 // likewise
 	// roundTrip is the least time that any server has taken to speak, in a handshake that succeeded; zero until one has.
 	// It is not the latest, because crowded servers speak late too, and must not be taken to be far away.
 	roundTrip time.Duration
@@ -103,13 +107,14 @@ func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
 	book.lookUpAhead = o.lookUpAhead
 	return &connector{
-		dialer: dialer{transport: o.dial, principal: o.principal}, book: book, vote: wire.NewCellVote(book.given), repeats: map[string]int{},
+		dialer: dialer{transport: o.dial, principal: o.principal}, book: book, survey: newSurvey(book, o), repeats: map[string]int{},
 		otherCell: map[givenServer]bool{}, untrusted: map[givenServer]bool{}, others: map[string]int{},
 	}, err
 }
 
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
-	nc, welcome, server, err := wire.DialServer(ctx, c.transport, addr, &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal})
+	hello := &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal, WantsAllProxies: c.cellID == 0}
+	nc, welcome, server, err := wire.DialServer(ctx, c.transport, addr, hello)
 	if err != nil {
 		return dialResult{welcome: welcome, addr: addr, remote: addr, server: server}, err
 	}
@@ -229,7 +234,7 @@ func (k *connector) handshakeTimedOut(addr string) {
 }
 
 // dialerFor returns how to dial addr. Until there is a session, a given address may lead to any
-// cell, and has a vote. But a learned one must lead to the cell that named it, as it may since have passed to another (P13).
+// cell. But a learned one must lead to the cell that named it, as it may since have passed to another (P13).
 func (k *connector) dialerFor(addr string) dialer {
 	c := k.dialer
 	if c.cellID == 0 && !slices.Contains(k.book.given, addr) {
@@ -311,9 +316,9 @@ func (k *connector) backOff(ctx context.Context, secret uint64) {
 }
 
 func (k *connector) learn(l dialResult) {
-	// A server that has joined no cell has no vote, and knows only the name and addresses that it was given. Any may be another cell's (P13).
+	// A server that has joined no cell knows only the name and addresses that it was given. Any may be another cell's (P13).
 	if l.welcome.CellId != 0 {
-		k.cell = cmp.Or(k.cell, l.welcome.Cell)
+		k.lastCell = l.welcome.Cell
 		k.lastCellID = l.welcome.CellId
 		k.book.learn(l.welcome, l.addr, l.remote)
 	}

@@ -26,7 +26,7 @@ func TestAddressesThatLeadNowhereDoNotKeepAClientFromItsOwn(t *testing.T) {
 
 func dialAddressesThatLeadNowhere(t *testing.T, connects bool) {
 	synctest.Test(t, func(t *testing.T) {
-		const given = "proxy:1"
+		const given = "proxy:11"
 		began := time.Now()
 		last, longest, tried := began, time.Duration(0), map[string]bool{}
 		var mu sync.Mutex // dials may overlap
@@ -52,7 +52,7 @@ func dialAddressesThatLeadNowhere(t *testing.T, connects bool) {
 		}
 		welcome := &pb.Welcome{CellId: 1, Proxies: []string{"hidden:1", "hidden:2"}}
 		for i := range 5 {
-			welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: fmt.Sprint("replica:", i)})
+			welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: fmt.Sprint("replica:1", i)})
 		}
 		k.learn(dialResult{welcome: welcome, addr: given})
 
@@ -156,7 +156,7 @@ func TestStatusComesFromAServerThatHasJoinedACellIfAnyHas(t *testing.T) {
 			}()
 			return near, nil
 		}
-		for cell, want := range map[string]string{"empty:1,empty:2,silent:1,member:1": "r1", "empty:1,silent:1": ""} {
+		for cell, want := range map[string]string{"cell@empty:1,empty:2,silent:1,member:1": "r1", "empty:1,silent:1": ""} {
 			for range 20 { // the addresses are shuffled
 				began := time.Now()
 				status, err := FetchStatus(t.Context(), cell, WithDialer(dial))

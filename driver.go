@@ -214,7 +214,7 @@ func (d *driver) receiveFrames(ctx context.Context, conn *wire.Conn, k *connecto
 			d.session.Receive(now, f)
 			secret = d.session.Secret()
 			if k.cellID == 0 && secret != 0 {
-				k.cellID = k.lastCellID
+				k.keepToCell()
 			}
 		})
 		if f.Move != nil {

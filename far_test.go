@@ -50,7 +50,7 @@ func (c haltingConn) Write(p []byte) (int, error) {
 
 // farConnector has had one connection, to servers that are all so far away.
 func farConnector(t *testing.T, roundTrip time.Duration) (k *connector, firstTook time.Duration) {
-	k = connectorTo(t, "proxy:0,proxy:1", func(addr string) net.Conn { return answeringInTwo(addr, roundTrip, roundTrip) })
+	k = connectorTo(t, "proxy:10,proxy:11", func(addr string) net.Conn { return answeringInTwo(addr, roundTrip, roundTrip) })
 	return k, timeToConnect(t, k)
 }
 
@@ -111,7 +111,7 @@ func TestNearClientPassesEachStarvedServerInASecond(t *testing.T) {
 func TestDistanceGivesNoTimeToAServerThatIsHungOrWasPrompt(t *testing.T) {
 	for first, limit := range map[time.Duration]time.Duration{time.Hour: time.Second, time.Millisecond: time.Second, 900 * time.Millisecond: 2700 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			k := connectorTo(t, "proxy:0", func(addr string) net.Conn { return answeringInTwo(addr, first, time.Hour) })
+			k := connectorTo(t, "proxy:10", func(addr string) net.Conn { return answeringInTwo(addr, first, time.Hour) })
 			k.roundTrip = 7 * time.Second
 			began := time.Now()
 			if _, err := k.connect(t.Context(), 0); err == nil || time.Since(began) != limit {
@@ -167,7 +167,7 @@ func TestKnownIssueFarClientsSearchFindsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k, _ := farConnector(t, 600*time.Millisecond)
 		near, _ := net.Pipe()
-		s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:0"}}
+		s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:10"}}
 		defer s.from.conn.Close()
 		s.do(session.SearchAnyServer, 1)
 		time.Sleep(5 * time.Second)

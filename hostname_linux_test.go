@@ -40,7 +40,7 @@ func serversBehindAName(t *testing.T, kinds []string) *connector {
 		}
 	}
 	tcp := reportingConnects(wire.DialerForHost(ips...))
-	k, err := newConnector("cell.test:"+port, options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+	k, err := newConnector("ours@cell.test:"+port, options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		nc, err := tcp(ctx, addr)
 		if err == nil && kindAt[nc.RemoteAddr().String()] == "untrusted" {
 			nc.Close()

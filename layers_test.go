@@ -16,7 +16,7 @@ import (
 const module = "github.com/tallowmere/bastion"
 
 // shared lists the packages that lie below all the groups of internal, and that any may import.
-var shared = []string{"budget", "clock", "name", "pagecache", "pb", "version"}
+var shared = []string{"address", "budget", "clock", "name", "pagecache", "pb", "version"}
 
 // groups has, for each folder of packages in internal, the other such folders that it may import.
 var groups = map[string][]string{
@@ -103,7 +103,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"budget", "clock", "name", "pb", "version", "core/session", "net/fair", "net/trust", "net/wire"} {
+	for _, pkg := range []string{"address", "budget", "clock", "name", "pb", "survey", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {

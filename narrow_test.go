@@ -75,7 +75,7 @@ func (r scriptedReplica) serve(nc net.Conn, addr string) {
 // dialInAFailover returns how long a Dial takes among five replicas, of which the sound ones have a master after a second.
 func dialInAFailover(t *testing.T, narrow map[string]scriptedReplica) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		const cell = "replica:0,replica:1,replica:2,replica:3,replica:4"
+		const cell = "replica:10,replica:11,replica:12,replica:13,replica:14"
 		began := time.Now()
 		o := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			r, isNarrow := narrow[addr]
@@ -110,8 +110,8 @@ func TestKnownIssueDialWaitsAtEachNarrowReplicaInTurn(t *testing.T) {
 		t.Fatalf("with no narrow link, Dial took %v", took)
 	}
 	took := dialInAFailover(t, map[string]scriptedReplica{
-		"replica:3": {connect: queue, hello: queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
-		"replica:4": {connect: queue, hello: 2 * queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
+		"replica:13": {connect: queue, hello: queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
+		"replica:14": {connect: queue, hello: 2 * queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
 	})
 	knownbug.Expect(t, func() error {
 		if took > 5*time.Second {

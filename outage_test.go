@@ -74,7 +74,7 @@ func (o outage) run(t *testing.T, turn int) (outlasts bool, dials int64) {
 		time.AfterFunc(o.length, func() { close(thawed) })
 		var isOut atomic.Bool
 		var count atomic.Int64
-		cell := []string{"replica:0", "replica:1", "replica:2", "replica:3", "replica:4"}
+		cell := []string{"replica:10", "replica:11", "replica:12", "replica:13", "replica:14"}
 		cell = slices.Concat(strings.Split(sixProxies, ",")[:o.hungProxies], cell[turn:], cell[:turn])
 		options := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			if !isOut.Load() {
@@ -86,7 +86,7 @@ func (o outage) run(t *testing.T, turn int) (outlasts bool, dials int64) {
 			switch {
 			case time.Since(began) < o.unreachable:
 				return dropPackets(ctx, addr)
-			case addr < "replica:2":
+			case addr < "replica:12":
 				return o.renew(addr, never), nil
 			}
 			return o.renew(addr, thawed), nil

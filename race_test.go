@@ -20,7 +20,7 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-const sixProxies = "proxy:0,proxy:1,proxy:2,proxy:3,proxy:4,proxy:5"
+const sixProxies = "proxy:10,proxy:11,proxy:12,proxy:13,proxy:14,proxy:15"
 
 func dropPackets(ctx context.Context, _ string) (net.Conn, error) {
 	<-ctx.Done()
@@ -45,7 +45,7 @@ func connectorAmong(t *testing.T, well func(addr string) bool, fault wire.Dialer
 	if err != nil {
 		t.Fatal(err)
 	}
-	k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Addr: "proxy:0", Proxies: strings.Split(sixProxies, ",")[:3], Replicas: fiveReplicas()}, addr: "proxy:0"})
+	k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Addr: "proxy:10", Proxies: strings.Split(sixProxies, ",")[:3], Replicas: fiveReplicas()}, addr: "proxy:10"})
 	return k
 }
 
@@ -63,9 +63,9 @@ func connectUntilAnswered(t *testing.T, k *connector) (addr string) {
 // A session of 3 s has about 1.5 s in which to find another server (P10).
 func TestClientFindsTheOneServerThatItCanReach(t *testing.T) {
 	for i := range 11 {
-		good := fmt.Sprint("proxy:", i)
+		good := fmt.Sprint("proxy:1", i)
 		if i >= 6 {
-			good = fmt.Sprint("replica:", i-6)
+			good = fmt.Sprint("replica:1", i-6)
 		}
 		synctest.Test(t, func(t *testing.T) {
 			k, began := connectorAmong(t, func(addr string) bool { return addr == good }, dropPackets), time.Now()
@@ -75,7 +75,7 @@ func TestClientFindsTheOneServerThatItCanReach(t *testing.T) {
 			}
 
 			near, _ := net.Pipe()
-			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:9"}}
+			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:19"}}
 			defer s.from.conn.Close()
 			s.do(session.SearchAnyServer, 1)
 			time.Sleep(1100 * time.Millisecond)
@@ -91,7 +91,7 @@ func TestClientFindsTheOneServerThatItCanReach(t *testing.T) {
 func TestClientPassesHungProxiesAndAHungMinority(t *testing.T) {
 	for range 50 {
 		synctest.Test(t, func(t *testing.T) {
-			k, began := connectorAmong(t, func(addr string) bool { return addr >= "replica:2" }, hang), time.Now()
+			k, began := connectorAmong(t, func(addr string) bool { return addr >= "replica:12" }, hang), time.Now()
 			connectUntilAnswered(t, k)
 			if took := time.Since(began); took > 4100*time.Millisecond {
 				t.Fatalf("it took %v", took)
@@ -104,7 +104,7 @@ func TestClientSoonFindsTheFewServersThatReturnAfterAnOutage(t *testing.T) {
 	for outage := time.Second; outage < 45*time.Second; outage += 330 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			ends := time.Now().Add(outage)
-			connectUntilAnswered(t, connectorAmong(t, func(addr string) bool { return addr == "replica:3" && time.Now().After(ends) }, dropPackets))
+			connectUntilAnswered(t, connectorAmong(t, func(addr string) bool { return addr == "replica:13" && time.Now().After(ends) }, dropPackets))
 			if late := time.Since(ends); late > 4500*time.Millisecond {
 				t.Errorf("it connected %v after an outage of %v", late, outage)
 			}
@@ -116,8 +116,8 @@ func TestClientSoonFindsTheFewServersThatReturnAfterAnOutage(t *testing.T) {
 func TestClientPrefersAProxyThatAnswers(t *testing.T) {
 	for range 50 {
 		synctest.Test(t, func(t *testing.T) {
-			allButOneStopped := connectorAmong(t, func(addr string) bool { return addr >= "proxy:5" }, refuse)
-			oneSilent := connectorAmong(t, func(addr string) bool { return addr != "proxy:0" }, dropPackets)
+			allButOneStopped := connectorAmong(t, func(addr string) bool { return addr >= "proxy:15" }, refuse)
+			oneSilent := connectorAmong(t, func(addr string) bool { return addr != "proxy:10" }, dropPackets)
 			for _, k := range []*connector{allButOneStopped, oneSilent} {
 				if addr := connectUntilAnswered(t, k); !strings.HasPrefix(addr, "proxy") {
 					t.Fatalf("it went to %s", addr)
@@ -194,12 +194,12 @@ func TestFailingRacesLeaveNothingOpenAndEndInTheRefusal(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			rng, faults, delays := rand.New(rand.NewPCG(seed, 0)), map[string]wire.Dialer{}, map[string]time.Duration{}
 			for i := range 6 {
-				for _, addr := range []string{fmt.Sprint("proxy:", i), fmt.Sprint("replica:", i)} {
+				for _, addr := range []string{fmt.Sprint("proxy:1", i), fmt.Sprint("replica:1", i)} {
 					faults[addr] = []wire.Dialer{dropPackets, hang, refuse, hangUp, forbid}[rng.IntN(5)]
 					delays[addr] = time.Duration(rng.IntN(8)) * connectStagger
 				}
 			}
-			faults["proxy:3"] = forbid
+			faults["proxy:13"] = forbid
 			var dials, open atomic.Int64
 			k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
 				dials.Add(1)
@@ -230,7 +230,7 @@ func TestFailingRacesLeaveNothingOpenAndEndInTheRefusal(t *testing.T) {
 func TestSlowAddressIsReachedBesideOneThatHangsUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
-			if addr == "proxy:0" {
+			if addr == "proxy:10" {
 				return hangUp(ctx, addr)
 			}
 			select {
@@ -276,7 +276,7 @@ func waitAfterOutage(t *testing.T, outage time.Duration, proxies wire.Dialer) (l
 				return proxies(ctx, addr)
 			}
 			most.Store(max(most.Load(), open.Add(1)))
-			nc := frozenUntil(addr, map[bool]chan struct{}{true: thawed}[addr >= "replica:2"])
+			nc := frozenUntil(addr, map[bool]chan struct{}{true: thawed}[addr >= "replica:12"])
 			return countedConn{nc, sync.OnceFunc(func() { open.Add(-1) })}, nil
 		})
 		connectUntilAnswered(t, k)
@@ -438,16 +438,16 @@ func TestHandshakeThatGivesWayDoesNotCountAsATimeout(t *testing.T) {
 func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
 	for i := range 100 {
 		synctest.Test(t, func(t *testing.T) {
-			k := connectorAmong(t, func(addr string) bool { return addr == "replica:0" }, func(_ context.Context, addr string) (net.Conn, error) {
+			k := connectorAmong(t, func(addr string) bool { return addr == "replica:10" }, func(_ context.Context, addr string) (net.Conn, error) {
 				answers := make(chan struct{})
-				if addr != "replica:1" && addr != "replica:2" {
+				if addr != "replica:11" && addr != "replica:12" {
 					time.AfterFunc(3*time.Second, func() { close(answers) })
 				}
 				return frozenUntil(addr, answers), nil
 			})
 			k.handshakeTimeouts = i % 2 * 20 // half begin with handshakes that have grown in full
 			defer k.succeeded()
-			for began := time.Now(); connectUntilAnswered(t, k) == "replica:0"; time.Sleep(2 * time.Second) {
+			for began := time.Now(); connectUntilAnswered(t, k) == "replica:10"; time.Sleep(2 * time.Second) {
 				if time.Since(began) > 45*time.Second {
 					t.Fatal("it reached no other server within a grace period")
 				}
@@ -460,9 +460,9 @@ func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
 func longestStartAtSlowServers(t *testing.T, answer time.Duration, earlierTimeouts int) (longest time.Duration) {
 	for range 300 {
 		synctest.Test(t, func(t *testing.T) {
-			k, err := newConnector("r:0,r:1,r:2,r:3,r:4", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+			k, err := newConnector("r:10,r:11,r:12,r:13,r:14", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
 				answers := make(chan struct{})
-				if addr >= "r:2" {
+				if addr >= "r:12" {
 					time.AfterFunc(answer, func() { close(answers) })
 				}
 				return frozenUntil(addr, answers), nil
@@ -530,8 +530,8 @@ func (c aliasedConn) RemoteAddr() net.Addr { return &net.UnixAddr{Name: c.remote
 func TestHungServerIsNotTriedByNameAndThenByAddress(t *testing.T) {
 	for range 50 {
 		synctest.Test(t, func(t *testing.T) {
-			k, err := newConnector("name:0,name:1", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
-				if addr >= "replica:2" {
+			k, err := newConnector("name:10,name:11", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+				if addr >= "replica:12" {
 					return answering(addr, true), nil
 				}
 				return aliasedConn{frozenUntil(addr, nil), strings.Replace(addr, "name", "replica", 1)}, nil
@@ -539,7 +539,7 @@ func TestHungServerIsNotTriedByNameAndThenByAddress(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}, addr: "name:0"})
+			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}, addr: "name:10"})
 			began := time.Now()
 			connectUntilAnswered(t, k)
 			if took := time.Since(began); took > 2100*time.Millisecond {

@@ -157,7 +157,7 @@ func TestRedialTriesTheProxiesThatTheClientKnew(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
 	cell, r := namedCell(t, "prod"), &router{}
-	p := expect.That(proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: []string{cell}, Logger: slog.New(slog.DiscardHandler)})).OK(t)
+	p := expect.That(proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: cell, Logger: slog.New(slog.DiscardHandler)})).OK(t)
 	defer p.Close()
 	r.routes.Store("given:1", cell)
 	var old *bastion.Client

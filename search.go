@@ -1,6 +1,7 @@
 package bastion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -45,7 +46,8 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	}
 	s.from.server.PutLast()
 	c, book := s.connector.dialer, &s.connector.book
-	c.roundTrip = 0 // a slow handshake is no sign of a better server, and it may be our own link that is full
+	c.cellID = cmp.Or(c.cellID, s.connector.lastCellID) // even before the session is open (P13)
+	c.roundTrip = 0                                     // a slow handshake is no sign of a better server, and it may be our own link that is full
 	few := search == session.SearchFewReplicas
 	var answers atomic.Int64
 	if few { // of any more than a minority, one has a master if the cell does

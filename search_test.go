@@ -32,21 +32,21 @@ func answering(addr string, hasMaster bool) net.Conn {
 
 func fiveReplicas() (replicas []*pb.Address) {
 	for i := range 5 {
-		replicas = append(replicas, &pb.Address{Addr: fmt.Sprint("replica:", i)})
+		replicas = append(replicas, &pb.Address{Addr: fmt.Sprint("replica:1", i)})
 	}
 	return replicas
 }
 
 // Every proxy hears only replica 0. Of the rest the client can reach one, and its packets to the others are dropped.
 func TestOneSearchFindsTheReplicaThatTheProxiesCannotReach(t *testing.T) {
-	unreachable := []string{"replica:1", "replica:2", "replica:3", "replica:4"}
+	unreachable := []string{"replica:11", "replica:12", "replica:13", "replica:14"}
 	for _, good := range unreachable {
 		synctest.Test(t, func(t *testing.T) {
-			k, err := newConnector("proxy:1", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			k, err := newConnector("proxy:11", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
 				switch addr {
-				case "replica:0":
+				case "replica:10":
 					t.Error("it called on the replica that its proxy hears, as a whole fleet would in an outage")
-				case good, "proxy:2":
+				case good, "proxy:12":
 					return answering(addr, addr == good), nil
 				}
 				<-ctx.Done()
@@ -55,9 +55,9 @@ func TestOneSearchFindsTheReplicaThatTheProxiesCannotReach(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Proxies: []string{"proxy:2", "proxy:3"}, Replicas: fiveReplicas()}})
+			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Proxies: []string{"proxy:12", "proxy:13"}, Replicas: fiveReplicas()}})
 			near, _ := net.Pipe()
-			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1", remote: "proxy:1"}}
+			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:11", remote: "proxy:11"}}
 			s.unreachable = unreachable
 			s.do(session.SearchMaster, 1)
 			time.Sleep(time.Second) // when the next search may replace it
@@ -73,7 +73,7 @@ func TestOneSearchFindsTheReplicaThatTheProxiesCannotReach(t *testing.T) {
 // Its one address may be a balancer's, or the fault may be in the connection itself.
 func TestASearchForANewConnectionTakesTheSameServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k, err := newConnector("proxy:1", options{dial: func(_ context.Context, addr string) (net.Conn, error) { return answering(addr, true), nil }})
+		k, err := newConnector("proxy:11", options{dial: func(_ context.Context, addr string) (net.Conn, error) { return answering(addr, true), nil }})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -100,10 +100,10 @@ func TestAFirewalledClientIsServedSoonAfterAnOutage(t *testing.T) {
 		for outage := time.Second; outage < 45*time.Second; outage += 330 * time.Millisecond {
 			synctest.Test(t, func(t *testing.T) {
 				ends := time.Now().Add(outage)
-				k, err := newConnector("proxy:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				k, err := newConnector("proxy:11", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 					over := !time.Now().Before(ends)
 					switch {
-					case addr != "proxy:1":
+					case addr != "proxy:11":
 						<-ctx.Done()
 						return nil, ctx.Err()
 					case over || proxyIsUp:
@@ -135,7 +135,7 @@ func TestAFirewalledClientIsServedSoonAfterAnOutage(t *testing.T) {
 func TestASlowHandshakeIsNotOverlapped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var last context.Context
-		k, err := newConnector("proxy:1,proxy:2", newOptions([]Option{WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+		k, err := newConnector("proxy:11,proxy:12", newOptions([]Option{WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			if last != nil && last.Err() == nil {
 				t.Error("it dialled while a handshake was under way")
 			}
@@ -154,11 +154,11 @@ func TestASlowHandshakeIsNotOverlapped(t *testing.T) {
 
 // Of five replicas, any three include one of every majority. If only three are named, a cell that serves has them all.
 func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *testing.T) {
-	all := []string{"replica:0", "replica:1", "replica:2", "replica:3", "replica:4"}
+	all := []string{"replica:10", "replica:11", "replica:12", "replica:13", "replica:14"}
 	for named, want := range map[int]int64{0: 1, 3: 1, 4: 2, 5: 3} {
 		synctest.Test(t, func(t *testing.T) {
 			var dials atomic.Int64
-			k, err := newConnector("proxy:1,proxy:2", options{dial: func(_ context.Context, addr string) (net.Conn, error) {
+			k, err := newConnector("proxy:11,proxy:12", options{dial: func(_ context.Context, addr string) (net.Conn, error) {
 				dials.Add(1)
 				return answering(addr, false), nil
 			}})
@@ -166,7 +166,7 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 				t.Fatal(err)
 			}
 			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}})
-			s := &searcher{connector: k, from: dialResult{addr: "proxy:1"}, unreachable: all[:named]}
+			s := &searcher{connector: k, from: dialResult{addr: "proxy:11"}, unreachable: all[:named]}
 			s.do(session.SearchFewReplicas, 1)
 			time.Sleep(time.Second)
 			s.end()
@@ -182,8 +182,8 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 // A search that tries one at random passes with a chance of 3^-100.
 func idleSearchesFindTheOneReplica(t *testing.T, fail func(context.Context) error) (missed error) {
 	synctest.Test(t, func(t *testing.T) {
-		k, err := newConnector("proxy:1", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			if addr == "replica:4" {
+		k, err := newConnector("proxy:11", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "replica:14" {
 				return answering(addr, true), nil
 			}
 			if err := fail(ctx); err != nil {
@@ -198,8 +198,8 @@ func idleSearchesFindTheOneReplica(t *testing.T, fail func(context.Context) erro
 		k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}})
 		for range 100 {
 			near, _ := net.Pipe()
-			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1"}}
-			s.unreachable = []string{"replica:2", "replica:3", "replica:4"}
+			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:11"}}
+			s.unreachable = []string{"replica:12", "replica:13", "replica:14"}
 			s.do(session.SearchFewReplicas, 1)
 			time.Sleep(time.Second)
 			found := s.end()
@@ -233,13 +233,13 @@ func TestAnIdleClientSearchesPastReplicasThatItCannotReach(t *testing.T) {
 // The list by which it is sent there may be seconds old.
 func TestAClientDoesNotMoveToAProxyThatHasNoMaster(t *testing.T) {
 	for _, hasMaster := range []bool{false, true} {
-		k, err := newConnector("replica:0", options{dial: func(_ context.Context, addr string) (net.Conn, error) { return answering(addr, hasMaster), nil }})
+		k, err := newConnector("replica:10", options{dial: func(_ context.Context, addr string) (net.Conn, error) { return answering(addr, hasMaster), nil }})
 		if err != nil {
 			t.Fatal(err)
 		}
 		near, _ := net.Pipe()
 		from := wire.NewConn(near, wire.ClientLimits)
-		m := k.startMove(t.Context(), &pb.Move{To: "proxy:1"}, nil, from, 1)
+		m := k.startMove(t.Context(), &pb.Move{To: "proxy:11"}, nil, from, 1)
 		<-m.done
 		found := m.end()
 		if moved := found.conn != nil; moved != hasMaster {
@@ -256,19 +256,19 @@ func TestAClientDoesNotMoveToAProxyThatHasNoMaster(t *testing.T) {
 // The best other proxy is cut off too, the next has the given fault, and every replica has a master.
 func searchPastTwoProxies(t *testing.T, fault wire.Dialer) (addr string) {
 	synctest.Test(t, func(t *testing.T) {
-		k, err := newConnector("proxy:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		k, err := newConnector("proxy:11", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			time.Sleep(10 * time.Millisecond)
-			if addr == "proxy:3" {
+			if addr == "proxy:13" {
 				return fault(ctx, addr)
 			}
-			return answering(addr, addr != "proxy:2"), nil
+			return answering(addr, addr != "proxy:12"), nil
 		})}))
 		if err != nil {
 			t.Fatal(err)
 		}
-		k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Proxies: []string{"proxy:2", "proxy:3"}, Replicas: fiveReplicas()}})
+		k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Proxies: []string{"proxy:12", "proxy:13"}, Replicas: fiveReplicas()}})
 		near, _ := net.Pipe()
-		s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1", remote: "proxy:1"}}
+		s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:11", remote: "proxy:11"}}
 		defer s.from.conn.Close()
 		for range 5 {
 			s.do(session.SearchMaster, 1)

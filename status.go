@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -55,14 +56,9 @@ const statusTimeout = 2 * time.Second
 
 // FetchStatus asks the cell how it is. It needs neither a session nor a master.
 func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, error) {
-	k, err := newConnector(cell, newOptions(opts))
+	k, err := newStatusConnector(cell, newOptions(opts), wire.ErrandOf(ctx))
 	if err != nil {
 		return Status{}, err
-	}
-	errand := wire.ErrandOf(ctx)
-	k.cellID = errand.CellID
-	if errand.OnlyVote {
-		raceGreetings(k)
 	}
 	var last error
 	for {
@@ -78,9 +74,28 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 			last = err
 		}
 		if ctx.Err() != nil {
-			return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), last) //nolint:errorlint // only the first gives the kind
+			return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), k.explain(last)) //nolint:errorlint // only the first gives the kind
 		}
 	}
+}
+
+func newStatusConnector(cell string, o options, errand wire.Errand) (*connector, error) {
+	if errand.LookUp != nil {
+		o.lookUp = errand.LookUp
+	}
+	o.certified = o.certified || errand.Certified
+	k, err := newConnector(cell, o)
+	if err != nil {
+		return nil, err
+	}
+	k.cellID = errand.CellID
+	if !errand.NeedsMaster {
+		k.purpose = dial.ToRepair
+	}
+	if errand.OnlyID {
+		raceGreetings(k)
+	}
+	return k, nil
 }
 
 // raceGreetings lets the first greeting win each race, and not the first connection, and allows it 2.25 s from the start.
@@ -112,7 +127,7 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 	}
 	conn := l.conn
 	defer conn.Close()
-	if id := l.welcome.CellId; id != 0 && wire.ErrandOf(ctx).OnlyVote {
+	if id := l.welcome.CellId; id != 0 && wire.ErrandOf(ctx).OnlyID {
 		return Status{CellID: pb.CellID(id)}, nil
 	}
 	defer context.AfterFunc(ctx, conn.Hangup)()

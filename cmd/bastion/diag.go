@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/diag"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -25,7 +25,11 @@ func (conn *connector) diagClient() (*diag.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	diagClient := &diag.Client{Addrs: strings.Split(cell, ","), Dial: creds.ClientDialer(wire.DialerFrom(nil)), CellID: conn.cellID}
+	given, _ := address.ParseCell(cell) // dialOptions has checked it
+	diagClient := &diag.Client{
+		Addrs: given.Addrs, Identity: given.Identity, CellID: conn.cellID,
+		Dial: creds.ClientDialer(wire.DialerFrom(nil)), LookUp: wire.LookUpServers, Certified: creds != nil,
+	}
 	if conn.as != "" {
 		diagClient.Principal = &pb.Principal{Name: conn.as}
 	}

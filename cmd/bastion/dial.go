@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 )
@@ -21,7 +21,7 @@ const closeTimeout = time.Second
 // A connector holds the flags that say where the cell is and who is calling. Its
 // methods reach the cell with them, and print no results.
 type connector struct {
-	cell     string        // addresses, separated by commas
+	cell     string        // [NAME@|ID@]ADDR,ADDR
 	pin      bool          // dial no others
 	certsDir string        // empty in the clear
 	as       string        // the principal to act as, in the clear
@@ -37,7 +37,11 @@ func (conn *connector) addresses() (string, error) {
 	if conn.cell == "" {
 		return "", errors.New("no cell: give --cell ADDR,ADDR or set BASTION_CELL ('bastion dev' starts one on this machine)")
 	}
-	return strings.ReplaceAll(conn.cell, " ", ""), nil
+	cell, err := address.ParseCell(conn.cell)
+	if err != nil {
+		return "", fmt.Errorf("--cell: %w", err)
+	}
+	return cell.String(), nil
 }
 
 // dialOptions returns where the cell is, and how a client gets in.

@@ -58,7 +58,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
 	flags := root.PersistentFlags()
-	flags.StringVar(&g.conn.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`")
+	flags.StringVar(&g.conn.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`; with NAME@ or ID@ before them, only that cell is used")
 	// --pin is off by default: see bastion.Pinned for what it gains and costs, and journal/proxies.md.
 	flags.BoolVar(&g.conn.pin, "pin", false, "dial no address but those of --cell")
 	// TLS gains principals that cannot be forged, on which ACLs and fair shares depend; that is not a gain that we measured.

@@ -2,14 +2,13 @@ package main
 
 import (
 	"fmt"
-	"net"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -24,14 +23,11 @@ const exampleIdentity = "--cell-name prod --name r1 --members r1=10.0.0.1:7400,r
 type members []replica.Member
 
 func (m *members) Set(text string) error {
-	for pair := range strings.SplitSeq(text, ",") {
-		name, addr, _ := strings.Cut(pair, "=")
-		if _, _, err := net.SplitHostPort(addr); err != nil || name == "" {
-			return fmt.Errorf("%q is not NAME=HOST:PORT", pair)
-		}
-		*m = append(*m, replica.Member{Name: name, Addr: addr})
+	parsed, err := address.ParseMembers(text)
+	for _, member := range parsed {
+		*m = append(*m, replica.Member{Name: member.Name, Addr: member.Addr})
 	}
-	return nil
+	return err
 }
 
 func (*members) String() string { return "" }
@@ -169,7 +165,7 @@ func (g *globals) proxy() *cobra.Command {
 			return err
 		}
 		return host.run("proxy "+listen, listen, tuning.Proxy, func(func(error)) (server, error) {
-			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Credentials: host.creds, Logger: g.out.logger()})
+			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: cell, Credentials: host.creds, Logger: g.out.logger()})
 		})
 	}
 	return cmd

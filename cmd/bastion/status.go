@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -27,6 +28,7 @@ type cellStatus struct {
 	Refusals []string        `json:"refusals,omitempty"`
 
 	Succession string `json:"succession,omitempty"`
+	Address    string `json:"address,omitempty"` // for --cell: it means this cell and no other
 }
 
 type proxyStatus struct {
@@ -49,7 +51,7 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s)}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Release, r.OldestVersion, r.NewestVersion})
 	}
@@ -57,6 +59,17 @@ func cellStatusOf(s bastion.Status) cellStatus {
 		out.Proxies = append(out.Proxies, proxyStatus(p))
 	}
 	return out
+}
+
+func addressOf(s bastion.Status) string {
+	if s.CellID == "" {
+		return ""
+	}
+	cell := address.Cell{Identity: address.Identity(s.CellID)}
+	for _, r := range s.Replicas {
+		cell.Addrs = append(cell.Addrs, r.Addr)
+	}
+	return cell.String()
 }
 
 func (s cellStatus) String() string {
@@ -69,6 +82,9 @@ func (s cellStatus) String() string {
 	}
 	if s.Succession != "" {
 		summary += "\n" + s.Succession
+	}
+	if s.Address != "" {
+		summary += "\naddress: " + s.Address
 	}
 	rows := []string{"REPLICA\tADDRESS\tSTATE\tAPPLIED\tSUPPORTS\t"}
 	for _, r := range s.Replicas {

@@ -2,14 +2,9 @@
 
 package promises
 
-import (
-	"errors"
-	"testing"
+import "testing"
 
-	"github.com/tallowmere/bastion/internal/test/knownbug"
-)
-
-// The proxy is given a replica that is cut off from its peers, and then a stray of another cell.
+// The proxy is given its cell's id, a replica that is cut off from its peers, and then a stray of another cell.
 func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
 	parallel(t)
 	ours, other := startCell(t, cuttable), startCell(t, three)
@@ -25,12 +20,8 @@ func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
 		eventually(t, r.name+" answers", func() bool { return status(r).Cell != "" })
 	}
 	proxy := ours.newProcess("p")
-	proxy.args = []string{"proxy", "--cell", addrs(given, stray), "--listen", proxy.addr}
+	proxy.args = []string{"proxy", "--cell", status(given).CellID + "@" + addrs(given, stray), "--listen", proxy.addr}
 	proxy.start()
-	knownbug.Expect(t, func() error {
-		if o := command(t, "put", "/f", "x", "--cell", proxy.addr, "--timeout", "10s"); o.status != 0 {
-			return errors.New(o.stderr)
-		}
-		return nil
-	})
+	command(t, "put", "/f", "x", "--cell", proxy.addr, "--timeout", "10s").exits(t, 0)
+	ours.command("get", "/f").exits(t, 0)
 }

@@ -18,6 +18,10 @@ type cellView struct {
 	source   string                // the replica that listed them
 	reports  map[string]*pb.Report // the last from each linked replica
 	proxies  []*pb.ProxyStatus     // the latest list of proxies
+
+	// Neither of these is changed in place, since a Welcome shares them.
+	formerProxies []string // see roster.go
+	ancestors     []uint64 // the ids of the cells that this one was restored from
 }
 
 func newCellView() cellView { return cellView{reports: map[string]*pb.Report{}} }
@@ -25,7 +29,7 @@ func newCellView() cellView { return cellView{reports: map[string]*pb.Report{}} 
 // setID forgets whatever may have come from another cell.
 func (v *cellView) setID(id, presumed uint64) {
 	if v.shownID() != cmp.Or(id, presumed) {
-		v.proxies = nil
+		v.proxies, v.formerProxies, v.ancestors = nil, nil, nil
 	}
 	v.id, v.presumed = id, presumed
 	maps.DeleteFunc(v.reports, func(_ string, report *pb.Report) bool { return v.isForeign(report) })
@@ -74,13 +78,16 @@ func (v *cellView) learnMembers(from, master string, report *pb.Report) {
 	if v.fixed {
 		return
 	}
+	if report.CellId == v.shownID() && len(report.Ancestors) > 0 { // a replica that awaits its first snapshot knows of none
+		v.ancestors = report.Ancestors
+	}
 	applied := report.Status.GetApplied()
 	winsTie := from == v.source || v.reports[v.source] == nil
 	if from == master || master == "" && (applied > v.applied || applied == v.applied && winsTie) {
 		v.replicas, v.applied, v.source = report.Replicas, applied, from
 	}
 	if report.ProxyList != nil && (from == master || master == "") {
-		v.proxies = report.ProxyList.Proxies
+		v.setProxies(report.ProxyList.Proxies)
 	}
 }
 

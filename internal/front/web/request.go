@@ -67,7 +67,7 @@ func checkLength(r *http.Request, length int) error {
 }
 
 // headersOnly are the fields, other than those that begin with If-, that bear on what a request does.
-var headersOnly = []string{sequencerHeader, "Range", "Content-Range", "Content-Encoding", "Content-Length", "Transfer-Encoding"}
+var headersOnly = []string{sequencerHeader, cellHeader, "Range", "Content-Range", "Content-Encoding", "Content-Length", "Transfer-Encoding"}
 
 // checkTrailers refuses a request that has a condition, or says how to read its body, after that body.
 func checkTrailers(r *http.Request) error {

@@ -49,7 +49,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	sessions := caller.NewSessionPool(cfg.Cell, cfg.Dial)
 	defer sessions.Close()
 	srv := &http.Server{
-		Handler:           guard(newHandler(cfg, sessions), cfg.Logger),
+		Handler:           guard(&cellGuard{cfg: cfg, next: newHandler(cfg, sessions)}, cfg.Logger),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,

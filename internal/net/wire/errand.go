@@ -5,10 +5,16 @@ import "context"
 // An Errand is what one of our own commands asks of the client library beyond its public options. It travels in the
 // context of bastion.Dial or bastion.FetchStatus.
 type Errand struct {
-	// CellID, unless it is zero, is the cell that an earlier step has found. Every hello names it, and there is no new vote (P13).
+	// CellID, unless it is zero, is the cell that an earlier step has found. Every hello names it (P13).
 	CellID uint64
-	// OnlyVote makes FetchStatus return the cell's id and nothing else, as soon as it can.
-	OnlyVote bool
+	// OnlyID makes FetchStatus return the cell's id and nothing else, as soon as it can.
+	OnlyID bool
+	// NeedsMaster makes FetchStatus choose a cell as Dial does, and never by the lists of one that has no master.
+	NeedsMaster bool
+
+	// These describe the dialer that FetchStatus was given: how it resolves names, and whether it checks certificates.
+	LookUp    LookUp
+	Certified bool
 }
 
 type errandKey struct{}

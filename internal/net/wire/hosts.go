@@ -44,6 +44,19 @@ func (c *hostCache) lookUpAhead(addrs []string) {
 	}
 }
 
+// A LookUp returns the addresses of the servers that a HOST:PORT stands for, or none if it cannot tell.
+type LookUp func(ctx context.Context, addr string) []string
+
+// LookUpServers is the LookUp that agrees with DialerFrom.
+func LookUpServers(ctx context.Context, addr string) (servers []string) {
+	host, port, _ := net.SplitHostPort(addr)
+	ips, _ := hosts.resolve(ctx, host) // a dial of it says what is wrong
+	for _, ip := range ips {
+		servers = append(servers, net.JoinHostPort(ip.Unmap().String(), port))
+	}
+	return servers
+}
+
 // A hostCache remembers the latest addresses of each host name.
 type hostCache struct {
 	lookUp func(ctx context.Context, host string) ([]netip.Addr, error)

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/net/trust"
@@ -39,12 +39,14 @@ func (e unsentError) Unwrap() error { return e.error }
 
 // A Cell is one to operate. Its methods try, through failovers, until they are done or ctx ends.
 type Cell struct {
-	Addrs       string             // of any of its replicas or proxies, with commas
+	Addrs       string             // [NAME@|ID@]ADDR,ADDR, of any of its replicas or proxies
 	Credentials *trust.Credentials // an administrator's; nil in the clear
 	Progress    Progress
-	// ID is shared by the steps of one command. The first to find the cell sets it. From then on the addresses
-	// have no vote, and no other cell is acted on (P13). If it is nil, each method finds the cell for itself.
+	// ID is shared by the steps of one command. The first to find the cell sets it. From then on
+	// no other cell is acted on (P13). If it is nil, each method finds the cell for itself.
 	ID *uint64
+
+	repairing bool // the task needs no master
 }
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
@@ -100,6 +102,7 @@ func (c Cell) Evict(ctx context.Context, session uint64) error {
 // Vouch tells each replica in turn that its disk has forgotten nothing. If that is not
 // so, acknowledged writes may be lost. An error names the replica at which it stopped.
 func (c Cell) Vouch(ctx context.Context, names ...string) error {
+	c.repairing = true
 	// One status serves for them all, since beside a silent address each can take seconds.
 	err := c.retry(ctx, func(status bastion.Status) error {
 		for ; len(names) > 0; names = names[1:] {
@@ -148,7 +151,7 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 	var last error
 	kind := bastion.ErrUnavailable // until a request may have arrived
 	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
-		status, err := bastion.FetchStatus(wire.WithErrand(ctx, wire.Errand{CellID: *kept}), c.Addrs, bastion.WithDialer(c.dialer()))
+		status, err := bastion.FetchStatus(wire.WithErrand(ctx, c.errand(*kept)), c.Addrs, bastion.WithDialer(c.dialer()))
 		if *kept != 0 && errors.Is(err, bastion.ErrInvalid) { // a load balancer may lead to ours next time
 			last = errOtherCell
 			continue
@@ -178,6 +181,10 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 	return fmt.Errorf("%w: %w (last attempt: %v)", kind, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
 }
 
+func (c Cell) errand(id uint64) wire.Errand {
+	return wire.Errand{CellID: id, NeedsMaster: !c.repairing, LookUp: wire.LookUpServers, Certified: c.Credentials != nil}
+}
+
 // hasRunOut reports whether ctx has ended. A dial can notice the deadline a moment before the context does.
 func hasRunOut(ctx context.Context) bool {
 	deadline, ok := ctx.Deadline()
@@ -188,8 +195,8 @@ func hasRunOut(ctx context.Context) bool {
 // yet to join a cell passes on what it hears at its members' addresses, and one of those may now be another cell's.
 // Its status has no id to call with, so it counts only if the operator has given every address in it.
 func (c Cell) mayActOn(status bastion.Status) bool {
-	given := strings.Split(strings.ReplaceAll(c.Addrs, " ", ""), ",")
-	isUnknown := func(r bastion.ReplicaStatus) bool { return !slices.Contains(given, r.Addr) }
+	given, _ := address.ParseCell(c.Addrs) // or there would be no status
+	isUnknown := func(r bastion.ReplicaStatus) bool { return !slices.Contains(given.Addrs, r.Addr) }
 	return status.CellID != "" || !slices.ContainsFunc(status.Replicas, isUnknown)
 }
 

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -33,12 +33,15 @@ const (
 // A Client is a connection for questions, made when it is needed and made again
 // if it fails. It has no session. It is not safe for concurrent use.
 type Client struct {
-	Addrs     []string // of any replicas or proxies
+	Addrs     []string         // of any replicas or proxies
+	Identity  address.Identity // of the cell that they must lead to, if the caller has said
 	Dial      wire.Dialer
+	LookUp    wire.LookUp   // how Dial resolves names, if it does
+	Certified bool          // Dial checks the servers' certificates
 	Principal *pb.Principal // who is asking, unless a certificate says
-	// CellID is the only cell that is asked (P13). If it is zero, the addresses vote before the first question, and that sets it.
+	// CellID is the only cell that is asked (P13). If it is zero, FindCell sets it before the first question.
 	CellID uint64
-	// InProcess spares the vote, if Dial leads to the caller's own proxy.
+	// InProcess spares that, if Dial leads to the caller's own proxy.
 	InProcess bool
 
 	conn     *wire.Conn
@@ -74,9 +77,9 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 // FindCell learns which cell the addresses mean, as any new client does, since one of them may have passed to another.
 // Ask does so if need be, but within the question's own time.
 func (c *Client) FindCell(ctx context.Context) error {
-	ctx = wire.WithErrand(ctx, wire.Errand{OnlyVote: true})
+	ctx = wire.WithErrand(ctx, wire.Errand{OnlyID: true, NeedsMaster: true, LookUp: c.LookUp, Certified: c.Certified})
 	for c.CellID == 0 && !c.InProcess {
-		status, err := bastion.FetchStatus(ctx, strings.Join(c.Addrs, ","), bastion.WithDialer(c.Dial))
+		status, err := bastion.FetchStatus(ctx, address.Cell{Identity: c.Identity, Addrs: c.Addrs}.String(), bastion.WithDialer(c.Dial))
 		if err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ func TestQuestionPassesBadAddresses(t *testing.T) {
 	cell, refusal := bastiontest.Start(t), untrusted(t)
 	var hung, mostHung atomic.Int32
 	ask := func(addrs string) error {
-		c := &diag.Client{Addrs: strings.Split(addrs, ","), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		c := &diag.Client{Addrs: strings.Split(addrs, ","), Certified: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			switch addr {
 			case "untrusted:1":
 				return nil, refusal

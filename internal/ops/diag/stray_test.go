@@ -3,7 +3,6 @@ package diag_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -11,11 +10,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/diag"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/expect"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // cells gives the id of the cell at each address. The others are down.
@@ -85,7 +84,8 @@ func askSlowServers(t *testing.T, addrs string) (took time.Duration) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // for the servers to end
-		c := &diag.Client{Addrs: strings.Split(addrs, ","), Dial: func(_ context.Context, addr string) (net.Conn, error) {
+		cell := expect.That(address.ParseCell(addrs)).OK(t)
+		c := &diag.Client{Addrs: cell.Addrs, Identity: cell.Identity, Dial: func(_ context.Context, addr string) (net.Conn, error) {
 			if strings.HasPrefix(addr, "hung") {
 				return cells{addr: 1}.dialSlow(addr, time.Minute)
 			}
@@ -107,13 +107,8 @@ func TestQuestionIsAnsweredInTimeBySlowServers(t *testing.T) {
 	}
 }
 
-// Without the vote it took 1.9 s.
-func TestKnownIssueQuestionWaitsForTheVotesOfHungServers(t *testing.T) {
-	took := askSlowServers(t, "hung:1,hung:2,a:1")
-	knownbug.Expect(t, func() error {
-		if took > 5*time.Second {
-			return fmt.Errorf("it was answered after %v", took)
-		}
-		return nil
-	})
+func TestQuestionToACellByItsIDWaitsForNoHungServer(t *testing.T) {
+	if took := askSlowServers(t, "0000000000000001@hung:1,hung:2,a:1"); took > 5*time.Second {
+		t.Errorf("it was answered after %v", took)
+	}
 }

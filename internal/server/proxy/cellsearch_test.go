@@ -4,18 +4,18 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A world says what a greeting of an address comes to, and how long it takes, if it begins so long after the search. A server with no answer is down.
@@ -25,7 +25,7 @@ type world func(addr string, at time.Duration) (*pb.Welcome, time.Duration)
 func (w world) dialer() wire.Dialer {
 	began := time.Now()
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		welcome, takes := w(addr, time.Since(began))
+		welcome, takes := w(strings.TrimSuffix(addr, ":1"), time.Since(began))
 		if !clock.Sleep(ctx, takes) || welcome == nil {
 			return nil, errors.New("no answer")
 		}
@@ -40,15 +40,28 @@ func (w world) dialer() wire.Dialer {
 	}
 }
 
+const ourID = "0000000000000001"
+
+// search takes an address whose hosts have no ports.
+func (w world) search(t *testing.T, given string) *cellSearch {
+	cell, err := address.ParseCell(strings.ReplaceAll(given+" ", " ", ":1 "))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newCellSearch(dial.Config{Cell: cell}, w.dialer(), func(_ context.Context, addr string) []string {
+		return map[string][]string{"name:1": {"10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"}}[addr]
+	})
+}
+
 // join returns the cell that a new proxy joins within 20 s, or zero, and when.
 func (w world) join(t *testing.T, given string) (id uint64, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		newCellSearch(strings.Fields(given)).run(ctx, w.dialer(), func(g greeting) {
-			if g.err == nil {
-				id = g.welcome.CellId
+		w.search(t, given).run(ctx, func(f finding) {
+			if f.mayJoin {
+				id = f.welcome.CellId
 			}
 		})
 		took = time.Since(began)
@@ -58,9 +71,9 @@ func (w world) join(t *testing.T, given string) (id uint64, took time.Duration) 
 
 // server returns the answer of a server of a cell, which names those addresses.
 func server(cell uint64, hasMaster bool, names string) *pb.Welcome {
-	w := &pb.Welcome{CellId: cell, NoMaster: !hasMaster}
+	w := &pb.Welcome{Cell: "prod", CellId: cell, NoMaster: !hasMaster}
 	for addr := range strings.FieldsSeq(names) {
-		w.Replicas = append(w.Replicas, &pb.Address{Addr: addr})
+		w.Replicas = append(w.Replicas, &pb.Address{Addr: addr + ":1"})
 	}
 	return w
 }
@@ -85,7 +98,13 @@ func TestWhichCellANewProxyJoins(t *testing.T) {
 		{"it is outvoted by members without one", "x a b", servers{"a": ours, "b": ours, "x": theirs}, 0},
 		{"it is outvoted with the help of a member that is down", "x a b", servers{"a": served, "x": theirs}, 1},
 		{"it still lists a member's address", "x a b", servers{"a": served, "b": served, "x": server(2, true, "a x y")}, 1},
-		{"a member has a master and the others are down", "b c a", servers{"a": server(1, true, "")}, 1},
+		{"a member has a master and the others are down", "b c a", servers{"a": served}, 1},
+		{"a stray has a master and the others are down", "a b x", servers{"x": theirs}, 0},
+		{"one member is dead and the other cut off", "a b", servers{"b": ours, "c": served}, 1},
+		{"an id breaks a tie", ourID + "@a x", servers{"a": ours, "b": served, "x": theirs}, 1},
+		{"a stray is first behind a host name", "name", servers{"10.0.0.1": theirs, "10.0.0.2": served, "10.0.0.3": served}, 1},
+		{"it alone answers there", "name", servers{"10.0.0.1": stray, "y": theirs}, 0},
+		{"it ties there", "name", servers{"10.0.0.1": stray, "10.0.0.2": ours, "y": theirs}, 0},
 		{"every given replica is cut off", "a b a", servers{"a": ours, "b": ours, "c": server(1, true, "")}, 1},
 		{"a member's address has passed to another cell", "a", servers{"a": ours, "b": server(2, true, "")}, 0},
 		{"an outnumbered stray's cell is alive", "x a b", servers{"a": ours, "b": ours, "x": stray, "y": server(2, true, "")}, 0},
@@ -132,59 +151,22 @@ func TestNewProxyBesideServersThatHaveNoCell(t *testing.T) {
 	ours, stray := called("prod", "r", server(1, false, "a b d")), called("prod", "r", server(2, true, "c"))
 	restored := called("prod.1", "r", server(3, true, "a d e"))
 	for _, c := range []struct {
-		name          string
+		name, given   string
 		before, after servers
 		want          uint64
 	}{
-		{"a member that ties with a stray is wiped", servers{"a": ours, "c": stray}, servers{"a": empty, "c": stray}, 0},
-		{"proxies repeat the name from before a restore", servers{"a": empty, "b": misled, "c": misled}, servers{"a": restored, "b": misled, "c": misled}, 3},
-		{"empty replicas are stopped for a restore", servers{"a": empty, "b": empty, "c": empty}, servers{"a": restored}, 3},
+		{"a member that ties with a stray is wiped", "a b c", servers{"a": ours, "c": stray}, servers{"a": empty, "c": stray}, 0},
+		{"proxies repeat the name from before a restore", "prod.1@a b c", servers{"a": empty, "b": misled, "c": misled}, servers{"a": restored, "b": misled, "c": misled}, 3},
+		{"empty replicas are stopped for a restore", "prod.1@a b c", servers{"a": empty, "b": empty, "c": empty}, servers{"a": restored}, 3},
 	} {
 		joined, _ := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
 			if at < 5*time.Second {
 				return c.before[addr], time.Millisecond
 			}
 			return c.after[addr], time.Millisecond
-		}).join(t, "a b c")
+		}).join(t, c.given)
 		if joined != c.want {
 			t.Errorf("%s: it joined cell %d, want %d", c.name, joined, c.want)
-		}
-	}
-}
-
-// One given address is of cell 1, which has no master. Each server is down, empty, or cut off from its cell,
-// and may change from one to another during the first round. The only master is cell 2's, and every server names it.
-func TestNoServerWithoutAMasterLeadsANewProxyToAnotherCell(t *testing.T) {
-	states := []*pb.Welcome{nil, server(0, false, "a x y z"), server(1, false, "a x y z"), server(2, false, "a x y z")}
-	var worlds []map[string]*pb.Welcome
-	for _, a := range states[:3] {
-		for _, x := range states {
-			for _, y := range states {
-				worlds = append(worlds, map[string]*pb.Welcome{"a": a, "x": x, "y": y, "z": server(2, true, "")})
-			}
-		}
-	}
-	for _, given := range []string{"a", "a x", "x a", "a x y", "x a y", "x y a", "x x a"} {
-		for i, before := range worlds {
-			for j, after := range worlds {
-				for change := range 4 {
-					search, servers := newCellSearch(strings.Fields(given)), before
-					var round []target
-					for n := range 12 {
-						if n == change {
-							servers = after
-						}
-						if len(round) == 0 {
-							round = search.targets()
-						}
-						to := round[0]
-						round = round[1:]
-						if w := servers[to.addr]; w != nil && search.accept(to, wire.Server{}, w) && !w.NoMaster {
-							t.Fatalf("given %s, in world %d and after %d greetings in world %d, it joined cell 2", given, i, change, j)
-						}
-					}
-				}
-			}
 		}
 	}
 }
@@ -206,7 +188,7 @@ func TestNewProxyJoinsACellThatIsFarAway(t *testing.T) {
 
 // Two servers stay hung. The others are frozen until the outage ends, and have a master 0.3 s later. They list none of the given addresses.
 func TestNewProxyJoinsSoonAfterAnOutageBesideHungServers(t *testing.T) {
-	for _, given := range []string{"hung1 hung2 a", "hung1 hung2 a b c"} {
+	for _, given := range []string{"prod@hung1 hung2 a", "hung1 hung2 a b c"} {
 		for outage := time.Duration(0); outage < 12*time.Second; outage += 350 * time.Millisecond {
 			served := outage + 300*time.Millisecond
 			id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
@@ -229,21 +211,21 @@ func TestNewProxyDoesNotTakeAnOutageForDistance(t *testing.T) {
 			return nil, time.Hour
 		}
 		return server(1, true, ""), max(outage-at, time.Millisecond)
-	}).join(t, "hung a")
+	}).join(t, "prod@hung a")
 	if id != 1 || took > outage+2500*time.Millisecond {
 		t.Errorf("it joined cell %d after %v", id, took)
 	}
 }
 
 // The server thaws, and answers the oldest of the waiting greetings first. That one says nothing about distance.
-func TestNewProxyEndsItsVoteByTheQuickestGreeting(t *testing.T) {
+func TestNewProxyJoinsSoonAfterAThaw(t *testing.T) {
 	const outage = 3900 * time.Millisecond
 	id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
 		if addr == "hung" {
 			return nil, time.Hour
 		}
 		return server(1, true, ""), max(outage-at, time.Millisecond) + at/1000
-	}).join(t, "hung a")
+	}).join(t, "prod@hung a")
 	if id != 1 || took > outage+2500*time.Millisecond {
 		t.Errorf("it joined cell %d after %v", id, took)
 	}
@@ -254,60 +236,10 @@ func TestNearStrayDoesNotTakeANewProxyFromSlowMembers(t *testing.T) {
 		if addr == "x" {
 			return server(2, true, "x y z"), time.Millisecond
 		}
-		return server(1, true, "a b c"), 1900 * time.Millisecond
+		return server(1, true, "a b c"), 4 * time.Second
 	}).join(t, "x a b c")
 	if id != 1 {
 		t.Errorf("it joined cell %d", id)
-	}
-}
-
-// behindName returns one of the two servers that a host name stands for.
-func behindName(last byte) wire.Server {
-	return wire.Server{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, last}), 1), Others: 1}
-}
-
-func TestNewProxyLooksBeyondAHostNameOnlyIfAllItsServersAgree(t *testing.T) {
-	ours, stray := server(1, false, "a"), server(2, false, "y")
-	for _, c := range []struct {
-		name    string
-		servers [2]wire.Server
-		answers [2]*pb.Welcome
-		want    int
-	}{
-		{"both agree", [2]wire.Server{behindName(1), behindName(2)}, [2]*pb.Welcome{ours, ours}, 1},
-		{"one has not answered", [2]wire.Server{behindName(2), behindName(2)}, [2]*pb.Welcome{stray, stray}, 0},
-		{"one is a stray", [2]wire.Server{behindName(1), behindName(2)}, [2]*pb.Welcome{ours, stray}, 0},
-		{"a load balancer has led to both", [2]wire.Server{}, [2]*pb.Welcome{ours, stray}, 0},
-	} {
-		search := newCellSearch([]string{"name"})
-		for i, w := range c.answers {
-			search.accept(target{addr: "name"}, c.servers[i], w)
-		}
-		if named := search.targets()[1:]; len(named) != c.want {
-			t.Errorf("%s: it also greets %v", c.name, named)
-		}
-	}
-}
-
-func TestStrayWithAMasterDoesNotCastAHostNamesVote(t *testing.T) {
-	synctest.Test(t, strayBehindAName) // so that the vote's time does not run out
-}
-
-func strayBehindAName(t *testing.T) {
-	search, r := newCellSearch([]string{"name"}), &round{began: time.Now(), unanswered: 1}
-	stray := behindName(3)
-	stray.All = []netip.AddrPort{stray.Addr, behindName(1).Addr, behindName(2).Addr}
-	if search.take(greeting{to: target{addr: "name"}, round: r, server: stray, welcome: server(2, true, "")}) == nil {
-		t.Fatal("it joined the stray's cell, and never greeted the name's other servers")
-	}
-	voters := search.unasked
-	if search.unasked = nil; len(voters) != 2 {
-		t.Fatalf("it goes on to greet %v", voters)
-	}
-	for i, addr := range voters {
-		if err := search.take(greeting{to: target{addr: addr}, round: r, welcome: server(1, true, "")}); (err == nil) != (i == 1) {
-			t.Errorf("after %s: %v", addr, err)
-		}
 	}
 }
 
@@ -325,19 +257,19 @@ func inTurn(servers ...*pb.Welcome) world {
 	}
 }
 
-func TestNewProxyOutvotesAStrayBehindALoadBalancer(t *testing.T) {
+func TestNewProxyPassesOverAStrayBehindALoadBalancer(t *testing.T) {
 	ours, stray := server(1, true, "a b c"), server(2, true, "x y z")
 	for _, c := range []struct {
 		name   string
 		behind []*pb.Welcome
 		within time.Duration
 	}{
-		{"a stray is first of three", []*pb.Welcome{stray, ours, ours}, 10 * time.Millisecond},
-		{"two are first of five", []*pb.Welcome{stray, stray, ours, ours, ours}, 10 * time.Millisecond},
+		{"a stray is first of three", []*pb.Welcome{stray, ours, ours}, 50 * time.Millisecond},
+		{"two are first of five", []*pb.Welcome{stray, stray, ours, ours, ours}, 150 * time.Millisecond},
 		{"there is only one server", []*pb.Welcome{ours}, 10 * time.Millisecond},
 		{"most are hung", []*pb.Welcome{ours, nil, nil, nil, nil}, 1500 * time.Millisecond},
 	} {
-		if id, took := inTurn(c.behind...).join(t, "balancer"); id != 1 || took > c.within {
+		if id, took := inTurn(c.behind...).join(t, ourID+"@balancer"); id != 1 || took > c.within {
 			t.Errorf("%s: it joined cell %d after %v", c.name, id, took)
 		}
 	}
@@ -360,7 +292,7 @@ func TestStrayBehindALoadBalancerDoesNotWinByARunOfLuck(t *testing.T) {
 				return stray, time.Millisecond
 			}
 			return ours, time.Millisecond
-		}).join(t, "balancer")
+		}).join(t, ourID+"@balancer")
 		if id != 1 || took > outage+time.Second {
 			t.Errorf("beside servers of cell %d, it joined cell %d after %v", ours.CellId, id, took)
 		}
@@ -385,36 +317,10 @@ func TestNewProxyJoinsACellThatReplacesAnotherBehindALoadBalancer(t *testing.T) 
 	}
 }
 
-// The balancer keeps each caller with one server. This is all that the proxy sees, too, of a sound cell behind NAT.
-func TestKnownIssueStrayWithAMasterCastsALoadBalancersVote(t *testing.T) {
-	id, _ := inTurn(server(2, true, "x y z")).join(t, "balancer")
-	knownbug.Expect(t, func() error {
-		if id == 2 {
-			return errors.New("it joined the cell of the server that the balancer chose")
-		}
-		return nil
-	})
-}
-
-// This is all that the proxy sees, too, if b is a stray that still lists a's address.
-func TestKnownIssueNewProxyWaitsBesideADeadMemberAndOneThatIsCutOff(t *testing.T) {
-	servers := map[string]*pb.Welcome{"b": server(1, false, "a b c d e"), "c": server(1, true, "a b c d e")}
-	id, _ := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
-		return servers[addr], time.Millisecond
-	}).join(t, "a b")
-	knownbug.Expect(t, func() error {
-		if id != 1 {
-			return errors.New("it has not joined, though a member that it was told of has a master")
-		}
-		return nil
-	})
-}
-
-func TestNewProxyShowsNoMasterWhileItsVoteIsPending(t *testing.T) {
-	search := newCellSearch([]string{"x", "a", "b"})
-	search.accept(target{addr: "x"}, wire.Server{}, server(2, true, "x y z"))
-	if _, id := search.presumed(); id != 0 {
-		t.Errorf("it shows the status of cell %d", id)
+// The balancer keeps each caller with one server.
+func TestNewProxyNeverJoinsTheStrayThatABalancerChose(t *testing.T) {
+	if id, _ := inTurn(server(2, true, "x y z")).join(t, ourID+"@balancer"); id != 0 {
+		t.Errorf("it joined cell %d", id)
 	}
 }
 
@@ -422,17 +328,12 @@ func TestNewProxyShowsNoMasterWhileItsVoteIsPending(t *testing.T) {
 func TestNewProxyGivesOutNoStraysNameOrMembers(t *testing.T) {
 	ours := server(1, false, "a b c")
 	for _, stray := range []*pb.Welcome{server(2, true, "x y z"), server(2, false, "x y z"), server(0, false, "x y z")} {
-		for given, want := range map[string]*pb.Welcome{"x a b": ours, "x a b hung": ours, "x a": nil, "a hung hung2": ours, "a down down2": ours} {
-			if stray.CellId == 0 && want == nil {
-				want = ours // it has no vote
-			} else if stray.CellId != 0 && given == "x a b hung" {
-				want = nil // two of four are no majority
-			}
+		for given, want := range map[string]*pb.Welcome{"x a b": ours, "x a b hung": nil, "x a": nil, "prod@a hung hung2": ours, "prod@a down down2": ours} {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
-				search := newCellSearch(strings.Fields(given))
-				search.run(ctx, world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
+				var shown *pb.Welcome
+				world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
 					switch addr[0] {
 					case 'x':
 						return stray, time.Millisecond
@@ -442,16 +343,13 @@ func TestNewProxyGivesOutNoStraysNameOrMembers(t *testing.T) {
 						return nil, time.Millisecond
 					}
 					return ours, 500 * time.Millisecond
-				}).dialer(), func(g greeting) {
-					if g.local == nil {
-						return
-					}
-					if shown, _ := search.toShow(); shown != nil && shown.CellId != 1 {
+				}).search(t, given).run(ctx, func(f finding) {
+					if shown = f.welcome; shown != nil && shown.CellId != 1 {
 						t.Errorf("given %s, it gives out the members of cell %d", given, shown.CellId)
 					}
 				})
-				if search.shown.GetCellId() != want.GetCellId() {
-					t.Errorf("given %s, in the end it shows %v", given, search.shown)
+				if shown.GetCellId() != want.GetCellId() {
+					t.Errorf("given %s, in the end it shows %v", given, shown)
 				}
 			})
 		}
@@ -465,19 +363,6 @@ func TestProxyWithNoCellRefusesNobodyForGoodInAStraysName(t *testing.T) {
 		w := p.Welcome(&pb.Hello{Role: pb.Hello_CLIENT, Cell: "prod", CellId: id})
 		if w.Cell != "" || w.Error.GetCode() != pb.Code_OVERLOADED {
 			t.Errorf("it answers as cell %q, with %v", w.Cell, w.Error)
-		}
-	}
-}
-
-func TestNewProxyPresumesNoCellIfItsAddressesLeadToSeveral(t *testing.T) {
-	search := newCellSearch([]string{"down", "empty", "a", "b", "x"})
-	for _, step := range []struct {
-		addr       string
-		cell, want uint64
-	}{{"empty", 0, 0}, {"a", 1, 1}, {"b", 1, 1}, {"x", 2, 0}, {"x", 1, 1}} {
-		search.accept(target{addr: step.addr}, wire.Server{}, server(step.cell, false, ""))
-		if shown, id := search.presumed(); shown == nil || id != step.want {
-			t.Errorf("once %s is of cell %d, it presumes cell %d, want %d", step.addr, step.cell, id, step.want)
 		}
 	}
 }

@@ -40,6 +40,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
 	}
 	p.relay.FillWelcome(w)
+	p.relay.Identify(w, hello)
 	return w
 }
 

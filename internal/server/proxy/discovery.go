@@ -2,28 +2,26 @@ package proxy
 
 import (
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // discover learns which cell this is. The proxy then serves no other for as long
 // as it runs (P13), so it waits for an answer from a server that has a master,
-// and whose cell the given addresses vote for. Until then it serves only status.
-func (p *Proxy) discover(given []string, advertise string) {
-	search, quietSince, logged := newCellSearch(given), time.Now(), ""
-	search.run(p.ctx, p.dialer, func(g greeting) {
-		if g.local != nil {
-			p.step(func() { p.takeAnswer(search, g, advertise) })
-		}
-		if g.err == nil || time.Since(quietSince) <= warnAfter {
-			return
-		}
-		if answers := strings.Join(search.answers(), "; "); answers != logged {
-			p.log.Warn("cannot reach the cell; still trying", "error", g.err, "given", answers)
-			quietSince, logged = time.Now(), answers
+// and whose cell the given addresses mean. Until then it serves only status.
+func (p *Proxy) discover(cell address.Cell, advertise string) {
+	search := newCellSearch(dial.Config{Cell: cell, Certified: p.creds != nil}, p.dialer, wire.LookUpServers)
+	quietSince, logged := time.Now(), ""
+	search.run(p.ctx, func(f finding) {
+		p.step(func() { p.takeFinding(f, advertise) })
+		if f.why != nil && time.Since(quietSince) > warnAfter && f.why.Error() != logged {
+			p.log.Warn("cannot reach the cell; still trying", "error", f.why, "given", cell.String())
+			quietSince, logged = time.Now(), f.why.Error()
 		}
 	})
 }
@@ -56,17 +54,16 @@ func (p *Proxy) rediscover(given []string) {
 
 func sameMember(a, b *pb.Address) bool { return a.Name == b.Name && a.Addr == b.Addr }
 
-// takeAnswer joins a server's cell, or else chooses what status is to show. It is used under p.mu.
-func (p *Proxy) takeAnswer(search *cellSearch, g greeting, advertise string) {
-	p.relay.Register(p.registration(advertise, g.local))
-	if g.err == nil {
-		p.join(g.welcome.Cell, g.welcome.CellId, g.welcome.Replicas)
-		return
+// takeFinding joins a cell, or else chooses what status is to show. It is used under p.mu.
+func (p *Proxy) takeFinding(f finding, advertise string) {
+	if f.local != nil {
+		p.relay.Register(p.registration(advertise, f.local))
 	}
-	before := search.shown
-	shown, id := search.toShow()
-	if p.cell == "" || id != p.caller.CellID || shown.GetCellId() != before.GetCellId() || shown == nil {
-		p.presume(shown.GetCell(), id, shown.GetReplicas())
+	switch w := f.welcome; {
+	case f.mayJoin:
+		p.join(w.Cell, w.CellId, w.Replicas)
+	case w.GetCell() != p.cell || w.GetCellId() != p.caller.CellID:
+		p.presume(w.GetCell(), w.GetCellId(), w.GetReplicas())
 	}
 }
 

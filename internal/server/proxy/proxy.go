@@ -6,13 +6,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
@@ -28,7 +28,7 @@ const tick = 10 * time.Millisecond
 // Config is what a proxy on its own needs.
 type Config struct {
 	Listen string
-	Cell   []string // addresses of any of the cell's replicas or proxies
+	Cell   string // [NAME@|ID@]ADDR,ADDR, of any of the cell's replicas or proxies
 	// Advertise is where clients are told to find it, or Hidden. By default it is where it listens.
 	Advertise string
 	// Credentials put every connection in TLS. Without them it runs in the clear.
@@ -70,15 +70,12 @@ type Proxy struct {
 
 // Start runs a proxy on a port of its own.
 func Start(cfg Config) (*Proxy, error) {
-	if len(cfg.Cell) == 0 {
-		return nil, errors.New("a proxy needs the address of at least one replica")
+	cell, err := address.ParseCell(cfg.Cell)
+	if err != nil {
+		return nil, err
 	}
-	for _, addr := range cfg.Cell {
-		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return nil, fmt.Errorf("cell address %q is not of the form host:port", addr)
-		}
-	}
-	if err := errors.Join(checkAdvertised(cfg.Advertise), cfg.Credentials.CheckProxy()); err != nil {
+	advertise, err := parseAdvertised(cfg.Advertise)
+	if err := errors.Join(err, cfg.Credentials.CheckProxy()); err != nil {
 		return nil, err
 	}
 	l, err := wire.Listen(cfg.Listen)
@@ -91,8 +88,8 @@ func Start(cfg Config) (*Proxy, error) {
 	}
 	p.standalone = true
 	p.running.Go(func() {
-		p.discover(cfg.Cell, cfg.Advertise)
-		p.rediscover(cfg.Cell)
+		p.discover(cell, advertise)
+		p.rediscover(cell.Addrs)
 	})
 	p.running.Go(p.watchForOutage)
 	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(p.gate.Listener(l), cfg.Credentials, cfg.Logger), p) })

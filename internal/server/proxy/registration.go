@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -23,14 +24,15 @@ const (
 
 var errDraining = pb.Errorf(pb.Code_OVERLOADED, "this proxy is shutting down; use another")
 
-func checkAdvertised(addr string) error {
-	if addr == "" || addr == Hidden {
-		return nil
+func parseAdvertised(text string) (string, error) {
+	if text == "" || text == Hidden {
+		return text, nil
 	}
-	if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("cannot advertise %q; give a host:port that clients can dial, or %q", addr, Hidden)
+	addr, err := address.ParsePublished(text)
+	if err != nil {
+		return "", fmt.Errorf("cannot advertise it: %w; behind a load balancer, advertise %q", err, Hidden)
 	}
-	return nil
+	return addr, nil
 }
 
 // registration falls back on where the proxy listens. If that is every address of

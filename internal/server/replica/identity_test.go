@@ -52,7 +52,7 @@ func startOnOldDir(t *testing.T, cell *testcell.Cell, i int) {
 func startProxy(t *testing.T, cell *testcell.Cell) *proxy.Proxy {
 	cfg := proxy.Config{Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}
 	for _, m := range cell.Configs[0].Members {
-		cfg.Cell = append(cfg.Cell, m.Addr)
+		cfg.Cell += m.Addr + ","
 	}
 	p, err := proxy.Start(cfg)
 	must(t, err)

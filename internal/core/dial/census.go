@@ -1,0 +1,203 @@
+// Package dial decides which cell a caller's addresses mean (P13).
+//
+// Any address may have passed to another cell, so a caller does not simply believe the first server that answers.
+//
+//   - With an id, it takes the first server of that cell.
+//   - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
+//     a server if it has answered there, or if it has a master and lists it. Silence alone counts for nobody.
+//   - With a name, which a certificate gives too, no other cell is ever meant. A majority is then needed only
+//     if two cells of that name answer.
+//
+// Time only ever delays a decision: no cell is meant because the others were slow.
+package dial
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/address"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxTargets is the most greetings in a round, so that a name with hundreds of proxies costs a new fleet no storm.
+const maxTargets = 9
+
+// A Config is what a caller knows before it has greeted anybody.
+type Config struct {
+	Cell address.Cell
+	// Certified says that every server that answers has shown a certificate with the cell's name.
+	Certified bool
+	// Pinned forbids a greeting of any address but those given.
+	Pinned bool
+}
+
+// A Census records who has answered where. It is not safe for concurrent use.
+// All addresses in it are canonical. A server is an IP address and port, or a name that has yet to be resolved.
+type Census struct {
+	cfg      Config
+	given    []string
+	resolved map[string][]string // the servers of each name whose look-up has ended; none if it failed
+	answers  map[string]uint64   // the cell that last answered at each server, which stands while that is silent
+	tried    map[string]bool     // the servers that have had a round to answer in, since the last cell was found
+	cells    map[uint64]*cell
+	rounds   int
+	askedIn  map[string]int // the last round that greeted each server
+}
+
+// A cell is what its servers have said of it.
+type cell struct {
+	welcome *pb.Welcome     // the latest from a server with a master, or else the latest
+	leads   map[string]bool // every member that any has listed
+	former  map[string]bool // every proxy that any has known
+}
+
+// NewCensus returns one in which nobody has answered.
+func NewCensus(cfg Config) *Census {
+	c := &Census{
+		cfg: cfg, resolved: map[string][]string{}, answers: map[string]uint64{},
+		tried: map[string]bool{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
+	}
+	for _, addr := range cfg.Cell.Addrs {
+		if addr = address.Canonical(addr); !slices.Contains(c.given, addr) {
+			c.given = append(c.given, addr)
+		}
+	}
+	return c
+}
+
+// Resolved takes the result of a look-up. If that failed there are no servers, and an earlier result stands.
+func (c *Census) Resolved(name string, servers []string) {
+	name = address.Canonical(name)
+	if len(servers) > 0 || c.resolved[name] == nil {
+		c.resolved[name] = servers
+	}
+	if id := c.answers[name]; id != 0 && len(servers) == 1 {
+		c.answers[servers[0]] = id
+		delete(c.answers, name)
+	}
+}
+
+// Answered takes a server's answer, which may be a refusal. One from a server that has joined no cell says nothing.
+func (c *Census) Answered(server string, w *pb.Welcome) {
+	if w.GetCellId() == 0 {
+		return
+	}
+	if servers := c.serversAt(server); len(servers) == 1 {
+		c.answers[servers[0]] = w.CellId
+	}
+	known := c.cells[w.CellId]
+	if known == nil {
+		known = &cell{welcome: w, leads: map[string]bool{}, former: map[string]bool{}}
+		c.cells[w.CellId] = known
+		clear(c.tried) // the outage in which they were silent may have just ended // mutant:identity-Answered
+	}
+	if !w.NoMaster || known.welcome.NoMaster {
+		known.welcome = w
+	}
+	for _, member := range w.Replicas {
+		known.leads[address.Canonical(member.Addr)] = true
+	}
+	for _, proxy := range w.FormerProxies {
+		known.former[address.Canonical(proxy)] = true
+	}
+}
+
+// Lookups returns the names whose servers it needs to know.
+func (c *Census) Lookups() []string {
+	names := slices.Clone(c.given) // afresh each time, since the answer may be what an operator corrects
+	for _, id := range c.candidates() {
+		listed := c.cells[id]
+		for _, addr := range slices.Concat(listed.members(), listed.liveProxies(), listed.formerProxies()) {
+			if _, done := c.resolved[address.Canonical(addr)]; !done {
+				names = append(names, addr)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(addr string) bool { return !address.HasName(addr) })
+}
+
+// BeginRound returns whom to greet next, all at once: the given servers that have had no turn, or else those
+// that have waited longest for another. The members that a cell has listed are among the latter, since one may have a master.
+func (c *Census) BeginRound() []string {
+	targets := c.unheard()
+	if len(targets) == 0 {
+		addrs := slices.Clone(c.given)
+		for _, id := range c.candidates() {
+			if !c.cfg.Pinned {
+				addrs = append(addrs, slices.Sorted(maps.Keys(c.cells[id].leads))...)
+			}
+		}
+		targets = c.serversAt(addrs...)
+	}
+	slices.SortStableFunc(targets, func(a, b string) int { return cmp.Compare(c.askedIn[a], c.askedIn[b]) })
+	targets = targets[:min(len(targets), maxTargets)]
+	c.rounds++
+	for _, server := range targets {
+		c.askedIn[server] = c.rounds
+	}
+	return targets
+}
+
+// EndRound says that a round's targets have had their time. Their answers still count if they come later.
+func (c *Census) EndRound(targets []string) {
+	for _, server := range targets {
+		c.tried[server] = true
+	}
+}
+
+// HasTriedAll reports whether every given server has answered for some cell, or had its time to.
+func (c *Census) HasTriedAll() bool { return len(c.unheard()) == 0 }
+
+func (c *Census) unheard() []string {
+	return slices.DeleteFunc(c.serversAt(c.given...), func(server string) bool { return c.answers[server] != 0 || c.tried[server] })
+}
+
+// serversAt returns the servers that some addresses stand for, each once.
+func (c *Census) serversAt(addrs ...string) (servers []string) {
+	seen := map[string]bool{}
+	for _, addr := range addrs {
+		addr = address.Canonical(addr)
+		behind := c.resolved[addr]
+		if len(behind) == 0 {
+			behind = []string{addr}
+		}
+		for _, server := range behind {
+			if !seen[server] {
+				seen[server] = true
+				servers = append(servers, server)
+			}
+		}
+	}
+	return servers
+}
+
+// answering returns the cells that answer at the given addresses, in order of id.
+func (c *Census) answering() (ids []uint64) {
+	for _, server := range c.serversAt(c.given...) {
+		if id := c.answers[server]; id != 0 {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// candidates returns those of them that have the right name or id.
+func (c *Census) candidates() []uint64 {
+	return slices.DeleteFunc(c.answering(), func(id uint64) bool { return !c.cfg.Cell.Identity.Matches(c.cells[id].welcome) })
+}
+
+func (c *cell) hasMaster() bool { return !c.welcome.NoMaster }
+
+func (c *cell) members() (addrs []string) {
+	for _, member := range c.welcome.Replicas {
+		addrs = append(addrs, member.Addr)
+	}
+	return addrs
+}
+
+func (c *cell) liveProxies() []string { return slices.Concat(c.welcome.Proxies, c.welcome.LiveProxies) }
+
+func (c *cell) formerProxies() []string { return slices.Sorted(maps.Keys(c.former)) }

@@ -1,0 +1,78 @@
+package web
+
+// An HTTP or gRPC caller has no handshake in which to learn whose server it has reached.
+// So each of its requests may say which cell it is for, and any other refuses it (P13).
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/bastion/internal/address"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// cellHeader has a cell's name or id, as before the @ of an address.
+const cellHeader = "Bastion-Cell"
+
+// A cellGuard passes on the requests that name this cell, or none.
+type cellGuard struct {
+	cfg  Config
+	next http.Handler
+	// settled is the first Welcome that had a master. A server keeps its cell for as long as it runs.
+	settled atomic.Pointer[pb.Welcome]
+}
+
+func (g *cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	for _, identity := range r.Header.Values(cellHeader) {
+		if status, err := g.check(r.Context(), address.Identity(identity)); err != nil { // mutant:identity-cellGuard
+			refuseCell(w, r, status, err)
+			return
+		}
+	}
+	g.next.ServeHTTP(w, r)
+}
+
+func (g *cellGuard) check(ctx context.Context, identity address.Identity) (status int, _ *connect.Error) {
+	switch own := g.welcome(ctx); {
+	case identity == "": // as from an unset variable
+		return http.StatusBadRequest, connect.NewError(connect.CodeInvalidArgument, errors.New(cellHeader+" is empty; give the cell's name or id"))
+	case own.GetCellId() == 0:
+		return http.StatusServiceUnavailable, connect.NewError(connect.CodeUnavailable, errors.New("this server has yet to join a cell"))
+	case !identity.Matches(own):
+		err := fmt.Errorf("this is cell %q (id %s), not %.80q; check the address", own.Cell, pb.CellID(own.CellId), identity)
+		return http.StatusMisdirectedRequest, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return 0, nil
+}
+
+// welcome returns what this process says of itself, or nil if it is stopping.
+func (g *cellGuard) welcome(ctx context.Context) *pb.Welcome {
+	if w := g.settled.Load(); w != nil {
+		return w
+	}
+	nc, w, err := wire.Dial(ctx, g.cfg.Dial, g.cfg.Cell, &pb.Hello{})
+	if err == nil {
+		_ = nc.Close() // we have had all that we came for, and a refusal says as much
+	}
+	if w.GetCellId() != 0 && !w.NoMaster {
+		g.settled.Store(w)
+	}
+	return w
+}
+
+// refuseCell answers in the caller's own protocol.
+func refuseCell(w http.ResponseWriter, r *http.Request, status int, err *connect.Error) {
+	rpc := connect.NewErrorWriter()
+	if r.Method == http.MethodPost && !strings.HasPrefix(r.URL.Path, filesPrefix) && rpc.IsSupported(r) {
+		_ = rpc.Write(w, r, err) // the caller may have left
+		return
+	}
+	http.Error(w, err.Message(), status)
+}

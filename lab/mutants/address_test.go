@@ -1,0 +1,21 @@
+package mutants
+
+func init() {
+	meant := catcher{"dial", "TestWhichCellIsMeant"}
+	table = append(table, []mutant{
+		{"identity", "an address that names its cell means any", meant, edit("identity-Matches", `i == ""`, "true")},
+		{"identity", "silence counts as agreement", meant, edit("identity-Means", "c.cfg.Certified", "true")},
+		{"identity", "a name means the first cell that has it", meant, edit("identity-Means-2", " && c.HasTriedAll()", "")},
+		{"identity", "lists count without a master", catcher{"dial", "TestNoSilenceOrOldListGivesAMinorityTheCaller"},
+			edit("identity-Means-3", "c.cells[id].hasMaster()", "true")},
+		{"identity", "an address that two cells list counts for each", meant, skip("identity-ownedBy")},
+		{"identity", "a listed address counts before it is asked", meant, edit("identity-ownedBy-2", "c.tried[server] && ", "")},
+		{"identity", "half of the addresses are enough", meant, edit("identity-isMajority", "owned > share", "owned >= share")},
+		{"identity", "silence from before an outage ended counts", catcher{"dial", "TestSilenceFromBeforeACellAnsweredDoesNotCount"}, skip("identity-Answered")},
+		{"identity", "a client believes the first server", catcher{"..", "TestWhichCellANewClientUses"}, edit("identity-confirm", "err != nil", "false")},
+		{"identity", "a proxy joins a cell that has no master", catcher{"proxy", "TestWhichCellANewProxyJoins"},
+			edit("identity-finding", " && !w.NoMaster", "")},
+		{"identity", "an HTTP request for another cell is served", catcher{"../cmd/bastion", "TestEveryCallerKeepsToTheCellThatItNames"},
+			edit("identity-cellGuard", "err != nil", "false")},
+	}...)
+}
