@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	hostName = regexp.MustCompile(`^[\w-]{1,63}(\.[\w-]{1,63})*\.?$`)
+	hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 	numeric  = regexp.MustCompile(`^[\d.]+$`)
 )
 

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 
 from . import _threads, _tls
 from ._core import codec, messages
-from ._core.addresses import ONLY_SERVER, Server, split_address
+from ._core.address import join_address, split_address
+from ._core.addresses import ONLY_SERVER, Server
 from ._core.protocol import MAX_FRAME, NEVER
 from ._steps import Steps, Wait, when_ready, when_thread_is_free
 
@@ -29,7 +30,7 @@ class Connection:
     def __init__(self, sock: socket.socket, address: str) -> None:
         host, port = sock.getpeername()[:2]
         self.sock, self.welcome = sock, messages.Welcome()
-        self.address, self.remote = address, f"[{host}]:{port}" if ":" in host else f"{host}:{port}"  # as dialled, and as resolved
+        self.address, self.remote = address, join_address(host, port)  # as dialled, and as resolved
         self._received = bytearray()  # the start of a frame
         self._sending = memoryview(b"")  # the rest of a frame
         self._urgent: deque[bytes] = deque()

@@ -10,7 +10,6 @@ connections. So an address that has been of no use is dialled after the other ad
 
 import contextlib
 import errno
-import ipaddress
 import itertools
 import os
 import selectors
@@ -21,7 +20,8 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from . import _clock, _threads, errors
-from ._core.addresses import ONLY_SERVER, Server, split_address
+from ._core.address import is_ip, join_address, split_address
+from ._core.addresses import ONLY_SERVER, Server
 from ._core.protocol import NEVER
 from ._steps import Steps, Wait, when_thread_is_free
 
@@ -48,7 +48,7 @@ def dial(
 
     note_others is then told how many servers beside one they stand for. Any thread may call wake, to have the driver take a step.
     """
-    addresses = _get_addresses(target) if _is_ip(target[0]) else (yield from _resolve(target, wake))
+    addresses = _get_addresses(target) if is_ip(target[0]) else (yield from _resolve(target, wake))
     addresses = sorted(addresses, key=lambda address: _failed_at.get(address[1][:2], 0))
     by_family = Counter(family for family, _ in set(addresses))
     note_others(max(by_family.values(), default=1) - 1)
@@ -90,16 +90,16 @@ def look_up_ahead(addresses: Iterable[str]) -> None:
     for address in addresses:
         with contextlib.suppress(errors.Invalid, RuntimeError):  # a bad address, or no more threads; its dial will say so
             target = split_address(address)
-            if target not in _known and not _is_ip(target[0]):
+            if target not in _known and not is_ip(target[0]):
                 _Lookup.of(target)
 
 
-def _is_ip(host: str) -> bool:
+def known_servers(address: str) -> list[str]:
+    """Return the latest answer for a host name, if there has been one."""
     try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
+        return [join_address(*server[:2]) for _, server in _known.get(split_address(address), [])]
+    except errors.Invalid:
+        return []  # the cell has listed it, and its dial will say what is wrong
 
 
 def _get_addresses(target: Target) -> list[Address]:

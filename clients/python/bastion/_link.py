@@ -88,6 +88,7 @@ class Link:
         if self._asked and session.secret:
             self._connector.move(now, self._asked)
             self._asked = None
+        self._resolve_for_census()
         address = self._connector.next_address(now, has_session=session.secret != 0)
         if address:
             self._dial(address)
@@ -166,8 +167,11 @@ class Link:
             return
         outdated = attempt.hello.session != self._session.secret
         server, welcome = attempt.server, connection.welcome
+        self._resolve_for_census()
         if not self._connector.answered(attempt.address, connection.remote, welcome, outdated=outdated, server=server, gave_way=attempt.gave_way):
             connection.close()
+            if self._connector.is_new() and not self._transport.dialer:
+                _hosts.look_up_ahead(self._connector.census.lookups())
             return
         # Only the first Welcome may send us on, or proxies could pass us round for ever.
         self._asked = None if self._connection else connection.welcome.move
@@ -178,6 +182,14 @@ class Link:
         self._session.connected(connection.welcome.takes_fragments)
         self._look_up_ahead()
         log.info("connected to %s", connection.address)
+
+    def _resolve_for_census(self) -> None:
+        census = self._connector.census
+        for name in census.lookups() if self._connector.is_new() else []:
+            if self._transport.dialer:  # it has its own idea of names
+                census.resolved(name, [])
+            elif servers := _hosts.known_servers(name):
+                census.resolved(name, servers)
 
     def _look_up_ahead(self) -> None:
         if not self._transport.dialer:  # the application's dialer has its own idea of names

@@ -37,7 +37,8 @@ def connect(
 ) -> "Client":
     """Open a session, or raise Unavailable after the timeout, or PermissionDenied if credentials are the trouble.
 
-    cell         The addresses of any of the cell's replicas or proxies, as "host:port,host:port" or a list.
+    cell         The addresses of any of the cell's replicas or proxies, as "host:port,host:port" or a list. With "NAME@" or "ID@"
+                 before the first, only that cell is used. In the clear, a bare list means the cell that has most of it.
     certs        A directory that 'bastion certs issue' made. With it, every connection is in mutual TLS.
     principal    Who the client is, in a cell that runs in the clear. Without it, it is an anonymous administrator.
     lease        The session lease to ask for, in seconds: how long locks outlast this process if it dies, and so
@@ -49,7 +50,7 @@ def connect(
     """
     if grace is not None and not 0 <= grace < NEVER / SECOND:
         raise errors.Invalid(f"the grace period ({grace}) must be a number of seconds, and not negative")
-    book = AddressBook(cell.split(",") if isinstance(cell, str) else cell, placement, random.SystemRandom())
+    book = AddressBook(cell, placement, random.SystemRandom())
     # TLS gains a principal that cannot be forged, which is not a gain that we measured. It is off because it needs a
     # certificate. Give certs whenever the cell runs in TLS. See journal/tls.md.
     credentials = None if certs is None else _tls.Credentials(certs)
@@ -85,7 +86,7 @@ def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
         # A session that took longer than a lease to open begins in jeopardy, and
         # may expire. Nobody has used it, so another can take its place.
         if state is not State.EXPIRED or _clock.now() >= deadline:
-            failure = driver.connector.last_failure
+            failure = driver.connector.census.doubt() or driver.connector.last_failure
             raise errors.Unavailable(f"no session within the timeout ({failure or 'the cell may have no master'})")
 
 

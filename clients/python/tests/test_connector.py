@@ -5,11 +5,11 @@ import unittest
 
 from bastion import Placement, _tls, errors
 from bastion._core import messages as m
+from bastion._core.address import join_address
 from bastion._core.addresses import AddressBook, Server
 from bastion._core.connector import Connector
 from bastion._core.monitor import Search
 from bastion._core.protocol import NEVER, SECOND, Code
-from bastion._core.vote import CellVote
 
 from . import knownbug
 
@@ -62,14 +62,14 @@ class ConnectorTest(unittest.TestCase):
                 self.assertFalse(self.answer(self.dial(), m.Welcome(cell=name, error=OTHER.error)))
                 self.assertIsNone(self.connector.refusal)
 
-    def first_cell(self, given, servers, refuses):
+    def first_cell(self, given, servers, refuses, name=""):
         """Return the id of the first cell that a new client would use, if any. Other addresses refuse it, or are silent."""
-        self.start(*given)
+        self.start(name + given[0], *given[1:])
         self.book.given = list(given)  # unshuffled
         while self.now < 10 * SECOND:
             address = self.connector.next_address(self.now, has_session=False)
             if address is None:
-                self.now = self.connector.deadline()
+                self.now = max(self.now, self.connector.deadline())
             elif address in servers and self.answer(address, servers[address]):
                 return servers[address].cell_id
             elif address not in servers and refuses:
@@ -83,13 +83,21 @@ class ConnectorTest(unittest.TestCase):
             ("a:1 b:1 x:1", {"a:1": ours, "b:1": ours, "x:1": stray}, 1),
             ("a:1 b:1 x:1", {"a:1": ours, "x:1": stray}, 1),
             ("a:1 x:1", {"a:1": ours, "x:1": stray}, None),
-            ("a:1 old:1 old:2", {"a:1": ours}, 1),
+            ("a:1 old:1 old:2", {"a:1": ours}, None),
+            ("a:1 b:1 x:1", {"x:1": stray}, None),
         ):
             for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
                 self.assertEqual(self.first_cell(order, servers, refuses), want, order)
                 self.assertTrue(want is None or self.now < 4 * SECOND)
 
-    def test_servers_with_no_cell_vote_against_another_than_they_await(self):
+    def test_a_cell_that_is_named_needs_only_one_address(self):
+        servers = {"a:1": OURS, "x:1": m.Welcome(cell="other", cell_id=2), "y:1": m.Welcome(cell="other", cell_id=2)}
+        for order, refuses in itertools.product(itertools.permutations(["a:1", "old:1", "x:1", "y:1"]), (True, False)):
+            for name in "cell@", "0000000000000001@":
+                self.assertEqual(self.first_cell(order, servers, refuses, name), 1, order)
+                self.assertLess(self.now, 4 * SECOND)
+
+    def test_servers_with_no_cell_count_for_none(self):
         def server(name, cell_id, members):
             return m.Welcome(cell=name, cell_id=cell_id, replica="r", replicas=[m.Address(address) for address in members.split()])
 
@@ -105,33 +113,18 @@ class ConnectorTest(unittest.TestCase):
             ("a:1 b:1 x:1", {"a:1": ours, "x:1": server("test", 0, "x:1 y:1 z:1")}, 1),
         ):
             for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
-                self.assertEqual(self.first_cell(order, servers, refuses), want, order)
+                self.assertEqual(self.first_cell(order, servers, refuses, "prod@" if want else ""), want, order)
 
-    def test_a_vote_outlasts_a_wipe_but_an_objection_ends_with_its_replica(self):
-        empty, other = m.Welcome(cell="prod", replica="r"), m.Welcome(cell="prod.1", cell_id=2)
-        for answers, candidate, wins in (
-            ([m.Welcome(cell="prod", cell_id=1), empty], m.Welcome(cell="prod", cell_id=2), False),
-            ([empty], other, False),
-            ([empty, None], other, True),
-            ([empty, m.Welcome()], other, True),
-        ):
-            vote = CellVote(["a:1", "b:1"])
-            vote.ended("b:1", candidate)
-            for answer in answers:
-                vote.ended("a:1", answer)
-            self.assertEqual(not vote.objection(candidate), wins, answers)
-
-    def test_known_issue_a_stray_of_the_same_name_is_believed_during_founding(self):
+    def test_a_stray_of_the_same_name_is_not_believed_during_founding(self):
         empty = m.Welcome(cell="prod", replica="r", replicas=[m.Address("a:1"), m.Address("b:1")])
         stray = m.Welcome(cell="prod", cell_id=2, replicas=[m.Address("x:1")])
         used = self.first_cell(["a:1", "b:1", "x:1"], {"a:1": empty, "b:1": empty, "x:1": stray}, refuses=True)
-        with knownbug.expect(self):
-            self.assertIsNone(used)
+        self.assertIsNone(used)
 
-    def first_cell_in_time(self, servers):
+    def first_cell_in_time(self, servers, name=""):
         """Return the first cell that a new client would use, and when. Each server connects at once, and answers after so many seconds."""
         given = {f"s{i}:1": server for i, server in enumerate(servers)}
-        self.start(*given)
+        self.start(name + ",".join(given))
         self.book.given, began, due = list(given), self.now, {}
         while self.now < began + 20 * SECOND:
             if address := self.connector.next_address(self.now, has_session=False):
@@ -142,18 +135,18 @@ class ConnectorTest(unittest.TestCase):
                 if self.answer(address, m.Welcome(cell="cell", cell_id=given[address][0])):
                     return given[address][0], (self.now - began) / SECOND
             else:
-                self.now = min([self.connector.deadline(), *due.values()])
+                self.now = max(self.now, min([self.connector.deadline(), *due.values()]))
         return None, 20
 
     def test_a_new_client_does_not_wait_for_each_hung_address_in_turn(self):
         well, hung = (1, 0), (1, 3600)
         for servers, within in ([well] * 3 + [hung] * 6, 2.5), ([hung, well, hung] * 3, 3.5), ([well, hung] * 4, 2.5):
-            cell, took = self.first_cell_in_time(servers)
+            cell, took = self.first_cell_in_time(servers, "cell@")
             self.assertEqual(cell, 1)
             self.assertLess(took, within, servers)
 
-    def test_slow_members_beside_a_stray_have_a_second_each(self):
-        for strays in 1, 2:
+    def test_slow_members_are_not_beaten_by_strays(self):
+        for strays in 1, 2, 3, 4:
             self.assertEqual(self.first_cell_in_time([(2, 0)] * strays + [(1, 4.5)] * 5)[0], 1)
 
     def test_known_issue_a_new_client_waits_for_each_hung_address_until_one_answers(self):
@@ -161,32 +154,33 @@ class ConnectorTest(unittest.TestCase):
         with knownbug.expect(self):
             self.assertLess(took, 5)
 
-    def test_the_servers_behind_a_name_decide_its_vote(self):
+    def test_each_server_behind_a_name_is_counted(self):
         ours, stray = m.Welcome(cell="cell", cell_id=1), m.Welcome(cell="cell", cell_id=2)
+        fleet = m.Welcome(cell="cell", cell_id=1, live_proxies=[f"1.0.0.{i}:1" for i in range(200)])
         for given, behind, want in (  # the name leads to the first, and None is silent
             ("name:1", {"1.0.0.1": stray, "1.0.0.2": ours, "1.0.0.3": ours}, 1),
             ("name:1", {"1.0.0.1": stray, "::1": stray, "1.0.0.2": ours, "1.0.0.3": ours}, 1),
             ("name:1", {f"1.0.0.{i}": stray if i < 3 else ours for i in range(8)}, 1),
             ("name:1", {"1.0.0.1": stray, "1.0.0.2": ours}, None),
-            ("name:1", {"1.0.0.1": ours, "1.0.0.2": None, "1.0.0.3": None}, 1),
-            ("name:1", {f"1.0.0.{i}": ours for i in range(200)}, 1),
-            ("name:1 a:1 b:1", {f"1.0.0.{i}": stray for i in range(5)}, 1),
+            ("name:1", {"1.0.0.1": ours, "1.0.0.2": None, "1.0.0.3": None}, None),
+            ("name:1", {f"1.0.0.{i}": fleet for i in range(200)}, 1),
+            ("name:1 a:1 b:1", {f"1.0.0.{i}": stray for i in range(5)}, None),
         ):
             self.start(*given.split())
             self.book.given = given.split()
             name = Server(next((ip, 1) for ip in behind), len(behind) - 1, tuple((ip, 1) for ip in behind))
-            servers = {"name:1": next(iter(behind.values())), "a:1": ours, "b:1": ours} | {f"{ip}:1": w for ip, w in behind.items()}
+            servers = {"name:1": next(iter(behind.values())), "a:1": ours, "b:1": ours} | {join_address(ip, 1): w for ip, w in behind.items()}
             used, greeted = None, 0
             while used is None and self.now < 4 * SECOND:
                 address = self.connector.next_address(self.now, has_session=False)
                 if address is None:
-                    self.now = self.connector.deadline()
+                    self.now = max(self.now, self.connector.deadline())
                 elif welcome := servers[address]:
                     greeted += 1
                     if self.connector.answered(address, address, welcome, outdated=False, server=name if address == "name:1" else Server()):
                         used = welcome.cell_id
             self.assertEqual(used, want, behind)
-            self.assertTrue(len(behind) < 200 or greeted == 3, greeted)
+            self.assertTrue(len(behind) < 200 or greeted == 1, greeted)
 
     def test_a_session_names_its_cell_to_every_server(self):
         self.start("a:1")

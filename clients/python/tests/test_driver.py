@@ -181,7 +181,7 @@ class DriverTest(unittest.TestCase):
             self.patch(AddressBook, "round", lambda book: addresses)
             for dialer in None, socket.create_connection:
                 self.refuse_threads(spares=1, reserved=1)  # for the session, and for the dialer
-                self.connect(addresses, dialer=dialer)
+                self.connect("fake@" + ",".join(addresses), dialer=dialer)
 
     def test_calls_that_wait_leave_a_thread_for_a_dialer_and_a_look_up(self):
         client = self.connect("127.0.0.1:%d" % self.cell.listener.address[1], dialer=socket.create_connection)

@@ -9,12 +9,14 @@ from unittest import mock
 import bastion
 from bastion import _connection, _hosts, _link
 from bastion._core import messages as m
-from bastion._core import connector, vote
+from bastion._core import connector
 from bastion._core.protocol import SECOND
 
 from . import knownbug
 from .cell import PATIENCE, eventually
 from .test_driver import FakeCell, Listener
+
+BY_ID = "0000000000000005@"  # a FakeCell lists no members, so a bare name would need answers from most of its servers
 
 
 class HostsTest(unittest.TestCase):
@@ -30,6 +32,8 @@ class HostsTest(unittest.TestCase):
         self.addCleanup(patcher.stop)
 
     def getaddrinfo(self, host, *args):  # no keywords, since those of eventlet 0.33 are not the standard ones
+        if host == "127.0.0.1":
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (host, args[0]))]
         self.answering.wait()
         answer = self.names.get(host, socket.gaierror(socket.EAI_NONAME, "no such host"))
         self.asked.append(host)
@@ -59,7 +63,7 @@ class HostsTest(unittest.TestCase):
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.socket() as filler, socket.socket() as refusing:
             filler.connect(full.getsockname())
             refusing.bind(("127.0.0.1", 0))
-            self.connect(self.host("all", full.getsockname(), refusing.getsockname(), self.cell().listener.address))
+            self.connect(BY_ID + self.host("all", full.getsockname(), refusing.getsockname(), self.cell().listener.address))
 
     def closing_server(self):
         """Return the address of a server that accepts connections, and hangs up on each."""
@@ -71,12 +75,11 @@ class HostsTest(unittest.TestCase):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         self.patch(_hosts, "_failed_at", {})
         with socket.create_server(("127.0.0.1", 0)) as hung:
-            self.connect(self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.address))
+            self.connect(BY_ID + self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.address))
 
     def test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled(self):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         self.patch(_hosts, "_failed_at", {})
-        self.patch(vote, "_choose_voters", lambda *_: [])  # as for a client that has a session, since only one handshake will ever succeed
         cell, accepted = self.cell(), []
 
         def answer_the_first_once_there_are_two(sock):
@@ -88,10 +91,10 @@ class HostsTest(unittest.TestCase):
         listeners = [Listener(answer_the_first_once_there_are_two) for _ in range(2)]
         for listener in listeners:
             self.addCleanup(listener.stop)
-        self.connect(self.host("all", *(listener.address for listener in listeners)))
+        self.connect(BY_ID + self.host("all", *(listener.address for listener in listeners)))
 
-    def connect_by_a_name_of_two_servers(self, take):
-        """Connect a new client, with its vote. The servers give each connection to a function, one at a time."""
+    def connect_by_a_name_of_two_servers(self, take, identity=""):
+        """Connect a new client. The servers give each connection to a function, one at a time."""
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         self.patch(_hosts, "_failed_at", {})
         for module in _link, connector:
@@ -106,7 +109,7 @@ class HostsTest(unittest.TestCase):
         listeners = [Listener(take_in_turn) for _ in range(2)]
         for listener in listeners:
             self.addCleanup(listener.stop)
-        return self.connect(self.host("all", *(listener.address for listener in listeners)))
+        return self.connect(identity + self.host("all", *(listener.address for listener in listeners)))
 
     def test_a_new_client_connects_by_a_name_though_every_handshake_is_slow(self):
         cell, waiting = self.cell(), []
@@ -118,7 +121,7 @@ class HostsTest(unittest.TestCase):
 
         self.connect_by_a_name_of_two_servers(answer_each_once_the_next_has_come)
 
-    def test_known_issue_a_new_client_hangs_up_on_a_sound_server_while_its_name_votes(self):
+    def test_a_new_client_keeps_the_first_server_that_has_its_cells_id(self):
         cell, accepted, hung_up = self.cell(), [], threading.Event()
 
         def serve(sock):
@@ -132,9 +135,8 @@ class HostsTest(unittest.TestCase):
             accepted.append(sock)
             threading.Thread(target=serve, args=[sock], daemon=True).start()
 
-        self.connect_by_a_name_of_two_servers(answer_only_the_first)
-        with knownbug.expect(self):
-            self.assertFalse(hung_up.is_set())
+        self.connect_by_a_name_of_two_servers(answer_only_the_first, BY_ID)
+        self.assertFalse(hung_up.is_set())
 
     @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
     def test_a_slow_answer_joins_the_dial_of_an_old_address_that_is_silent(self):

@@ -84,6 +84,7 @@ class MessagesTest(unittest.TestCase):
             "enum",
             "functools",
             "heapq",
+            "ipaddress",
             "itertools",
             "random",
             "re",

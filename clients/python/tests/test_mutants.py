@@ -73,6 +73,11 @@ MUTANTS = [
     ("identity", "names_its_cell_to_every_server", "_core/addresses.py", "cell_id = self._session_cell_id or (", "cell_id = ("),
     ("identity", "no_welcome_from_another_cell", "_core/connector.py", "if other_cell or (error", "if (error"),
     ("identity", "no_welcome_from_another_cell", "_core/connector.py", "if error or not welcome.cell_id:", "if error:"),
+    ("identity", "most_of_its_addresses", "_core/connector.py", "if welcome.cell_id and not is_meant:", "if False:"),
+    ("identity", "which_cell_is_meant", "_core/census.py", "certified or bool(cell.identity)", "True"),
+    ("identity", "which_cell_is_meant", "_core/census.py", "2 * owned > servers", "2 * owned >= servers"),
+    ("identity", "which_cell_is_meant", "_core/census.py", "if known.has_master():  #", "if True:  #"),
+    ("identity", "which_cell_is_meant", "_core/address.py", 'self.identity in ("", welcome.cell)', "True"),
     ("identity", "learned_address_must_lead", "_core/addresses.py", "if address in self.given else", "if True else"),
     ("fork", "child_that_c_code_forked", "_driver.py", "return os.getpid(), _forks", "return 0, _forks"),
     ("fork", "child_that_has_its_ancestors_pid", "_driver.py", "return os.getpid(), _forks", "return os.getpid(), 0"),
@@ -90,7 +95,7 @@ def run_mutant(mutant):
             shutil.copytree(ROOT / folder, Path(copy, folder), ignore=shutil.ignore_patterns("__pycache__"))
         source = Path(copy, "bastion", file)
         source.write_text(source.read_text().replace(text, replacement))
-        modules = ["tests.test_session", "tests.test_connector", "tests.test_driver"]
+        modules = ["tests.test_session", "tests.test_connector", "tests.test_address", "tests.test_driver"]
         return subprocess.run([sys.executable, "-m", "unittest", "-k", catcher, *modules], cwd=copy, capture_output=True, text=True).stderr
 
 

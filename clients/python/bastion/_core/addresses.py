@@ -6,8 +6,9 @@ import random
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from .. import errors
 from . import messages
+from .address import parse_cell
+from .census import Census
 from .protocol import VERSION
 
 # How many proxies are tried on the cell's word alone. Where their
@@ -40,20 +41,12 @@ class Server(NamedTuple):
 ONLY_SERVER = Server()
 
 
-def split_address(address: str) -> tuple[str, int]:
-    host, colon, port = address.rpartition(":")
-    if not (colon and port.isascii() and port.isdigit() and int(port) < 1 << 16):
-        raise errors.Invalid(f"cell address {address!r} is not of the form host:port")
-    return host.strip("[]") or "localhost", int(port)
-
-
 class AddressBook:
     """Each client goes round the addresses in an order of its own, so those of a dead proxy spread evenly."""
 
-    def __init__(self, given: Iterable[str], placement: Placement, rand: random.Random) -> None:
-        self.given = _unique(address.strip() for address in given)
-        for address in self.given or [""]:
-            split_address(address)
+    def __init__(self, cell: str | Iterable[str], placement: Placement, rand: random.Random) -> None:
+        self.cell = parse_cell(cell)
+        self.given = _unique(self.cell.addresses)
         rand.shuffle(self.given)
         self._placement, self._rand = placement, rand
         self._replicas: list[str] = []  # all that it has heard of and may dial, but for those given
@@ -61,14 +54,17 @@ class AddressBook:
         self._proxies: list[str] = []  # a few, from the latest Welcome
         self._direct = False  # it has reached a proxy at the address that the proxy advertises
 
-        self._cell = ""  # the name that it first heard from a server with a cell id; it will talk to no other
-        self._session_cell_id = 0  # likewise the id of the cell that opened its first session
+        self._cell = ""  # the name of the cell that opened its first session; it will talk to no other
+        self._session_cell_id = 0  # likewise
         self._last_cell_id = 0  # in the latest Welcome that had one
 
     def copy(self) -> "AddressBook":
         return copy.deepcopy(self, {id(self._rand): self._rand})  # all but the source of randomness
 
     # Identity.
+
+    def new_census(self, *, certified: bool) -> Census:
+        return Census(self.cell, certified=certified, pinned=self._placement is Placement.PINNED)
 
     def hello(self, address: str, secret: int) -> messages.Hello:
         """Return what to say to a server. It refuses a caller that names another cell than its own.
@@ -77,10 +73,11 @@ class AddressBook:
         lead to the cell that named it, since it may have passed to another (P13).
         """
         cell_id = self._session_cell_id or (0 if address in self.given else self._last_cell_id)
-        return messages.Hello(version=VERSION, cell=self._cell, session=secret, cell_id=cell_id)
+        return messages.Hello(version=VERSION, cell=self._cell, session=secret, cell_id=cell_id, wants_all_proxies=not self.has_cell())
 
     def keep_to(self, welcome: messages.Welcome) -> None:
         """Note the server through which a session was opened. Its locks exclude nobody in any other cell."""
+        self._cell = self._cell or welcome.cell
         self._session_cell_id = self._session_cell_id or welcome.cell_id
 
     def has_cell(self) -> bool:
@@ -102,7 +99,6 @@ class AddressBook:
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
         if not welcome.cell_id:
             return  # it knows only the addresses that it was given, and any may have passed to another cell (P13)
-        self._cell = self._cell or welcome.cell
         self._last_cell_id = welcome.cell_id
         self.learn_replicas(welcome.replicas)
         if self._placement is Placement.SPREAD:

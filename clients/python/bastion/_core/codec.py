@@ -104,6 +104,8 @@ def _decode(message_type: Any, data: bytes) -> Any:
             continue
         if f.repeated and f.kind == "bool" and tag & 7 == _DELIMITED:  # packed, at a byte each
             getattr(message, f.name).extend(map(bool, value))
+        elif f.repeated and f.kind == "fixed64" and tag & 7 == _DELIMITED and len(value) % 8 == 0:  # likewise, at eight
+            getattr(message, f.name).extend(_convert(f.kind, value[i : i + 8]) for i in range(0, len(value), 8))
         elif tag & 7 != f.wire_type:
             raise Malformed(f"{message_type.__name__}.{f.name} has wire type {tag & 7}")
         elif f.repeated:

@@ -14,11 +14,12 @@ from collections import Counter, deque
 
 from .. import errors
 from . import messages
+from .address import canonical, join_address
 from .addresses import ONLY_SERVER, AddressBook, Server
 from .calls import jitter
 from .monitor import Search
 from .protocol import MILLISECOND, NEVER, SECOND, to_error
-from .vote import CellVote
+from .survey import Survey
 
 STAGGER = 200 * MILLISECOND  # from the start of an attempt that has no TCP connection to that of the next
 HANDSHAKE_WAIT = SECOND  # from the TCP connection of an attempt that has no answer to the start of the next
@@ -35,9 +36,10 @@ class Untrusted(errors.PermissionDenied):
 
 
 class Connector:
-    def __init__(self, book: AddressBook, rand: random.Random) -> None:
+    def __init__(self, book: AddressBook, rand: random.Random, *, certified: bool = False) -> None:
         self.book, self._rand = book, rand
-        self._vote = CellVote(book.given)
+        self.census = book.new_census(certified=certified)
+        self._survey: Survey | None = None  # takes the place of the rounds while there is no telling which cell is meant
         self._has_session = False  # as of the last dial
         self.last_failure = ""  # for people to read
         # Why to give up opening a session, once a whole round has ended with nobody letting us in: a want of trust,
@@ -67,10 +69,14 @@ class Connector:
 
     def deadline(self) -> int:
         """Return when next_address may next have something."""
+        if self._survey:
+            return self._survey.deadline()
         return max([self._dial_at, *self._handshakes.values()]) if self._candidates or not self._present else NEVER
 
     def next_address(self, now: int, has_session: bool) -> str | None:
         """Return an address that the caller is to dial now. It must report the outcome."""
+        if self._survey:
+            return self._next_to_survey(now, self._survey)
         while now >= self.deadline():
             self._handshakes.clear()
             if self._latest in self._dialling:
@@ -82,11 +88,25 @@ class Connector:
             if address not in self._dialling:
                 self._dialling.add(address)
                 self.book.tried(address)
-                self._vote.dialling(now, self._dialling)
                 self._has_session = has_session
                 self._latest, self._dial_at = address, now + STAGGER
                 return address
         return None
+
+    def _next_to_survey(self, now: int, survey: Survey) -> str | None:
+        address = survey.next_address(now)
+        if not address and (found := self.census.meant_servers()):
+            address = self._rand.choice(found)
+            self._survey = None
+            self._dial_at = now + STAGGER
+        if not address or address in self._dialling:
+            return None
+        self._dialling.add(address)
+        return address
+
+    def is_new(self) -> bool:
+        """Report whether its cell has yet to be settled. Afterwards each hello names the cell."""
+        return not self._has_session and not self.book.has_cell()
 
     def _take_next(self, queue: deque[str]) -> str:
         address = queue[0]
@@ -104,8 +124,6 @@ class Connector:
         self._dial_at = self._pause_until = now + pause
         self._round, self._rounds, self.refusal = deque(self.book.round()), self._rounds + 1, self._refusal
         self._repeats.clear()
-        if not has_session and not self.book.has_cell():
-            self._round.extend(address for address in self._vote.behind() if address not in self._round)
 
     def resolved(self, address: str, others: int) -> None:
         """Note how many servers beside one a host name stands for. They count even if none can be reached."""
@@ -118,10 +136,7 @@ class Connector:
 
         A server may be known both by name and by number. If it is keeping one attempt waiting, the other gets no more time.
         """
-        # The servers that vote for a name are few, and are asked side by side. So is the rest of a list of several.
-        is_new = not self._has_session and not self.book.has_cell()
-        is_voter = is_new and (address in self._vote.behind() or self._vote.hurry(now, address))
-        if peer not in self._peers.values() and not is_voter:
+        if peer not in self._peers.values():
             self._handshakes[address] = now + HANDSHAKE_WAIT
         if peer:
             self._peers[address] = peer
@@ -135,7 +150,6 @@ class Connector:
         """Note an attempt that made no connection."""
         if not gave_way:
             self._ended(address)
-        self._vote.ended(address, None, server)
         self._note_failure(address, server, error, other_cell=False)
 
     def _count_answer(self, address: str) -> None:
@@ -154,7 +168,7 @@ class Connector:
         """
         if not gave_way:
             self._ended(address)
-        self._vote.ended(address, welcome, server)
+        is_meant = not self.is_new() or self._take_census(address, server, welcome)
         other_cell = self.book.is_other_cell(welcome)
         error = to_error(welcome.error) if welcome.error else None
         if other_cell or (error and not isinstance(error, errors.Overloaded)):
@@ -162,10 +176,8 @@ class Connector:
             if address in self.book.given and self.book.is_restoration(welcome):  # then ours was stopped for good
                 self._refusal = errors.Invalid(self.last_failure)
             return False
-        knows_cell = self._has_session or self.book.has_cell()  # then its hello named the cell
-        if welcome.cell_id and not knows_cell and (objection := self._vote.objection(welcome)):
-            self.last_failure = f"{address}: {objection}"
-            self._round.extend(voter for voter in self._vote.unasked() if voter not in self._round)
+        if welcome.cell_id and not is_meant:
+            self.last_failure = f'{address}: this is cell "{welcome.cell}", which may not be the one that is meant'
             return False
         self.book.learn(welcome, address, remote)
         self.refusal = self._refusal = None
@@ -186,7 +198,21 @@ class Connector:
         self._aim(None, [])
         return True
 
+    def _take_census(self, address: str, server: Server, welcome: messages.Welcome) -> bool:
+        """Count an answer, and report whether its cell is the one that is meant. If there is no telling, begin to greet the others."""
+        if server.resolved:
+            self.census.resolved(address, [join_address(*other) for other in server.all])
+            address = join_address(*server.resolved)
+        self.census.answered(address, welcome)
+        if self.census.meant_servers():
+            self._survey = None
+        elif welcome.cell_id and self.book.cell.matches(welcome) and not self._present:
+            self._survey = self._survey or Survey(self.census, self._rand)
+        return self.census.means(welcome.cell_id)
+
     def _ended(self, address: str) -> None:
+        if self._survey:
+            self._survey.ended(canonical(address))
         self._dialling.remove(address)
         self._handshakes.pop(address, None)
         self._peers.pop(address, None)

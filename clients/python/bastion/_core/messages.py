@@ -239,6 +239,7 @@ class Hello:
     session: int = scalar(5, "fixed64")
     principal: Principal | None = optional(6, Principal)
     cell_id: int = scalar(10, "fixed64")
+    wants_all_proxies: bool = scalar(60, "bool")
 
 
 @dataclass(slots=True)
@@ -253,6 +254,9 @@ class Welcome:
     no_master: bool = scalar(8, "bool")
     cell_id: int = scalar(10, "fixed64")
     takes_fragments: bool = scalar(40, "bool")
+    ancestors: list[int] = repeated(60, "fixed64")
+    live_proxies: list[str] = repeated(61, "string")
+    former_proxies: list[str] = repeated(62, "string")
 
 
 @dataclass(slots=True)

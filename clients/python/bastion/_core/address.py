@@ -1,0 +1,92 @@
+"""Reads the addresses that people type. The rules are those of internal/address in Go, and both are tested against one table."""
+
+import ipaddress
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from .. import errors
+from . import messages
+
+_ADDRESS = re.compile(r"(?:\[([^][]*)\]|([^][:]*)):([^][:]*)")
+_HOST_NAME = re.compile(r"(?![\d.]+$)[\w-]+(\.[\w-]+)*\.?", re.ASCII)
+_ITEM = re.compile(r"[^\s\ufeff,]+")  # some editors begin a file with that mark
+
+
+class Cell(NamedTuple):
+    """Where a cell is, and perhaps which one it is."""
+
+    identity: str  # its name or id; if this is empty, any cell matches
+    addresses: list[str]
+
+    def matches(self, welcome: messages.Welcome) -> bool:
+        return self.identity in ("", welcome.cell) or self.has_id_of(welcome)
+
+    def has_id_of(self, welcome: messages.Welcome) -> bool:
+        """Report whether this names a server's cell by its id, or by that of a cell that it was restored from."""
+        return any(cell_id and self.identity.lower() == f"{cell_id:016x}" for cell_id in (welcome.cell_id, *welcome.ancestors))
+
+
+def parse_cell(cell: str | Iterable[str]) -> Cell:
+    """Read [NAME@|ID@]HOST:PORT,HOST:PORT, or a list of the parts between its commas."""
+    text = cell if isinstance(cell, str) else ",".join(cell)
+    identity, at, rest = text.rpartition("@")
+    identity = identity.lstrip("\ufeff").strip()
+    if at and (not identity or set(identity) & set("@,:")):  # an empty one, as from an unset variable, must not come to mean any cell
+        raise errors.Invalid(f"{text.strip()!r} is not of the form NAME@HOST:PORT,HOST:PORT: give the cell's name or id once, at the start")
+    addresses = _ITEM.findall(rest)
+    if not addresses:
+        raise _not_an_address(text, "give that of at least one replica or proxy")
+    for address in addresses:
+        split_address(address)
+    return Cell(identity, addresses)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Check a HOST:PORT to dial, and return its parts. An empty host is this machine."""
+    if "=" in address:
+        name, _, rest = address.partition("=")
+        raise _not_an_address(address, f"leave out {name}=, and give only {rest}")
+    if "/" in address:
+        raise _not_an_address(address, "leave out any scheme or path")
+    match = _ADDRESS.fullmatch(address)
+    if not match and address.count(":") > 1 and not set(address) & set("[.,;"):
+        raise _not_an_address(address, "put an IPv6 host in brackets, as in [::1]:7400")
+    if not match:
+        raise _not_an_address(address, "give one host and its port, as in 10.0.0.1:7400")
+    host, port = match[1] or match[2], match[3]
+    if host and not is_ip(host) and not _HOST_NAME.fullmatch(host):
+        raise _not_an_address(address, "its host is neither a name nor an IP address")
+    if not re.fullmatch("[0-9]{1,9}", port) or not 0 < int(port) < 1 << 16:
+        raise _not_an_address(address, "its port must be a number from 1 to 65535")
+    return host or "localhost", int(port)
+
+
+def _not_an_address(text: str, why: str) -> errors.Invalid:
+    return errors.Invalid(f"address {text!a} is not of the form host:port: {why}")
+
+
+def join_address(host: str, port: int | str) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_ip(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def has_name(address: str) -> bool:
+    """Report whether an address must be looked up before it is dialled."""
+    return not is_ip(address.rpartition(":")[0].strip("[]"))
+
+
+def canonical(address: str) -> str:
+    """Return the same text for all the spellings of one address."""
+    host, _, port = address.rpartition(":")
+    if not host.startswith("[") or not is_ip(host[1:-1]):
+        return f"{host.lower() or 'localhost'}:{port}"
+    ip = ipaddress.ip_address(host[1:-1])
+    return join_address(str(getattr(ip, "ipv4_mapped", None) or ip), port)

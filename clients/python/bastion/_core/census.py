@@ -1,0 +1,187 @@
+"""Decides which cell a new client's addresses mean (P13). The rules are those of internal/core/dial in Go, and both are tested against one table.
+
+- With an id, it takes the first server of that cell.
+- Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
+  a server if it has answered there, or if it has a master and lists it. Silence alone counts for nobody.
+- With a name, which a certificate gives too, no other cell is ever meant. A majority is then needed only if two cells of that name answer.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from . import messages
+from .address import Cell, canonical, has_name
+
+MAX_TARGETS = 9  # the most greetings in a round, so that a name with hundreds of proxies costs a new fleet no storm
+
+
+@dataclass
+class _Known:
+    """What a cell's servers have said of it."""
+
+    welcome: messages.Welcome  # the latest from a server with a master, or else the latest
+    leads: set[str] = field(default_factory=set)  # every member that any has listed
+    former: set[str] = field(default_factory=set)  # every proxy that any has known
+
+    def has_master(self) -> bool:
+        return not self.welcome.no_master
+
+    def members(self) -> list[str]:
+        return [member.addr for member in self.welcome.replicas]
+
+    def live_proxies(self) -> list[str]:
+        return self.welcome.proxies + self.welcome.live_proxies
+
+    def listed(self) -> list[str]:
+        return [*self.members(), *self.live_proxies(), *self.former]
+
+
+class Census:
+    """Records who has answered where. A server is an IP address and port, or a name that has yet to be resolved."""
+
+    def __init__(self, cell: Cell, *, certified: bool, pinned: bool) -> None:
+        self._cell = cell
+        self._is_named = certified or bool(cell.identity)
+        self._pinned = pinned
+        self._given = list(dict.fromkeys(map(canonical, cell.addresses)))
+        self._resolved: dict[str, list[str]] = {}  # the servers of each name; none if they will never be known
+        self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
+        self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
+        self._cells: dict[int, _Known] = {}
+        self._rounds = 0
+        self._asked_in: dict[str, int] = {}  # the last round that greeted each server
+
+    # What it is told.
+
+    def resolved(self, name: str, servers: Iterable[str]) -> None:
+        name, behind = canonical(name), list(dict.fromkeys(map(canonical, servers)))
+        self._resolved[name] = behind
+        if name in self._answers and len(behind) == 1:
+            self._answers[behind[0]] = self._answers.pop(name)
+
+    def answered(self, server: str, welcome: messages.Welcome) -> None:
+        """Take an answer, which may be a refusal. One from a server that has joined no cell says nothing."""
+        if not welcome.cell_id:
+            return
+        if len(servers := self._servers_at([server])) == 1:
+            self._answers[servers[0]] = welcome.cell_id
+        if welcome.cell_id not in self._cells:
+            self._tried.clear()  # the outage in which they were silent may have just ended
+        known = self._cells.setdefault(welcome.cell_id, _Known(welcome))
+        if not welcome.no_master or not known.has_master():
+            known.welcome = welcome
+        known.leads.update(member.addr for member in welcome.replicas)
+        known.former.update(welcome.former_proxies)
+
+    def end_round(self, targets: list[str]) -> None:
+        """Note that a round's targets have had their time. Their answers still count if they come later."""
+        self._tried.update(targets)
+
+    # What it needs.
+
+    def lookups(self) -> list[str]:
+        """Return the names whose servers it needs to know."""
+        listed = [address for cell_id in self._candidates() for address in self._cells[cell_id].listed()]
+        return list(filter(has_name, dict.fromkeys(self._given + listed)))
+
+    def begin_round(self) -> list[str]:
+        """Return whom to greet next: the given servers that have had no turn, or else those that have waited longest for another.
+
+        The members that a cell has listed are among the latter, since one may have a master.
+        """
+        leads = [] if self._pinned else [address for cell_id in self._candidates() for address in sorted(self._cells[cell_id].leads)]
+        due = self._unheard() or self._servers_at(self._given + leads)
+        targets = sorted(due, key=lambda server: self._asked_in.get(server, 0))[:MAX_TARGETS]
+        self._rounds += 1
+        self._asked_in.update(dict.fromkeys(targets, self._rounds))
+        return targets
+
+    # What it finds.
+
+    def meant_servers(self) -> list[str]:
+        """Return where the cell that is meant has answered. There are none if there is no telling yet."""
+        return [server for cell_id in self._candidates() if self.means(cell_id) for server in self._servers_of(cell_id)]
+
+    def means(self, cell_id: int) -> bool:
+        candidates = self._candidates()
+        if cell_id not in candidates:
+            return False
+        if self._cell.has_id_of(self._cells[cell_id].welcome) or self._accounts_for_all(cell_id):
+            return True
+        if self._is_named and len(candidates) == 1 and not self._unheard():
+            return True
+        if any(has_name(server) and server not in self._resolved for server in self._unheard()):
+            return False  # it is not known how many servers there are
+        owned, servers, addresses = self._share_of(self._owned_by(cell_id))
+        # It also needs a part in half of the addresses as they were given, or one stale name for a whole cell would outweigh all the rest.
+        return 2 * owned > servers and 2 * addresses >= len(self._given)
+
+    def doubt(self) -> str:
+        """Say why no cell is meant, and what to give in place of these addresses. It is empty if one is meant, or if none has answered."""
+        if not self._answering() or self.meant_servers():
+            return ""
+        facts = []
+        for cell_id in self._answering():
+            welcome = self._cells[cell_id].welcome
+            master = ", with no master" if welcome.no_master else ""
+            facts.append(f'cell "{welcome.cell}" (id {cell_id:016x}) answers at {_list_a_few(self._servers_of(cell_id))}{master}')
+        if silent := self._servers_of(0):
+            facts.append(f"no cell answers at {_list_a_few(silent)}")
+        choices = " or ".join(f"{cell_id:016x}@{','.join(self._cell.addresses)}" for cell_id in self._candidates())
+        if not choices:
+            return f'no server of cell "{self._cell.identity}" has answered: {"; ".join(facts)}; check the name and the addresses'
+        advice = f"correct them, or name the cell, as in {choices}"
+        return f"cannot tell which cell is meant, since none has most of the addresses: {'; '.join(facts)}; {advice}"
+
+    def _accounts_for_all(self, cell_id: int) -> bool:
+        """Report whether a cell has answered at, or lists, every given server. That spares an ordinary start a second greeting."""
+        known = self._cells[cell_id]
+        listed = set(self._servers_at(known.members() + known.live_proxies())) if known.has_master() else set()
+        owned, servers, _ = self._share_of((listed - self._answers.keys()).union(self._servers_of(cell_id)))
+        return owned == servers
+
+    def _owned_by(self, cell_id: int) -> set[str]:
+        """An answer beats any list. A member that is listed may be dead, and its address another cell's, so it must first have had its time."""
+        known, claimed = self._cells[cell_id], set()
+        if known.has_master():  # or else its lists may be of any age
+            claimed = self._tried.intersection(self._servers_at(known.listed())).union(self._servers_at(known.live_proxies()))
+        for rival in self._candidates():
+            if rival != cell_id and self._cells[rival].has_master():
+                claimed.difference_update(self._servers_at(self._cells[rival].listed()))
+        return (claimed - self._answers.keys()).union(self._servers_of(cell_id))
+
+    def _share_of(self, owned: set[str]) -> tuple[int, int, int]:
+        """Return how many of the given servers are owned, how many there are, and how many given addresses have an owned one.
+
+        A name's servers count in one family of addresses, that in which the cell does best, since those of the other may be the same machines.
+        """
+        counted: set[str] = set()
+        addresses = 0
+        for address in self._given:
+            servers = set(self._servers_at([address]))
+            six = {server for server in servers if server.startswith("[")}
+            family = max(servers - six, six, key=lambda part: (len(part & owned), len(part)))
+            addresses += bool(family & owned)
+            counted |= family
+        return len(counted & owned), len(counted), addresses
+
+    def _servers_at(self, addresses: list[str]) -> list[str]:
+        return list(dict.fromkeys(server for address in map(canonical, addresses) for server in self._resolved.get(address) or [address]))
+
+    def _servers_of(self, cell_id: int) -> list[str]:
+        """Return the given servers at which a cell, or with zero no cell, has answered."""
+        return [server for server in self._servers_at(self._given) if self._answers.get(server, 0) == cell_id]
+
+    def _unheard(self) -> list[str]:
+        return [server for server in self._servers_of(0) if server not in self._tried]
+
+    def _answering(self) -> list[int]:
+        return sorted({self._answers[server] for server in self._servers_at(self._given) if server in self._answers})
+
+    def _candidates(self) -> list[int]:
+        return [cell_id for cell_id in self._answering() if self._cell.matches(self._cells[cell_id].welcome)]
+
+
+def _list_a_few(servers: list[str]) -> str:
+    more = len(servers) - MAX_TARGETS
+    return ", ".join(servers[:MAX_TARGETS]) + (f", and {more} more" if more > 0 else "")
