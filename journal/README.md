@@ -26,6 +26,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [proxies](proxies.md) | proxies spread the clients, and a client moves only once it has arrived |
 | [gateway](gateway.md) | gRPC and JSON, without trusting a gateway with time |
 | [python](python.md) | a second client: frames and not gRPC, one thread that owns the session, forks, and tooz |
+| [python-endings](python-endings.md) | a tooz lock object as the holder, names and options, credentials that are read as in Go, and closing at exit |
 | [tickets](tickets.md) | a ticket serves one change, and a release may arrive first |
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
 | [work](work.md) | bounding what one entry, save or audit does: steps, and a record for each claim |
@@ -48,6 +49,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [parts](parts.md) | large types split into parts that own their data, and how we knew that nothing changed |
 | [shape](shape.md) | where the code doubled back, and what was moved |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
+| [lock-without-a-cgroup](lock-without-a-cgroup.md) | a job that runs under its lock-delay and is never paused, and a holder with no bystanders |
 | [lock-descendants](lock-descendants.md) | how it reaches every descendant of the command, and why not with a cgroup, a namespace or ptrace |
 
 | evidence | |

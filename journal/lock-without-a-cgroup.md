@@ -16,7 +16,7 @@ The job then ran beside the next holder, for up to 50 ms or until the sentry act
 | run through the grace period | the job runs | 12 s | Unsafe: a cell that is well grants no grace period. The model's `FollowsGrace` fails. |
 | **run through a lock-delay as long as the grace period** | the job runs | 57 s | Chosen. Nothing is left to be continued. |
 
-With the default lease the job is killed 49.7 s after its last renewal was asked for, by arithmetic: nine tenths of lease and delay, less drift and a second.
+With the default lease the job is killed 49.3 s after its last renewal was asked for, by arithmetic: nine tenths of lease and delay, less drift and a second.
 A frozen job lasts the whole 57 s.
 
 ## Every way in which the lock could move sooner
@@ -46,9 +46,10 @@ Now such a process runs its own command line again, and only passes on signals a
 
 ## What it costs
 
-- Without a cgroup, a dead holder's lock moves 45 s later. A lock-delay that a user gives for requests in flight is now mostly spent running: a tenth of lease and delay, and a second, remain.
+- Without a cgroup, a dead holder's lock moved 57.5 s after its death, and 11.6 s with `--lock-delay 0` (one run). A lock-delay that a user gives for requests in flight is now mostly spent running: a tenth of lease and delay, and a second, remain.
 - A job with a process outside its cgroup is killed in jeopardy, where it was stopped.
-- COSTS
+- The fresh process's parent keeps 11 threads and 3.5 MB. On two busy cores, the median of 41 runs of `lock -- true` with a child went from 86 to 98 ms. With none it went from 94 to 83, so that is about the noise.
+- The package did not shrink: 323 lines went, and 353 came, with the fresh process and the search of `PATH`.
 - The main job runs none of this code.
 
 ## Not built

@@ -28,7 +28,7 @@ Python split `revoked` at a byte of Å. One file of 23 cases now tests both clie
 - Go took lines that end in a carriage return for one comment, and so revoked nothing. It also skipped an authority after a byte order mark.
 - Python took `0x` and underscores, and both took a minus sign, which revoked nothing.
 - In both, one unreadable line hid all the others from a running client.
-- Python took up a certificate of its own that was revoked, expired or of another authority. It now checks that by a handshake in memory. LOADS
+- Python took up a certificate of its own that was revoked, expired or of another authority. It now checks that by a handshake in memory. To load a directory took 7.8 ms on busy cores, against 1.7.
 
 ## The end of a client
 
