@@ -205,7 +205,7 @@ func call[T any](ctx context.Context, c *Client, start func(clock.Instant, func(
 			r.err = unavailable(ctx)
 		}
 	}
-	return r.value, r.err
+	return r.value, c.connector.past.explain(r.err)
 }
 
 type result[T any] struct {

@@ -85,6 +85,7 @@ type dialer struct {
 	principal *pb.Principal
 	cell      string // the name of the cell that opened its session, and empty until then; it will talk to no other
 	cellID    uint64 // likewise
+	past      *pastSeen
 	// roundTrip is the least time that any server has taken to speak, in a handshake that succeeded; zero until one has.
 	// It is not the latest, because crowded servers speak late too, and must not be taken to be far away.
 	roundTrip time.Duration
@@ -107,14 +108,18 @@ func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
 	book.lookUpAhead = o.lookUpAhead
 	return &connector{
-		dialer: dialer{transport: o.dial, principal: o.principal}, book: book, survey: newSurvey(book, o), repeats: map[string]int{},
+		dialer: dialer{transport: o.dial, principal: o.principal, past: &pastSeen{}}, book: book, survey: newSurvey(book, o), repeats: map[string]int{},
 		otherCell: map[givenServer]bool{}, untrusted: map[givenServer]bool{}, others: map[string]int{},
 	}, err
 }
 
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
 	hello := &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal, WantsAllProxies: c.cellID == 0}
+	hello.Seen = c.past.revision.Load() // mutant:R2-hello
 	nc, welcome, server, err := wire.DialServer(ctx, c.transport, addr, hello)
+	if welcome.GetWentBack() {
+		c.past.refusal.Store(welcome.Error)
+	}
 	if err != nil {
 		return dialResult{welcome: welcome, addr: addr, remote: addr, server: server}, err
 	}
@@ -266,7 +271,7 @@ func (k *connector) noteFailure(l dialResult, err error) {
 	}
 	replaced := k.otherCell[server] && (k.isMajority(k.otherCell) || isRestorationOf(l.welcome.Cell, k.cell))
 	denied := errors.Is(err, ErrPermission) && (!k.untrusted[server] || k.isMajority(k.untrusted))
-	if replaced || denied {
+	if replaced || denied || l.welcome.GetWentBack() {
 		k.refusal = err
 	}
 }
@@ -333,6 +338,7 @@ func (k *connector) finalRefusal() error {
 }
 
 func (k *connector) succeeded() {
+	k.past.refusal.Store(nil)
 	k.round = addressQueue{}
 	k.patient.drop()
 	k.rounds, k.connectTimeouts, k.handshakeTimeouts = 0, 0, 0

@@ -212,6 +212,7 @@ func (d *driver) receiveFrames(ctx context.Context, conn *wire.Conn, k *connecto
 			k.book.learnReplicas(f.Replicas)
 			d.searcher.unreachable = f.Unreachable
 			d.session.Receive(now, f)
+			k.past.note(d.session.Seen())
 			secret = d.session.Secret()
 			if k.cellID == 0 && secret != 0 {
 				k.keepToCell()

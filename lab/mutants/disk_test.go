@@ -37,5 +37,6 @@ func init() {
 		{"R2", "it follows one that has gone on without its revision", past, skip("R2-skipped")},
 		{"R2", "it sends a new master the calls of a client that saw more", lostPast, never("R2-resend")},
 		{"R2", "it takes new calls from that client", lostPast, never("R2-FromClient")},
+		{"R2", "a client does not say what it has seen", catcher{"..", "TestCellThatGoesBackInTimeIsRefused"}, skip("R2-hello")},
 	}...)
 }

@@ -68,6 +68,7 @@ class Link:
             return
         if self._session.secret:
             self._connector.book.keep_to(self._connection.welcome)
+            self._connector.book.seen = max(self._connector.book.seen, self._session.seen)
         if frame.renewal:
             self._connector.renewed()
         if frame.replicas:
@@ -110,6 +111,7 @@ class Link:
     def _dial(self, address: str) -> None:
         """Begin an attempt, which the next step takes up."""
         attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
+        attempt.hello.seen = self._connector.book.seen
         attempt.hello.principal = self._transport.principal
         if self._connection and self._present_server:
             _hosts.put_last(self._present_server)  # so that its name leads to another
@@ -167,6 +169,8 @@ class Link:
             return
         outdated = attempt.hello.session != self._session.secret
         server, welcome = attempt.server, connection.welcome
+        if welcome.error:
+            self._session.refused(welcome)
         self._resolve_for_census()
         if not self._connector.answered(attempt.address, connection.remote, welcome, outdated=outdated, server=server, gave_way=attempt.gave_way):
             connection.close()

@@ -14,7 +14,7 @@ import (
 // pastSeen is what a relay knows of its cell's past.
 type pastSeen struct {
 	revision uint64  // the highest that any answer has rested on
-	gaps     pb.Gaps // of the master that is followed, if any
+	gaps     pb.Gaps // of the newest master, if there is one
 	refused  string  // the master that lacks revision, if any
 	skipped  bool    // it has gone on without that revision. Otherwise it may merely not know that it has been replaced.
 
@@ -30,7 +30,7 @@ func (p *pastSeen) note(revision uint64) {
 func (p *pastSeen) describe() []string {
 	switch {
 	case p.skipped:
-		return []string{wentBack(p.revision, "proxy").Message}
+		return []string{wentBack(p.revision, "proxy")}
 	case p.refused != "":
 		return []string{fmt.Sprintf("the server that was asked has seen revision %d, which %s lacks: "+
 			"either %[2]s is master no longer, or the cell has gone back in time and needs its newest disks", p.revision, p.refused)}
@@ -38,9 +38,9 @@ func (p *pastSeen) describe() []string {
 	return nil
 }
 
-func wentBack(revision uint64, witness string) *pb.Error {
-	return pb.Errorf(pb.Code_INVALID, "the cell has gone back in time: it lacks revision %d, which this %s has seen. "+
-		"Stop its replicas, and put their newest disks back; or to accept the loss, back it up, 'bastion restore' that, and restart its callers", revision, witness)
+func wentBack(revision uint64, who string) string {
+	return fmt.Sprintf("the cell has gone back in time: it lacks revision %d, which this %s has seen. "+
+		"Stop its replicas, and put their newest disks back; or to accept the loss, back it up, 'bastion restore' that, and restart its callers", revision, who)
 }
 
 // vetMaster returns the master that it is given, or none if that lacks a revision which the relay has seen.
@@ -53,13 +53,13 @@ func (r *Relay) vetMaster(master string, epoch uint64) (string, uint64) {
 	r.past.skipped = gaps.Has(r.past.revision)                                // mutant:R2-skipped
 	if isBehind || r.past.skipped {
 		r.past.refused = master
-		r.past.gaps = nil
+		r.past.gaps = gaps
 		return "", 0
 	}
 	hasNewGap := gaps.End() != r.past.gaps.End()
 	r.past.refused = ""
 	r.past.gaps = gaps
-	if hasNewGap && len(gaps) > 0 {
+	if (isNew || hasNewGap) && len(gaps) > 0 {
 		for _, c := range r.clients.byID {
 			r.vetClient(c)
 		}
@@ -89,13 +89,14 @@ func (r *Relay) TakeTurnedAway() []ClientID {
 	return ids
 }
 
-// WentBack returns an error if the cell has lost a revision that the relay has seen, or else the one that a client has.
+// WentBack returns an error if the cell has lost a revision that a client has seen. If it has
+// only lost the relay's own, the client is not at fault, and the error is that of a server which cannot take it.
 func (r *Relay) WentBack(seenByClient uint64) *pb.Error {
 	switch {
-	case r.past.skipped:
-		return wentBack(r.past.revision, "proxy")
 	case r.past.gaps.Has(seenByClient):
-		return wentBack(seenByClient, "client")
+		return pb.Errorf(pb.Code_INVALID, "%s", wentBack(seenByClient, "client"))
+	case r.past.skipped:
+		return pb.Errorf(pb.Code_OVERLOADED, "%s", wentBack(r.past.revision, "proxy"))
 	}
 	return nil
 }

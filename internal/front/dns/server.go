@@ -122,7 +122,7 @@ func (s *Server) keepSession(ctx context.Context) {
 			continue
 		}
 		if errors.Is(err, bastion.ErrInvalid) {
-			s.cfg.Logger.Error("another cell has taken this one's addresses; restart this server if it should answer for that one", "error", err)
+			s.cfg.Logger.Error("the cell has been replaced, or has gone back in time; restart this server if it should answer for the cell as it now is", "error", err)
 		}
 		if !clock.Sleep(ctx, redialPause) {
 			return

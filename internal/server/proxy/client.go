@@ -38,6 +38,9 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = errDraining
 	case w.Cell == "", w.CellId == 0 && hello.CellId != 0:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
+	default:
+		w.Error = p.relay.WentBack(hello.Seen)
+		w.WentBack = w.Error != nil
 	}
 	p.relay.FillWelcome(w)
 	p.relay.Identify(w, hello)
@@ -54,6 +57,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
+		p.relay.SetClientSeen(id, hello.Seen)
 		p.relay.SetClientAddr(id, remoteAddr(nc))
 	})
 	fragments := &wire.Assembler{Conn: conn}
@@ -111,6 +115,21 @@ func (p *Proxy) disconnect(id relay.ClientID, conn *wire.Conn, why error) {
 func remoteAddr(nc net.Conn) netip.AddrPort {
 	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
 	return addr.AddrPort()
+}
+
+// hangUpOnTurnedAway ends the connections of clients that have seen a past which the cell has lost.
+func (p *Proxy) hangUpOnTurnedAway() {
+	var conns []*wire.Conn
+	p.mu.Lock()
+	for _, id := range p.relay.TakeTurnedAway() {
+		if conn := p.clients[id]; conn != nil {
+			conns = append(conns, conn)
+		}
+	}
+	p.mu.Unlock()
+	for _, conn := range conns {
+		conn.Hangup()
+	}
 }
 
 // closeSessionlessConns makes room, whenever the proxy is nearly full.

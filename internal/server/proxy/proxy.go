@@ -144,6 +144,9 @@ func (p *Proxy) Ready() error {
 	if p.relay.Draining() {
 		return errDraining
 	}
+	if refusal := p.relay.WentBack(0); refusal != nil {
+		return refusal
+	}
 	if !p.relay.CanServe() {
 		return errors.New("not in touch with a master")
 	}
@@ -177,13 +180,20 @@ func (p *Proxy) flush() { p.step(func() {}) }
 
 func (p *Proxy) tick() {
 	var via, logged string
+	var wentBack, loggedWentBack *pb.Error
 	for clock.Sleep(p.ctx, tick) {
 		p.step(func() {
 			now := clock.Now()
 			p.relay.Tick(now)
 			p.router.Tick(now)
 			via = p.relay.Stats().Via
+			wentBack = p.relay.WentBack(0)
 		})
+		p.hangUpOnTurnedAway()
+		if wentBack != nil && loggedWentBack == nil {
+			p.log.Error("refusing to serve", "error", wentBack.Message)
+		}
+		loggedWentBack = wentBack
 		switch {
 		case via == logged:
 		case via == "":

@@ -57,6 +57,7 @@ class AddressBook:
         self._cell = ""  # the name of the cell that opened its first session; it will talk to no other
         self._session_cell_id = 0  # likewise
         self._last_cell_id = 0  # in the latest Welcome that had one
+        self.seen = 0  # the highest revision that its sessions have seen of their cell
 
     def copy(self) -> "AddressBook":
         return copy.deepcopy(self, {id(self._rand): self._rand})  # all but the source of randomness

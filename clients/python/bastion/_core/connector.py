@@ -175,6 +175,8 @@ class Connector:
             self._note_failure(address, server, error or errors.Invalid("this is another cell"), other_cell=other_cell)
             if address in self.book.given and self.book.is_restoration(welcome):  # then ours was stopped for good
                 self._refusal = errors.Invalid(self.last_failure)
+            if address in self.book.given and welcome.went_back:
+                self._refusal = errors.Invalid(self.last_failure)
             return False
         if welcome.cell_id and not is_meant:
             self.last_failure = f'{address}: this is cell "{welcome.cell}", which may not be the one that is meant'

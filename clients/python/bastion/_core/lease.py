@@ -26,15 +26,15 @@ class State(enum.Enum):
         return self is State.EXPIRED or self is State.CLOSED
 
 
-def state_error(state: State) -> errors.Error | None:
-    """Return why a session in this state may not read, or act as a holder."""
+def state_error(state: State, note: str) -> errors.Error | None:
+    """Return why a session in this state may not read, or act as a holder. The note ends its text."""
     if state is State.SAFE:
         return None
     if state is State.EXPIRED:
-        return errors.Expired("the session has expired; open a new one")
+        return errors.Expired(f"the session has expired; open a new one{note}")
     if state is State.CLOSED:
         return errors.Closed("the client is closed")
-    return errors.Jeopardy("the session is in jeopardy: its lease cannot be confirmed")
+    return errors.Jeopardy(f"the session is in jeopardy: its lease cannot be confirmed{note}")
 
 
 def less_drift(duration: int) -> int:
@@ -53,6 +53,7 @@ class Leases:
         self.granted = self.grace = self.renew_every = 0  # as of the latest renewal
         self.renew_at = NEVER
         self.last_keep_alive = 0
+        self.went_back = ""  # a note for errors, if since the last renewal a server has said that the cell has gone back in time
 
     @property
     def is_open(self) -> bool:

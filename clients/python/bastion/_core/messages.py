@@ -239,6 +239,7 @@ class Hello:
     session: int = scalar(5, "fixed64")
     principal: Principal | None = optional(6, Principal)
     cell_id: int = scalar(10, "fixed64")
+    seen: int = scalar(50, "uint")
     wants_all_proxies: bool = scalar(60, "bool")
 
 
@@ -257,6 +258,7 @@ class Welcome:
     ancestors: list[int] = repeated(60, "fixed64")
     live_proxies: list[str] = repeated(61, "string")
     former_proxies: list[str] = repeated(62, "string")
+    went_back: bool = scalar(90, "bool")
 
 
 @dataclass(slots=True)
@@ -305,6 +307,7 @@ class ServerFrame:
     move: Move | None = optional(8, Move)
     outage: bool = scalar(9, "bool")
     busy: bool = scalar(10, "bool")
+    revision: int = scalar(15, "uint")
     cut_off: bool = scalar(40, "bool")
     receiving: bool = scalar(41, "bool")
     unreachable: list[str] = repeated(42, "string")

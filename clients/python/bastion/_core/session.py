@@ -39,6 +39,7 @@ class Session:
     ) -> None:
         """The nonce comes from rand. notify is called at each change of state and each renewal, before any result."""
         self.secret = self.id = 0  # until it is open
+        self.seen = 0  # the highest revision that a reply has rested on
         self.refusal: errors.Error | None = None  # why the cell would not open it
         self.left_open = False  # it was closed or abandoned here, and the cell has not confirmed its end
         self.leases = Leases(now)
@@ -114,6 +115,11 @@ class Session:
         """Note the end of the connection. The session goes on (L4)."""
         self.monitor.up = False
 
+    def refused(self, welcome: messages.Welcome) -> None:
+        """Note why a server would not take the session, if its caller must be told (R2)."""
+        if welcome.went_back and welcome.error:
+            self.leases.went_back = f" ({welcome.error.message})"
+
     def receive(self, frame: messages.ServerFrame) -> None:
         """Take a frame. Raise Malformed if it is a fragment of garbage, and then the connection must end."""
         if self.finished:
@@ -123,11 +129,14 @@ class Session:
         for invalidation in frame.invalidations:
             self._invalidate(invalidation)
         if frame.renewal:
+            self.leases.went_back = ""
             self._renew(frame.renewal)
         for reply in frame.replies:
             expired = self._calls.receive(reply, no_room=frame.no_room)
             if expired:
                 self._ended_by_cell()
+        if self.secret:  # until then the frame may be from any cell
+            self.seen = max(self.seen, frame.revision)
         if frame.fragment_taken and self._fragments:
             self._fragments.taken(self.leases.now, self.leases.granted)
         if frame.ended:
@@ -334,6 +343,6 @@ class Session:
     def _enter_failed(self, state: State) -> errors.Error:
         """Enter a state other than SAFE, and return the error with which calls fail in it."""
         self._enter(state)
-        error = state_error(state)
+        error = state_error(state, self.leases.went_back)
         assert error
         return error

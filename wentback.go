@@ -1,0 +1,30 @@
+package bastion
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A pastSeen is what a client has seen of its cell, in this session and in those that it was redialled from.
+// Servers refuse the client if the cell has since gone back in time (R2).
+type pastSeen struct {
+	revision atomic.Uint64
+	refusal  atomic.Pointer[pb.Error] // the last such refusal, unless the session has since been renewed
+}
+
+// note is called by one goroutine at a time.
+func (p *pastSeen) note(revision uint64) {
+	if revision > p.revision.Load() {
+		p.revision.Store(revision)
+	}
+}
+
+// explain adds the refusal, if there is one, to an error, which may be nil.
+func (p *pastSeen) explain(err error) error {
+	if refusal := p.refusal.Load(); err != nil && refusal != nil {
+		return fmt.Errorf("%w (%s)", err, refusal.Message)
+	}
+	return err
+}
