@@ -163,8 +163,10 @@ func (c *Client) Check(ctx context.Context, s Sequencer) error {
 type LockInfo struct {
 	// Generation rises each time that the lock goes from free to held.
 	Generation uint64
-	// Holders and Waiters are in order of arrival, and cut off at 10,000 each.
+	// Holders and Waiters are in order of arrival, and list only the first 10,000 each.
 	Holders, Waiters []Claim
+	// HolderCount and WaiterCount count them all, whether they are listed or not.
+	HolderCount, WaiterCount int
 }
 
 // A Claim is one holder of a lock, or one that waits for it.
@@ -179,7 +181,14 @@ type Claim struct {
 func (c *Client) LockInfo(ctx context.Context, path string) (LockInfo, error) {
 	reply, err := c.query(ctx, &pb.Request{Inspect: &pb.Inspect{Path: path}})
 	info := reply.GetLock()
-	return LockInfo{info.GetGeneration(), claims(info.GetHolders()), claims(info.GetWaiters())}, err
+	return LockInfo{
+		Generation: info.GetGeneration(),
+		Holders:    claims(info.GetHolders()),
+		Waiters:    claims(info.GetWaiters()),
+		// During an upgrade the master may be one that sends no counts.
+		HolderCount: max(int(info.GetHolderCount()), len(info.GetHolders())),
+		WaiterCount: max(int(info.GetWaiterCount()), len(info.GetWaiters())),
+	}, err
 }
 
 func claims(from []*pb.LockInfo_Claim) []Claim {

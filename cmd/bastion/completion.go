@@ -68,11 +68,15 @@ func pathsLike(ctx context.Context, c *bastion.Client, typed string) (found comp
 	dir, prefix := path.Split(typed)
 	dir = path.Join("/", dir)
 	for e, err := range web.Children(ctx, c, dir) {
-		if err != nil || len(found.paths) == maxCompletions {
-			return found, err
+		if err != nil {
+			return completions{}, err
 		}
 		if !strings.HasPrefix(e.Name, prefix) {
 			continue
+		}
+		if len(found.paths) == maxCompletions { // or the shell would fill in a prefix that only the first ones share
+			found.paths = append(found.paths, typed)
+			return found, nil
 		}
 		found.paths = append(found.paths, path.Join(dir, e.Name))
 		if e.Dir { // no path may end with a slash, so it is for the user to type one, or a space

@@ -103,6 +103,9 @@ func slowWritesText(h *pb.SlowWrites) string {
 	var current, recent []string
 	for _, now := range h.Current {
 		lead := fmt.Sprintf("%s\t%s\t%d\t%d", printable(now.Name), formatSeconds(now.WaitedSeconds), now.Changes, now.Silent)
+		if now.MoreSilent {
+			lead += " or more"
+		}
 		for _, c := range now.Cachers {
 			current, lead = append(current, lead+"\t"+sessionColumns(c.Session)+"\t"+formatSeconds(c.LapsesInSeconds)), "\t\t\t"
 		}
@@ -118,8 +121,15 @@ func slowWritesText(h *pb.SlowWrites) string {
 		}
 	}
 	return fmt.Sprintf("changes waiting: %d for cachers, %d for the log\n", h.ChangesWaitingForCachers, h.ChangesWaitingForLog) +
-		section("HELD UP NOW\tFOR\tCHANGES\tSILENT\t"+sessionHeading+"\tAT MOST ANOTHER", current, 0) +
-		section("HELD UP LATELY\tFOR\tCHANGES\tUNTIL\t"+sessionHeading+"\tWHICH", recent, 0)
+		section("HELD UP NOW\tFOR\tCHANGES\tSILENT\t"+sessionHeading+"\tAT MOST ANOTHER", current, 0) + lineIf(h.MoreCurrent, "and more, held up for less long") +
+		section("HELD UP LATELY\tFOR\tCHANGES\tUNTIL\t"+sessionHeading+"\tWHICH", recent, 0) + lineIf(h.MoreRecent, "and more before those")
+}
+
+func lineIf(isSo bool, line string) string {
+	if !isSo {
+		return ""
+	}
+	return line + "\n"
 }
 
 func busiestText(b *pb.Busiest) string {

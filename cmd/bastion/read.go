@@ -95,7 +95,7 @@ func (g *globals) stat() *cobra.Command {
 					return statResult{}, err
 				}
 				lock, err := c.LockInfo(ctx, args[0])
-				return statResult{metadataOf(args[0], stat), lock.Generation, len(lock.Holders), len(lock.Waiters)}, err
+				return statResult{metadataOf(args[0], stat), lock.Generation, lock.HolderCount, lock.WaiterCount}, err
 			})
 			if err != nil {
 				return err

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import _threads, _tls
-from ._core import codec, messages
+from ._core import checksums, codec, messages
 from ._core.address import join_address, split_address
 from ._core.addresses import ONLY_SERVER, Server
 from ._core.protocol import MAX_FRAME, NEVER
@@ -47,7 +47,7 @@ class Connection:
         except (ConnectionError, ssl.SSLEOFError):
             pass  # the server may have said why before it hung up
         size = _size((yield from self._read_exactly(4, timeout)))
-        self.welcome = codec.decode(messages.Welcome, (yield from self._read_exactly(size, timeout)))
+        self.welcome = codec.decode(messages.Welcome, checksums.verify_frame((yield from self._read_exactly(size, timeout))))
 
     def _read_exactly(self, size: int, timeout: float) -> Steps[bytes]:
         data = b""
@@ -93,7 +93,7 @@ class Connection:
             size += len(data)
         frames = []
         while len(self._received) >= 4 and len(self._received) >= (end := 4 + _size(self._received)):
-            frames.append(codec.decode(messages.ServerFrame, bytes(self._received[4:end])))
+            frames.append(codec.decode(messages.ServerFrame, checksums.verify_frame(bytes(self._received[4:end]))))
             del self._received[:end]
         return frames or ([messages.ServerFrame(receiving=True)] if size else [])
 
@@ -170,7 +170,7 @@ def call_dialer(dialer: Dialer, target: tuple[str, int], timeout: float, wake: C
 
 
 def _framed(message: messages.Hello | messages.ClientFrame) -> bytes:
-    data = codec.encode(message)
+    data = checksums.add_to_frame(codec.encode(message))
     return len(data).to_bytes(4, "big") + data
 
 

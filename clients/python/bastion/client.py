@@ -303,7 +303,7 @@ class Client:
         holders, waiters = (
             tuple(Claimant(c.session, c.shared, c.number, c.delayed) for c in claims) for claims in (info.holders, info.waiters)
         )
-        return LockInfo(info.generation, holders, waiters)
+        return LockInfo(info.generation, holders, waiters, info.holder_count or len(holders), info.waiter_count or len(waiters))
 
     def _query(self, path: str, request: messages.Request, timeout: float | None) -> messages.Reply:
         check_path(path)

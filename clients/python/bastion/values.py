@@ -115,12 +115,15 @@ class Claimant(NamedTuple):
 
 
 class LockInfo(NamedTuple):
-    """A lock at one moment. Holders and waiters are in order of arrival, and cut off at 10,000 each."""
+    """A lock at one moment. Holders and waiters are in order of arrival, and list only the first 10,000 each."""
 
     generation: int
     """It rises each time that the lock goes from free to held."""
     holders: tuple[Claimant, ...]
     waiters: tuple[Claimant, ...]
+    holder_count: int
+    """How many hold it, whether they are listed or not."""
+    waiter_count: int
 
 
 class Lease(NamedTuple):

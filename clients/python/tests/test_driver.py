@@ -524,7 +524,8 @@ class ConnectionTest(unittest.TestCase):
             connection.send(m.ClientFrame(keep_alive=1), urgent=True)
             self.assertTrue(connection.write())
             with listener.accept()[0] as server:
-                self.assertEqual(read_exactly(server, 6), _framed(m.ClientFrame(keep_alive=1)))
+                urgent = _framed(m.ClientFrame(keep_alive=1))
+                self.assertEqual(read_exactly(server, len(urgent)), urgent)
                 for _ in range(63):
                     connection.send(large, urgent=False)
                 self.assertRaisesRegex(ConnectionError, "behind", connection.write)

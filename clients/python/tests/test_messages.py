@@ -88,7 +88,9 @@ class MessagesTest(unittest.TestCase):
             "itertools",
             "random",
             "re",
+            "struct",
             "typing",
+            "zlib",
         }
         for file in Path(codec.__file__).parent.glob("*.py"):
             for node in ast.walk(ast.parse(file.read_text())):

@@ -21,8 +21,9 @@ import (
 // A change is a command on its way from acceptance, through invalidation and
 // the log, to its reply.
 type change struct {
-	command *pb.Command
-	caller  caller
+	command  *pb.Command
+	caller   caller
+	checksum uint32 // of its request, if the client gave one
 
 	accepted, enqueued clock.Instant
 
@@ -45,7 +46,8 @@ type change struct {
 }
 
 // change takes a client's change, unless it is one that we have seen (P8).
-func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
+func (m *Master) change(from caller, sess *state.Session, r *pb.Request) {
+	c := &pb.Command{Session: sess.Token, Request: r.Id, Change: r.Change}
 	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
 		from.reply(reply)
 		return
@@ -59,7 +61,7 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 		from.fail(errOverloaded) // when it asks again it will have expired
 		return
 	}
-	ch := &change{command: c, caller: from, accepted: m.now}
+	ch := &change{command: c, caller: from, checksum: r.Checksum, accepted: m.now}
 	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), commandWeight(c)) {
 		from.fail(errOverloaded)
 		return
@@ -139,7 +141,7 @@ func (m *Master) ProposeAt() clock.Instant { return m.batcher.proposeAt() }
 func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
 	m.now = now
 	m.batcher.add(m.scheduler.release(now))
-	m.batcher.propose(now, appendToLog)
+	m.batcher.propose(now, func(data []byte) bool { return m.isNextEntrySound() && appendToLog(data) })
 }
 
 // Committed returns the oldest batch that this master has proposed and not yet

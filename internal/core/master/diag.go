@@ -31,6 +31,7 @@ type diagnostics struct {
 	stats     statsRecorder
 	busiest   busiest
 	slow      []pastSlowWrite // oldest first
+	slowCount int             // with those that have been dropped from it
 	questions int             // in this turn
 }
 

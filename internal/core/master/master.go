@@ -171,6 +171,8 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 func (m *Master) call(l *link, call *pb.Call) {
 	from, r := caller{l, call.Client, call.Request.GetId()}, call.Request
 	switch err := r.Validate(); {
+	case r.IsAltered(): // mutant:S4-call
+		from.fail(pb.ErrAltered)
 	case err != nil:
 		from.fail(err)
 	case r.Question != nil:
@@ -208,7 +210,7 @@ func (m *Master) sessionCall(from caller, call *pb.Call) {
 	case len(r.Forgets) > 0:
 		m.reader.removeInterests(m.now, removal{caller: from, session: token, forgets: r.Forgets})
 	case r.Change != nil:
-		m.change(from, sess, &pb.Command{Session: token, Request: r.Id, Change: r.Change})
+		m.change(from, sess, r)
 	case r.Await != nil:
 		m.waiters.await(from, requestID{token, r.Await.Claim})
 	case r.Check != nil:

@@ -219,6 +219,7 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 		a = readFrom(r.Read)
 		rd.admission.cpu.charge(now, sess.Principal(), listedCost*len(a.Entries))
 		a.Cacheable = key.cacheable
+		a.Checksum = a.ComputeChecksum(r.Name) // mutant:S4-answer
 		if len(a.Entries) > 0 {
 			rd.listings[key] = a
 		}

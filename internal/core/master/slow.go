@@ -39,19 +39,22 @@ func (d *diagnostics) noteSlow(now clock.Instant, s slowInvalidation) {
 		Name: s.name, WaitedSeconds: seconds(s.took), Changes: uint32(s.changes), Lapsed: s.timedOut,
 		Cachers: []*pb.SlowWrite_Cacher{{Session: d.summary(now, s.last)}},
 	}
+	d.slowCount++
 	d.slow = append(d.slow[max(len(d.slow)-maxSlowWrites+1, 0):], pastSlowWrite{h, now})
 }
 
 // slowWrites lists those of the active invalidations that are open, and the recent ones that were slow.
 func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.SlowWrites {
-	found := &pb.SlowWrites{}
+	found := &pb.SlowWrites{MoreRecent: d.slowCount > len(d.slow)}
 	for _, inv := range active {
+		if !inv.open() {
+			continue
+		}
 		if len(found.Current) == maxSlowWrites {
+			found.MoreCurrent = true
 			break
 		}
-		if inv.open() {
-			found.Current = append(found.Current, d.slowWrite(now, inv))
-		}
+		found.Current = append(found.Current, d.slowWrite(now, inv))
 	}
 	for _, h := range slices.Backward(d.slow) {
 		found.Recent = append(found.Recent, &pb.SlowWrite{
@@ -64,6 +67,7 @@ func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.
 
 func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWrite {
 	h := &pb.SlowWrite{Name: inv.message.Name, WaitedSeconds: seconds(now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
+	h.MoreSilent = len(inv.cachers) > maxCounted
 	// From the end, where there is always one that has not answered.
 	for _, c := range slices.Backward(inv.cachers[max(len(inv.cachers)-maxCounted, 0):]) {
 		if now >= c.until {

@@ -79,6 +79,32 @@ func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
 	s.add(r.Name, c)
 }
 
+// A cacheCheck holds the cached answers that one batch of the master's calls for to their checksums, each only once (S4).
+type cacheCheck struct {
+	cache *contentCache
+	sound map[*pb.Answer]bool
+}
+
+// passes reports whether a call may be answered at a version. If what it would be given is altered, the cache drops that.
+func (c *cacheCheck) passes(k *call, version uint64) bool {
+	const small = 4 << 10 // is checked in less time than it takes to remember that
+	if k.cached == nil || version == 0 || version == k.Read.Known || c.sound[k.cached] {
+		return true
+	}
+	if k.cached.IsAltered(k.Read.Name) { // mutant:S4-cache
+		delete(c.cache.young, k.Read.Name)
+		delete(c.cache.old, k.Read.Name)
+		return false
+	}
+	if len(k.cached.Contents) > small || len(k.cached.Entries) > 0 {
+		if c.sound == nil {
+			c.sound = map[*pb.Answer]bool{}
+		}
+		c.sound[k.cached] = true
+	}
+	return true
+}
+
 // shorten returns a reply in which a listing is given as edits of the version that the
 // client knows, if the read accepts that and they are at hand. Otherwise it returns the reply as it is.
 func (s *contentCache) shorten(r *pb.Read, reply *pb.Reply) *pb.Reply {
@@ -94,7 +120,7 @@ func (s *contentCache) shorten(r *pb.Read, reply *pb.Reply) *pb.Reply {
 	if edits == nil {
 		return reply
 	}
-	return &pb.Reply{Answer: &pb.Answer{Version: a.Version, Cacheable: a.Cacheable, More: a.More, Edits: edits}}
+	return &pb.Reply{Answer: &pb.Answer{Version: a.Version, Cacheable: a.Cacheable, More: a.More, Edits: edits, Checksum: a.Checksum}}
 }
 
 // answerAt returns the answer to a read, given the version that the master says is current. It returns nil if
@@ -107,6 +133,7 @@ func (k *call) answerAt(version uint64, cacheable bool) *pb.Answer {
 		a.Unchanged = true
 	case cached.GetVersion():
 		a.Stat, a.Contents, a.Entries, a.More, a.NotDir = cached.Stat, cached.Contents, cached.Entries, cached.More, cached.NotDir
+		a.Checksum = cached.Checksum
 	default:
 		return nil
 	}

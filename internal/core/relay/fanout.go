@@ -87,13 +87,16 @@ func (r *Relay) deliverReplies(replies *pb.Replies) {
 
 // deliverVersions makes whole answers of the master's word on what is current.
 func (r *Relay) deliverVersions(v *pb.Versions) {
+	check := cacheCheck{cache: &r.contents}
 	for i := range min(len(v.GetClients()), len(v.GetIds()), len(v.GetVersions()), len(v.GetCacheable())) {
 		c, id := r.clients.byID[ClientID(v.Clients[i])], v.Ids[i]
 		k := c.findCall(id)
 		if k == nil || k.Read == nil {
 			continue
 		}
-		if a := k.answerAt(v.Versions[i], v.Cacheable[i]); a != nil {
+		if !check.passes(k, v.Versions[i]) {
+			r.finishCall(c, id, &pb.Reply{Error: pb.ErrAltered})
+		} else if a := k.answerAt(v.Versions[i], v.Cacheable[i]); a != nil {
 			r.finishCall(c, id, &pb.Reply{Answer: a})
 		}
 	}

@@ -42,6 +42,7 @@ type Call struct {
 	timeout    time.Duration          // what was left until then when it was dispatched
 	mayBlock   bool                   // it may rightly go unanswered for long
 	generation uint64                 // for a read: its entry's, from before it was sent (C4)
+	known      *Answer                // for a read: the answer that it says it has, if any
 
 	phase      phase
 	place      *list.Element // while queued
@@ -158,6 +159,7 @@ func (t *callTable) dispatch(c *Call) {
 	if c.request.Change != nil {
 		c.request.Change.Lane = c.lane
 	}
+	c.request.Checksum = c.request.ComputeChecksum() // mutant:S4-dispatch
 	if c.window != nil {
 		c.window.bytes += c.size
 	}
@@ -184,7 +186,7 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 			f = &pb.ClientFrame{}
 		}
 		if c.deadline != 0 && c.sends > 0 && !c.mayHaveArrived() { // the proxy sheds it by the time that is left now
-			c.request = &pb.Request{Id: c.request.Id, Change: c.request.Change, Timeout: max(int64(c.deadline.Sub(t.lease.now)), 1)}
+			c.request = &pb.Request{Id: c.request.Id, Change: c.request.Change, Checksum: c.request.Checksum, Timeout: max(int64(c.deadline.Sub(t.lease.now)), 1)}
 		}
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
@@ -215,6 +217,7 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 		c.turnedAway++
 	}
 	c.unanswered = false
+	r = c.verified(r)
 	switch code := r.Error.GetCode(); {
 	case code == pb.Code_EXPIRED:
 		return true

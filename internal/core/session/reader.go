@@ -78,7 +78,7 @@ func (r *reader) newRead(e *entry, read *pb.Read, known *Answer, w *window, done
 		read.Known, read.AcceptsEdits = known.Version, len(known.Entries) > 0
 	}
 	e.pendingReads++
-	c := &Call{request: &pb.Request{Read: read}, window: w, mayBlock: read.Wait, generation: r.cache.generation(e)}
+	c := &Call{request: &pb.Request{Read: read}, window: w, mayBlock: read.Wait, generation: r.cache.generation(e), known: known}
 	c.done = func(reply *pb.Reply, err error) {
 		e.pendingReads--
 		a, err := newAnswer(read, known, reply, err)

@@ -43,7 +43,7 @@ func (ac *AccessControl) allows(sess *Session, aclName string) bool {
 func (ac *AccessControl) listWith(aclName string, sess *Session) *aclList {
 	l := ac.lists[aclName]
 	isMember := l.has(sess.Principal())
-	ac.verifyList(aclName, l, sess.Principal(), isMember)
+	ac.verifyList(aclName, l, sess.Principal(), isMember) // mutant:S5-list
 	if !isMember {
 		sess.verify(ac.tree.corruption) // a cacher is found by its slot, and would be told of no change
 		return nil

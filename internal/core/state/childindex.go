@@ -1,7 +1,7 @@
 package state
 
 // Each child in the index has a seal of its own, and that of the child before it. So any run of children shows that
-// none of them is altered and none is missing between them (S3). That proves one page of a listing, or that
+// none of them is altered and none is missing between them (S5). That proves one page of a listing, or that
 // a path is absent, by looking only at the two neighbours beside. A sum in the directory could prove only a whole listing.
 
 import (
@@ -133,7 +133,7 @@ func (x *childIndex) ascend(from child, visit func(child) (more bool)) {
 		more = isSound && visit(c)
 		return more
 	})
-	if !isSound || more && previous != x.last {
+	if !isSound || more && previous != x.last { // mutant:S5-listing
 		x.corruption.report("the listing is broken at or after %q", from.path)
 	}
 }

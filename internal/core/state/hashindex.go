@@ -29,7 +29,7 @@ type hashIndex struct {
 // A shard has each hash in the first free bucket from its home onward.
 type shard struct {
 	buckets []bucket // a power of two, and never full
-	parity  []uint32 // of the hashes in each group of buckets, to show that one which is not found was never there (S3)
+	parity  []uint32 // of the hashes in each group of buckets, to show that one which is not found was never there (S5)
 	used    int
 }
 
@@ -71,7 +71,7 @@ func (x *hashIndex) find(hash uint32, wanted func(slot int32) bool) (slot int32,
 			return c.slot, true
 		}
 	}
-	if !s.isSound(s.home(hash), i) || x.probe() != x.probes {
+	if !s.isSound(s.home(hash), i) || x.probe() != x.probes { // mutant:S5-index
 		x.reportAltered()
 	}
 	return 0, false

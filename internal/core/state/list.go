@@ -33,7 +33,7 @@ type aclList struct {
 	everyone bool
 	members  map[string]struct{}
 
-	// A second opinion, for a list that is in force (S3). It is smaller than a roster, since a list never changes.
+	// A second opinion, for a list that is in force (S5). It is smaller than a roster, since a list never changes.
 	seed   maphash.Seed
 	hashes []uint64 // of the members, and of pb.Everyone if it has that; in order
 }

@@ -353,7 +353,7 @@ func (lt *LockTable) holder(seq *pb.Sequencer) *Claim {
 	if c != nil {
 		lt.verifyClaim(c)
 	}
-	if (c != nil) != lt.claims.grants.has(seq.Number) {
+	if (c != nil) != lt.claims.grants.has(seq.Number) { // mutant:S5-grant-absent
 		lt.meta.corruption.report("grant %d is missing, or has come back", seq.Number)
 	}
 	if c == nil || c.path != seq.Path || c.tag != seq.Tag || c.shared != seq.Shared {

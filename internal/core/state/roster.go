@@ -2,7 +2,7 @@ package state
 
 import "hash/maphash"
 
-// A roster has the hashes of another structure's keys, as a second opinion when that says that a key is absent (S3).
+// A roster has the hashes of another structure's keys, as a second opinion when that says that a key is absent (S5).
 // It shares no memory with them. The hash is seeded, so that no client can choose an absent key that seems present.
 type roster[K comparable] struct {
 	seed   maphash.Seed

@@ -1,6 +1,6 @@
 package state
 
-// Neither this process's memory nor its store is trusted to keep the state right (S3).
+// Neither this process's memory nor its store is trusted to keep the state right (S5).
 //
 // Each logical record has a checksum over its key and value: the cell's, and each node, session, lane,
 // interest, lock, claim and quota. Each part keeps the sum of its records' checksums as they come and
@@ -46,6 +46,9 @@ func (s *State) Damage() error {
 	return s.corruption.first
 }
 
+// ReportDamage is for a master that finds other memory of its process altered. It sets Damage.
+func (s *State) ReportDamage(what string) { s.corruption.report("%s", what) }
+
 // corruption remembers the first check that failed.
 type corruption struct{ first error }
 
@@ -60,9 +63,9 @@ func (s *State) verifyLoaded() {
 	hasSum := s.meta.version >= SumVersion || s.meta.savedSum != 0
 	isEmpty := len(s.tree.nodes) == 1 && s.Sessions.Len() == 0
 	switch {
-	case hasSum && s.Sum() != s.meta.savedSum:
+	case hasSum && s.Sum() != s.meta.savedSum: // mutant:S5-load
 		s.corruption.report("a record is missing, altered or out of date: their sum is %016x, and was saved as %016x", s.Sum(), s.meta.savedSum)
-	case !isEmpty && s.meta.revision == rootRevision:
+	case !isEmpty && s.meta.revision == rootRevision: // mutant:S5-load-cell
 		s.corruption.report("the cell's own record is missing")
 	}
 }

@@ -30,7 +30,7 @@ type interest struct {
 	number uint64 // the client's; a removal must name it or a higher one (C1)
 	topic  int32
 	// maskedPlace is its place, masked by a checksum of the rest. An interest has no room for a seal,
-	// but if it is altered its place is almost sure to lie beyond the end of the topic's list (S3).
+	// but if it is altered its place is almost sure to lie beyond the end of the topic's list (S5).
 	maskedPlace uint32
 }
 

@@ -1,6 +1,6 @@
 package state
 
-// The checks that hold a record in memory to its checksum or seal, and an absence to a second structure (S3). See sum.go.
+// The checks that hold a record in memory to its checksum or seal, and an absence to a second structure (S5). See sum.go.
 
 import (
 	"github.com/cespare/xxhash/v2"
@@ -9,7 +9,7 @@ import (
 )
 
 func (m *cellMeta) verify() {
-	if m.computeSum() != m.sum {
+	if m.computeSum() != m.sum { // mutant:S5-cell
 		m.corruption.report("the cell's own record is altered")
 	}
 }
@@ -17,13 +17,13 @@ func (m *cellMeta) verify() {
 // verify takes the node that was found at a path, or nil; a client may have made the path up. It returns that node's checksum.
 func (t *tree) verify(path string, n *node) uint64 {
 	if n == nil {
-		if path == name.Root || name.Check(path) == nil && t.index.has(path) {
+		if path == name.Root || name.Check(path) == nil && t.index.has(path) { // mutant:S5-absent
 			t.corruption.report("%q is missing", path)
 		}
 		return 0
 	}
 	sum := n.computeSum(path)
-	if sealOf(sum) != n.seal {
+	if sealOf(sum) != n.seal { // mutant:S5-node
 		t.corruption.report("%q is altered", path)
 	}
 	return sum
@@ -31,7 +31,7 @@ func (t *tree) verify(path string, n *node) uint64 {
 
 // verifyContents checks those of a node's that are in memory.
 func (t *tree) verifyContents(path string, n *node) {
-	if n.contents != "" && xxhash.Sum64String(n.contents) != n.checksum {
+	if n.contents != "" && xxhash.Sum64String(n.contents) != n.checksum { // mutant:S5-contents
 		t.corruption.report("the contents of %q are altered", path)
 	}
 }
@@ -40,7 +40,7 @@ func (t *tree) verifyContents(path string, n *node) {
 // replaced, unless it has failed: the master may log a failure as a refusal, which no other replica works out again.
 func (d *draft) verify(hasFailed bool) {
 	for _, e := range d.edits.all {
-		if hasFailed || e.next == e.old {
+		if hasFailed || e.next == e.old { // mutant:S5-draft
 			d.state.tree.verify(e.path, e.old)
 		}
 	}
@@ -61,13 +61,13 @@ func (ac *AccessControl) verifyList(aclName string, l *aclList, principal string
 }
 
 func (at *AccountTable) verifyQuota(principal string) {
-	if quotaSum(at.quotas[principal]) != at.quotaSums[principal] {
+	if quotaSum(at.quotas[principal]) != at.quotaSums[principal] { // mutant:S5-quota
 		at.corruption.report("the quota of %q is missing or altered", principal)
 	}
 }
 
 func (sess *Session) verify(found *corruption) {
-	if sess.computeSum() != sess.sum {
+	if sess.computeSum() != sess.sum { // mutant:S5-session
 		found.report("session %d is altered", sess.ID)
 	}
 }
@@ -75,7 +75,7 @@ func (sess *Session) verify(found *corruption) {
 // verifyLanes checks those that the session has, of so many from the first on.
 func (st *SessionTable) verifyLanes(sess *Session, first, count int) {
 	for i := first; i < min(first+count, len(sess.lanes)); i++ {
-		if l := sess.lanes[i]; laneSum(sess.Token, i, l.Reply) != l.sum {
+		if l := sess.lanes[i]; laneSum(sess.Token, i, l.Reply) != l.sum { // mutant:S5-lane
 			st.meta.corruption.report("lane %d of session %d is altered", i, sess.ID)
 		}
 	}
@@ -97,7 +97,7 @@ func (it *InterestTable) verifiedSlots(topic int32) []int32 {
 	for _, slot := range t.sessions {
 		sum += slotSum(int(slot))
 	}
-	if sum != t.slotsSum {
+	if sum != t.slotsSum { // mutant:S5-cachers
 		it.meta.corruption.report("the cachers of %q are altered", t.name)
 		return nil
 	}
@@ -108,7 +108,7 @@ func slotSum(slot int) uint64 { return uint64(derivedChecksum.number(uint64(slot
 
 // verifyLock takes the lock that was found at a path, or nil. It checks all that decides whether that is busy.
 func (lt *LockTable) verifyLock(path string, l *lock) {
-	if lt.byPath[path] == nil && lt.active.has(path) {
+	if lt.byPath[path] == nil && lt.active.has(path) { // mutant:S5-lock-absent
 		lt.meta.corruption.report("the lock of %q is missing", path)
 	}
 	if l == nil {
@@ -127,7 +127,7 @@ func (lt *LockTable) verifyLock(path string, l *lock) {
 }
 
 func (lt *LockTable) verifyClaim(c *Claim) {
-	if c.computeSum() != c.sum {
+	if c.computeSum() != c.sum { // mutant:S5-claim
 		lt.meta.corruption.report("a claim on %q is altered", c.path)
 	}
 }

@@ -115,7 +115,7 @@ func (n *node) list(ctx context.Context, client *bastion.Client, dir, after stri
 	for i, e := range n.Entries {
 		asking.Go(func() {
 			lock, _ := client.LockInfo(ctx, path.Join(dir, e.Name)) // it has gone, or is not the viewer's to see
-			n.Entries[i].Holders, n.Entries[i].Waiters = len(lock.Holders), len(lock.Waiters)
+			n.Entries[i].Holders, n.Entries[i].Waiters = lock.HolderCount, lock.WaiterCount
 		})
 	}
 	asking.Wait()

@@ -91,6 +91,7 @@ func (s service) request(ctx context.Context, session uint64, r *pb.Request) (*p
 	if err := r.Validate(); err != nil {
 		return nil, err
 	}
+	r.Checksum = r.ComputeChecksum()
 	var reply *pb.Reply
 	err := s.run(ctx, exchange{
 		session: session,

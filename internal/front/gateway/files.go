@@ -80,6 +80,11 @@ func (s service) read(ctx context.Context, path string, r *pb.Read) (*pb.Answer,
 }
 
 func (s service) Write(ctx context.Context, r *api.WriteRequest) (*api.Committed, error) {
+	if r.Checksum != nil {
+		if err := verifyContents(r.Path, r.Contents, *r.Checksum); err != nil {
+			return nil, err
+		}
+	}
 	return s.commit(ctx, r.Ticket, r.IfHeld, &pb.Op{
 		Kind: pb.Op_WRITE, Path: r.Path, Contents: r.Contents,
 		Parents: true, Ephemeral: r.Ephemeral, IfGeneration: r.IfGeneration,
@@ -91,6 +96,9 @@ func (s service) Delete(ctx context.Context, r *api.DeleteRequest) (*api.Committ
 }
 
 func (s service) Commit(ctx context.Context, r *api.CommitRequest) (*api.Committed, error) {
+	if err := verifyOps(r.Ops, r.Checksums); err != nil {
+		return nil, err
+	}
 	return s.commit(ctx, r.Ticket, r.IfHeld, r.Ops...)
 }
 

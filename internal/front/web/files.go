@@ -101,6 +101,7 @@ func (f *files) get(ctx context.Context, c *bastion.Client, w http.ResponseWrite
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
+	setDigest(w.Header(), found.body)
 	w.Header().Set("Content-Type", found.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(found.body)))
 	writeInPieces(w, found.body)

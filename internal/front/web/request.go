@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,7 @@ func readRequest(r *http.Request) (req request, err error) {
 		return req, fmt.Errorf("%w: a file holds at most %d bytes", bastion.ErrTooLarge, bastion.MaxFileSize)
 	}
 	if !reads {
-		if err := checkLength(r, len(req.body)); err != nil {
+		if err := cmp.Or(checkLength(r, len(req.body)), checkDigests(r, req.body)); err != nil {
 			return req, err
 		}
 	}

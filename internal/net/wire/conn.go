@@ -224,9 +224,11 @@ func (c *Conn) dequeue(frames []frame, queue *[]frame, room int, a *allowance) (
 }
 
 func appendFrame(buf []byte, f frame) []byte {
-	buf = binary.BigEndian.AppendUint32(buf, uint32(f.size))
-	buf = slices.Grow(buf, f.size)[:len(buf)+f.size]
+	size := checksumLen + f.size
+	buf = binary.BigEndian.AppendUint32(buf, uint32(size))
+	buf = slices.Grow(buf, size)[:len(buf)+size]
 	pb.EncodeInto(buf[len(buf)-f.size:], f.message)
+	putChecksum(buf[len(buf)-size:])
 	return buf
 }
 
@@ -307,7 +309,11 @@ func readBody(r io.Reader, m Decoder, buf []byte) error {
 	if _, err := io.ReadFull(r, buf); err != nil {
 		return err
 	}
-	if err := m.UnmarshalVT(buf); err != nil {
+	message, err := verifyChecksum(buf)
+	if err != nil {
+		return err
+	}
+	if err := m.UnmarshalVT(message); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil

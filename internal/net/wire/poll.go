@@ -95,7 +95,11 @@ func (s *splitter) feed(data []byte) error {
 		if len(data) < headerLen+size {
 			break
 		}
-		if err := s.take(data[headerLen : headerLen+size]); err != nil {
+		message, err := verifyChecksum(data[headerLen : headerLen+size])
+		if err != nil {
+			return err
+		}
+		if err := s.take(message); err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 		data, resumed = data[headerLen+size:], false

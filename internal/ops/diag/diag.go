@@ -228,7 +228,7 @@ func (c *Client) Lock(ctx context.Context, path string, asClient func() (bastion
 		return found.GetLock(), err
 	}
 	info, err := asClient()
-	lock := &pb.LockClaims{Holders: uint32(len(info.Holders)), Waiters: uint32(len(info.Waiters))}
+	lock := &pb.LockClaims{Holders: uint32(info.HolderCount), Waiters: uint32(info.WaiterCount)}
 	for _, c := range slices.Concat(info.Holders, info.Waiters) {
 		claim := &pb.LockInfo_Claim{Session: c.Session, Shared: c.Mode == bastion.ModeShared, Number: c.Number, Delayed: c.Delayed}
 		lock.Claims = append(lock.Claims, claim.OfLock(path))

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from .. import errors
 from . import messages
@@ -41,19 +41,7 @@ def interpret(read: messages.Read, known: Answer | None, result: Result) -> Answ
         return Answer(message, read.stat_only and message.version != 0)
     if message and known and message.unchanged:
         return known
-    if message and known and (entries := _edit(known.message.entries, message.edits)) is not None:
-        return Answer(replace(message, entries=entries, edits=[]), False)
     return errors.Invalid(f"{read.name}: the cell's reply makes no sense")
-
-
-def _edit(known: list[messages.DirEntry], edits: list[messages.ListingEdit]) -> list[messages.DirEntry] | None:
-    """Return a copy of a listing with the edits applied, or None if they do not fit it."""
-    entries = known.copy()
-    for edit in edits:
-        if edit.at + edit.remove > len(entries):
-            return None
-        entries[edit.at : edit.at + edit.remove] = edit.insert
-    return entries
 
 
 @dataclass(eq=False, slots=True)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from .. import errors
-from . import codec, messages
+from . import checksums, codec, listing, messages
 from .lease import Leases, State, state_error
 from .protocol import MAX_FRAME_REQUESTS, MAX_LANES, MILLISECOND, NEVER, SECOND, Code, to_error
 
@@ -44,6 +44,7 @@ class Call:
     deadline: int = NEVER
     may_block: bool = False  # it may rightly go unanswered for long
     generation: int = 0  # for a read: its entry's, from before it was sent (C4)
+    known: messages.Answer | None = None  # for a read: the answer that it says it has
 
     phase: Phase = Phase.QUEUED
     size: int = 0
@@ -59,6 +60,21 @@ class Call:
     def may_have_arrived(self) -> bool:
         """Whether any sending of it may have reached a master, and so may yet take effect (P8)."""
         return self.sends > self.turned_away
+
+    def verified(self, reply: messages.Reply) -> messages.Reply:
+        """Return its reply, with a listing's edits made if they fit.
+
+        In place of an answer that fails its checksum return a refusal, so that the read is sent again (S4).
+        """
+        read, answer = self.request.read, reply.answer
+        if not read or not answer:
+            return reply
+        if answer.edits and self.known and (entries := listing.edit(self.known.entries, answer.edits)) is not None:
+            answer = replace(answer, entries=entries, edits=[])
+        if not answer.checksum or answer.checksum == checksums.of_answer(read.name, answer):
+            return messages.Reply(reply.id, answer=answer)
+        read.accepts_edits = False  # the fault may lie in the proxy's edits, or in our own listing
+        return messages.Reply(reply.id, messages.Error(Code.OVERLOADED, "the answer was altered on its way"))
 
 
 class Window:
@@ -151,6 +167,7 @@ class CallTable:
             request.timeout = call.timeout = self._time_left(call)
         if request.change:
             request.change.lane = call.lane
+        request.checksum = checksums.of_request(request)
         if call.window:
             call.window.bytes += call.size
         if not call.may_block:
@@ -214,11 +231,13 @@ class CallTable:
 
     def receive(self, reply: messages.Reply, *, no_room: bool) -> bool:
         """Take a reply. If it says that the session has expired, only report that."""
-        call, error = self._in_flight.get(reply.id), reply.error
+        call = self._in_flight.get(reply.id)
         if call is None:  # cancelled, or answered already
             if reply.id in self._abandoned:
                 self._free_lane(self._abandoned[reply.id])
             return False
+        reply = call.verified(reply)
+        error = reply.error
         if call.unanswered and error and (error.shed or no_room):
             call.turned_away += 1
         call.unanswered = False

@@ -11,8 +11,8 @@ from typing import Any, NamedTuple, TypeVar
 M = TypeVar("M")
 
 _VARINT, _FIXED64, _DELIMITED, _FIXED32 = 0, 1, 2, 5
-_ZEROS = {"uint": 0, "bool": False, "fixed64": 0, "string": "", "bytes": b""}
-_WIRE_TYPES = {"uint": _VARINT, "bool": _VARINT, "fixed64": _FIXED64}
+_ZEROS = {"uint": 0, "bool": False, "fixed32": 0, "fixed64": 0, "string": "", "bytes": b""}
+_WIRE_TYPES = {"uint": _VARINT, "bool": _VARINT, "fixed32": _FIXED32, "fixed64": _FIXED64}
 
 
 class Malformed(ValueError):
@@ -44,14 +44,14 @@ class Field(NamedTuple):
 
 @functools.cache
 def fields(message_type: Any) -> dict[int, Field]:
-    """Return a message's fields by number."""
+    """Return a message's fields by number, in order: a request's checksum depends on that."""
     by_number = {}
     for f in dataclasses.fields(message_type):
         number, kind = f.metadata["number"], f.metadata["kind"]
         wire_type = _WIRE_TYPES.get(kind, _DELIMITED)
         tag = _varint(number << 3 | wire_type)
         by_number[number] = Field(f.name, kind, f.default is dataclasses.MISSING, f.default is None, wire_type, tag)
-    return by_number
+    return dict(sorted(by_number.items()))
 
 
 def encode(message: Any) -> bytes:
@@ -69,8 +69,8 @@ def encode(message: Any) -> bytes:
 def _encode_value(f: Field, value: Any) -> bytes:
     if f.wire_type == _VARINT:
         return _varint(value)
-    if f.wire_type == _FIXED64:
-        return int.to_bytes(value, 8, "little")
+    if f.wire_type in (_FIXED32, _FIXED64):
+        return int.to_bytes(value, 8 if f.wire_type == _FIXED64 else 4, "little")
     data: bytes = value if f.kind == "bytes" else str.encode(value) if f.kind == "string" else encode(value)
     return _varint(len(data)) + data
 
@@ -122,7 +122,7 @@ def _convert(kind: Any, value: Any) -> Any:
         return bool(value)
     if kind == "string":
         return value.decode()
-    if kind == "fixed64":
+    if kind in ("fixed32", "fixed64"):
         return int.from_bytes(value, "little")
     return _decode(kind, value)
 

@@ -99,6 +99,7 @@ class Answer:
     more: bool = scalar(7, "bool")
     not_dir: bool = scalar(8, "bool")
     edits: list[ListingEdit] = repeated(9, ListingEdit)
+    checksum: int = scalar(10, "fixed32")
 
 
 @dataclass(slots=True)
@@ -193,6 +194,8 @@ class LockInfo:
     generation: int = scalar(1, "uint")
     holders: list[LockInfoClaim] = repeated(2, LockInfoClaim)
     waiters: list[LockInfoClaim] = repeated(3, LockInfoClaim)
+    holder_count: int = scalar(4, "uint")
+    waiter_count: int = scalar(5, "uint")
 
 
 @dataclass(slots=True)
@@ -207,6 +210,7 @@ class Request:
     timeout: int = scalar(11, "uint")
     revalidate: Revalidate | None = optional(12, Revalidate)
     forgets: list[Forget] = repeated(13, Forget)
+    checksum: int = scalar(14, "fixed32")
 
 
 @dataclass(slots=True)

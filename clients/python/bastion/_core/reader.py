@@ -151,7 +151,7 @@ class Reader:
                     self._cache.remember(entry, answer)
             done(answer)
 
-        call = Call(messages.Request(read=read), answered, window, may_block=read.wait)
+        call = Call(messages.Request(read=read), answered, window, may_block=read.wait, known=known.message if known else None)
         call.generation = self._cache.generation(entry)
         return call
 

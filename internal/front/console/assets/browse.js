@@ -11,7 +11,8 @@ export function breadcrumbs({path}) {
 }
 
 export function files({file, entries, more, lock}, {path}) {
-  const claims = card("Lock", lock.claims.length > 0 && `${count(lock.holders)} holding, ${count(lock.waiters)} waiting`,
+  const shown = shownOf(lock.claims, lock.holders + lock.waiters);
+  const claims = card("Lock", lock.claims.length > 0 && `${count(lock.holders)} holding, ${count(lock.waiters)} waiting${shown ? ` · ${shown} are shown` : ""}`,
     el("div.scroll", table([...claimHeadings, ...sessionHeadings], lock.claims.map(c => [...claimCells(c), ...sessionCells(c.session)]), "Nobody holds it.")));
   if (!file) return [lock.claims.length > 0 && claims, directory(path, entries ?? [], more)];
   const facts = [bytes(file.size), `generation ${file.generation}`, file.ephemeral && "ephemeral", file.cut && "only the start is shown"];

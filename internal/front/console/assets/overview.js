@@ -64,11 +64,13 @@ function proxies(list) {
 function slowWrites(holdups, current) {
   const row = (h, cacher, when, outcome) => [when, fileLink(h.name), lasting(h.waited_seconds), count(h.changes), ...sessionCells(cacher.session), outcome];
   const now = current.flatMap(h => h.cachers.slice(0, 1).map(c => row(h, c, pill("now", "warn"),
-    `${h.silent > 1 ? `silent, with ${plural(h.silent - 1, "other")}` : "silent"}; lapses in ${lasting(c.lapses_in_seconds)}`)));
+    `${h.silent > 1 || h.more_silent ? `silent, with ${h.more_silent ? "at least " : ""}${plural(h.silent - 1, "other")}` : "silent"}; lapses in ${lasting(c.lapses_in_seconds)}`)));
   const past = holdups.recent.map(h => row(h, h.cachers[0], quiet(`${lasting(Math.max(Math.round(h.ended_seconds_ago), 1))} ago`),
     quiet(h.lapsed ? "never answered" : "answered late")));
-  return card("Slow writes", `waiting now: ${count(holdups.changes_waiting_for_cachers)} for cachers, ${count(holdups.changes_waiting_for_log)} for the log`,
-    table(["When", "File", "#Waited", "#Changes", "Held up by", ...sessionHeadings.slice(1), ""], [...now, ...past].slice(0, Math.max(now.length, 5)),
+  const rows = [...now, ...past].slice(0, Math.max(now.length, 5));
+  const isCut = holdups.more_current || rows.length < now.length + past.length;
+  return card("Slow writes", `${isCut ? `only ${rows.length} are shown · ` : ""}waiting now: ${count(holdups.changes_waiting_for_cachers)} for cachers, ${count(holdups.changes_waiting_for_log)} for the log`,
+    table(["When", "File", "#Waited", "#Changes", "Held up by", ...sessionHeadings.slice(1), ""], rows,
       "No client has held up a write under this master."));
 }
 

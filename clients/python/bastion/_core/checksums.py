@@ -1,0 +1,45 @@
+"""The checksums of frames, requests and answers (S4). docs/protocol.md defines them."""
+
+import struct
+import zlib
+from dataclasses import replace
+
+from . import codec, messages
+
+_MARK = b"\xed\x90\xce\xd6\x0d"
+_PREFIX = len(_MARK) + 4
+
+
+def add_to_frame(message: bytes) -> bytes:
+    return _MARK + struct.pack("<I", zlib.crc32(message)) + message
+
+
+def verify_frame(body: bytes) -> bytes:
+    """Return the message in a frame's body, which need not have a checksum. Raise Malformed if it is altered."""
+    if len(body) < _PREFIX or (not body.startswith(_MARK) and sum(a != b for a, b in zip(body, _MARK, strict=False)) > 1):
+        return body
+    message = body[_PREFIX:]
+    if body[len(_MARK) : _PREFIX] != struct.pack("<I", zlib.crc32(message)):
+        raise codec.Malformed("a frame was altered on its way; look for a faulty network device or relay")
+    return message
+
+
+def _texts(*texts: str) -> bytes:
+    return "".join(text + "\0" for text in texts).encode()
+
+
+def of_request(request: messages.Request) -> int:
+    data = codec.encode(replace(request, open=None, read=None, timeout=0, checksum=0))
+    if read := request.read:
+        data += _texts(read.name, read.after) + struct.pack("<3Q?", read.known, read.interest, read.at_version, read.stat_only)
+    return zlib.crc32(data)
+
+
+def of_answer(name: str, answer: messages.Answer) -> int:
+    data = _texts(name) + struct.pack("<Q??", answer.version, answer.more, answer.not_dir)
+    if s := answer.stat:
+        acl = s.acl or messages.ACL()
+        data += struct.pack("<??5Q", s.dir, s.ephemeral, s.instance, s.generation, s.acl_generation, s.checksum, s.size)
+        data += _texts(acl.read, acl.write, acl.change)
+    data += "".join(f"{e.name}\0{e.dir:c}{e.ephemeral:c}" for e in answer.entries).encode()
+    return zlib.crc32(answer.contents, zlib.crc32(data))

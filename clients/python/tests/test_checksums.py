@@ -1,0 +1,36 @@
+"""An altered byte costs time, and never a wrong answer (S4). Every test with a real cell shows that Go makes the same checksums."""
+
+import contextlib
+import unittest
+
+from bastion._core import checksums, codec
+from bastion._core import messages as m
+
+from . import test_session
+
+
+class FrameTest(unittest.TestCase):
+    def test_no_altered_byte_of_a_frame_changes_its_message(self):
+        message = codec.encode(m.ServerFrame(replies=[m.Reply(id=1, grant=m.Sequencer("/primary", False, 7, 9))]))
+        sent = checksums.add_to_frame(message)
+        self.assertEqual((checksums.verify_frame(sent), checksums.verify_frame(message)), (message, message))
+        for at in range(len(sent)):
+            for value in range(256):
+                with contextlib.suppress(codec.Malformed):
+                    self.assertEqual(checksums.verify_frame(sent[:at] + bytes([value]) + sent[at + 1 :]), message)
+
+
+class CallTest(unittest.TestCase):
+    def test_altered_answer_is_asked_for_again(self):
+        cell = test_session.SessionTest()
+        cell.setUp()
+        cell.step(cell.session.query, m.Request(read=m.Read(name="/f")), cell.results.append)
+        checksum = checksums.of_answer("/f", m.Answer(version=7, contents=b"right"))
+        request = cell.sent()
+        self.assertEqual(request.checksum, checksums.of_request(request))
+        cell.answer(request, 7, contents=b"wrong", checksum=checksum)
+        self.assertEqual(cell.results, [])
+        cell.wait(0.02)
+        cell.step(cell.session.tick)
+        cell.answer(cell.sent(), 7, contents=b"right", checksum=checksum)
+        self.assertEqual([reply.answer.contents for reply in cell.results], [b"right"])

@@ -1,0 +1,53 @@
+package master_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+func TestChangeThatIsAlteredWhileItWaitsIsNotLogged(t *testing.T) {
+	r := newRig(t, version.Cell.Newest)
+	token := r.sessions("alice", 1)[0]
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: []byte("right")}
+	request := &pb.Request{Id: 1000, Change: txn(op)}
+	request.Checksum = request.ComputeChecksum()
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: []*pb.Call{{Session: token, Request: request}}})
+	op.Contents[0] ^= 1
+	r.master.Propose(r.now.Add(tick), func([]byte) bool {
+		t.Error("it was proposed")
+		return true
+	})
+	if err := r.state.Damage(); !errors.Is(err, state.ErrCorrupt) {
+		t.Errorf("the replica is not told of its bad memory: %v", err)
+	}
+}
+
+func TestAlteredRequestIsAskedForAgain(t *testing.T) {
+	r := newRig(t, version.Cell.Newest)
+	token := r.sessions("alice", 1)[0]
+	read, sequencer := &pb.Read{Name: "/f"}, &pb.Sequencer{Path: "/f", Number: 6}
+	guarded := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", IfGeneration: new(uint64(6))}
+	for request, alter := range map[*pb.Request]func(){
+		{Read: read}:           func() { read.Name = ".f" },
+		{Check: sequencer}:     func() { sequencer.Number++ },
+		{Change: txn(guarded)}: func() { guarded.IfGeneration = nil },
+	} {
+		request.Checksum = request.ComputeChecksum()
+		alter()
+		r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: []*pb.Call{{Session: token, Request: request}}})
+		var reply *pb.Reply
+		r.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+			for _, replies := range d.Replies {
+				reply = replies.Reply
+			}
+		})
+		if reply.GetError().GetCode() != pb.Code_OVERLOADED {
+			t.Errorf("the reply to %v is %v", request, reply)
+		}
+	}
+}
