@@ -19,6 +19,7 @@ def welcome(server):
     return m.Welcome(
         cell=server["name"],
         cell_id=server["id"],
+        replica="r",
         no_master=server.get("no_master", False),
         replicas=[m.Address(member) for member in server.get("members", [])],
         live_proxies=server.get("live", []),

@@ -4,7 +4,8 @@
 //
 //   - With an id, it takes the first server of that cell.
 //   - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
-//     a server if it has answered there, or if it has a master and lists it. Silence alone counts for nobody.
+//     a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
+//     that has been started to join it. Silence alone counts for nobody.
 //   - With a name, which a certificate gives too, no other cell is ever meant. A majority is then needed only
 //     if two cells of that name answer.
 //
@@ -37,9 +38,10 @@ type Config struct {
 type Census struct {
 	cfg      Config
 	given    []string
-	resolved map[string][]string // the servers of each name whose look-up has ended; none if it failed
-	answers  map[string]uint64   // the cell that last answered at each server, which stands while that is silent
-	tried    map[string]bool     // the servers that have had a round to answer in, since the last cell was found
+	resolved map[string][]string    // the servers of each name whose look-up has ended; none if it failed
+	answers  map[string]uint64      // the cell that last answered at each server, which stands while that is silent
+	tried    map[string]bool        // the servers that have had a round to answer in, since the last cell was found
+	unjoined map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
 	cells    map[uint64]*cell
 	rounds   int
 	askedIn  map[string]int // the last round that greeted each server
@@ -56,7 +58,7 @@ type cell struct {
 func NewCensus(cfg Config) *Census {
 	c := &Census{
 		cfg: cfg, resolved: map[string][]string{}, answers: map[string]uint64{},
-		tried: map[string]bool{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
+		tried: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
 	}
 	for _, addr := range cfg.Cell.Addrs {
 		if addr = address.Canonical(addr); !slices.Contains(c.given, addr) {
@@ -78,12 +80,16 @@ func (c *Census) Resolved(name string, servers []string) {
 	}
 }
 
-// Answered takes a server's answer, which may be a refusal. One from a server that has joined no cell says nothing.
+// Answered takes a server's answer, which may be a refusal.
 func (c *Census) Answered(server string, w *pb.Welcome) {
+	servers := c.serversAt(server)
 	if w.GetCellId() == 0 {
+		if w.GetReplica() != "" && len(servers) == 1 {
+			c.unjoined[servers[0]] = w
+		}
 		return
 	}
-	if servers := c.serversAt(server); len(servers) == 1 {
+	if len(servers) == 1 {
 		c.answers[servers[0]] = w.CellId
 	}
 	known := c.cells[w.CellId]

@@ -35,7 +35,7 @@ type server struct {
 func (w world) welcomeAt(addr string) *pb.Welcome {
 	for _, s := range w.Servers {
 		if slices.Contains(s.At, addr) {
-			welcome := &pb.Welcome{Cell: s.Name, CellId: s.ID, NoMaster: s.NoMaster, LiveProxies: s.Live, FormerProxies: s.Former, Ancestors: s.Ancestors}
+			welcome := &pb.Welcome{Replica: "r", Cell: s.Name, CellId: s.ID, NoMaster: s.NoMaster, LiveProxies: s.Live, FormerProxies: s.Former, Ancestors: s.Ancestors}
 			for _, member := range s.Members {
 				welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: member})
 			}
@@ -106,7 +106,7 @@ func TestNoSilenceOrOldListGivesAMinorityTheCaller(t *testing.T) {
 				}
 				switch fate := rng.IntN(4); {
 				case fate == 0:
-					s.ID = 0
+					s.ID, s.Members = 0, given
 				case fate > 1 && s.ID == 1:
 					s.At = nil
 				case fate > 1:

@@ -67,7 +67,7 @@ func (c *Census) accountsForAll(id uint64) bool {
 func (c *Census) ownedBy(id uint64, listsCount bool) map[string]bool {
 	var running, listed, contested []string
 	if listsCount {
-		running = c.serversAt(c.cells[id].liveProxies()...)
+		running = append(c.serversAt(c.cells[id].liveProxies()...), c.newcomersTo(id)...)
 		listed = c.listedBy(id)
 	}
 	for _, rival := range c.candidates() {
@@ -85,6 +85,19 @@ func (c *Census) ownedBy(id uint64, listsCount bool) map[string]bool {
 		}
 	}
 	return owned
+}
+
+// newcomersTo returns the replicas that have joined no cell, and were started with this one's name and every one of its members.
+func (c *Census) newcomersTo(id uint64) (servers []string) {
+	members := c.serversAt(c.cells[id].members()...)
+	for server, w := range c.unjoined {
+		awaited := c.serversAt((&cell{welcome: w}).members()...)
+		lacksOne := slices.ContainsFunc(members, func(member string) bool { return !slices.Contains(awaited, member) })
+		if w.Cell == c.cells[id].welcome.Cell && len(members) > 0 && !lacksOne { // mutant:identity-newcomersTo
+			servers = append(servers, server)
+		}
+	}
+	return servers
 }
 
 func (c *Census) listedBy(id uint64) []string {

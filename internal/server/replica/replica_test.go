@@ -252,7 +252,7 @@ func TestClientGoesOnFromAReplicaThatIsInNoCell(t *testing.T) {
 		t.Errorf("it followed the replica's addresses (and closed with %v)", c.Close())
 	}
 	for range 8 { // the addresses are tried in a random order
-		c, err := bastion.Dial(ctx, cfg.Cell+"@"+spare.Addr+","+cell.Replicas[0].Addr())
+		c, err := bastion.Dial(ctx, spare.Addr+","+cell.Replicas[0].Addr())
 		must(t, err)
 		_, err = c.Write(ctx, "/f", nil)
 		must(t, errors.Join(err, c.Close()))

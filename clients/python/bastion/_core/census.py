@@ -2,7 +2,8 @@
 
 - With an id, it takes the first server of that cell.
 - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
-  a server if it has answered there, or if it has a master and lists it. Silence alone counts for nobody.
+  a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
+  that has been started to join it. Silence alone counts for nobody.
 - With a name, which a certificate gives too, no other cell is ever meant. A majority is then needed only if two cells of that name answer.
 """
 
@@ -47,6 +48,7 @@ class Census:
         self._resolved: dict[str, list[str]] = {}  # the servers of each name; none if they will never be known
         self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
         self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
+        self._unjoined: dict[str, messages.Welcome] = {}  # by server, its latest answer as a replica that has joined no cell
         self._cells: dict[int, _Known] = {}
         self._rounds = 0
         self._asked_in: dict[str, int] = {}  # the last round that greeted each server
@@ -60,10 +62,13 @@ class Census:
             self._answers[behind[0]] = self._answers.pop(name)
 
     def answered(self, server: str, welcome: messages.Welcome) -> None:
-        """Take an answer, which may be a refusal. One from a server that has joined no cell says nothing."""
+        """Take an answer, which may be a refusal."""
+        servers = self._servers_at([server])
         if not welcome.cell_id:
+            if welcome.replica and len(servers) == 1:
+                self._unjoined[servers[0]] = welcome
             return
-        if len(servers := self._servers_at([server])) == 1:
+        if len(servers) == 1:
             self._answers[servers[0]] = welcome.cell_id
         if welcome.cell_id not in self._cells:
             self._tried.clear()  # the outage in which they were silent may have just ended
@@ -145,10 +150,16 @@ class Census:
         known, claimed = self._cells[cell_id], set()
         if known.has_master():  # or else its lists may be of any age
             claimed = self._tried.intersection(self._servers_at(known.listed())).union(self._servers_at(known.live_proxies()))
+            claimed.update(server for server, welcome in self._unjoined.items() if self._is_newcomer_to(known, welcome))
         for rival in self._candidates():
             if rival != cell_id and self._cells[rival].has_master():
                 claimed.difference_update(self._servers_at(self._cells[rival].listed()))
         return (claimed - self._answers.keys()).union(self._servers_of(cell_id))
+
+    def _is_newcomer_to(self, known: _Known, unjoined: messages.Welcome) -> bool:
+        """Report whether a replica was started with a cell's name and every one of its members."""
+        members, awaited = set(self._servers_at(known.members())), self._servers_at(_Known(unjoined).members())
+        return unjoined.cell == known.welcome.cell and bool(members) and members.issubset(awaited)
 
     def _share_of(self, owned: set[str]) -> tuple[int, int, int]:
         """Return how many of the given servers are owned, how many there are, and how many given addresses have an owned one.
