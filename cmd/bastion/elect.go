@@ -44,6 +44,9 @@ state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (
 			if dash := cmd.ArgsLenAtDash(); (dash != -1 || len(args) != 2) && (dash != 2 || len(args) == 2) {
 				return usageError(cmd, "give a PATH and an ADDRESS, and then perhaps -- and a command")
 			}
+			if args[1] == "" {
+				return usageError(cmd, "the ADDRESS is empty; give the one at which others are to reach the leader")
+			}
 			return name.Check(args[0])
 		},
 		PersistentPreRunE: g.resolveForJob,

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +34,9 @@ func (g *globals) put() *cobra.Command {
 		Args: pathArgs(1, 2),
 	}
 	guards := guardFlags(cmd)
+	// --allow-empty has no gain to measure. It is off because a command that fails, or a variable that
+	// is not set, gives nothing too. Turn it on where nothing is a value that you mean. See journal/settings.md.
+	allowEmpty := cmd.Flags().Bool("allow-empty", false, "store the value even if it is empty; an empty VALUE needs this only to replace contents")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		opts, err := guards()
 		if err != nil {
@@ -40,11 +46,44 @@ func (g *globals) put() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		mayBeMistake := len(value) == 0 && !*allowEmpty
+		if mayBeMistake && len(args) == 1 {
+			return fmt.Errorf("standard input is empty, as after a command that failed, so %s is unchanged; to store nothing, give --allow-empty", args[0])
+		}
+		opts = append(opts, bastion.Parents())
 		return g.change(args[0], func(ctx context.Context, c *bastion.Client) (uint64, error) {
-			return c.Write(ctx, args[0], value, append(opts, bastion.Parents())...)
+			if mayBeMistake {
+				return writeOverNothing(ctx, c, args[0], opts, cmd.Flags().Changed("if-generation"))
+			}
+			return c.Write(ctx, args[0], value, opts...)
 		})
 	}
 	return cmd
+}
+
+// writeOverNothing makes an empty file, unless that would take the place of some contents.
+func writeOverNothing(ctx context.Context, c *bastion.Client, path string, opts []bastion.WriteOption, hasGeneration bool) (uint64, error) {
+	for {
+		stat, err := c.Stat(ctx, path)
+		unreadable := errors.Is(err, bastion.ErrPermission) // it may still be ours to create
+		if err != nil && !unreadable && !errors.Is(err, bastion.ErrNotFound) {
+			return 0, err
+		}
+		if stat.Size > 0 && !stat.Dir {
+			return 0, fmt.Errorf("the value is empty, as from a variable that is not set, so %s is unchanged; to empty it, give --allow-empty", path)
+		}
+		guarded := opts
+		if !hasGeneration {
+			guarded = append(slices.Clip(opts), bastion.IfGeneration(stat.Generation))
+		}
+		generation, err := c.Write(ctx, path, nil, guarded...)
+		if !errors.Is(err, bastion.ErrConflict) && !errors.Is(err, bastion.ErrExists) {
+			return generation, err
+		}
+		if now, _ := c.Stat(ctx, path); now.Generation == stat.Generation { // so it was not another writer that got in the way
+			return 0, err
+		}
+	}
 }
 
 func (g *globals) mkdir() *cobra.Command {
