@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ func (conn *connector) operate(task func(context.Context, admin.Cell) error) err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
-	return task(ctx, admin.Cell{Addrs: cell, Credentials: creds, ID: &conn.cellID})
+	return task(ctx, admin.Cell{Addrs: cell, Credentials: creds, Pinned: conn.pin, ID: &conn.cellID})
 }
 
 func (g *globals) handover() *cobra.Command {
@@ -138,7 +139,7 @@ whole cell an election needs all of them; 'bastion status' says for whom it wait
 not return, vouch for a majority. If a disk that you vouch for is in fact an old copy, or a copy
 of it runs elsewhere, acknowledged writes may be lost and a lock may be granted twice.`,
 		Example: "  bastion vouch r1 r2 r3",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    argCount(1, math.MaxInt),
 		RunE: func(_ *cobra.Command, names []string) error {
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				if err := cell.Vouch(ctx, names...); err != nil {

@@ -27,7 +27,7 @@ func (conn *connector) diagClient() (*diag.Client, error) {
 	}
 	given, _ := address.ParseCell(cell) // dialOptions has checked it
 	diagClient := &diag.Client{
-		Addrs: given.Addrs, Identity: given.Identity, CellID: conn.cellID,
+		Addrs: given.Addrs, Identity: given.Identity, CellID: conn.cellID, Pinned: conn.pin,
 		Dial: creds.ClientDialer(wire.DialerFrom(nil)), LookUp: wire.LookUpServers, Certified: creds != nil,
 	}
 	if conn.as != "" {

@@ -7,12 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/net/trust"
@@ -41,6 +39,7 @@ func (e unsentError) Unwrap() error { return e.error }
 type Cell struct {
 	Addrs       string             // [NAME@|ID@]ADDR,ADDR, of any of its replicas or proxies
 	Credentials *trust.Credentials // an administrator's; nil in the clear
+	Pinned      bool               // dial no address but those
 	Progress    Progress
 	// ID is shared by the steps of one command. The first to find the cell sets it. From then on
 	// no other cell is acted on (P13). If it is nil, each method finds the cell for itself.
@@ -151,7 +150,7 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 	var last error
 	kind := bastion.ErrUnavailable // until a request may have arrived
 	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
-		status, err := bastion.FetchStatus(wire.WithErrand(ctx, c.errand(*kept)), c.Addrs, bastion.WithDialer(c.dialer()))
+		status, err := bastion.FetchStatus(wire.WithErrand(ctx, c.errand(*kept)), c.Addrs, bastion.WithDialer(c.dialer()), bastion.WithPlacement(c.placement()))
 		if *kept != 0 && errors.Is(err, bastion.ErrInvalid) { // a load balancer may lead to ours next time
 			last = errOtherCell
 			continue
@@ -195,8 +194,7 @@ func hasRunOut(ctx context.Context) bool {
 // yet to join a cell passes on what it hears at its members' addresses, and one of those may now be another cell's.
 // Its status has no id to call with, so it counts only if the operator has given every address in it.
 func (c Cell) mayActOn(status bastion.Status) bool {
-	given, _ := address.ParseCell(c.Addrs) // or there would be no status
-	isUnknown := func(r bastion.ReplicaStatus) bool { return !slices.Contains(given.Addrs, r.Addr) }
+	isUnknown := func(r bastion.ReplicaStatus) bool { return !slices.Contains(c.given(), r.Addr) }
 	return status.CellID != "" || !slices.ContainsFunc(status.Replicas, isUnknown)
 }
 
@@ -215,28 +213,28 @@ func (c Cell) ask(ctx context.Context, status bastion.Status, replica string, r 
 }
 
 // open sends a replica a request. If that succeeds it leaves the connection open.
-func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (net.Conn, *pb.AdminReply, error) {
+func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (call, *pb.AdminReply, error) {
 	addr := statusOf(status, replica).Addr
 	switch {
 	case replica == "":
-		return nil, nil, unsentError{errNoMaster}
+		return call{}, nil, unsentError{errNoMaster}
 	case addr == "":
-		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
+		return call{}, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	}
-	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
-	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: addr}, pb.Hello_ADMIN)
-	if err != nil {
-		return nil, nil, unsentError{err}
+	nc := c.reach(ctx, status, statusOf(status, replica))
+	if nc.err != nil {
+		return call{}, nil, unsentError{nc.err}
 	}
 	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
 	_ = nc.SetDeadline(time.Now().Add(replyDeadline)) // if that fails, so does what follows
 	reply := &pb.AdminReply{}
-	if err = wire.WriteMessage(nc, r); err == nil {
+	err := wire.WriteMessage(nc, r)
+	if err == nil {
 		err = cmp.Or(wire.ReadMessage(nc, reply), reply.Error.Err())
 	}
 	if err != nil {
 		_ = nc.Close()
-		return nil, nil, err
+		return call{}, nil, err
 	}
 	return nc, reply, nil
 }

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,13 +47,17 @@ func (s Summary) Lineage() []uint64 { return consensus.Lineage([]byte(s.position
 // The file appears whole and verified, or not at all, unless it is Standard. Only the wait for the
 // first byte is bounded by start; the rest ends with ctx or a stalled stream.
 func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
-	var source net.Conn
+	var source call
 	var cell string
 	tried := map[string]bool{}
 	err := c.retry(start, func(status bastion.Status) error {
-		at, err := c.ask(start, status, status.Master, &pb.AdminRequest{Locate: true})
+		master, at, err := c.open(start, status, status.Master, &pb.AdminRequest{Locate: true})
 		if err == nil {
+			_ = master.Close()
 			from := backupSource(status, tried)
+			if master.isDetour { // then the followers may be out of reach
+				from = status.Master
+			}
 			cell, tried[from] = status.Cell, true
 			source, _, err = c.open(start, status, from, &pb.AdminRequest{Backup: at.Index})
 		}
@@ -65,7 +68,7 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	return receive(file, cell, wire.WithIdleTimeout(source), c.Progress)
+	return receive(file, cell, wire.WithIdleTimeout(source.Conn), c.Progress)
 }
 
 // receive is save for a snapshot that a replica sends. If that fails or ends early, the cell is at fault, and not the caller's input.

@@ -43,6 +43,8 @@ type Client struct {
 	CellID uint64
 	// InProcess spares that, if Dial leads to the caller's own proxy.
 	InProcess bool
+	// Pinned forbids any address but those given.
+	Pinned bool
 
 	conn     *wire.Conn
 	attempts uint64
@@ -78,8 +80,12 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 // Ask does so if need be, but within the question's own time.
 func (c *Client) FindCell(ctx context.Context) error {
 	ctx = wire.WithErrand(ctx, wire.Errand{OnlyID: true, NeedsMaster: true, LookUp: c.LookUp, Certified: c.Certified})
+	opts := []bastion.Option{bastion.WithDialer(c.Dial)}
+	if c.Pinned {
+		opts = append(opts, bastion.WithPlacement(bastion.Pinned))
+	}
 	for c.CellID == 0 && !c.InProcess {
-		status, err := bastion.FetchStatus(ctx, address.Cell{Identity: c.Identity, Addrs: c.Addrs}.String(), bastion.WithDialer(c.Dial))
+		status, err := bastion.FetchStatus(ctx, address.Cell{Identity: c.Identity, Addrs: c.Addrs}.String(), opts...)
 		if err != nil {
 			return err
 		}
@@ -180,7 +186,7 @@ func isFinal(err error) bool {
 
 // learn adds the replicas that a refusal names, as when a proxy sends an administrator to them.
 func (c *Client) learn(refusal *pb.Welcome) {
-	if refusal.GetError().GetCode() != pb.Code_OVERLOADED {
+	if c.Pinned || refusal.GetError().GetCode() != pb.Code_OVERLOADED {
 		return
 	}
 	for _, r := range refusal.Replicas {

@@ -35,14 +35,23 @@ const rediscoverEvery = 250 * time.Millisecond
 // rediscover finds the cell again if every member was replaced while the proxy
 // was away. It believes only a server of its own cell that has a master (P13).
 func (p *Proxy) rediscover(given []string) {
+	servedAt, warned := time.Now(), false
 	for attempt := 0; clock.Sleep(p.ctx, rediscoverEvery); attempt++ {
 		if p.Master() != "" {
+			servedAt, warned = time.Now(), false
 			continue
 		}
 		self := p.Welcome(&pb.Hello{})
 		welcome := p.sayHello(given[attempt%len(given)], self)
 		if welcome == nil || welcome.CellId != self.CellId || welcome.NoMaster {
 			continue
+		}
+		if time.Since(servedAt) > warnAfter {
+			p.findDetour(given[attempt%len(given)], welcome)
+			if !warned {
+				p.log.Warn("the cell has a master, but it cannot be reached where the replicas are published", "members", welcome.Replicas)
+			}
+			warned = true
 		}
 		p.step(func() {
 			if p.relay.Master() == "" && !slices.EqualFunc(p.replicas, welcome.Replicas, sameMember) {

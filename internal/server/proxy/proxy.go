@@ -50,6 +50,7 @@ type Proxy struct {
 	standalone bool // it is not inside a replica, so it only presumes its cell's name until it has joined
 
 	refusals sync.Map // by replica, the text of the last that was logged
+	detours  sync.Map // by published address, another to dial: see detour.go
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -110,7 +111,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 		return nil, err
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.caller.Dial = p.dialer
+	p.caller.Dial = func(ctx context.Context, addr string) (net.Conn, error) { return p.dialer(ctx, p.detour(addr)) }
 	p.running.Go(func() { creds.Watch(p.ctx, log) })
 	p.relay = relay.NewWithin(outbox{p}, b)
 	p.router = relay.NewRouter(p.relay, network{p}, rand.Uint64()|1)

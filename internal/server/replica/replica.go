@@ -86,6 +86,7 @@ func start(cfg Config) (r *Replica, err error) {
 	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.budget(), cfg.Logger); err != nil {
 		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
 	}
+	r.proxy.PublishedAt(cfg.self().Addr)
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.inputs, r.writer = newInputQueues(r.ctx.Done()), newDiskWriter(r.disk)
 	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies)

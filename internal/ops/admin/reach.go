@@ -1,0 +1,89 @@
+package admin
+
+// The address that a replica publishes may lead nowhere from here, as when
+// the operator has a tunnel or a container's port. Then one that was given may lead to it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// headStart is how long the published address has to itself.
+const headStart = 200 * time.Millisecond
+
+var errPinned = errors.New("--pin forbids an address that --cell does not have")
+
+// A call is one attempt to reach a replica.
+type call struct {
+	net.Conn
+	isDetour bool // it was not made at the published address
+	err      error
+}
+
+// reach connects to a replica, as an administrator.
+func (c Cell) reach(ctx context.Context, status bastion.Status, replica bastion.ReplicaStatus) (found call) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
+	calls := make(chan call)
+	try := func(addr string, after time.Duration) {
+		if c.Pinned && !slices.Contains(c.given(), addr) {
+			calls <- call{err: errPinned}
+			return
+		}
+		clock.Sleep(ctx, after)
+		nc, err := caller.Call(ctx, &pb.Address{Name: replica.Name, Addr: addr}, pb.Hello_ADMIN)
+		calls <- call{nc, addr != replica.Addr, err}
+	}
+	detours := c.detours(status)
+	go try(replica.Addr, 0)
+	for _, addr := range detours {
+		go try(addr, headStart)
+	}
+	for range 1 + len(detours) {
+		switch next := <-calls; {
+		case found.Conn != nil && next.err == nil:
+			_ = next.Close()
+		case next.err == nil:
+			found = next
+			cancel()
+		case found.Conn != nil || errors.Is(found.err, bastion.ErrPermission):
+		case !next.isDetour || c.Pinned && errors.Is(next.err, bastion.ErrPermission): // a detour may just lead to another server
+			found = next
+		}
+	}
+	if isTransient(found.err) {
+		found.err = fmt.Errorf("cannot reach replica %s at %s, where it is published, or at an address of --cell: %w", replica.Name, replica.Addr, found.err)
+	}
+	return found
+}
+
+// detours returns the given addresses that the cell does not know as those of its servers.
+func (c Cell) detours(status bastion.Status) []string {
+	return slices.DeleteFunc(c.given(), func(addr string) bool {
+		return slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Addr == addr }) ||
+			slices.ContainsFunc(status.Proxies, func(p bastion.ProxyStatus) bool { return p.Addr == addr })
+	})
+}
+
+func (c Cell) given() []string {
+	cell, _ := address.ParseCell(c.Addrs) // FetchStatus reports any error
+	return cell.Addrs
+}
+
+func (c Cell) placement() bastion.Placement {
+	if c.Pinned {
+		return bastion.Pinned
+	}
+	return bastion.Spread
+}
