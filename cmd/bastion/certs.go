@@ -1,13 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
-	"net"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/ops/authority"
 )
 
@@ -49,7 +51,7 @@ func (c *certsCommand) init() *cobra.Command {
 		RunE: func(*cobra.Command, []string) error {
 			requests := []authority.Request{{Role: "admin", Name: "admin", Lifetime: authority.DefaultLifetime}}
 			for _, m := range replicas {
-				host, _, _ := net.SplitHostPort(m.Addr) // the flag has checked it
+				host := cmp.Or(address.Host(m.Addr), "localhost")
 				requests = append(requests, authority.Request{Role: "replica", Name: m.Name, Hosts: []string{host}, Lifetime: authority.DefaultLifetime})
 			}
 			a, err := authority.Create(c.dir, cell)
@@ -88,7 +90,7 @@ leaves the earlier certificate good until it expires or is revoked. A name whose
 latest certificate is revoked starts afresh: it is a client, unless --role says otherwise.`,
 		Example: `  bastion certs issue scheduler
   bastion certs issue p1 --role proxy --host 10.0.1.1,p1.example.net`,
-		Args: cobra.MinimumNArgs(1),
+		Args: argCount(1, math.MaxInt),
 	})
 	cmd.Flags().StringVar(&request.Role, "role", "", "client, admin, proxy or replica (default: as before, or client)")
 	cmd.Flags().StringSliceVar(&request.Hosts, "host", nil, "a server's `names` and IP addresses, for callers of its HTTP port")

@@ -35,7 +35,7 @@ confirm its lease it says SERVFAIL. Whoever can reach the port can ask about all
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for queries")
+	flags.Var((*listenAddress)(&cfg.Listen), "listen", "`HOST:PORT` for queries")
 	flags.StringVar(&cfg.Zone, "zone", "bastion", "the `domain` to answer for")
 	flags.StringVar(&cfg.Root, "root", "", "the `directory` that the zone stands for (required beyond loopback, where it is / by default)")
 	// A TTL gains fewer queries, since resolvers keep the answers; that was not measured. It is off because they may then

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 	// --http gains monitoring, and callers in any language; neither gain is one that we measured. It is off because it
 	// opens a second port to callers, at an address that only the operator can choose. Turn it on in production, for
 	// the metrics and probes at least. See journal/gateway.md for the callers, and journal/ports.md for the port's risks.
-	cmd.Flags().StringVar(&h.http, "http", "", "`HOST:PORT` for the status page, probes, metrics, /v1/files and gRPC")
+	cmd.Flags().Var((*listenAddress)(&h.http), "http", "`HOST:PORT` for the status page, probes, metrics, /v1/files and gRPC")
 	// --pprof gains profiles of a server that runs in the clear; in TLS administrators always have them. There is no gain
 	// in speed to measure. It is off because any caller could then take one. Turn it on while you profile a cell on a
 	// trusted network. See "Administration that went unlogged, or unasked" in journal/bugs.md.
@@ -52,6 +53,9 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 
 // run returns when the process is asked to stop, or the server, which listens at addr, calls fail.
 func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(error)) (server, error)) error {
+	if addr == h.http && addr != "" && !strings.HasSuffix(addr, ":0") {
+		return fmt.Errorf("clients connect at %s; give --http a port of its own", addr)
+	}
 	if err := h.secure(addr, h.http); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 		SilenceUsage:      true,
 		PersistentPreRunE: g.resolve,
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
+	root.SetFlagErrorFunc(explainFlag)
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.conn.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`; with NAME@ or ID@ before them, only that cell is used")
 	// --pin is off by default: see bastion.Pinned for what it gains and costs, and journal/proxies.md.

@@ -120,7 +120,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 		Args:    argCount(0, 0),
 	}
 	identityFlags(cmd, &cfg)
-	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
+	cmd.Flags().Var((*listenAddress)(&cfg.Listen), "listen", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
 	cmd.Flags().StringVar(&cfg.WitnessDir, "witness-dir", "", "a `directory` in a tmpfs, for the record that lets a restarted process count at once (default /dev/shm/bastion-UID)")
 	cmd.Flags().AddFlagSet(timingFlags(&cfg))
 	contentsMiB := cmd.Flags().Uint32("contents-cache", uint32(state.DefaultContentsLimits.Recent>>20), "`MiB` of files' contents to keep in memory; the rest is read from disk")
@@ -151,7 +151,7 @@ func (g *globals) proxy() *cobra.Command {
 		Example: "  bastion proxy --cell 10.0.0.1:7400,10.0.0.2:7400 --listen :7400 --http :7410 --certs certs/p1",
 		Args:    argCount(0, 0),
 	}
-	cmd.Flags().StringVar(&listen, "listen", "", "`HOST:PORT` for clients")
+	cmd.Flags().Var((*listenAddress)(&listen), "listen", "`HOST:PORT` for clients")
 	// With 'none', no client is sent to this proxy or away from it, so a load balancer's choice stands. The gain was
 	// not measured. It is off because the proxies then cannot even out their clients: a restarted one came back to
 	// within 4.6% of the mean that way. Use it if clients reach proxies only through a balancer.

@@ -10,6 +10,7 @@ func init() {
 			edit("identity-Means-3", "c.cells[id].hasMaster()", "true")},
 		{"identity", "an address that two cells list counts for each", meant, skip("identity-ownedBy")},
 		{"identity", "a listed address counts before it is asked", meant, edit("identity-ownedBy-2", "c.tried[server] && ", "")},
+		{"identity", "an empty replica counts for any cell of its name", meant, edit("identity-newcomersTo", "!lacksOne", "(lacksOne || true)")},
 		{"identity", "half of the addresses are enough", meant, edit("identity-isMajority", "owned > share", "owned >= share")},
 		{"identity", "silence from before an outage ended counts", catcher{"dial", "TestSilenceFromBeforeACellAnsweredDoesNotCount"}, skip("identity-Answered")},
 		{"identity", "a client believes the first server", catcher{"..", "TestWhichCellANewClientUses"}, edit("identity-confirm", "err != nil", "false")},
@@ -17,5 +18,6 @@ func init() {
 			edit("identity-finding", " && !w.NoMaster", "")},
 		{"identity", "an HTTP request for another cell is served", catcher{"../cmd/bastion", "TestEveryCallerKeepsToTheCellThatItNames"},
 			edit("identity-cellGuard", "err != nil", "false")},
+		{"identity", "the environment silently overrules a config file's cell", catcher{"../cmd/bastion", "TestScripts"}, never("identity-fillFlag")},
 	}...)
 }

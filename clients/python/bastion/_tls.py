@@ -35,7 +35,7 @@ class Credentials:
         try:
             self._bundle = _Bundle(self._directory, self._read())
         except (OSError, ValueError) as e:
-            raise errors.Invalid(f"the credentials in {directory}: {e} ('bastion certs' makes them)") from e
+            raise errors.Invalid(f"the credentials in {directory}: {e} ({_directory_advice(self._directory)})") from e
 
     def _read(self) -> dict[str, str]:
         return {name: _read_text(self._directory / name) for name in _FILES}
@@ -68,6 +68,14 @@ class Credentials:
                 self._bundle = self._bundle.also_revoking(_read_text(self._directory / "revoked"))
             except OSError:
                 pass
+
+
+def _directory_advice(directory: Path) -> str:
+    if os.path.isfile(directory):
+        return "name the directory that holds this file"
+    if os.path.exists(directory / "authority") or directory.name == "authority":
+        return "name one holder's directory, such as admin, which is beside the authority's"
+    return "'bastion certs' makes them"
 
 
 def _read_text(path: Path) -> str:

@@ -109,6 +109,7 @@ type meteredConn struct {
 	memory   *fair.Allocation
 	streams  streamCounter
 	http10   http10Scanner
+	hasRead  bool
 	open     atomic.Int32 // streams that no handler has finished
 }
 
@@ -173,6 +174,10 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	steps, opened := c.streams.feed(p[:n])
 	if n > 0 && !c.awaitLimiter(opened, max(steps, 1)+n/readBytesPerStep) {
 		return 0, net.ErrClosed
+	}
+	if n > 0 && !c.hasRead {
+		c.hasRead = true
+		wire.RefuseIfHello(c, p[:n])
 	}
 	c.open.Add(int32(opened))
 	c.memory.Add(requestBytes * opened)

@@ -32,9 +32,13 @@ type Credentials struct {
 
 // Load reads a directory of credentials.
 func Load(dir string) (*Credentials, error) {
+	dir, err := AbsolutePath(dir) // it is read again, perhaps after a change of directory
+	if err != nil {
+		return nil, pb.Errorf(pb.Code_INVALID, "the credentials in %s: %v", dir, err)
+	}
 	c := &Credentials{dir: dir, readAt: time.Now()}
 	if err := c.reload(); err != nil {
-		return nil, pb.Errorf(pb.Code_INVALID, "the credentials in %s: %v ('bastion certs' makes them)", dir, err)
+		return nil, pb.Errorf(pb.Code_INVALID, "the credentials in %s: %v (%s)", dir, err, directoryAdvice(dir))
 	}
 	return c, nil
 }

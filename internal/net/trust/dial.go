@@ -87,7 +87,7 @@ func (b *bundle) verifyServer(shown []*x509.Certificate) (chain, error) {
 		err = fmt.Errorf("%v may not serve", id)
 	}
 	if err != nil {
-		return nil, untrustedError{pb.Errorf(pb.Code_PERMISSION, "it is not a proxy or replica of cell %s that we can trust: %v", b.self.Cell, err)}
+		return nil, untrustedError{pb.Errorf(pb.Code_PERMISSION, "it is not a proxy or replica of cell %s that we can trust: %v; check that the address and the credentials are of the same cell", b.self.Cell, err)}
 	}
 	return peer, nil
 }
@@ -111,6 +111,9 @@ func Explain(err error) error {
 	}
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate") {
 		return pb.Errorf(pb.Code_PERMISSION, "it refused our certificate (%v); its log says why", alert.Err)
+	}
+	if alert, ok := errors.AsType[*net.OpError](err); ok && strings.Contains(alert.Err.Error(), "no application protocol") {
+		return fmt.Errorf("this may be an HTTP port; give the one for clients, which is in the server's --members or --listen (%w)", err)
 	}
 	return err
 }

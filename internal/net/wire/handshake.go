@@ -46,6 +46,9 @@ func dialAndGreet(ctx context.Context, dial Dialer, addr string, hello *pb.Hello
 	if err = WriteMessage(nc, hello); err == nil {
 		err = trust.Explain(ReadMessage(nc, welcome))
 	}
+	if errors.Is(err, ErrMalformed) {
+		err = fmt.Errorf("this port does not speak Bastion's frames; give that of a replica or proxy, and not one for HTTP (%w)", err)
+	}
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -66,6 +69,8 @@ func acceptHello(nc net.Conn, s Service) (*pb.Hello, error) {
 	}
 	hello, welcome := &pb.Hello{}, &pb.Welcome{}
 	switch err := s.Gate().readHello(nc, hello); {
+	case errors.Is(err, errSpeaksHTTP):
+		return nil, refuseHTTP(nc)
 	case errors.Is(err, ErrMalformed):
 		welcome.Error = pb.Errorf(pb.Code_INVALID, "this port speaks Bastion's frames: %v", err)
 	case err != nil:
@@ -85,8 +90,11 @@ func acceptHello(nc net.Conn, s Service) (*pb.Hello, error) {
 
 // readHello is ReadMessage for a caller that may have thousands of connections, and make them all work at once (P11).
 func (g *Gate) readHello(nc net.Conn, hello *pb.Hello) error {
-	pieces := &limitedReads{nc, maxHelloReads}
+	pieces := &limitedReads{Reader: nc, left: maxHelloReads}
 	size, err := readHeader(pieces, maxHelloBytes)
+	if beginsHTTP(pieces.first) {
+		return errSpeaksHTTP
+	}
 	if err != nil {
 		return err
 	}
@@ -102,15 +110,20 @@ func (g *Gate) readHello(nc net.Conn, hello *pb.Hello) error {
 // A limitedReads fails once it has been read so many times.
 type limitedReads struct {
 	io.Reader
-	left int
+	left  int
+	first byte // that it has read
 }
 
 func (r *limitedReads) Read(p []byte) (int, error) {
 	if r.left == 0 {
 		return 0, fmt.Errorf("%w: send the hello in one piece", ErrMalformed)
 	}
+	n, err := r.Reader.Read(p)
+	if n > 0 && r.left == maxHelloReads {
+		r.first = p[0]
+	}
 	r.left--
-	return r.Reader.Read(p)
+	return n, err
 }
 
 // ReadMessage reads one small message, and nothing beyond it.

@@ -24,6 +24,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/net/trust"
 )
 
@@ -111,6 +112,9 @@ type Request struct {
 // Issue writes a holder's credentials, with a new key. A certificate that it
 // had stays good until it expires or is revoked.
 func (a *Authority) Issue(r Request) (Issued, error) {
+	if err := r.parseHosts(); err != nil {
+		return Issued{}, err
+	}
 	unlock, err := lock(a.dir)
 	if err != nil {
 		return Issued{}, err
@@ -151,6 +155,22 @@ func (a *Authority) latest(name string) (Issued, bool) {
 	}
 	issued, err := describe(text)
 	return issued, err == nil
+}
+
+// parseHosts leaves each in the form that a caller would match.
+func (r *Request) parseHosts() error {
+	var hosts []string
+	for _, text := range address.Split(strings.Join(r.Hosts, ",")) {
+		domain := strings.TrimPrefix(text, "*.")
+		host, err := address.ParseHost(domain)
+		if err != nil {
+			return err
+		}
+		host, _, _ = strings.Cut(host, "%") // a certificate cannot name an interface
+		hosts = append(hosts, strings.TrimSuffix(text, domain)+strings.TrimSuffix(host, "."))
+	}
+	r.Hosts = hosts
+	return nil
 }
 
 func (r *Request) inherit(before Issued) {

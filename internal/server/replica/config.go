@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
@@ -90,8 +90,8 @@ func (c *Config) complete() error {
 		return err
 	}
 	for i, m := range c.Members {
-		if _, _, err := net.SplitHostPort(m.Addr); err != nil {
-			return fmt.Errorf("the address %q of member %q is not of the form host:port", m.Addr, m.Name)
+		if _, err := address.Parse(m.Addr); err != nil {
+			return fmt.Errorf("member %q: %w", m.Name, err)
 		}
 		if slices.ContainsFunc(c.Members[:i], func(o Member) bool { return o.Name == m.Name || o.Addr == m.Addr }) {
 			return fmt.Errorf("member %s=%s has the name or address of another", m.Name, m.Addr)

@@ -29,7 +29,10 @@ class Cell(NamedTuple):
 
 def parse_cell(cell: str | Iterable[str]) -> Cell:
     """Read [NAME@|ID@]HOST:PORT,HOST:PORT, or a list of the parts between its commas."""
-    text = cell if isinstance(cell, str) else ",".join(cell)
+    try:
+        text = cell if isinstance(cell, str) else ",".join(cell)
+    except TypeError:
+        raise TypeError(f'give the cell as "host:port,host:port" or as a list of such strings, not {cell!r}') from None
     identity, at, rest = text.rpartition("@")
     identity = identity.lstrip("\ufeff").strip()
     if at and (not identity or set(identity) & set("@,:")):  # an empty one, as from an unset variable, must not come to mean any cell

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// readConfig returns the settings in a YAML file, by name.
+func readConfig(file string) (settings map[string]yaml.Node, _ error) {
+	f, err := os.Open(file)
+	if err != nil {
+		return nil, fmt.Errorf("--config: %w", err)
+	}
+	defer f.Close()
+	for documents := yaml.NewDecoder(f); ; {
+		var next map[string]yaml.Node
+		switch err := documents.Decode(&next); {
+		case errors.Is(err, io.EOF):
+			return settings, nil
+		case err != nil:
+			return nil, fmt.Errorf("%s must be lines of the form 'flag-name: value': %w", file, err)
+		case len(next) > 0 && settings != nil:
+			return nil, fmt.Errorf("%s has settings in a second YAML document; remove the --- line between them", file)
+		case len(next) > 0:
+			settings = next
+		}
+	}
+}
+
+// flagText spells a value as its flag would: a list as A,B and a table as K=V,K=V.
+func flagText(f *pflag.Flag, node yaml.Node) (string, error) {
+	if node.Kind == yaml.AliasNode {
+		node = *node.Alias
+	}
+	if node.Kind != yaml.ScalarNode && (f.Name == "cell" || f.Name == "members") {
+		return listText(node)
+	}
+	text, err := scalarText(node)
+	if err != nil || f.Value.Type() != "bool" {
+		return text, err
+	}
+	on, err := strconv.ParseBool(text)
+	if err != nil && node.Decode(&on) != nil { // which knows yes and off too
+		return "", errors.New("give true or false")
+	}
+	return strconv.FormatBool(on), nil
+}
+
+func listText(node yaml.Node) (string, error) {
+	var list []yaml.Node
+	var table map[string]yaml.Node
+	into := any(&list)
+	if node.Kind == yaml.MappingNode {
+		into = &table
+	}
+	if err := node.Decode(into); err != nil {
+		return "", err
+	}
+	keys := slices.Sorted(maps.Keys(table))
+	for _, key := range keys {
+		list = append(list, table[key])
+	}
+	if len(list) == 0 {
+		return "", errNoValue
+	}
+	var items []string
+	for i, item := range list {
+		text, err := scalarText(item)
+		if err != nil {
+			return "", err
+		}
+		if table != nil {
+			text = keys[i] + "=" + text
+		}
+		items = append(items, text)
+	}
+	return strings.Join(items, ","), nil
+}
+
+var errNoValue = errors.New("give a value, or take the line out")
+
+// scalarText decodes a value as a string, so that a name such as 007 or 1.10 stays as it was written.
+func scalarText(node yaml.Node) (string, error) {
+	var text string // which a null leaves empty
+	if tag := node.ShortTag(); !strings.HasPrefix(tag, "!!") {
+		return "", fmt.Errorf("the tag %s means nothing here; give the value itself", tag)
+	}
+	if node.Decode(&text) != nil {
+		return "", errors.New("give a plain value here, not a list or a table")
+	}
+	if text = strings.TrimSpace(text); text == "" { // a block ends with a newline
+		return "", errNoValue
+	}
+	return text, nil
+}
