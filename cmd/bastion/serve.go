@@ -73,6 +73,7 @@ func timingFlags(cfg *replica.Config) *pflag.FlagSet {
 		bastion.DefaultCacheLease.String()+", or a third of a shorter session lease")
 	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell, unless it has asked for less", bastion.DefaultGrace)
 	add(&cfg.ElectionTimeout, "election-timeout", "the longest that the master may be silent before it is replaced; a quarter of it is used while heartbeats are regular", consensus.DefaultElectionTimeout)
+	raiseAfterFlag(flags, &cfg.RaiseAfter)
 	return flags
 }
 

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -17,11 +20,40 @@ func describeProgram() string {
 		version.Cell, version.ClientProtocol, version.ProxyProtocol, version.PeerProtocol, version.AdminProtocol)
 }
 
+// A raiseAfter is a duration, or "never".
+type raiseAfter time.Duration
+
+func (r *raiseAfter) Set(text string) error {
+	d := duration(node.RaiseNever)
+	if text != "never" {
+		if err := d.Set(text); err != nil {
+			return fmt.Errorf("%w, or never", err)
+		}
+	}
+	*r = raiseAfter(max(d, 1)) // 0 would be the default
+	return nil
+}
+
+func (r *raiseAfter) String() string {
+	if time.Duration(*r) == node.RaiseNever {
+		return "never"
+	}
+	return (*duration)(r).String()
+}
+
+func (*raiseAfter) Type() string { return "duration" }
+
+func raiseAfterFlag(flags *pflag.FlagSet, value *time.Duration) {
+	flags.Var((*raiseAfter)(value), "raise-after", fmt.Sprintf("for how long after its start this replica keeps the cell at an older version, "+
+		"so that an upgrade can be undone; or never, to wait for 'bastion raise-version' (default %v)", node.DefaultRaiseAfter))
+}
+
 func (g *globals) raiseVersion() *cobra.Command {
 	return &cobra.Command{
 		Use:   "raise-version [VERSION]",
-		Short: "Finish an upgrade, by raising the cell's version",
+		Short: "Finish an upgrade at once, by raising the cell's version",
 		Long: `Finish an upgrade, by raising the cell's version to VERSION, or else to the newest that this program supports.
+A cell does that by itself once every replica has run the new release for an hour: see 'bastion serve --raise-after'.
 
 Until then upgraded replicas behave as the old release did, and any of them can be put back to it.
 Afterwards the new release's features are on, and the old release is refused: the only way back is

@@ -654,11 +654,12 @@ type PeerDigest struct {
 	// In place of the hash: the sender has halted, because no majority can agree on this audit.
 	NoMajority bool `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
 	// The sender's state may have come by a snapshot that no majority had confirmed. Only below cell version 4.
-	Copied        bool       `protobuf:"varint,32,opt,name=copied,proto3" json:"copied,omitempty"`
-	Sum           uint64     `protobuf:"fixed64,33,opt,name=sum,proto3" json:"sum,omitempty"`   // from cell version 4: of the sender's whole state
-	Space         *PeerSpace `protobuf:"bytes,60,opt,name=space,proto3" json:"space,omitempty"` // that the sender had when it applied that entry; absent if it does not say
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Copied          bool       `protobuf:"varint,32,opt,name=copied,proto3" json:"copied,omitempty"`
+	Sum             uint64     `protobuf:"fixed64,33,opt,name=sum,proto3" json:"sum,omitempty"`                                                 // from cell version 4: of the sender's whole state
+	HoldsVersionFor int64      `protobuf:"varint,34,opt,name=holds_version_for,json=holdsVersionFor,proto3" json:"holds_version_for,omitempty"` // nanoseconds until the sender lets the cell raise its version unasked
+	Space           *PeerSpace `protobuf:"bytes,60,opt,name=space,proto3" json:"space,omitempty"`                                               // that the sender had when it applied that entry; absent if it does not say
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerDigest) Reset() {
@@ -729,6 +730,13 @@ func (x *PeerDigest) GetCopied() bool {
 func (x *PeerDigest) GetSum() uint64 {
 	if x != nil {
 		return x.Sum
+	}
+	return 0
+}
+
+func (x *PeerDigest) GetHoldsVersionFor() int64 {
+	if x != nil {
+		return x.HoldsVersionFor
 	}
 	return 0
 }
@@ -1463,7 +1471,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
 	"\aVOUCHED\x10\x03\x12\f\n" +
-	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xdd\x01\n" +
+	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\x89\x02\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1472,7 +1480,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vno_majority\x18\x1f \x01(\bR\n" +
 	"noMajority\x12\x16\n" +
 	"\x06copied\x18  \x01(\bR\x06copied\x12\x10\n" +
-	"\x03sum\x18! \x01(\x06R\x03sum\x12+\n" +
+	"\x03sum\x18! \x01(\x06R\x03sum\x12*\n" +
+	"\x11holds_version_for\x18\" \x01(\x03R\x0fholdsVersionFor\x12+\n" +
 	"\x05space\x18< \x01(\v2\x15.bastion.v1.PeerSpaceR\x05space\"u\n" +
 	"\tPeerSpace\x12\x19\n" +
 	"\bdisk_cap\x18\x01 \x01(\x04R\adiskCap\x12\x1d\n" +

@@ -517,6 +517,13 @@ func (m *PeerDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.HoldsVersionFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldsVersionFor))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Sum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Sum))
@@ -1327,6 +1334,9 @@ func (m *PeerDigest) SizeVT() (n int) {
 	}
 	if m.Sum != 0 {
 		n += 10
+	}
+	if m.HoldsVersionFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldsVersionFor))
 	}
 	if m.Space != nil {
 		l = m.Space.SizeVT()
@@ -2776,6 +2786,25 @@ func (m *PeerDigest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsVersionFor", wireType)
+			}
+			m.HoldsVersionFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldsVersionFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Space", wireType)

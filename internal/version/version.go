@@ -26,6 +26,9 @@ var (
 	AdminProtocol  = Range{Oldest: 2, Newest: 2} // an operator's command to a replica
 )
 
+// BelowFloorAdvice says how to upgrade a cell that is below the Floor.
+const BelowFloorAdvice = "stop every replica and start them all with this release, or first raise the cell to version 3 with release b30bd03c"
+
 // ErrUnsupported means that this program has met data that it cannot interpret.
 // The data is not damaged, and must be kept for a program that can (V2).
 var ErrUnsupported = errors.New("this program does not support that data")

@@ -476,7 +476,7 @@ var table = []mutant{
 	{"V1", "what a member said before the request counts", catcher{"node", "TestVersionRisesOnlyWhenAskedAndSupportedByAll"},
 		edit("V1-programAfter", "i > index && ", "")},
 	{"V1", "a learner is not asked", catcher{"node", "TestVersionWaitsForALearner"},
-		edit("V1-checkSupport-2", "case program == nil:", "case m.Learner:\ncase program == nil:")},
+		edit("V1-checkSupport-2", "case d == nil:", "case m.Learner:\ncase d == nil:")},
 	{"V1", "a new master raises the version by itself", catcher{"node", "TestVersionRisesOnlyWhenAskedAndSupportedByAll"},
 		edit("V1-VersionToPropose", "cmp.Or(s.meta.version, version.Cell.Newest)", "cmp.Or(version.Cell.Newest, s.meta.version)")},
 	{"V1", "an audit hashes something else in the same version", catcher{"compat", "TestEntriesMeanWhatTheyDid"},

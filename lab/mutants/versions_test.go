@@ -5,4 +5,14 @@ func init() { table = append(table, versionMutants...) }
 var versionMutants = []mutant{
 	{"V1", "a cell runs below the floor", catcher{"node", "TestFirstEntryOfAMasterRaisesOldDataToTheFloor"},
 		edit("V1-VersionToPropose", "version.Floor", "0")},
+	{"V1", "the version never rises by itself", catcher{"node", "TestVersionRisesByItselfHoweverOftenTheMasterChanges"},
+		skip("V1-raiseIfDue")},
+	{"V1", "it rises with no time to go back", catcher{"node", "TestVersionRisesByItselfHoweverOftenTheMasterChanges"},
+		never("V1-raiseIfDue-hold")},
+	{"V1", "it rises unasked without a member's support", catcher{"node", "TestOneMemberKeepsTheVersionFromRisingByItself"},
+		never("V1-raiseIfDue-support")},
+	{"V1", "no member can hold it back", catcher{"node", "TestOneMemberKeepsTheVersionFromRisingByItself"},
+		never("V1-checkSupport-hold")},
+	{"V1", "it rises unasked while a member is down", catcher{"node", "TestMemberThatHasStoppedKeepsTheVersionFromRisingByItself"},
+		skip("V1-raiseIfDue-recent")},
 }

@@ -105,7 +105,7 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	case r.RaiseVersion != nil && n.state.Version() >= r.RaiseVersion.Version:
 		return nil
 	case r.RaiseVersion != nil:
-		if err := n.audits.checkSupport(members, r.RaiseVersion); err != nil {
+		if _, err := n.audits.checkSupport(members, r.RaiseVersion); err != nil {
 			return err
 		}
 		n.master.RaiseVersion(r.RaiseVersion.Version)

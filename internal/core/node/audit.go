@@ -38,7 +38,9 @@ func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
 	digest := &pb.PeerDigest{
 		Index: e.Index, Hash: n.state.Audit(a), Copied: n.audits.copied, // mutant:V4-audit
 		Program: n.audits.program, Space: n.spaces.report(n.consensus.LogRoom()),
+		HoldsVersionFor: int64(n.raiser.holdsFor(now)),
 	}
+	n.raiseIfDue(e.Index)
 	n.broadcast(digest)
 	n.spaces.audits++
 	n.spaces.record(n.cfg.Consensus.Name, digest)

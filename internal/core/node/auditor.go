@@ -131,16 +131,16 @@ func (as *auditor) forget() {
 	as.lastSession = noSession // as master it would otherwise skip those between the cell's place and its old one
 }
 
-// programAfter returns what a replica ran at its newest audit after an index. It
+// digestAfter returns a replica's digest of its newest audit after an index. It
 // returns nil if there is none, or if that replica's hash was not ours.
-func (as *auditor) programAfter(index uint64, replica consensus.Member) *pb.Program {
+func (as *auditor) digestAfter(index uint64, replica consensus.Member) *pb.PeerDigest {
 	for _, i := range slices.Backward(slices.Sorted(maps.Keys(as.records))) {
 		a := as.records[i]
 		if d := a.digests[keyOf(replica)]; i > index && d != nil && a.own != nil { // mutant:V1-programAfter
 			if d.Hash != a.own.Hash {
 				return nil
 			}
-			return d.Program
+			return d
 		}
 	}
 	return nil

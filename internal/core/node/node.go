@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,6 +26,7 @@ type Config struct {
 	LeaseBounds master.LeaseBounds
 	Seeds       []*pb.Address // the replicas, until the log says who they are
 	Release     string        // names the program; see version.Release
+	RaiseAfter  time.Duration // for how long it holds a newer cell version back; zero for the default
 	Budget      budget.Server // for the master's pools and the log
 	// TimeOfDay is read as this replica becomes master, for master.CountFrom. If it is nil no revisions are skipped.
 	TimeOfDay func() time.Time
@@ -89,6 +91,7 @@ type Node struct {
 
 	commits commitHistory
 	audits  auditor
+	raiser  raiser
 	fetches fetcher
 	saves   saver
 	lists   addressLists
@@ -113,6 +116,7 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 		cfg: cfg, out: out, consensus: c, state: st, halted: cfg.Disputed,
 		commits: commitHistory{replayed: disk.BaseIndex + uint64(len(disk.Entries))},
 		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout, cfg.Marks),
+		raiser:  raiser{startedAt: now, after: cmp.Or(cfg.RaiseAfter, DefaultRaiseAfter)},
 		fetches: fetcher{timeout: min(fetchTimeouts*cfg.Consensus.ElectionTimeout, maxFetchWait)},
 		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
 		saves:   saver{savedIndex: disk.Position.Index, marks: cfg.Marks},

@@ -77,7 +77,7 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ..
 				t.Error(err)
 			}
 		})
-		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds}
+		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds, RaiseAfter: raiseAfter}
 		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, r.state, r); err != nil {
 			t.Fatal(err)
 		}

@@ -40,6 +40,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if n.master != nil {
 		status.Detail = addDetail(status.Detail, describeCell(n.state.Size().Footprint, n.spaces.ofCell(n.consensus, n.state)))
 	}
+	status.Detail = addDetail(status.Detail, n.describeVersion())
 	return status
 }
 

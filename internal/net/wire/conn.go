@@ -47,6 +47,9 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 // Receive, and any number Send. It has a goroutine of its own only while
 // there is something to write.
 type Conn struct {
+	// ToOldPeer says that it is between replicas, and that their protocol IsOld.
+	ToOldPeer bool
+
 	nc     net.Conn
 	limits Limits
 	in     *bufio.Reader // made by the first Receive

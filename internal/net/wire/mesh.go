@@ -48,6 +48,8 @@ type Caller struct {
 	Cell    string
 	CellID  uint64 // if zero, any cell of that name will do
 	Replica string // its own name, if it is one
+	// RefuseOld, unless nil, returns why a replica whose protocol IsOld will not do, or nil if it will.
+	RefuseOld func() *pb.Error
 }
 
 // Call connects to a replica in the given role, and checks who has answered.
@@ -64,7 +66,11 @@ func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := checkReplica(nc, welcome, to); err != nil {
+	err = checkReplica(nc, welcome, to)
+	if err == nil && c.RefuseOld != nil && IsOld(hello.Role, welcome.Version) { // mutant:V3-call
+		err = c.RefuseOld().Err()
+	}
+	if err != nil {
 		_ = nc.Close()
 		return nil, nil, err
 	}
@@ -130,14 +136,26 @@ func (m *Mesh) Conn(replica string) *Conn {
 func (m *Mesh) redial(ctx context.Context, l *meshPeer) {
 	var logged string
 	for ok := true; ok; ok = clock.Sleep(ctx, redialPause) {
-		nc, err := m.Caller.Call(ctx, l.to, m.Role)
+		conn, err := m.dial(ctx, l.to)
 		if err == nil {
-			m.use(ctx, l, NewConn(nc, ServerLimits))
+			m.use(ctx, l, conn)
 		} else if _, refused := errors.AsType[*pb.Error](err); refused && err.Error() != logged {
 			logged = err.Error()
 			m.Log.Error("refused by a replica", "replica", l.to.Name, "error", err)
 		}
 	}
+}
+
+func (m *Mesh) dial(ctx context.Context, to *pb.Address) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	nc, welcome, err := m.Caller.call(ctx, to, &pb.Hello{Role: m.Role})
+	if err != nil {
+		return nil, err
+	}
+	conn := NewConn(nc, ServerLimits)
+	conn.ToOldPeer = m.Role == pb.Hello_PEER && IsOld(m.Role, welcome.Version)
+	return conn, nil
 }
 
 func (m *Mesh) use(ctx context.Context, l *meshPeer, conn *Conn) {

@@ -49,6 +49,9 @@ type Config struct {
 	// LeaseBounds limit the session lease that a session may choose in place of SessionLease.
 	LeaseBounds master.LeaseBounds
 
+	// RaiseAfter is for how long after its start it keeps the cell from raising its version unasked: see node.RaiseNever.
+	RaiseAfter time.Duration
+
 	// LogBytes is how much of the log is kept for a replica that falls behind.
 	LogBytes int
 	// ContentsBytes is how much of the files' contents is kept in memory once it is in the store.

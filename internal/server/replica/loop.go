@@ -100,9 +100,9 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.unpinStore()
 	r.node.Busy(now, r.cpu.busyPeriod(now))
 	r.crawl.measure(r.inputs.now)
-	r.peers.connect(r.ctx, r.node.Replicas())
 	r.publishCell()
 	r.status.Store(r.node.Status(now))
+	r.peers.connect(r.ctx, r.node.Replicas()) // which goes by that status: see refuseOld
 	r.publishMetrics(now)
 }
 

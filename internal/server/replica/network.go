@@ -22,11 +22,11 @@ type peerNetwork struct {
 }
 
 // newPeerNetwork returns a network that dials from an address, and has listen read each connection that it makes.
-func newPeerNetwork(cfg *Config, from net.Addr, listen func(name string, conn *wire.Conn)) *peerNetwork {
+func newPeerNetwork(cfg *Config, from net.Addr, listen func(name string, conn *wire.Conn), refuseOld func() *pb.Error) *peerNetwork {
 	newMesh := func() *wire.Mesh {
 		dial := cfg.Credentials.ServerDialer(wire.ConnectFrom(from))
 		return &wire.Mesh{
-			Caller: wire.Caller{Dial: dial, Cell: cfg.Cell, Replica: cfg.Name},
+			Caller: wire.Caller{Dial: dial, Cell: cfg.Cell, Replica: cfg.Name, RefuseOld: refuseOld},
 			Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: listen,
 		}
 	}

@@ -41,7 +41,7 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 		}
 		if consensus.IsPing(m) {
 			r.pong(conn, m)
-		} else if !r.fromPeer(name, m) {
+		} else if !r.fromPeer(name, conn, m) {
 			return
 		}
 	}
@@ -62,7 +62,10 @@ func (r *Replica) pong(conn *wire.Conn, ping *pb.PeerMessage) {
 }
 
 // fromPeer reports false if the connection should end. A replica speaks only for itself.
-func (r *Replica) fromPeer(name string, m *pb.PeerMessage) bool {
+func (r *Replica) fromPeer(name string, conn *wire.Conn, m *pb.PeerMessage) bool {
+	if conn.ToOldPeer && r.refuseOld() != nil { // we have learned the version since it connected
+		return false
+	}
 	if m.From != name {
 		r.refusals.Log("who", name, "error", "it sent a message in another replica's name")
 		return false
@@ -75,7 +78,7 @@ func (r *Replica) fromPeer(name string, m *pb.PeerMessage) bool {
 func (r *Replica) readReplies(name string, conn *wire.Conn) {
 	for {
 		m := &pb.PeerMessage{}
-		if conn.ReceiveWithin(wire.LinkIdleTimeout, m) != nil || m.From != "" && !r.fromPeer(name, m) {
+		if conn.ReceiveWithin(wire.LinkIdleTimeout, m) != nil || m.From != "" && !r.fromPeer(name, conn, m) {
 			return
 		}
 	}

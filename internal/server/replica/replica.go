@@ -89,7 +89,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r.proxy.PublishedAt(cfg.self().Addr)
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.inputs, r.writer = newInputQueues(r.ctx.Done()), newDiskWriter(r.disk)
-	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies)
+	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies, r.refuseOld)
 	r.watchDisk()
 	r.refresh(clock.Now())
 	r.running.Go(r.reclaim)
@@ -129,6 +129,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Budget:      r.cfg.budget(),
 			TimeOfDay:   time.Now,
 			Release:     release(),
+			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,
 			Marks:       r.disk.marks,
 		}, found, st, effects{r})

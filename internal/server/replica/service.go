@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -24,9 +25,15 @@ func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 		w = s.proxy.Welcome(hello)
 	case hello.Cell == "":
 		w.Error = pb.Errorf(pb.Code_INVALID, "a server must say which cell it belongs to")
+	case isOldPeer(hello): // mutant:V3-Welcome
+		w.Error = cmp.Or(w.Error, s.refuseOld())
 	}
 	w.Replica = s.cfg.Name
 	return w
+}
+
+func isOldPeer(hello *pb.Hello) bool {
+	return (hello.Role == pb.Hello_PEER || hello.Role == pb.Hello_SNAPSHOT) && wire.IsOld(hello.Role, hello.Version)
 }
 
 func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
@@ -55,6 +62,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 
 func (s service) serverConn(nc net.Conn, hello *pb.Hello) *wire.Conn {
 	conn := wire.NewConn(nc, wire.ServerLimits)
+	conn.ToOldPeer = isOldPeer(hello)
 	conn.Charge(s.Gate().Servers.Memory, wire.OwnerOf(nc, hello))
 	return conn
 }

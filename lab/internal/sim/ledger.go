@@ -137,6 +137,7 @@ func (l *ledger) checkCopies(r *replica, e *raftpb.Entry, members membership) {
 
 func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	l.followWaits(e.GetTerm(), batch)
+	l.checkVersion(batch)
 	l.model.promotionsLeft = l.model.steps.Promotions
 	if batch.SkipTo > l.model.revision+1 {
 		l.model.revision = batch.SkipTo

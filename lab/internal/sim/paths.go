@@ -99,6 +99,8 @@ const (
 	Expired           Path = "session expired"
 	Closed            Path = "session closed"
 
+	VersionRose Path = "version rose by itself"
+
 	OwnLease                Path = "session chose its lease"
 	OwnGrace                Path = "session chose its grace period"
 	ProxyGraceRanOut        Path = "session behind a lost proxy expired, after its grace period"

@@ -127,6 +127,7 @@ func (r *replica) start() {
 		Seeds:       r.seeds,
 		LeaseBounds: r.settings.bounds,
 		TimeOfDay:   r.unreliableTimeOfDay,
+		RaiseAfter:  r.settings.raiseAfter,
 
 		CacherScanStep: r.settings.cacherScanStep,
 		FanoutRate:     r.settings.fanoutRate,

@@ -60,6 +60,7 @@ type settings struct {
 	requireProof, strands bool   // see vouching.go
 	stepwise              bool   // see stepwise.go
 	firstVersion          uint32 // unless zero, see versions.go
+	raiseAfter            time.Duration
 }
 
 // timing is what replicas are configured with, and need not agree on.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -16,6 +17,7 @@ const UpgradeSeeds = 200_000_000
 // forUpgrade makes the settings those of such a seed.
 func (s settings) forUpgrade(d rng) settings {
 	s.firstVersion = version.Cell.Oldest + d.rand.Uint32N(version.Cell.Newest-version.Cell.Oldest)
+	s.raiseAfter = d.about(s.storm / 4)
 	return s
 }
 
@@ -36,4 +38,14 @@ func (w *world) openNew() {
 		l.state, l.records = first.load(w.settings), store{records: maps.Clone(first.records), digest: first.digest}
 	}
 	w.open(first)
+}
+
+// checkVersion takes an entry that is about to be applied.
+func (l *ledger) checkVersion(b *pb.Batch) {
+	if b.Version < version.Floor {
+		l.fail("V1", "a master has made an entry of cell version %d", b.Version)
+	}
+	if v := l.state.Version(); v >= version.Floor && b.Version > v {
+		l.reach(VersionRose)
+	}
 }
