@@ -45,7 +45,6 @@ type account struct {
 
 	// See Memory.
 	weight Weight
-	text   int
 }
 
 // fileUsage counts the nodes that a principal was the last to write.
@@ -117,7 +116,6 @@ func (at *AccountTable) addSession(sess *Session, p *pb.Principal) {
 func (at *AccountTable) removeSession(sess *Session) {
 	a := sess.account
 	at.charge(a, sess.charged, -1)
-	a.text -= int(sess.text)
 	last := len(a.sessions) - 1
 	moved := a.sessions[last]
 	a.sessions[sess.accountIndex], moved.accountIndex = moved, sess.accountIndex

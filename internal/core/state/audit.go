@@ -46,6 +46,7 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 	h.budget = auditBytes
 	next := s.tree.walk(s.meta.auditCursor, func(path string, _ *node) bool {
 		h.node(path)
+		s.Locks.migrateRecord(path) // mutant:B1-migrateRecord
 		return h.budget > 0
 	})
 	s.meta.verify()

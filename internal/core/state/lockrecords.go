@@ -11,7 +11,7 @@ package state
 // A lock's record outlasts its claims, and has the path in its key. Claims pay for it while
 // there are any, and then the node's footprint must. That has room only for a short path. So from
 // version 3, a lock that has a long path and no claims is saved in its node's record. Here
-// too, one that is older than that version keeps its own record until it next changes.
+// too, one that is older than that version keeps its own record until it next changes, or from version 4 until an audit passes it.
 
 import (
 	"encoding/binary"
@@ -30,8 +30,9 @@ const (
 
 // These decide which records are saved, so they are fixed for each cell version.
 const (
-	lockInNodeVersion = 3
-	longLockPath      = 128 // a node's overhead covers the record of a lock whose path is no longer
+	lockInNodeVersion    = 3
+	lockMigrationVersion = 4
+	longLockPath         = 128 // a node's overhead covers the record of a lock whose path is no longer
 )
 
 var errNoLock = errors.New("it is a claim on no lock")
@@ -59,6 +60,18 @@ func (lt *LockTable) markLock(l *lock) {
 	for i, c := range slices.Concat(l.holders.head(l.holders.len), l.waiters.head(l.waiters.len)) {
 		c.position = uint64(i + 1)
 		lt.markClaim(l, c)
+	}
+}
+
+// migrateRecord moves an idle lock into its node's record, if it belongs there and is older than that rule.
+// Audits call it, since they go round the whole tree in bounded steps, and at the same entries on every replica.
+func (lt *LockTable) migrateRecord(path string) {
+	if len(path) <= longLockPath || lt.meta.version < lockMigrationVersion {
+		return
+	}
+	if idle, ok := lt.idle[lt.tree.nodes[path]]; ok && !idle.joinsNode {
+		lt.markLock(lt.activate(path))
+		lt.prune(path)
 	}
 }
 

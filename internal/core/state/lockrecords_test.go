@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,14 +59,26 @@ func TestFootprintsCoverTheRecordsOfLocks(t *testing.T) {
 
 func TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise(t *testing.T) {
 	f := lockedFiles(2, name.MaxPath, inlineBytes+1)
-	f.version = lockInNodeVersion
-	for range 100 { // in case the records move a few at a time
-		f.apply(&pb.Batch{})
+	if checkStored(f) == nil {
+		t.Fatal("the old records fit already")
 	}
-	if f.meta.version != lockInNodeVersion {
-		t.Fatalf("the cell is at version %d", f.meta.version)
+	f.version = lockMigrationVersion
+	f.apply(&pb.Batch{})
+	for f.Audit(&pb.Audit{}); f.meta.auditCursor != ""; {
+		f.Audit(&pb.Audit{})
 	}
-	knownbug.Expect(t, func() error { return checkStored(f) })
+	if err := checkStored(f); err != nil {
+		t.Error(err)
+	}
+	restarted := New()
+	for _, key := range slices.Sorted(maps.Keys(f.disk)) {
+		if err := restarted.Restore([]byte(key), f.disk[key]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := restarted.Restored(); err != nil || restarted.Sum() != f.Sum() || restarted.Locks.len() != f.Locks.len() {
+		t.Errorf("%d locks were read back, and the state differs; %v", restarted.Locks.len(), err)
+	}
 }
 
 // checkHeld has a principal with a short name make so many nodes, and returns an error if they hold more memory than their footprint.

@@ -51,8 +51,6 @@ const LanesPerClaim = claimBytes / laneBytes
 type Memory struct {
 	Cell      Weight // of all sessions, and of the claims that have outlived theirs
 	Principal Weight // the same of one principal
-	// Text is the part, on disk and in memory alike, which is the text in its lanes.
-	Text int
 }
 
 // Memory returns the weights for a principal.
@@ -71,7 +69,7 @@ func (at *AccountTable) memoryOf(principal string, a *account) Memory {
 	if a == nil {
 		a = &account{id: payerOf(principal)}
 	}
-	m.Principal, m.Text = a.weight, a.text
+	m.Principal = a.weight
 	m.Principal.add(claimWeight, at.delayedClaims[a.id])
 	return m
 }
@@ -127,7 +125,6 @@ func (sess *Session) countText(lane *pb.Reply, sign int) {
 	}
 	bytes := sign * (max(len(lane.Error.GetMessage())-len(BriefError), 0) + len(lane.Grant.GetPath()))
 	sess.text += int32(bytes)
-	sess.account.text += bytes
 }
 
 // chargeInterest counts an interest that is about to be added to a session, or with a sign of -1 one that has been taken away.

@@ -1,0 +1,159 @@
+package compat
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/testcell"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// releases are the last commits of cell versions 1 and 2. Their own programs made testdata/released, by its make.sh.
+var releases = []string{"926fc777", "a02c09d"}
+
+var longPath = "/" + strings.Repeat("l", 200)
+
+func unzip(t *testing.T, file, dir string) {
+	archive, err := zip.OpenReader(file)
+	check(t, err)
+	defer archive.Close()
+	check(t, os.CopyFS(dir, archive))
+}
+
+// releasedCell returns the three replicas that a release left, none of them started.
+func releasedCell(t *testing.T, release string) *testcell.Cell {
+	base, dir, ports := filepath.Join("testdata", "released", release), t.TempDir(), testcell.PortsFor(t)
+	unzip(t, base+".zip", dir)
+	summary, err := admin.Verify(base+".backup", nil)
+	check(t, err)
+	cfg := replica.Config{Cell: summary.Cell, RaiseAfter: time.Millisecond, Logger: slog.New(slog.DiscardHandler)}
+	for i := range 3 {
+		cfg.Members = append(cfg.Members, replica.Member{Name: fmt.Sprint("r", i+1), Addr: ports.Addr(i)})
+	}
+	cell := &testcell.Cell{Replicas: make([]*replica.Replica, 3)}
+	for _, m := range cfg.Members {
+		cfg.Name = m.Name
+		cfg.Dir = filepath.Join(dir, m.Name)
+		cell.Configs = append(cell.Configs, cfg)
+	}
+	return cell
+}
+
+func wantReleasedFiles(ctx context.Context, t *testing.T, c *bastion.Client, addrs string) {
+	want := func(path, contents string) {
+		if f, err := c.Fetch(ctx, path); err != nil || f.Data != contents {
+			t.Errorf("%s holds %.20q, %v", path, f.Data, err)
+		}
+	}
+	for path, contents := range files {
+		want(path, contents)
+	}
+	for i := range 200 {
+		want(fmt.Sprint("/many/", i), fmt.Sprint(i))
+	}
+	for principal, want := range map[string]error{"alice": nil, "mallory": bastion.ErrPermission} {
+		other, err := bastion.Dial(ctx, addrs, bastion.WithPrincipal(principal, false))
+		check(t, err)
+		if _, err := other.Fetch(ctx, "/private"); !errors.Is(err, want) {
+			t.Errorf("%s read /private with %v, want %v", principal, err, want)
+		}
+		check(t, other.Close())
+	}
+}
+
+func wantReleasedLocks(ctx context.Context, t *testing.T, c *bastion.Client) {
+	lastOf := func(path string) bastion.Sequencer {
+		f, err := c.Fetch(ctx, path)
+		check(t, err)
+		sequencer, err := bastion.ParseSequencer(f.Data)
+		check(t, err)
+		return sequencer
+	}
+	check(t, c.Check(ctx, lastOf("/held")))
+	if lock, err := c.LockInfo(ctx, longPath); err != nil || lock.Generation != lastOf(longPath).Number {
+		t.Errorf("the idle lock is %+v, %v", lock, err)
+	}
+}
+
+// The cell was killed with some writes only in its logs. The second start reads what the new version has saved.
+func TestCellOfAnOldReleaseOpensWholeAndRisesByItself(t *testing.T) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			cell := releasedCell(t, release)
+			runReleasedCell(t, cell)
+			runReleasedCell(t, cell)
+		})
+	}
+}
+
+func runReleasedCell(t *testing.T, cell *testcell.Cell) {
+	for i := range cell.Configs {
+		check(t, cell.Restart(i))
+		defer func() { check(t, cell.Replicas[i].Abort()) }()
+	}
+	_, err := cell.Await(func(s bastion.Status) bool { return s.Spare == 1 && s.Version == int(version.Cell.Newest) })
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	c, err := bastion.Dial(ctx, cell.Addrs())
+	check(t, err)
+	defer c.Close()
+	wantReleasedLocks(ctx, t, c)
+	wantReleasedFiles(ctx, t, c, cell.Addrs())
+	_, err = admin.Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(t.TempDir(), "backup"))
+	check(t, err)
+}
+
+func TestBackupOfAnOldReleaseRestoresWhole(t *testing.T) {
+	for _, release := range releases {
+		cfg := singleReplica(t, "restored")
+		_, err := admin.Restore(filepath.Join("testdata", "released", release+".backup"), admin.Restoration{Incarnation: 1}, cfg, nil)
+		check(t, err)
+		whileServing(t, cfg, func(ctx context.Context, c *bastion.Client) { wantReleasedFiles(ctx, t, c, cfg.ListenAddr()) })
+	}
+}
+
+func TestOldPeersAreHeardOnlyAtVersionThree(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	wantAnswer := func(cfg replica.Config, refusal string) {
+		t.Helper()
+		hello := &pb.Hello{Version: 2, Role: pb.Hello_PEER, Cell: cfg.Cell, Replica: "r2"}
+		nc, welcome, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), hello)
+		if err == nil {
+			check(t, nc.Close())
+		}
+		if (err == nil) != (refusal == "") || !strings.Contains(welcome.GetError().GetMessage(), refusal) {
+			t.Errorf("got %v, want %q", err, refusal)
+		}
+	}
+	alone := releasedCell(t, "a02c09d").Configs[0]
+	r, err := replica.Start(alone)
+	check(t, err)
+	wantAnswer(alone, "stop every replica")
+	check(t, r.Abort())
+
+	for v, refusal := range map[uint32]string{3: "", 4: "upgrade that one"} {
+		cfg := singleReplica(t, "recorded")
+		unzip(t, filepath.Join("testdata", fmt.Sprint("cell-", v), "directory.zip"), cfg.Dir)
+		whileServing(t, cfg, func(context.Context, *bastion.Client) {
+			_, err := (&testcell.Cell{Configs: []replica.Config{cfg}}).Await(func(s bastion.Status) bool { return s.Version == int(v) })
+			check(t, err)
+			wantAnswer(cfg, refusal)
+		})
+	}
+}
