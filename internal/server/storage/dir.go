@@ -151,10 +151,9 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 	case label.Format > formatVersion:
 		return fmt.Errorf("%s was %w (format %d; this one reads %d): upgrade this program",
 			d.root.path, ErrNewerFormat, label.Format, formatVersion)
-	case label.Format < formatVersion || label.Version == 0:
-		return fmt.Errorf("%s was %w (format %d; this one reads %d), and has not been changed: "+
-			"run the cell with the program that wrote it, take a backup, and restore that with this program",
-			d.root.path, ErrOlderFormat, label.Format, formatVersion)
+	case label.Format < formatVersion || label.Version == 0, label.Version == 1 && d.hasEarlyLog():
+		return fmt.Errorf("%s was %w, and has not been changed: "+
+			"run the cell with the program that wrote it, take a backup, and restore that with this program", d.root.path, ErrOlderFormat)
 	case !version.Cell.Has(label.Version): // mutant:V2-checkIdentity
 		return fmt.Errorf("%s has not been changed: %w", d.root.path, version.CheckCell(label.Version))
 	case label.Cell != d.id.Cell:

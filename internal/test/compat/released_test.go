@@ -17,12 +17,16 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
 // releases are the last commits of cell versions 1 and 2. Their own programs made testdata/released, by its make.sh.
-var releases = []string{"926fc777", "a02c09d"}
+var releases = []string{"f1bc38a5", "a02c09d"}
+
+// earlyProgram is the first commit of version 1, from before cells and members had ids.
+const earlyProgram = "926fc777"
 
 var longPath = "/" + strings.Repeat("l", 200)
 
@@ -118,10 +122,20 @@ func runReleasedCell(t *testing.T, cell *testcell.Cell) {
 	check(t, err)
 }
 
+func TestDirectoryOfTheEarlyProgramIsRefusedAndNotSetAside(t *testing.T) {
+	r, err := replica.Start(releasedCell(t, earlyProgram).Configs[0])
+	if err == nil {
+		check(t, r.Abort())
+	}
+	if !errors.Is(err, storage.ErrOlderFormat) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestBackupOfAnOldReleaseRestoresWhole(t *testing.T) {
-	for _, release := range releases {
+	for _, release := range append(releases, earlyProgram) {
 		cfg := singleReplica(t, "restored")
-		_, err := admin.Restore(filepath.Join("testdata", "released", release+".backup"), admin.Restoration{Incarnation: 1}, cfg, nil)
+		_, err := admin.Restore(filepath.Join("testdata", "released", release+".backup"), admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
 		check(t, err)
 		whileServing(t, cfg, func(ctx context.Context, c *bastion.Client) { wantReleasedFiles(ctx, t, c, cfg.ListenAddr()) })
 	}
