@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml, job.pml and cache.pml with Spin, and identity/ and copies/ with their own checkers.
+# Checks the models: lease.pml, session.pml, job.pml and cache.pml with Spin, and identity/ and effects/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -33,8 +33,8 @@ check_identity() {
 	go run -C "$here/identity" . "${@/#/-}" >report && tail -1 report
 }
 
-check_copies() {
-	go run -C "$here/copies" . "${@/#/-}" >report 2>&1 || true
+check_effects() {
+	go run -C "$here/effects" . "${@/#/-}" >report 2>&1 || true
 	if [[ $tier == broken ]]; then grep '^violated' report; else grep '^safe in all' report; fi
 }
 

@@ -1,3 +1,0 @@
-module github.com/tallowmere/bastion/model/copies
-
-go 1.26.0
