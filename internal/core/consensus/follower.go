@@ -24,6 +24,7 @@ type follower struct {
 	timer    electionTimer
 	referral referral // the last, since a master was heard
 
+	poll       *pb.PeerMessage // the newest that is yet to be answered
 	votedFor   candidacy
 	deferred   *pb.PeerMessage // the last pre-vote that we ignored for having a live master, since we last heard that
 	waitReason string          // why the last campaign failed

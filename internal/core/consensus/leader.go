@@ -23,6 +23,7 @@ type leader struct {
 	changed     uint64 // the index of the newest that may change the membership
 	tracker     progressTracker
 	lease       lease
+	polls       pollCount
 	handover    *handover // non-nil once the lease is given up
 	heartbeatAt clock.Instant
 

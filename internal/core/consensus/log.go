@@ -27,6 +27,8 @@ type raftLog struct {
 	installing *Position       // the snapshot that is on its way to the disk
 	writes     writeQueue
 	saved      termAndVote // as of the last Write
+
+	storeAwaitsEntries bool // see Node.SetStoreAwaitsEntries
 }
 
 // isFounding reports whether this replica is a founder that does not yet know its

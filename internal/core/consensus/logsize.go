@@ -65,6 +65,10 @@ func (n *Node) SetStateSize(fileBytes, sessionBytes int) {
 	n.log.limits.fileBytes, n.log.limits.sessionBytes = fileBytes, sessionBytes
 }
 
+// SetStoreAwaitsEntries says whether the flush that would shorten the log must wait for
+// something in the next few entries. A follower then takes those, though its log is at its bound.
+func (n *Node) SetStoreAwaitsEntries(awaits bool) { n.log.storeAwaitsEntries = awaits }
+
 // LogRoom returns how many more bytes of entries the log can take before clients' writes
 // should wait for the store. That leaves some room for the entries that must not wait.
 func (n *Node) LogRoom() int { return n.log.room() }

@@ -121,6 +121,10 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		n.handleAppend(now, msg)
 	case pb.PeerMessage_APPEND_REPLY, pb.PeerMessage_HEARTBEAT_REPLY:
 		n.handleAppendReply(now, msg)
+	case pb.PeerMessage_POLL:
+		n.handlePoll(now, msg)
+	case pb.PeerMessage_POLL_REPLY:
+		n.handlePollReply(now, msg)
 	case pb.PeerMessage_PRE_VOTE, pb.PeerMessage_VOTE:
 		n.handleVoteRequest(now, msg)
 	case pb.PeerMessage_PRE_VOTE_REPLY, pb.PeerMessage_VOTE_REPLY:
@@ -185,7 +189,7 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 	if needsDisk := !beat || msg.Term != n.self.term; needsDisk && (n.log.diskIsBehind() || n.log.installing != nil) {
 		return
 	}
-	if len(m.Entries) > 0 && n.log.storeIsBehind() {
+	if len(m.Entries) > 0 && n.log.storeIsBehind() && !n.log.storeAwaitsEntries {
 		return
 	}
 	n.stepRequest(now, msg, m)

@@ -23,6 +23,8 @@ type progress struct {
 	match          uint64 // the last entry that this run has acknowledged
 	membersFlushed uint64 // see raftLog.membersFlushed
 
+	polled pollAnswer // the latest poll that this run has answered
+
 	pinned  uint64        // the last snapshot asked for was at or past this index
 	retryAt clock.Instant // no snapshot is sent before this
 

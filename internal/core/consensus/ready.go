@@ -12,8 +12,8 @@ import (
 
 // Ready is what a Node wants done. None of its parts need wait for another.
 type Ready struct {
-	// Messages are to be sent, each to the replica named in To. They must not
-	// be changed.
+	// Messages are to be sent, each to the replica named in To. Their entries
+	// must not be changed.
 	Messages []*pb.PeerMessage
 
 	// Writes are to be done in order, and reported to Written.

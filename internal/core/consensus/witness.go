@@ -48,8 +48,13 @@ const (
 	// maxStates allows for the synced state, every pending Write, and a Reset among them.
 	maxStates = 1 + MaxPendingWrites + 1
 
+	// The last sum of the state takes two, and is replaced as a proof is: see lastsum.go.
+	currentSumAt = statesAt + maxStates // firstSumAt or secondSumAt; zero if there is none
+	firstSumAt   = currentSumAt + 1
+	secondSumAt  = firstSumAt + 2
+
 	// WitnessWords is the size of a Memory.
-	WitnessWords = statesAt + maxStates
+	WitnessWords = secondSumAt + 2
 )
 
 // PrivateMemory is a Memory in the Go heap. It serves a simulation, or a replica that can have no better.
@@ -99,6 +104,9 @@ func NewWitness(memory Memory) *Witness { return &Witness{memory: memory} }
 // run's state and proof, and reports false unless those may be inherited.
 func (w *Witness) start(disk Disk) (last runInfo, ok bool) {
 	w.log = logStateOf(disk)
+	if !w.expects(w.log) {
+		w.memory.Store(currentSumAt, 0) // it may be of another log altogether
+	}
 	at := int(w.memory.Load(currentProofAt))
 	ok = (at == firstProofAt || at == secondProofAt) && w.expects(w.log)
 	if ok {

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// AuditEvery is the least time between two audits of one master.
+// AuditEvery is the usual time between two audits of one master.
 const AuditEvery = 200 * time.Millisecond
 
 // At that pace the audits go round 2 GB in half a million files in ten minutes.
@@ -52,6 +52,9 @@ func (a *auditor) nextSessions() (tokens []uint64) {
 	}
 	return tokens
 }
+
+// HurryAudit has the next Tick begin an audit, however recent the last was.
+func (m *Master) HurryAudit() { m.auditor.nextAt = 0 }
 
 // ProposeAudit stands in for Tick and Propose while the master's own state is in doubt.
 // It offers the log nothing but audits, which are what can end the doubt (V4).

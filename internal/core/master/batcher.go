@@ -26,7 +26,7 @@ const (
 	maxFull = 6
 	// maxBulky is for those that are mostly files' contents. They are little work to
 	// apply but slow to sync, and with fewer the disks would stand idle between syncs.
-	maxBulky = 16
+	maxBulky = state.MaxEntriesInFlight
 	// In a large cell entries also keep this far apart, unless they are full.
 	// Each costs every replica a sync and several wakings, whatever it carries.
 	gapPerSession = 200 * time.Nanosecond
@@ -73,7 +73,10 @@ type batcher struct {
 	version uint32        // the cell version
 	cap     *pb.Footprint // the cell's cap, or nil (B1)
 
-	skipTo     uint64           // the first entries carry it: see history.go
+	skipTo uint64 // the first entries carry it: see history.go
+
+	confirmedIndex, confirmedSum uint64 // see SetConfirmed
+
 	memberCaps state.MemberCaps // an entry with an audit carries them, unless the state has them already
 
 	unproposed, proposed []*proposal // oldest first
@@ -176,6 +179,12 @@ func (b *batcher) raiseVersion(to uint32) {
 // The caller has seen that every member supports it (V1).
 func (m *Master) RaiseVersion(to uint32) { m.batcher.raiseVersion(to) }
 
+// SetConfirmed says what sum a majority has last confirmed, and at which index, for entries to carry (V4).
+func (m *Master) SetConfirmed(index, sum uint64) {
+	m.batcher.confirmedIndex = index
+	m.batcher.confirmedSum = sum
+}
+
 // setCap sets the cap that entries carry. The zero Footprint is none.
 func (b *batcher) setCap(limit state.Footprint) {
 	b.cap = nil
@@ -206,15 +215,26 @@ func (b *batcher) changeCount() (n int) {
 // mayPropose reports whether an entry that is not full may join those in flight.
 func (b *batcher) mayPropose() bool { return len(b.proposed) < maxProposed }
 
+// EntryGap returns how far apart this master keeps entries that are not full. That grows with the cell, from zero.
+func (m *Master) EntryGap() time.Duration { return m.batcher.gap() }
+
+func (b *batcher) gap() time.Duration {
+	gap := min(time.Duration(b.state.Sessions.Len())*gapPerSession, maxGap)
+	if gap < minGap {
+		return 0
+	}
+	return gap
+}
+
 // proposeAt returns when the next entry may be proposed.
 func (b *batcher) proposeAt() clock.Instant {
-	gap := min(time.Duration(b.state.Sessions.Len())*gapPerSession, maxGap)
+	gap := b.gap()
 	switch {
 	case len(b.unproposed) > 1 && len(b.proposed) < b.unproposed[0].depth():
 		return 0
 	case len(b.unproposed) == 0 || !b.mayPropose():
 		return clock.Never
-	case gap < minGap:
+	case gap == 0:
 		return 0
 	}
 	if len(b.unproposed[0].changes) >= worthAnEntry {
@@ -247,6 +267,10 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	p.batch.MemberCaps = nil
 	if p.batch.Audit != nil && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
 		p.batch.MemberCaps = b.memberCaps.Proto()
+	}
+	if b.state.Version() >= state.SumVersion {
+		p.batch.Basis = b.state.Sum() // mutant:V4-offer
+		p.batch.Confirmed = &pb.StateSum{Index: b.confirmedIndex, Sum: b.confirmedSum}
 	}
 	p.batch.DropUnknown() // or every follower would halt (V2) // mutant:V2-offer
 	p.encoded = p.batch.SizeVT()

@@ -54,13 +54,12 @@ var errUncommitted = errors.New("the eviction is on its way to the log")
 const successorWait = 2 * time.Second
 
 // Administer answers an operator's request, other than for a backup, that came at askedAt.
-// It returns nil, and does nothing, until the master lease covers that moment,
+// It returns nil, and does nothing, until the master is known to have led at that moment,
 // or a successor is fit and, if it is named, has been heard from since: call it again.
 // So it does for an addition, until a new master has had time to hear whether the cell has been moved.
 func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
 	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
-	if n.serving(now) && !leaves && !r.Vouch && !n.consensus.Mastership(now).Holds(askedAt) {
-		n.consensus.EnsureLease(now, askedAt)
+	if n.serving(now) && !leaves && !r.Vouch && !n.hasLedSince(now, askedAt) {
 		return nil
 	}
 	if r.Add != nil && n.serving(now) && now.Sub(n.electedAt) < n.lists.timeToHearOfMove() {

@@ -1,29 +1,31 @@
 package node
 
-// At each audit every replica hashes the same part of its state, and sends the
-// hash, in a digest, to all the others. Each judges only itself, so the master is
-// no arbiter.
+// Sums keep a wrong state from doing harm (sums.go). Audits decide whose state is wrong, and
+// also check what no sum covers: the tables that each replica derives from its records.
 //
-// A state that came by snapshot is a copy: it is wrong wherever its source was, so its hash is
-// no second opinion. Any other state is an original. The weight of a hash is the number of
-// originals that have it, or one if only copies do. From the voters' hashes that it has
-// received, a replica concludes (V4):
+// At each audit every replica hashes the same part of its state, and sends that hash and its
+// sum, in a digest, to all the others. Each judges only itself, so the master is no arbiter.
+// From the voters' digests that it has received, a replica concludes (V4):
 //
-//	a majority, all originals, share another   its state is damaged: it sets its data
-//	hash, and one runs the same program        aside, and is repaired
-//	the same, but all of them run other        the programs may differ in a way that no version
-//	programs                                   covers, and it may be the right one: it halts
-//	no hash can reach a majority               it halts, and so do all that it tells
-//	another hash weighs as much as its own     it is in doubt: it neither serves nor is copied
-//	its own hash weighs most                   it goes on
+//	a majority share another, and one of   its state is damaged: it sets its data
+//	them runs the same program             aside, and is repaired
+//	the same, but all of them run other    the programs may differ in a way that no version
+//	programs                               covers, and it may be the right one: it halts
+//	none can reach a majority              it halts, and so do all that it tells
+//	as many share another as share its own it is in doubt, and does not serve
+//	most share its own                     it goes on
 //
-// A doubt ends when more digests of that audit tip the balance, or a snapshot replaces the state.
-// Otherwise it ends, as being a copy does, when later audits have confirmed the whole state:
-// see confirmation.go. Both are kept on disk. model/copies checks these rules.
+// Below cell version 4 there are no sums, so a majority may all be copies of one wrong state.
+// A replica that is outvoted there halts.
+//
+// A doubt ends when more digests of that audit tip the balance. If the sums differed, it also ends when
+// a majority share this replica's at a later audit. It ends with a snapshot or a restart too,
+// which derive the tables afresh from a confirmed state.
 
 import (
 	"errors"
 	"fmt"
+	"maps"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,8 +37,9 @@ import (
 
 // audit tells the others what we made of the audit in an entry.
 func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
+	hash := n.state.Audit(a) // which moves the audits' cursor, and so changes the sum
 	digest := &pb.PeerDigest{
-		Index: e.Index, Hash: n.state.Audit(a), Copied: n.audits.copied, // mutant:V4-audit
+		Index: e.Index, Hash: hash, Sum: n.sum(), Copied: !n.usesPolls(), // mutant:V4-audit
 		Program: n.audits.program, Space: n.spaces.report(n.consensus.LogRoom()),
 		HoldsVersionFor: int64(n.raiser.holdsFor(now)),
 	}
@@ -46,6 +49,22 @@ func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
 	n.spaces.record(n.cfg.Consensus.Name, digest)
 	n.spaces.share(n.consensus, n.state, n.master)
 	n.actOnAudit(now, n.audits.addOwn(n.consensus.MemberID(), digest, e.Voters(), a, n.state))
+}
+
+// inDoubt reports whether this replica has cause to think that its state may be wrong.
+func (n *Node) inDoubt() bool { return n.audits.inDoubt() || n.sums.isContradicted() } // mutant:V4-inDoubt
+
+// doubt says what that cause is, or returns nil.
+func (n *Node) doubt() error {
+	const format = `this replica's state is in doubt: %s; see "A replica has halted" in docs/runbook.md`
+	switch {
+	case n.audits.inDoubt():
+		return fmt.Errorf(format, n.audits.describeDoubt()+"; start any missing replicas")
+	case n.sums.isContradicted():
+		return fmt.Errorf(format, fmt.Sprintf("log entry %d has not left it as it was found to be before; "+
+			"if the release is new, go back to the last one", n.sums.expected.index))
+	}
+	return nil
 }
 
 // actOnAudit stops the node if the auditor has found cause to.
@@ -73,7 +92,8 @@ func (n *Node) broadcast(d *pb.PeerDigest) {
 // It returns what evaluate does.
 func (as *auditor) addOwn(id uint64, digest *pb.PeerDigest, voters []consensus.Member, a *pb.Audit, st *state.State) error {
 	record := as.at(digest.Index)
-	record.own, record.voters, record.progress = digest, voters, as.progress
+	record.own, record.voters = digest, voters
+	as.last = record
 	record.digests[memberKey{as.name, id}] = digest
 	as.advance(a, st)
 	return as.evaluate(record)
@@ -102,23 +122,25 @@ func (as *auditor) evaluate(a *auditRecord) error {
 		a.counted = true
 		as.disagreements++
 	}
-	ours, rival, largest, unheard := a.sides(as.program)
+	ours, rival, unheard := a.sides(as.program)
 	majority := len(a.voters)/2 + 1
 	switch {
-	case rival.originals >= majority && rival.runsOurProgram:
-		return fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a)
-	case rival.originals >= majority:
+	case rival.holders >= majority && !rival.runsOurProgram:
 		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that run another release (%v)", ErrDisputed, a.own.Index, a)
-	case largest+unheard < majority: // mutant:V4-evaluate
+	case rival.holders >= majority && a.own.Copied: // mutant:V4-outvotedByCopies
+		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that may be copies of one state (%v)", ErrDisputed, a.own.Index, a)
+	case rival.holders >= majority:
+		return fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a)
+	case max(ours.holders, rival.holders)+unheard < majority: // mutant:V4-evaluate
 		return as.haltCell(a.own.Index, a.String())
-	case rival.weight() >= max(ours.weight(), 1):
+	case rival.holders >= max(ours.holders, 1):
 		as.raiseDoubt(a)
 		return nil
 	}
 	delete(as.doubts, a.own.Index)
-	// Were every voter's agreement not enough, a cell whose states are mostly copies could never be confirmed.
-	if ours.originals >= majority || ours.holders == len(a.voters) {
-		as.confirm(a)
+	if ours.holders >= majority {
+		as.agreedAt = max(as.agreedAt, a.own.Index)
+		maps.DeleteFunc(as.doubts, func(_ uint64, doubt *auditRecord) bool { return as.isSettled(doubt) })
 	}
 	return nil
 }
@@ -146,8 +168,8 @@ func (as *auditor) digestToRepeat(now clock.Instant) *pb.PeerDigest {
 
 // shouldResign reports whether this replica has been both master and in doubt for resignAfter.
 // Another replica may have more on its side, or have missed no digest.
-func (as *auditor) shouldResign(now clock.Instant, isMaster bool) bool {
-	if !isMaster || !as.inDoubt() {
+func (as *auditor) shouldResign(now clock.Instant, isMasterInDoubt bool) bool {
+	if !isMasterInDoubt {
 		as.resignAt = now.Add(as.resignAfter)
 		return false
 	}

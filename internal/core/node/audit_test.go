@@ -149,12 +149,15 @@ func TestOutnumberedMasterStopsServing(t *testing.T) {
 		t.Fatalf("the master must stop serving at once, and say why; its status is %v", status)
 	}
 	c.run(5 * time.Second)
-	if r := c.server(); r == nil || r == rs[0] {
-		t.Fatal("neither of the two that agree has taken over")
+	if r := c.awaitMaster(); r == rs[0] || r.serves() {
+		t.Fatal("one of the two that agree was to take over, and wait for a third")
 	}
-	rs[3].paused, rs[4].paused = false, false
+	rs[3].paused = false
 	c.run(time.Second)
 	rs[0].wantDiverged()
+	if c.server() == nil {
+		t.Error("the three that agree do not serve")
+	}
 }
 
 func TestTwoThatDifferWaitForTheThird(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -32,13 +33,10 @@ type auditor struct {
 	records  map[uint64]*auditRecord // by log index
 	doubts   map[uint64]*auditRecord // the records that keep this replica from serving; they outlast the others
 	resignAt clock.Instant           // when a master that is in doubt hands over
+	agreedAt uint64                  // the index of the newest audit in which a majority had our digest
 
-	oldDoubt  Doubt // the newest whose digests are gone, so that only later audits can end it
-	copied    bool  // see Marks
-	confirmed confirmedRun
-
-	progress    progress
-	lastSession uint64 // the ID of the last session that was audited, or noSession
+	last        *auditRecord // of the last audit that it applied, if any
+	lastSession uint64       // the ID of the last session that was audited, or noSession
 
 	noMajority *pb.PeerDigest // that no majority can agree, once that is known
 	repeatAt   clock.Instant  // when that, or the digest of an audit that differed, is next sent again
@@ -46,9 +44,6 @@ type auditor struct {
 
 	disagreements uint64 // audits in which some hash was not ours
 }
-
-// progress counts the audits that this replica has applied, and how often they have come to the end of the tree and of the sessions.
-type progress struct{ audits, passes, sessionPasses int }
 
 // A memberKey tells a member from any other that has had its name (P13).
 type memberKey struct {
@@ -60,16 +55,15 @@ func keyOf(m consensus.Member) memberKey { return memberKey{m.Name, m.ID} }
 
 // An auditRecord holds the digests of one audit. Others' may come before we have applied it.
 type auditRecord struct {
-	digests  map[memberKey]*pb.PeerDigest // ours included
-	own      *pb.PeerDigest               // nil until we have applied it
-	voters   []consensus.Member           // as they were then
-	progress progress                     // before it
-	counted  bool                         // in disagreements
+	digests map[memberKey]*pb.PeerDigest // ours included
+	own     *pb.PeerDigest               // nil until we have applied it
+	voters  []consensus.Member           // as they were then
+	counted bool                         // in disagreements
 }
 
-func newAuditor(name string, program *pb.Program, resignAfter time.Duration, marks Marks) auditor {
+func newAuditor(name string, program *pb.Program, resignAfter time.Duration) auditor {
 	return auditor{
-		name: name, program: program, resignAfter: resignAfter, copied: marks.Copied, oldDoubt: marks.Doubt, // mutant:V4-newAuditor
+		name: name, program: program, resignAfter: resignAfter,
 		records: map[uint64]*auditRecord{}, doubts: map[uint64]*auditRecord{}, lastSession: noSession,
 	}
 }
@@ -86,23 +80,40 @@ func (as *auditor) at(index uint64) *auditRecord {
 	return as.records[index]
 }
 
-func (as *auditor) inDoubt() bool { return len(as.doubts) > 0 || as.oldDoubt.Index != 0 }
+func (as *auditor) inDoubt() bool { return len(as.doubts) > 0 }
 
-// raiseDoubt makes room, if need be, by dropping the digests of the oldest doubt.
+// raiseDoubt keeps only the first maxAudits doubts. Later ones will come again as the audits go round.
 func (as *auditor) raiseDoubt(a *auditRecord) {
-	as.doubts[a.own.Index] = a
-	if len(as.doubts) <= maxAudits {
-		return
+	if len(as.doubts) < maxAudits && !as.isSettled(a) {
+		as.doubts[a.own.Index] = a
 	}
-	oldest := slices.Min(slices.Collect(maps.Keys(as.doubts)))
-	if oldest > as.oldDoubt.Index {
-		as.oldDoubt = as.doubts[oldest].doubt()
-	}
-	delete(as.doubts, oldest)
 }
 
-func (as *auditor) doubtError() error {
-	return fmt.Errorf(`this replica's state is in doubt: %v; start any missing replicas, or see "A replica has halted" in docs/runbook.md`, as.marks().Doubt)
+// isSettled reports whether all who differed from us in an audit had other sums, and a majority has since had ours.
+func (as *auditor) isSettled(a *auditRecord) bool {
+	for _, d := range a.digests {
+		if d.Sum == a.own.Sum && d.Hash != a.own.Hash { // mutant:V4-isSettled
+			return false
+		}
+	}
+	return a.own.Index < as.agreedAt
+}
+
+func (as *auditor) describeDoubt() string {
+	newest := slices.Max(slices.Collect(maps.Keys(as.doubts)))
+	return fmt.Sprintf("at log entry %d the hashes are %v", newest, as.doubts[newest])
+}
+
+// lastDiffered reports whether the last audit that this replica applied has shown some disagreement.
+func (as *auditor) lastDiffered() bool { return as.last != nil && as.last.counted }
+
+// advance notes how far through the sessions an audit that has just been applied to st has come.
+func (as *auditor) advance(a *pb.Audit, st *state.State) {
+	for _, token := range a.Sessions {
+		if sess := st.Session(token); sess != nil {
+			as.lastSession = sess.ID
+		}
+	}
 }
 
 // nextToRepeat returns each of the audits that differed in turn, or nil if there is none.
@@ -127,7 +138,6 @@ func (as *auditor) nextToRepeat() *auditRecord {
 func (as *auditor) forget() {
 	clear(as.records)
 	clear(as.doubts)
-	as.copied, as.oldDoubt, as.confirmed = true, Doubt{}, confirmedRun{}
 	as.lastSession = noSession // as master it would otherwise skip those between the cell's place and its old one
 }
 
@@ -137,7 +147,7 @@ func (as *auditor) digestAfter(index uint64, replica consensus.Member) *pb.PeerD
 	for _, i := range slices.Backward(slices.Sorted(maps.Keys(as.records))) {
 		a := as.records[i]
 		if d := a.digests[keyOf(replica)]; i > index && d != nil && a.own != nil { // mutant:V1-programAfter
-			if d.Hash != a.own.Hash {
+			if opinionOf(d) != opinionOf(a.own) {
 				return nil
 			}
 			return d
@@ -146,61 +156,50 @@ func (as *auditor) digestAfter(index uint64, replica consensus.Member) *pb.PeerD
 	return nil
 }
 
-// differs reports whether any hash is not ours.
+// opinionOf returns all that a digest says of its sender's state.
+func opinionOf(d *pb.PeerDigest) uint64 { return d.Hash + d.Sum }
+
+// differs reports whether any opinion is not ours.
 func (a *auditRecord) differs() bool {
 	for _, d := range a.digests {
-		if d.Hash != a.own.Hash {
+		if opinionOf(d) != opinionOf(a.own) {
 			return true
 		}
 	}
 	return false
 }
 
-// A side is the voters that share a hash in one audit.
+// A side is the voters that share an opinion in one audit.
 type side struct {
 	holders        int
-	originals      int  // the holders that are not copies
-	runsOurProgram bool // one of those does
+	runsOurProgram bool // one of them does
 }
 
-// weight counts all the copies of a state as one opinion at most, since they may have had one source.
-func (s side) weight() int { return max(s.originals, min(s.holders, 1)) }
-
-// sides returns the side that shares our hash, the other side with the most originals, the
-// number of holders on the largest side, and how many voters have sent no digest.
-func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, largest, unheard int) {
-	byHash := map[uint64]side{}
+// sides returns the side that shares our opinion, the largest other side, and how many voters have sent no digest.
+func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, unheard int) {
+	byOpinion := map[uint64]side{}
 	for _, voter := range a.voters {
 		d := a.digests[keyOf(voter)]
 		if d == nil {
 			unheard++
 			continue
 		}
-		s := byHash[d.Hash]
+		s := byOpinion[opinionOf(d)]
 		s.holders++
-		if !d.Copied {
-			s.originals++
-			s.runsOurProgram = s.runsOurProgram || proto.Equal(d.Program, ourProgram) // mutant:V4-sides
-		}
-		byHash[d.Hash], largest = s, max(largest, s.holders)
-		if d.Hash != a.own.Hash && s.originals >= rival.originals {
+		s.runsOurProgram = s.runsOurProgram || proto.Equal(d.Program, ourProgram) // mutant:V4-sides
+		byOpinion[opinionOf(d)] = s
+		if opinionOf(d) != opinionOf(a.own) && s.holders > rival.holders {
 			rival = s
 		}
 	}
-	return byHash[a.own.Hash], rival, largest, unheard
+	return byOpinion[opinionOf(a.own)], rival, unheard
 }
 
-func (a *auditRecord) doubt() Doubt { return Doubt{Index: a.own.Index, Hashes: a.String()} }
-
-// String lists each replica's hash, so that an operator can see who agrees with whom.
+// String lists each replica's opinion, so that an operator can see who agrees with whom.
 func (a *auditRecord) String() string {
 	var parts []string
 	for member, d := range a.digests {
-		part := fmt.Sprintf("%s=%016x", member.name, d.Hash)
-		if d.Copied {
-			part += "(copy)"
-		}
-		parts = append(parts, part)
+		parts = append(parts, fmt.Sprintf("%s=%016x", member.name, opinionOf(d)))
 	}
 	slices.Sort(parts)
 	return strings.Join(parts, " ")

@@ -119,7 +119,7 @@ func TestAlteredEntryOfConsensusIsNotAccepted(t *testing.T) {
 			c.snapshots = true
 			rs[4].replaceDisk()
 			rs[0].answersKeepAlive(rs[0].epoch())
-			rs[0].node.Administer(c.now, c.now, &pb.AdminRequest{Add: &pb.Address{Name: "f", Addr: "f:1"}, KnowsLearners: true})
+			rs[0].administer(&pb.AdminRequest{Add: &pb.Address{Name: "f", Addr: "f:1"}, KnowsLearners: true})
 			if c.run(time.Second); altered == 0 || rs[1].node.Status(c.now).Applied >= altered {
 				t.Errorf("entry %d was altered, and it has applied %d", altered, rs[1].node.Status(c.now).Applied)
 			}

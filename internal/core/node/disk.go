@@ -12,7 +12,7 @@ func (n *Node) Written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		n.state, n.incoming, n.saves.savedIndex = n.incoming, nil, w.Reset.Index
 		n.audits.forget()
-		n.saves.marks = n.audits.marks()
+		n.sums.reset(stateSum{w.Reset.Index, n.sum()})
 	}
 	n.consensus.Written(now, w)
 }
@@ -23,16 +23,19 @@ func (n *Node) save(now clock.Instant) {
 	if n.halted != nil { // mutant:V2-save
 		return // the position may be past entries that were not applied
 	}
-	if n.incoming != nil || n.saves.saving {
+	s := &n.saves
+	if n.incoming == nil && !s.saving && s.due(now, n.state) {
+		s.begin(now, n.state, n.consensus.Position(), n.sums.indexOf(n.sum()))
+	}
+	if n.stopIfDamaged(now) {
 		return
 	}
-	marks := n.audits.marks()
-	if !n.saves.due(now, n.state, marks) {
-		return
+	if s.held != nil && n.sums.isConfirmed(s.heldUntil) { // mutant:V4-save
+		n.out.Save(*s.held)
+		s.isConfirmed = s.heldUntil != 0
+		s.held = nil
 	}
-	if save, ok := n.saves.begin(now, n.state, n.consensus.Position(), marks); ok {
-		n.out.Save(save)
-	}
+	n.consensus.SetStoreAwaitsEntries(s.holdsUpFlush() && !n.inDoubt()) // mutant:P10-save
 }
 
 // Saved reports that the Save is done.
@@ -62,13 +65,21 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at conse
 		return false
 	}
 	n.incoming = st
+	n.saves.dropHeld()
 	return true
 }
 
-// sendSnapshot lets no copy be made of a state that is in doubt. The copy would not know of
-// the doubt, and it might take the place of the last state that is right (V4).
+// CheckStore returns an error if the store must not be copied, to a snapshot or a backup. Below cell version 4
+// it may hold a state that is in doubt, and the copy might take the place of the last one that is right (V4).
+func (n *Node) CheckStore() error {
+	if n.halted == nil && !n.saves.isConfirmed {
+		return n.doubt()
+	}
+	return n.halted
+}
+
 func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {
-	if n.audits.inDoubt() || n.halted != nil { // mutant:V4-sendSnapshot
+	if n.CheckStore() != nil { // mutant:V4-sendSnapshot
 		n.consensus.SnapshotSent(now, s.Header.To, false)
 		return
 	}

@@ -42,7 +42,7 @@ func (k *logKeeper) Write(w consensus.Write) {
 // restart loses all that the store has not flushed, which must be everything.
 func (k *logKeeper) restart() {
 	var err error
-	k.state, k.inbox = state.New(), nil
+	k.state, k.inbox, k.logging = state.New(), nil, nil
 	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	cfg := node.Config{Consensus: consensus.Config{Name: k.name, Seed: uint64(k.now)}, Leases: leases}
 	if k.node, err = node.New(k.now, cfg, k.disk, k.state, k); err != nil {

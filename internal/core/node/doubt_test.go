@@ -34,8 +34,9 @@ func (r *replica) fill(damaged bool) {
 
 // Two of five are down, so the damaged replica is found out but cannot be outvoted.
 // The audits then move on to files in which it agrees with the others.
+// These tests run at version 3, where only an audit sees a wrong file, as only an audit ever sees a wrong derived table.
 func TestDoubtOutlastsAuditsOfOtherFiles(t *testing.T) {
-	c := newCellOf(t, 5)
+	c := newCellOf(t, 5).atVersion(3)
 	damaged, absent := c.replicas[0], c.replicas[3:]
 	for _, r := range c.replicas {
 		r.fill(r == damaged)
@@ -57,13 +58,13 @@ func TestDoubtOutlastsAuditsOfOtherFiles(t *testing.T) {
 	}
 	absent[0].paused, absent[1].paused = false, false
 	c.run(2 * time.Second)
-	damaged.wantDiverged()
+	damaged.wantHalted(node.ErrDisputed)
 }
 
 // The third replica sides with a majority, so it has no doubt of its own. Without
 // word from it the other two would hand over to each other for ever.
 func TestDoubtEndsThoughTheDecidingDigestWasLost(t *testing.T) {
-	c := newCell(t)
+	c := newCell(t).atVersion(3)
 	damaged, third := c.replicas[0], c.replicas[2]
 	for _, r := range c.replicas {
 		r.fill(r == damaged)
@@ -76,7 +77,7 @@ func TestDoubtEndsThoughTheDecidingDigestWasLost(t *testing.T) {
 	}
 	c.network = nil
 	c.run(5 * time.Second)
-	damaged.wantDiverged()
+	damaged.wantHalted(node.ErrDisputed)
 	if c.server() == nil {
 		t.Error("all three are up and two agree, but nobody serves")
 	}
@@ -114,10 +115,10 @@ func TestDoubtEndsByLaterAudits(t *testing.T) {
 	}
 }
 
-// The copy would side with its source, and the two would have the right replica's data set aside.
+// The copy would side with its source, and the two would outvote the right replica.
 // The cell's SendSnapshot fails the test.
 func TestStateInDoubtIsNotCopied(t *testing.T) {
-	c, rs := settledCell(t, 3)
+	c, rs := newCell(t).atVersion(3).settle()
 	emptied := rs[2]
 	emptied.paused = true
 	rs[0].corrupt(1)
@@ -152,7 +153,7 @@ func (r *replica) openSessions(damaged bool) {
 // Two replicas in doubt hand over to each other after every few audits. If each began again
 // with the first session, the audits would be many and would never return to the damaged one.
 func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
-	c := newCell(t)
+	c := newCell(t).atVersion(3)
 	damaged, absent := c.replicas[0], c.replicas[2]
 	for _, r := range c.replicas {
 		r.openSessions(r == damaged)
@@ -175,23 +176,5 @@ func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
 	}
 	absent.paused = false
 	c.run(10 * time.Second)
-	damaged.wantDiverged()
-}
-
-// A right replica is in doubt from a wrong one's digest until the next right one's. If it
-// restarts while its disk says so, it cannot serve for a whole tour of the audits.
-func TestPassingDoubtLeavesTheDiskAtOnce(t *testing.T) {
-	c, rs := settledCell(t, 5)
-	damaged, right := rs[0], rs[1]
-	rs[3].paused, rs[4].paused = true, true
-	damaged.corrupt(1)
-	onDisk := 0
-	for range 1000 {
-		if c.run(time.Millisecond); right.marks.Doubt.Index != 0 {
-			onDisk++
-		}
-	}
-	if onDisk == 0 || onDisk > 20 {
-		t.Errorf("in a second, its disk said for %d ms that it was in doubt", onDisk)
-	}
+	damaged.wantHalted(node.ErrDisputed)
 }

@@ -32,6 +32,16 @@ func (n *Node) diverge(now clock.Instant, cause error) {
 	}
 }
 
+// stopIfDamaged reports whether one of the state's own checks has failed, and if so diverges.
+// Call it before anything that the state has said leaves the node.
+func (n *Node) stopIfDamaged(now clock.Instant) bool {
+	damage := n.state.Damage()
+	if damage != nil {
+		n.diverge(now, damage)
+	}
+	return damage != nil
+}
+
 // stop reports false if the node had stopped already.
 func (n *Node) stop(now clock.Instant, cause error) bool {
 	if n.halted != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -46,9 +47,12 @@ func (h *commitHistory) isSteady(now clock.Instant) bool {
 }
 
 // acceptHandover returns what the last master left us, or nil if it did not hand over in good order.
-func (h *commitHistory) acceptHandover(now clock.Instant, note []byte) *pb.HandoverState {
+func (h *commitHistory) acceptHandover(now clock.Instant, note []byte, st *state.State) *pb.HandoverState {
 	b := &pb.HandoverState{}
 	if b.UnmarshalVT(note) != nil || b.Failover == nil || !h.isSteady(now) {
+		return nil
+	}
+	if !st.Follows(b.Basis) { // mutant:V4-acceptHandover
 		return nil
 	}
 	return b
@@ -67,5 +71,7 @@ func (n *Node) HandOver(now clock.Instant, to string) error {
 }
 
 func (n *Node) noteForSuccessor(now clock.Instant) []byte {
-	return pb.Encode(n.master.HandoverState(now))
+	note := n.master.HandoverState(now)
+	note.Basis = n.sum()
+	return pb.Encode(note)
 }

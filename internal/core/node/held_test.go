@@ -16,7 +16,7 @@ func TestHeldRenewalsAreBoundedInSize(t *testing.T) {
 			if len(o.held) > maxHeldBytes/each {
 				t.Fatalf("it holds %d MiB, and has room for more", len(o.held))
 			}
-			o.put(1, to, renewals)
+			o.put(evidence{time: 1}, to, renewals)
 		}
 	}
 	fill(1)
@@ -25,7 +25,7 @@ func TestHeldRenewalsAreBoundedInSize(t *testing.T) {
 	if len(o.held) != maxHeldBytes/each {
 		t.Errorf("after a link closed, it was full with %d MiB", len(o.held))
 	}
-	o.release(2, func(master.LinkID, *pb.Downlink) {})
+	o.release(evidence{time: 2}, func(master.LinkID, *pb.Downlink) {})
 	if o.isFull(2) {
 		t.Error("it is still full when all has been sent")
 	}

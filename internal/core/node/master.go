@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -11,10 +12,10 @@ import (
 
 // A replica is master, and has a master.Master, from when it has outwaited the
 // earlier masters' leases until it stops leading. It is serving while it is master
-// and its state is not in doubt. Whether its own lease holds at the moment matters
+// and its state is not in doubt. Whether it is known to lead still matters
 // only to when its answers leave.
 
-func (n *Node) serving(now clock.Instant) bool { return n.isMaster(now) && !n.audits.inDoubt() } // mutant:V4-serving
+func (n *Node) serving(now clock.Instant) bool { return n.isMaster(now) && !n.inDoubt() } // mutant:V4-serving
 
 func (n *Node) isMaster(now clock.Instant) bool {
 	m := n.consensus.Mastership(now)
@@ -24,20 +25,44 @@ func (n *Node) isMaster(now clock.Instant) bool {
 // masterOf reports whether the master, which must exist, is that of a term.
 func (n *Node) masterOf(term uint64) bool { return n.master.Epoch() == n.state.Epoch(term) }
 
-// sendAnswers is the one way out for what the master decides or reads, and so the one
-// place where the master lease is checked (L1). It reports whether the master has more to say.
+// sendAnswers is the one way out for what the master decides or reads, and so the one place that checks
+// that it still leads (L1), and that its state is confirmed (V4). It reports whether the master has more to say.
 func (n *Node) sendAnswers(now clock.Instant) (more bool) {
 	if !n.serving(now) {
 		return false
 	}
-	more = n.master.Flush(func(to master.LinkID, batch *pb.Downlink) { n.outbox.put(now, to, batch) }) // mutant:L1-sendAnswers
-	if len(n.outbox.held) == 0 {
-		return more
+	needs := n.neededEvidence(now)
+	more = n.master.Flush(func(to master.LinkID, batch *pb.Downlink) {
+		if n.usesPolls() && len(batch.Fanouts) > 0 {
+			// To drop a cache entry is never wrong, whoever asks. And a write is waiting for that.
+			n.out.ToProxy(to, &pb.Downlink{Epoch: batch.Epoch, Shared: batch.Shared, Fanouts: batch.Fanouts})
+			batch.Fanouts = nil
+		}
+		if !isEmpty(batch) {
+			n.outbox.put(needs, to, batch) // mutant:L1-sendAnswers
+		}
+	})
+	if n.stopIfDamaged(now) {
+		return false
 	}
-	n.consensus.EnsureLease(now, n.outbox.newest)
-	n.master.Lagged(now, n.outbox.wait(now)) // a client cannot renew again until it has had its answer // mutant:L5-sendAnswers
-	n.outbox.release(n.consensus.Mastership(now).Until, n.out.ToProxy)
+	has := n.gatherEvidence(now)
+	if len(n.outbox.held) > 0 {
+		n.master.Lagged(now, n.outbox.wait(now)) // a client cannot renew again until it has had its answer // mutant:L5-sendAnswers
+		n.outbox.release(has, n.out.ToProxy)
+	}
 	return more
+}
+
+// gatherEvidence returns what the master has, and sets about getting what the outbox still needs.
+func (n *Node) gatherEvidence(now clock.Instant) evidence {
+	if n.usesPolls() { // mutant:L1-gatherEvidence
+		n.pollIfDue(now)
+		return n.polledEvidence()
+	}
+	if len(n.outbox.held) > 0 {
+		n.consensus.EnsureLease(now, n.outbox.needs().time)
+	}
+	return evidence{time: n.consensus.Mastership(now).Until, poll: math.MaxUint64, index: math.MaxUint64}
 }
 
 // becomeMaster makes a master, if there is none and consensus allows one.
@@ -50,7 +75,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession, Budget: n.cfg.Budget, // mutant:V4-becomeMaster
 		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory,
 	}
-	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)
+	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note, n.state), &n.waits)
 	if n.cfg.TimeOfDay != nil {
 		n.master.CountFrom(n.cfg.TimeOfDay())
 	}
@@ -73,6 +98,7 @@ func (n *Node) dropMasterIfDeposed(now clock.Instant) {
 // dropMaster drops the master with all its work: proxies send the next one what is unanswered (F3).
 func (n *Node) dropMaster(now clock.Instant) {
 	n.master, n.outbox, n.proxies.reportAt = nil, outbox{}, now
+	n.polls = poller{}
 }
 
 // Busy says that the process has used much of the CPU that it can, for a period: see consensus.Busy.
@@ -86,7 +112,7 @@ func (n *Node) resignIfUnfit(now clock.Instant) {
 			_ = n.consensus.Resign(now, reason, func() []byte { return n.noteForSuccessor(now) })
 		}
 	}
-	if n.audits.shouldResign(now, n.master != nil) {
+	if n.audits.shouldResign(now, n.master != nil && n.inDoubt()) {
 		noNote := func() []byte { return nil } // it would come from the state that is in doubt
 		_ = n.consensus.Resign(now, "its state was in doubt after an audit", noNote)
 	}

@@ -8,6 +8,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
@@ -32,8 +33,6 @@ type Config struct {
 	TimeOfDay func() time.Time
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
-	// Marks are those that the disk holds: see Save.
-	Marks Marks
 
 	CacherScanStep, FanoutRate, SessionMemory int // see master.Config
 }
@@ -46,6 +45,8 @@ type Effects interface {
 	Write(consensus.Write)
 	// Save is to be done, and reported to Saved. There is one at a time.
 	Save(Save)
+	// RecordSum must have passed a sum to the disk's Witness by the time that it returns.
+	RecordSum(index, sum uint64)
 	// Fetch is to be done, and reported to Fetched. There may be several, in any order.
 	Fetch(*Fetch)
 	// SendSnapshot is to be done, and reported to SnapshotSent.
@@ -61,15 +62,12 @@ type Effects interface {
 	Halted(error)
 }
 
-// A Save brings the store up to a position, atomically.
+// A Save brings the store up to a position, atomically. From cell version 4 a majority has confirmed the state there.
 type Save struct {
 	Position consensus.Position
 	Version  uint32 // the cell version there
 	Changes  state.Changes
 	Flush    bool // start to make it durable
-	// Marks, unless nil, are to be made durable first, for the next start's Config. They also change with
-	// a Write that installs a snapshot: Copied must be durable before that is, and the doubt ends afterwards.
-	Marks *Marks
 }
 
 // Node is one replica. It is not safe for concurrent use.
@@ -84,12 +82,14 @@ type Node struct {
 
 	master       *master.Master // nil unless this replica is master
 	outbox       outbox         // empty unless it is
+	polls        poller         // likewise
 	waits        master.WaitHistory
 	masterStats  master.Stats // of all its terms as master
 	electionsWon uint64
 	electedAt    clock.Instant // when it last became master
 
 	commits commitHistory
+	sums    sumHistory
 	audits  auditor
 	raiser  raiser
 	fetches fetcher
@@ -112,15 +112,19 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 		return nil, err
 	}
 	reportStateSize(c, st)
-	return &Node{
+	n = &Node{
 		cfg: cfg, out: out, consensus: c, state: st, halted: cfg.Disputed,
 		commits: commitHistory{replayed: disk.BaseIndex + uint64(len(disk.Entries))},
-		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout, cfg.Marks),
+		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout),
 		raiser:  raiser{startedAt: now, after: cmp.Or(cfg.RaiseAfter, DefaultRaiseAfter)},
 		fetches: fetcher{timeout: min(fetchTimeouts*cfg.Consensus.ElectionTimeout, maxFetchWait)},
 		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
-		saves:   saver{savedIndex: disk.Position.Index, marks: cfg.Marks},
-	}, nil
+		saves:   saver{savedIndex: disk.Position.Index, isConfirmed: st.Version() >= state.SumVersion},
+		sums:    sumHistory{record: out.RecordSum},
+	}
+	n.sums.expected.index, n.sums.expected.sum = disk.Witness.LastSum()
+	n.sums.reset(stateSum{disk.Position.Index, n.sum()})
+	return n, nil
 }
 
 // Tick lets time pass. Call it every few milliseconds.
@@ -151,8 +155,13 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 		if n.consensus.FromMember(m) {
 			n.lists.hear(now, n.consensus.Position().Members(), m.From, m.FromId, m.Addresses)
 		}
+	case m.Kind == pb.PeerMessage_POLL_REPLY:
+		n.hearPollAnswer(now, m)
 	case m.Digest == nil:
 		n.consensus.Step(now, m)
+		if m.Kind == pb.PeerMessage_HEARTBEAT && n.consensus.FromMember(m) {
+			n.sums.hearConfirmed(stateSumFrom(m.Sum))
+		}
 	case n.consensus.FromMember(m):
 		if !m.Digest.NoMajority {
 			n.spaces.record(m.From, m.Digest)
@@ -175,7 +184,7 @@ func (n *Node) Process(now clock.Instant) (more bool) {
 	if now >= n.consensus.Deadline() {
 		n.consensus.Tick(now)
 	}
-	n.consensus.SetInDoubt(n.audits.inDoubt())
+	n.consensus.SetInDoubt(n.inDoubt())
 	n.resignIfUnfit(now)
 	if moved := n.lists.exchange(now, n.consensus, n.out); n.master != nil && len(moved) > 0 {
 		_ = n.consensus.MoveMembers(now, moved) // if it cannot be done now, it is tried again
@@ -190,7 +199,11 @@ func (n *Node) Process(now clock.Instant) (more bool) {
 	if n.master != nil {
 		more = n.handleReady(now) || more
 	}
+	if !more && n.halted == nil {
+		n.answerPoll()
+	}
 	n.ticked = false
+	n.polls.isFresh = false
 	n.startFetches(now)
 	n.save(now)
 	return more
@@ -201,7 +214,7 @@ func (n *Node) Deadline() clock.Instant {
 	if n.master == nil {
 		return n.consensus.Deadline()
 	}
-	return n.master.ProposeAt()
+	return min(n.master.ProposeAt(), n.polls.deadline())
 }
 
 // propose gives the log the master's work.
@@ -210,12 +223,16 @@ func (n *Node) propose(now clock.Instant) {
 		return
 	}
 	appendToLog := func(data []byte) bool {
+		if n.state.Damage() != nil {
+			return false
+		}
 		if n.state.VersionToPropose() >= checksumVersion {
 			return n.consensus.ProposeChecksummed(now, data)
 		}
 		return n.consensus.Propose(now, data)
 	}
-	if n.audits.inDoubt() {
+	n.master.SetConfirmed(n.sums.confirmed.index, n.sums.confirmed.sum) // mutant:V4-SetConfirmed
+	if n.inDoubt() {
 		n.master.ProposeAudit(now, appendToLog) // mutant:V4-propose
 		return
 	}
@@ -230,16 +247,15 @@ func (n *Node) propose(now clock.Instant) {
 func (n *Node) handleReady(now clock.Instant) (more bool) {
 	rd := n.consensus.Ready(now)
 	for _, m := range rd.Messages {
+		if m.Kind == pb.PeerMessage_HEARTBEAT {
+			m.Sum = n.sums.toTell()
+		}
 		n.out.ToPeer(m)
 	}
 	for _, w := range rd.Writes {
 		n.out.Write(w)
 	}
-	for _, e := range rd.Committed {
-		if n.halted == nil {
-			n.apply(now, e)
-		}
-	}
+	n.applyAll(now, rd.Committed)
 	n.consensus.KeepVotersOdd(n.state.VersionToPropose() >= oddVotersVersion) // mutant:odd-voters-handleReady
 	for _, s := range rd.Snapshots {
 		n.sendSnapshot(now, s)
@@ -259,6 +275,19 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 	n.saves.flush = n.saves.flush || rd.Flush
 	n.dropMasterIfDeposed(now)
 	return rd.More
+}
+
+func (n *Node) applyAll(now clock.Instant, committed []consensus.Entry) {
+	changesState := func(e consensus.Entry) bool { return e.Data != nil }
+	if n.usesPolls() && slices.ContainsFunc(committed, changesState) && n.serving(now) {
+		n.beginPoll(now, false) // first, so that the followers apply them while we do
+	}
+	for _, e := range committed {
+		if n.halted == nil {
+			n.apply(now, e)
+			n.sums.add(stateSum{e.Index, n.sum()})
+		}
+	}
 }
 
 func (n *Node) apply(now clock.Instant, e consensus.Entry) {
@@ -283,7 +312,11 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	if batch.Version > n.state.Version() {
 		n.out.Notice(fmt.Sprintf("the cell's version is %d, from log entry %d on", batch.Version, e.Index))
 	}
+	n.sums.hearConfirmed(stateSumFrom(batch.Confirmed))
 	outcomes := n.state.Apply(e.Term, batch)
+	if n.stopIfDamaged(now) {
+		return
+	}
 	n.waits.Observe(now, e.Index, e.Term, batch, n.state)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)

@@ -27,6 +27,7 @@ type cell struct {
 	network func(*pb.PeerMessage) *pb.PeerMessage
 	// snapshots lets them be sent. Otherwise one fails the test.
 	snapshots bool
+	savesHang bool
 }
 
 // A replica is a node, and its node.Effects.
@@ -42,9 +43,11 @@ type replica struct {
 	store     map[string][]byte
 	saved     uint64             // the index that the store has reached
 	position  consensus.Position // likewise
-	marks     node.Marks
-	incoming  *state.State // a snapshot that is being installed
-	flushes   int          // that it has been asked for
+	witness   consensus.PrivateMemory
+	logging   *consensus.Witness // this run's
+	log       consensus.Disk     // but for the Position
+	incoming  *state.State       // a snapshot that is being installed
+	flushes   int                // that it has been asked for
 	readsHang bool
 	served    []string       // the contents in its answers
 	sent      []*pb.Downlink // as master
@@ -78,7 +81,8 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ..
 			}
 		})
 		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds, RaiseAfter: raiseAfter}
-		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, r.state, r); err != nil {
+		r.position, r.logging = founding, consensus.NewWitness(&r.witness)
+		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding, Witness: r.logging}, r.state, r); err != nil {
 			t.Fatal(err)
 		}
 		r.node.LinkUp(c.now, link)
@@ -169,6 +173,7 @@ func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
 }
 
 func (r *replica) Write(w consensus.Write) {
+	r.appendToLog(w)
 	due := r.now.Add(r.syncTime)
 	var finish func()
 	finish = func() {
@@ -177,7 +182,7 @@ func (r *replica) Write(w consensus.Write) {
 			return
 		}
 		if w.Install {
-			r.state, r.marks = r.incoming, node.Marks{Copied: true}
+			r.state, r.position = r.incoming, *w.Reset
 		}
 		r.node.Written(r.now, w)
 	}
@@ -185,11 +190,11 @@ func (r *replica) Write(w consensus.Write) {
 }
 
 func (r *replica) Save(s node.Save) {
+	if r.savesHang {
+		return
+	}
 	if s.Flush {
 		r.flushes++
-	}
-	if s.Marks != nil {
-		r.marks = *s.Marks
 	}
 	r.saved, r.position = s.Position.Index, s.Position
 	for record := range s.Changes.Records() {
@@ -216,12 +221,7 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 		return
 	}
 	to := r.replicas[slices.IndexFunc(r.replicas, func(to *replica) bool { return to.name == req.Header.To })]
-	store, at, st := maps.Clone(r.store), r.position, state.NewWith(state.ContentsLimits{})
-	for _, key := range slices.Sorted(maps.Keys(store)) {
-		if err := st.Restore([]byte(key), store[key]); err != nil {
-			r.t.Fatal(err)
-		}
-	}
+	store, at, st := maps.Clone(r.store), r.position, r.loadStore()
 	to.inbox = append(to.inbox, func() {
 		if to.node.OfferSnapshot(r.now, req.Header, at, st) {
 			to.store, to.incoming = store, st
@@ -239,7 +239,10 @@ func (r *replica) Halted(err error)   { r.halt = err }
 // step down. Only its lease stands between it and a stale answer. With real
 // processes that lasts microseconds, so no test of them can be relied on to see it.
 func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
-	c := newCell(t)
+	atBothVersions(t, testMasterThatWakesPastItsLeaseSaysNothing)
+}
+
+func testMasterThatWakesPastItsLeaseSaysNothing(t *testing.T, c *cell) {
 	old := c.awaitMaster()
 	epoch := old.epoch()
 	if !old.answersKeepAlive(epoch) {
@@ -254,7 +257,12 @@ func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
 
 // The same goes for a renewal, which would let a client cache what the successor may change.
 func TestMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T) {
-	c, old, _ := withFile(t)
+	atBothVersions(t, testMasterThatWakesPastItsLeaseRenewsNothing)
+}
+
+func testMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T, c *cell) {
+	c.writeFile()
+	old := c.awaitMaster()
 	renews := func() bool {
 		before, keepAlives := old.answers, &pb.KeepAlives{Sessions: []uint64{old.state.Sessions.Slots()[0].Token}, Stamps: []int64{1}}
 		old.node.FromProxy(c.now, link, &pb.Uplink{Epoch: old.epoch(), KeepAlives: keepAlives})
@@ -275,7 +283,10 @@ func TestMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T) {
 // The master's answer is held while it cannot commit, and it is deposed meanwhile. The
 // acknowledgements of its earlier entries then arrive, which must not let the answer out.
 func TestEarlierCommitDoesNotLetAnAnswerOut(t *testing.T) {
-	c := newCell(t)
+	atBothVersions(t, testEarlierCommitDoesNotLetAnAnswerOut)
+}
+
+func testEarlierCommitDoesNotLetAnAnswerOut(t *testing.T, c *cell) {
 	old := c.awaitMaster()
 	c.run(time.Second)
 	var late []*pb.PeerMessage
@@ -307,7 +318,7 @@ func TestEarlierCommitDoesNotLetAnAnswerOut(t *testing.T) {
 }
 
 func TestLapsedLeaseCostsOnlyTime(t *testing.T) {
-	c := newCell(t)
+	c := newCell(t).atVersion(3)
 	m := c.awaitMaster()
 	c.run(time.Second)
 	epoch := m.epoch()

@@ -9,37 +9,63 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// These bound the renewals that pile up while nothing commits. Past either, KeepAlives
+// These bound the renewals that pile up while no evidence comes. Past either, KeepAlives
 // are dropped until the outbox has been emptied. The proxies' windows bound the rest.
 const (
 	maxHold      = 30 * time.Second
 	maxHeldBytes = 32 << 20
 )
 
-// An outbox holds what the master has to say until its lease is known to cover
-// the moment at which that was decided (L1). Usually it does already.
+// An outbox holds what the master has to say, until it has the evidence that this was right.
 type outbox struct {
-	held   []heldBatch   // oldest first
-	newest clock.Instant // when a batch was last put in
+	held []heldBatch // oldest first
 
 	measured, bytes int // so many of held, from the first, have a size; and its sum
 }
 
+// evidence is how far a master is known to have led (L1) with the right state (V4), or how far a batch needs that known.
+type evidence struct {
+	time  clock.Instant // below cell version 4: the end of its lease, or when the batch was made
+	poll  uint64        // from version 4: that a quorum has answered
+	index uint64        // from version 4: at which a majority has confirmed its state
+}
+
+func (e evidence) covers(needed evidence) bool {
+	inLease := needed.time < e.time      // mutant:L1-release
+	polled := needed.poll <= e.poll      // mutant:L1-covers
+	confirmed := needed.index <= e.index // mutant:V4-covers
+	return inLease && polled && confirmed
+}
+
 type heldBatch struct {
-	madeAt clock.Instant
-	to     master.LinkID
-	batch  *pb.Downlink
-	size   int // zero until it is measured, and for a bulk batch
+	needs evidence
+	to    master.LinkID
+	batch *pb.Downlink
+	size  int // zero until it is measured, and for a bulk batch
 }
 
-func (o *outbox) put(now clock.Instant, to master.LinkID, batch *pb.Downlink) {
-	o.held, o.newest = append(o.held, heldBatch{madeAt: now, to: to, batch: batch}), now
+// isEmpty reports whether a batch of the master's says nothing.
+func isEmpty(batch *pb.Downlink) bool {
+	items := len(batch.Renewed.GetSessions()) + len(batch.Renewals) + len(batch.Fanouts) + len(batch.Ended) + len(batch.Replies)
+	return items == 0 && batch.Taken == 0 && !batch.Bulk
 }
 
-// release sends the batches that were made before the lease's end, in order.
-func (o *outbox) release(leaseEnd clock.Instant, send func(master.LinkID, *pb.Downlink)) {
+func (o *outbox) put(needs evidence, to master.LinkID, batch *pb.Downlink) {
+	o.held = append(o.held, heldBatch{needs: needs, to: to, batch: batch})
+}
+
+// needs returns what the newest batch does, or zeros if none is held.
+func (o *outbox) needs() evidence {
+	if len(o.held) == 0 {
+		return evidence{}
+	}
+	return o.held[len(o.held)-1].needs
+}
+
+// release sends the batches that the evidence covers, in order.
+func (o *outbox) release(has evidence, send func(master.LinkID, *pb.Downlink)) {
 	covered := 0
-	for ; covered < len(o.held) && o.held[covered].madeAt < leaseEnd; covered++ { // mutant:L1-release
+	for ; covered < len(o.held) && has.covers(o.held[covered].needs); covered++ {
 		send(o.held[covered].to, o.held[covered].batch)
 		o.bytes -= o.held[covered].size
 	}
@@ -71,5 +97,5 @@ func (o *outbox) wait(now clock.Instant) time.Duration {
 	if len(o.held) == 0 {
 		return 0
 	}
-	return now.Sub(o.held[0].madeAt)
+	return now.Sub(o.held[0].needs.time)
 }

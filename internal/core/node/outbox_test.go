@@ -10,9 +10,32 @@ import (
 
 // L5: every disk stalls for longer than a session lease, so the master holds a renewal for that long.
 // The master keeps ticking and the proxy keeps answering, so no other rule saves the session.
+// From version 4 a renewal needs no disk, so there it is the answers to polls that are lost.
 func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
+	atBothVersions(t, testSessionOutlivesAHeldRenewal)
+}
+
+// atBothVersions runs a test on a cell whose master goes by its lease, and on one whose master polls.
+func atBothVersions(t *testing.T, test func(*testing.T, *cell)) {
+	t.Run("lease", func(t *testing.T) { test(t, newCell(t).atVersion(3)) })
+	t.Run("polls", func(t *testing.T) { test(t, newCell(t)) })
+}
+
+// withholdEvidence stalls every disk for so long, and loses every poll. Zero ends that.
+func (c *cell) withholdEvidence(stall time.Duration) {
+	c.syncTime = stall
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.Kind == pb.PeerMessage_POLL && stall > 0 {
+			return nil
+		}
+		return m
+	}
+}
+
+func testSessionOutlivesAHeldRenewal(t *testing.T, c *cell) {
 	const stall = pb.DefaultSessionLease + 2*time.Second
-	c, m, _ := withFile(t)
+	c.writeFile()
+	m := c.awaitMaster()
 	epoch, token := m.epoch(), m.state.Sessions.Slots()[0].Token
 	runWithProxy := func(d time.Duration) {
 		for range d / pb.Heartbeat {
@@ -20,7 +43,7 @@ func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
 			c.run(pb.Heartbeat)
 		}
 	}
-	c.syncTime = stall
+	c.withholdEvidence(stall)
 	runWithProxy(500 * time.Millisecond) // the master lease lapses
 	before := m.answers
 	m.node.FromProxy(c.now, link, &pb.Uplink{Epoch: epoch, ProxyId: 1, KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}}})
@@ -28,7 +51,7 @@ func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
 	if m.answers > before {
 		t.Fatal("the renewal was to be held")
 	}
-	c.syncTime = 0
+	c.withholdEvidence(0)
 	runWithProxy(stall / 2)
 	if m.answers == before || m.epoch() != epoch {
 		t.Fatal("the master was to go on leading, and send the renewal")
@@ -42,7 +65,7 @@ func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
 	}
 }
 
-// Credit stops when the lease lapses, since answers are then held. After a burst the log's backlog stops it first, and nothing is held.
+// Credit stops when polls go unanswered, since answers are then held. After a burst the log's backlog stops it first, and nothing is held.
 func TestMasterSaysThatItIsBackloggedOnlyWhileDisksStall(t *testing.T) {
 	for _, burst := range []int{0, 10_000} {
 		c := newCell(t)
@@ -74,13 +97,16 @@ func TestMasterSaysThatItIsBackloggedOnlyWhileDisksStall(t *testing.T) {
 			t.Errorf("with a burst of %d, it is backlogged though the disks are only slow", burst)
 		}
 		c.syncTime = 8 * time.Second
+		if burst == 0 {
+			c.withholdEvidence(c.syncTime)
+		}
 		for range burst {
 			send()
 		}
 		if wait, _ := call(7 * time.Second); wait < 2*time.Second {
 			t.Fatalf("with a burst of %d, credit was to stop, but did so only for %v", burst, wait)
 		}
-		c.syncTime = 0
+		c.withholdEvidence(0)
 		call(2 * time.Second)
 		if m.report.Backlogged {
 			t.Errorf("with a burst of %d, it is still backlogged after the stall", burst)

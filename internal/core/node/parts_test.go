@@ -23,7 +23,7 @@ func TestAuditorConcludesFromTheVotersDigests(t *testing.T) {
 		"another release outvotes us":   {[]uint64{2, 2}, other, ErrDisputed, true},
 		"all differ":                    {[]uint64{2, 3}, ours, ErrDisputed, true},
 	} {
-		as, voters := newAuditor("a", ours, time.Second, Marks{}), votersNamed("abc")
+		as, voters := newAuditor("a", ours, time.Second), votersNamed("abc")
 		err := as.addOwn(voters[0].ID, &pb.PeerDigest{Index: 7, Hash: 1, Program: ours}, voters, &pb.Audit{}, state.NewWith(state.ContentsLimits{}))
 		for i, hash := range c.hashes {
 			err = errors.Join(err, as.add(keyOf(voters[i+1]), &pb.PeerDigest{Index: 7, Hash: hash, Program: c.program}))

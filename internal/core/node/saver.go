@@ -20,17 +20,17 @@ type saver struct {
 	saving     bool   // a Save is under way; there is one at a time
 	flush      bool   // the next must ask for a flush
 	savedIndex uint64 // where the last brings the store
-	marks      Marks  // that the disk holds, or will after the Save that is under way
 	saveAt     clock.Instant
 	flushes    flushTimer
+
+	held      *Save  // the one under way, until the state that it holds is confirmed (V4)
+	heldUntil uint64 // the index at which it must be
+
+	isConfirmed bool // the store has reached cell version 4, and so holds a confirmed state
 }
 
 // due reports whether a Save may begin, given that none is under way. If so, st has prepared its changes.
-func (s *saver) due(now clock.Instant, st *state.State, marks Marks) bool {
-	// Until it is saved, a crash would forget a doubt, or bring back one that has ended and can then last a tour of the audits.
-	if (s.marks.Doubt.Index == 0) != (marks.Doubt.Index == 0) {
-		return st.PrepareChanges()
-	}
+func (s *saver) due(now clock.Instant, st *state.State) bool {
 	if now < s.saveAt {
 		return false
 	}
@@ -41,17 +41,26 @@ func (s *saver) due(now clock.Instant, st *state.State, marks Marks) bool {
 	return st.PrepareChanges() // if it has not finished, the next call goes on
 }
 
-// begin returns the Save that is due, of a state that is at a position. It reports false if there is nothing to do.
-func (s *saver) begin(now clock.Instant, st *state.State, at consensus.Position, marks Marks) (Save, bool) {
-	if at.Index <= s.savedIndex && !s.flush && marks == s.marks {
-		return Save{}, false
+// begin takes the Save that is due from a state that is at a position, if there is anything to do.
+// It is held until that state is confirmed at an index.
+func (s *saver) begin(now clock.Instant, st *state.State, at consensus.Position, index uint64) {
+	if at.Index <= s.savedIndex && !s.flush {
+		return
 	}
-	save := Save{Position: at, Version: st.Version(), Changes: st.TakeChanges(), Flush: s.flush}
-	if marks != s.marks {
-		save.Marks, s.marks = new(marks), marks
-	}
+	s.held = &Save{Position: at, Version: st.Version(), Changes: st.TakeChanges(), Flush: s.flush}
+	s.heldUntil = index
 	s.saving, s.flush, s.savedIndex, s.saveAt = true, false, at.Index, now.Add(saveEvery)
-	return save, true
+}
+
+// holdsUpFlush reports whether a flush that has been asked for waits for a confirmation.
+func (s *saver) holdsUpFlush() bool { return s.held != nil && (s.held.Flush || s.flush) }
+
+// dropHeld is for when a snapshot is to replace the state.
+func (s *saver) dropHeld() {
+	if s.held != nil {
+		s.held = nil
+		s.saving = false
+	}
 }
 
 // flushWithin bounds the time of log that a start must replay. The store flushes itself only

@@ -21,8 +21,8 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	}
 	if n.halted != nil {
 		status.State, status.Detail = StateHalted, n.halted.Error()
-	} else if n.audits.inDoubt() {
-		status.Detail = n.audits.doubtError().Error()
+	} else if doubt := n.doubt(); doubt != nil {
+		status.Detail = doubt.Error()
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(cs.Spare)

@@ -33,6 +33,21 @@ type Outcome struct {
 // an outcome for each of its commands. The state keeps parts of the batch.
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.meta.verify()
+	before := s.Sum()
+	outcomes := make([]Outcome, len(b.Commands))
+	if s.Follows(b.Basis) { // mutant:V4-Apply
+		s.applyBatch(term, b, outcomes)
+	} else {
+		for i := range outcomes {
+			outcomes[i].Redo = true
+		}
+	}
+	s.meta.noteEntry(before, outcomes) // mutant:V4-chain
+	s.meta.reseal()
+	return outcomes
+}
+
+func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.raiseVersion(b.Version)
 	s.meta.skip(b.SkipTo)
 	s.Locks.beginEntry()
@@ -41,7 +56,6 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.meta.noteMemberCaps(b.MemberCaps)
 	logged := s.Interests.log.bytes
 	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
-	outcomes := make([]Outcome, len(b.Commands))
 	for i, c := range b.Commands {
 		if i%PrefetchBatch == 0 {
 			s.prefetchCommands(b.Commands[i:min(i+PrefetchBatch, len(b.Commands))])
@@ -53,8 +67,6 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 		s.apply(c, &outcomes[i])
 	}
 	s.Interests.compactLog(b, s.Interests.log.bytes-logged)
-	s.meta.reseal()
-	return outcomes
 }
 
 func (s *State) apply(c *pb.Command, out *Outcome) {

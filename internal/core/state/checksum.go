@@ -73,6 +73,10 @@ func (m *cellMeta) computeSum() uint64 {
 	for _, length := range m.gaps {
 		h = h.number(length)
 	}
+	h = h.number(uint64(m.outcomes))
+	for _, sum := range m.recentSums {
+		h = h.number(sum)
+	}
 	var caps uint64
 	for member, limit := range m.memberCaps {
 		caps += cellChecksum.number(member).footprint(limit).end()
@@ -82,6 +86,18 @@ func (m *cellMeta) computeSum() uint64 {
 
 func (h checksum) footprint(f Footprint) checksum {
 	return h.number(uint64(f.Disk)).number(uint64(f.Memory))
+}
+
+// outcome extends the chain of outcomes by all that a client may be told of one.
+func (h checksum) outcome(out *Outcome) checksum {
+	h = h.flags(out.Redo, out.Opened != nil, out.Ended != nil, out.Ending != nil).number(out.Secret)
+	if out.Reply != nil {
+		h = h.reply(out.Reply)
+	}
+	for _, c := range out.Claims {
+		h = h.number(c.Token).number(c.ID).number(c.number)
+	}
+	return h
 }
 
 func (h checksum) reply(r *pb.Reply) checksum {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
@@ -32,6 +33,10 @@ type cellMeta struct {
 
 	savedSum uint64 // the whole state's, as of the last TakeChanges or the records that were loaded; 0 before SumVersion
 	sum      uint64 // this record's checksum; each of State's methods that changes the record ends with reseal
+
+	// From SumVersion, these make the sum cover the state's history: see basis.go.
+	outcomes   checksum
+	recentSums recentSums
 
 	steps StepLimits
 }
@@ -132,6 +137,10 @@ func (m *cellMeta) record() *pb.CellRecord {
 	r.MemberCaps = m.memberCaps.Proto()
 	r.Gaps = m.gaps
 	r.Sum = m.savedSum
+	if m.version >= SumVersion {
+		r.Outcomes = uint64(m.outcomes)
+		r.RecentSums = slices.Clone(m.recentSums[:])
+	}
 	if m.version >= savedCapVersion && m.lastCap != (Footprint{}) {
 		r.LastCap = &pb.Footprint{Disk: uint64(m.lastCap.Disk), Memory: uint64(m.lastCap.Memory)}
 	}
@@ -148,6 +157,8 @@ func (m *cellMeta) restore(value []byte) error {
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
 	m.gaps = r.Gaps
 	m.savedSum = r.Sum
+	m.outcomes = checksum(r.Outcomes)
+	copy(m.recentSums[:], r.RecentSums)
 	m.reseal()
 	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
 }

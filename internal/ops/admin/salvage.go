@@ -114,12 +114,6 @@ func warningsOf(source *storage.Salvage) []string {
 	if slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, node.ErrDiverged.Error()) }) {
 		warnings = append(warnings, "SUSPECT: This state was outvoted in an audit.")
 	}
-	var marks node.Marks
-	if err := source.ReadMarks(&marks); err != nil {
-		warnings = append(warnings, fmt.Sprintf("SUSPECT: It is not known whether this state was in doubt: %v.", err))
-	} else if marks.Doubt.Index != 0 {
-		warnings = append(warnings, fmt.Sprintf("SUSPECT: This state was in doubt: %v.", marks.Doubt))
-	}
 	return warnings
 }
 
@@ -136,6 +130,9 @@ type replay struct {
 	state *state.State
 	// omitted is the keys in the store that the backup leaves out.
 	omitted [][]byte
+
+	storedIndex uint64          // where it began
+	sums        map[uint64]bool // all that the state has had since
 }
 
 func loadStore(ctx context.Context, store *storage.View) (*replay, error) {
@@ -146,7 +143,7 @@ func loadStore(ctx context.Context, store *storage.View) (*replay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{at: at, state: state.New()}
+	r := &replay{at: at, storedIndex: at.Index, state: state.New()}
 	err = store.Scan(func(key, value []byte) error {
 		if state.IsLockKey(key) {
 			r.omitted = append(r.omitted, bytes.Clone(key))
@@ -159,6 +156,7 @@ func loadStore(ctx context.Context, store *storage.View) (*replay, error) {
 	if err := r.state.Restored(); err != nil {
 		return nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 	}
+	r.sums = map[uint64]bool{r.state.Sum(): true}
 	return r, nil
 }
 
@@ -174,10 +172,20 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 		return err
 	}
 	batch, err := state.DecodeEntry(entry.Data)
-	if err == nil {
-		r.state.Apply(entry.Term, batch)
+	if err != nil {
+		return err
 	}
-	return err
+	// An entry's effect depends on the sums before it, so after a wrong one nothing more would be applied.
+	if confirmed := batch.Confirmed; confirmed.GetIndex() > r.storedIndex && !r.sums[confirmed.Sum] { // mutant:V4-salvage
+		return fmt.Errorf("log entry %d has not left the state that a majority confirmed; "+
+			"use the release that wrote the log, or another replica's directory", confirmed.Index)
+	}
+	r.state.Apply(entry.Term, batch)
+	if batch.Audit != nil {
+		r.state.Audit(batch.Audit) // the sum covers where the next begins
+	}
+	r.sums[r.state.Sum()] = true
+	return nil
 }
 
 // changes returns, in key order, what makes the store into the backup. Unless the sum counts them, locks

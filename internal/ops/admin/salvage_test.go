@@ -223,6 +223,9 @@ func TestSalvageStopsShortOfAnEntryThatCannotBeApplied(t *testing.T) {
 	t.Parallel()
 	for cause, entry := range map[string]func(crashed) []byte{
 		"does not decode": func(crashed) []byte { return []byte{0xff} },
+		"that a majority confirmed": func(crashed) []byte {
+			return pb.Encode(&pb.Batch{Version: version.Cell.Newest, Confirmed: &pb.StateSum{Index: 1 << 20, Sum: 1}})
+		},
 		"panic": func(disk crashed) []byte { // a session's command that asks for nothing
 			return pb.Encode(&pb.Batch{Version: version.Cell.Newest, Epoch: disk.epoch, Commands: []*pb.Command{{Session: disk.session}}})
 		},

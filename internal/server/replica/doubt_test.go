@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,15 +23,6 @@ import (
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
-func awaitMarks(t *testing.T, cell *testcell.Cell, i int, ok func(node.Marks) bool) {
-	t.Helper()
-	_, err := cell.Await(func(bastion.Status) bool {
-		marks, err := cell.Replicas[i].Marks()
-		return err == nil && ok(marks)
-	})
-	must(t, err)
-}
-
 func startFive(t *testing.T) (context.Context, *testcell.Cell) {
 	cell, err := testcell.Start(5, replica.Config{})
 	must(t, err)
@@ -41,40 +34,41 @@ func startFive(t *testing.T) (context.Context, *testcell.Cell) {
 	return patiently(t), cell
 }
 
-// startWithDoubt returns a cell of five in which r3 and r4 are down, and r2 is in doubt for a wrong file.
-func startWithDoubt(t *testing.T) (context.Context, *testcell.Cell) {
+// writeOldDoubt leaves in a directory what an earlier release did when an audit had left it in doubt.
+func writeOldDoubt(t *testing.T, dir string) {
+	label := []byte(`{"copied":true,"doubt":{"index":7,"hashes":"a doubt"}}` + "\n")
+	label = fmt.Appendf(label, "%08x\n", crc32.Checksum(label, crc32.MakeTable(crc32.Castagnoli)))
+	must(t, os.WriteFile(filepath.Join(dir, "MARKS"), label, 0o600))
+}
+
+func TestDoubtOfAnEarlierReleaseOutlivesTheUpgrade(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{})
+	must(t, cell.Replicas[2].Close())
+	writeOldDoubt(t, cell.Configs[2].Dir)
+	must(t, cell.Restart(2))
+	if err := cell.Replicas[2].Ready(); err == nil || !strings.Contains(err.Error(), "in doubt (a doubt)") {
+		t.Errorf("after a restart it says %v", err)
+	}
+}
+
+func TestWrongStoreIsNotBackedUp(t *testing.T) {
 	ctx, cell := startFive(t)
 	c, err := bastion.Dial(ctx, cell.Addrs())
 	must(t, err)
 	_, err = c.Write(ctx, "/f", []byte("the true contents"))
 	must(t, errors.Join(err, c.Close()))
 	awaitSaved(t, cell, "/f")
-	must(t, errors.Join(cell.Replicas[3].Close(), cell.Replicas[4].Close()))
+	must(t, cell.Replicas[4].Close())
 	if !tamper(t, cell, 2, "true", "fake") {
 		t.Fatal("the store lacks the file")
 	}
 	must(t, cell.Restart(2))
-	awaitMarks(t, cell, 2, func(m node.Marks) bool { return m.Doubt.Index != 0 })
-	return ctx, cell
-}
-
-func TestDoubtOutlivesARestart(t *testing.T) {
-	ctx, cell := startWithDoubt(t)
-	for _, r := range cell.Replicas[:3] {
-		must(t, r.Abort())
+	select {
+	case <-cell.Replicas[2].Done():
+	case <-ctx.Done():
+		t.Fatal("the replica went on with a wrong state")
 	}
-	salvaged, err := admin.Salvage(ctx, cell.Configs[2].Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
-	if must(t, err); !slices.ContainsFunc(salvaged.Warnings, func(w string) bool { return strings.HasPrefix(w, "SUSPECT") }) {
-		t.Errorf("a salvage warns only of %q", salvaged.Warnings)
-	}
-	must(t, cell.Restart(2)) // alone, so that no audit can remind it
-	if err := cell.Replicas[2].CheckState(); err == nil || !strings.Contains(err.Error(), "in doubt") {
-		t.Errorf("after a restart it says %v", err)
-	}
-}
-
-func TestStateInDoubtIsNotBackedUp(t *testing.T) {
-	ctx, cell := startWithDoubt(t)
+	must(t, cell.Restart(2))
 	file := filepath.Join(t.TempDir(), "backup")
 	for range 12 { // each begins with one of the two followers, at random
 		_, err := admin.Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, file)
@@ -109,32 +103,19 @@ func TestStateThatIsFoundWrongWhileItIsSentIsCutShort(t *testing.T) {
 	}
 }
 
-func TestCopyIsMarkedOnDiskUntilItIsConfirmed(t *testing.T) {
-	_, cell := startFive(t)
-	must(t, errors.Join(cell.Replicas[3].Close(), os.RemoveAll(cell.Configs[3].Dir), cell.Replicas[4].Close()))
-	must(t, cell.Replicas[0].SetMarks(node.Marks{Copied: true})) // which leaves too few originals to confirm anybody
-	must(t, errors.Join(cell.Replicas[0].Close(), cell.Restart(0), cell.Restart(3)))
-	_, err := cell.Await(func(bastion.Status) bool { return cell.Replicas[3].Ready() == nil })
-	must(t, err)
-	if marks, err := cell.Replicas[3].Marks(); err != nil || !marks.Copied {
-		t.Fatalf("after a snapshot the marks are %+v, %v", marks, err)
-	}
-	must(t, cell.Restart(4))
-	awaitMarks(t, cell, 3, func(m node.Marks) bool { return m == node.Marks{} })
-}
-
 func TestMarksAndDisputeAreSetAsideWithTheirData(t *testing.T) {
 	ctx, cell, _ := start(t, replica.Config{})
 	must(t, cell.Replicas[2].Close())
 	cfg := cell.Configs[2]
 	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
 	must(t, err)
-	must(t, errors.Join(dir.MarkDisputed("a dispute"), dir.WriteMarks(node.Marks{Doubt: node.Doubt{Index: 7, Hashes: "a doubt"}})))
+	must(t, dir.MarkDisputed("a dispute"))
+	writeOldDoubt(t, cfg.Dir)
 	must(t, errors.Join(dir.Quarantine(node.ErrDiverged), dir.Close()))
 
 	salvaged, err := admin.Salvage(ctx, filepath.Join(cfg.Dir, "quarantine", "1"), 0, filepath.Join(t.TempDir(), "backup"), nil)
 	must(t, err)
-	for _, want := range []string{"a dispute", "a doubt", "outvoted"} {
+	for _, want := range []string{"a dispute", "outvoted"} {
 		if !slices.ContainsFunc(salvaged.Warnings, func(w string) bool { return strings.HasPrefix(w, "SUSPECT") && strings.Contains(w, want) }) {
 			t.Errorf("no warning says %q: %q", want, salvaged.Warnings)
 		}

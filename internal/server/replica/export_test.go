@@ -33,15 +33,6 @@ func (r *Replica) Dispute() {
 	r.inputs.ask(func(now clock.Instant) { r.node.Halt(now, node.ErrDisputed) })
 }
 
-// Marks returns those on the disk of a running replica.
-func (r *Replica) Marks() (marks node.Marks, err error) {
-	err = r.disk.dir.ReadMarks(&marks)
-	return marks, err
-}
-
-// SetMarks writes marks behind the back of a running replica, for its next start.
-func (r *Replica) SetMarks(marks node.Marks) error { return r.disk.dir.WriteMarks(marks) }
-
 // SlowClock makes the loop of a running replica wait each time that it reads the clock for its inputs.
 func (r *Replica) SlowClock(reading time.Duration) {
 	r.inputs.ask(func(clock.Instant) {
@@ -51,9 +42,6 @@ func (r *Replica) SlowClock(reading time.Duration) {
 		}
 	})
 }
-
-// CheckState is the node's.
-func (r *Replica) CheckState() error { return r.checkState() }
 
 // SendBackup answers an operator's request for a backup.
 func (r *Replica) SendBackup(conn net.Conn) error { return r.sendBackup(conn, 1) }

@@ -33,7 +33,7 @@ func (d *disk) recordedDispute() (dispute, err error) {
 	if !disputed || err != nil { // mutant:V4-recordedDispute
 		return nil, err
 	}
-	dispute = fmt.Errorf("%w%s", node.ErrDisputed, strings.TrimPrefix(why, node.ErrDisputed.Error()))
+	dispute = fmt.Errorf("%w: %s", node.ErrDisputed, strings.TrimPrefix(why, node.ErrDisputed.Error()+": "))
 	d.logger.Error(haltedMessage, "error", dispute)
 	return dispute, nil
 }

@@ -40,6 +40,9 @@ func (r *Replica) loop() {
 		if at := r.node.Deadline(); at != alarmAt && now < at && at < now.Add(tick) {
 			alarmAt = at
 			alarm.Reset(at.Sub(now))
+		} else if at > alarmAt { // most polls are answered before theirs
+			alarmAt = clock.Never
+			alarm.Stop()
 		}
 		r.flush(clock.Now().Sub(began))
 		var first input

@@ -73,6 +73,9 @@ func (p *peerNetwork) send(m *pb.PeerMessage, toMember bool) {
 	for _, which := range consensus.ConnectionsFor(m.Kind) {
 		p.sendBy(p.connTo(m.To, which), m, toMember)
 	}
+	if m.Kind == pb.PeerMessage_POLL {
+		p.out.Flush() // now, so that the follower applies what is committed while the master does
+	}
 }
 
 // sendBy takes our own connection, or nil if we have none.

@@ -131,7 +131,6 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Release:     release(),
 			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,
-			Marks:       r.disk.marks,
 		}, found, st, effects{r})
 	}
 	if err != nil {

@@ -94,7 +94,7 @@ func (r *Replica) writeSnapshot(w io.Writer, view *storage.View) error {
 
 func (r *Replica) checkState() error {
 	err := errStopped
-	r.inputs.ask(func(clock.Instant) { err = r.node.CheckState() })
+	r.inputs.ask(func(clock.Instant) { err = r.node.CheckStore() })
 	return err
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,12 +14,13 @@ import (
 const witnessCheckEvery = time.Second
 
 // A witness is a disk's consensus.Witness, with the file that holds its record.
-// Once the replica runs only writeLog uses it, but for inPlace.
+// Once the replica runs only writeLog uses it, but for inPlace and RecordSum.
 type witness struct {
 	*consensus.Witness
 	cfg     Config
 	dir     *storage.Dir
 	file    *storage.WitnessFile // nil if there can be none
+	moving  sync.Mutex           // keeps RecordSum from memory that is being replaced
 	inPlace atomic.Bool          // the next process would find the file
 
 	// leftOther means that the directory still names an earlier witness, whose proof could not be erased.
@@ -76,6 +78,20 @@ func (w *witness) synced() error {
 	return nil
 }
 
+// RecordSum implements node.Effects.
+func (e effects) RecordSum(index, sum uint64) {
+	w := e.r.disk.witness
+	w.moving.Lock()
+	defer w.moving.Unlock()
+	w.RecordSum(index, sum)
+}
+
+func (w *witness) moveTo(memory consensus.Memory) {
+	w.moving.Lock()
+	defer w.moving.Unlock()
+	w.MoveTo(memory)
+}
+
 // keepInPlace makes the file again if it has been deleted, as systemd does in /dev/shm when its user logs out, or changed.
 func (w *witness) keepInPlace() error {
 	if w.file == nil || w.cfg.standby || w.file.InPlace() {
@@ -91,7 +107,7 @@ func (w *witness) keepInPlace() error {
 		return nil
 	}
 	// Meanwhile the record is only in this process, so that no file has a proof unless the directory names it.
-	w.MoveTo(new(consensus.PrivateMemory))
+	w.moveTo(new(consensus.PrivateMemory))
 	old := w.file
 	w.file = file
 	if err := old.Close(); err != nil {
@@ -102,7 +118,7 @@ func (w *witness) keepInPlace() error {
 			return err
 		}
 	}
-	w.MoveTo(file)
+	w.moveTo(file)
 	w.inPlace.Store(true)
 	w.cfg.Logger.Warn("this replica's witness was deleted or changed, and has been made again; see that nothing else touches --witness-dir")
 	return nil

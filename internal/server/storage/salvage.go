@@ -82,8 +82,10 @@ func (s *Salvage) readMarkerFiles() {
 	if cause, err := s.root.read(causeName); err == nil {
 		s.warn("This copy was set aside because: %s.", bytes.TrimSpace(cause))
 	}
-	if why, err := s.root.read(disputeName); err == nil {
-		s.warn("SUSPECT: The replica halted because its state is in dispute: %s.", bytes.TrimSpace(why))
+	if why, disputed, err := s.root.dispute(); err != nil {
+		s.warn("SUSPECT: It is not known whether this state was in dispute: %v.", err)
+	} else if disputed {
+		s.warn("SUSPECT: The replica halted because its state is in dispute: %s.", why)
 	}
 }
 

@@ -68,6 +68,9 @@ func (r *replica) outdateCopies() {
 // admission, and has reached every term in which a copy may have voted.
 func (r *replica) isRepaired() bool {
 	d := &r.disk
+	if r.wrongUntil != 0 {
+		return false
+	}
 	if !r.memberHistory.isLast(d.id, r.proof) || d.log.hard.GetTerm() < r.memberHistory.voted[r.member] {
 		return false
 	}

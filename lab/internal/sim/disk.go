@@ -258,6 +258,7 @@ func (r *replica) writeStore(s node.Save) {
 	r.operate(&d.storeHungTill, func() {
 		d.saved, d.saving = d.saved.with(s.Position, slices.Collect(s.Changes.Records())), false
 		r.ledger.checkStore(r.name, d.saved)
+		r.noteConfirmed(s.Position.Index)
 		if s.Flush || r.chance(0.05) {
 			r.flushStore(d.saved)
 		}

@@ -78,6 +78,10 @@ func (s *storm) allFaults() []fault {
 	return append(s.replicaFaults(), []fault{
 		{"partition", s.network.partition},
 		{"partition", s.network.partition},
+		{"wrong state", s.processes.spoilState},
+		{"wrong state", s.processes.spoilState},
+		{"clock stops", s.processes.stopClock},
+		{"clock stops", s.processes.stopClock},
 		{"partial partition", s.network.cutLinks},
 		{"flapping", s.network.flap},
 		{"impaired network", s.network.impair},

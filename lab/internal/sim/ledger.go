@@ -42,6 +42,7 @@ type ledger struct {
 	diskCap       int                      // that the last entry carried
 	endBegan      map[uint64]uint64        // by token, the term of the first step in the end of a session
 	changed       uint64                   // the last index that had a command
+	recorded      uint64                   // or that changed some record
 	waiting       map[string]uint64        // by name, the term that declared a wait that no change has ended
 
 	state   *state.State
@@ -136,10 +137,13 @@ func (l *ledger) checkCopies(r *replica, e *raftpb.Entry, members membership) {
 }
 
 func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
+	if len(batch.Commands) > 0 && !l.state.Follows(batch.Basis) {
+		l.reach(WrongEntryVoid)
+	}
 	l.followWaits(e.GetTerm(), batch)
 	l.checkVersion(batch)
 	l.model.promotionsLeft = l.model.steps.Promotions
-	if batch.SkipTo > l.model.revision+1 {
+	if batch.SkipTo > l.model.revision+1 && l.state.Follows(batch.Basis) {
 		l.model.revision = batch.SkipTo
 	}
 	l.diskCap = int(batch.Cap.GetDisk())
@@ -151,7 +155,11 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	if batch.Audit != nil {
 		l.state.Audit(batch.Audit) // the records say where the next begins
 	}
-	l.records.update(slices.Collect(l.state.TakeChanges().Records()))
+	records := slices.Collect(l.state.TakeChanges().Records())
+	l.records.update(records)
+	if len(records) > 1 || len(batch.Commands) > 0 { // every entry changes the sums in the cell's own record
+		l.recorded = e.GetIndex()
+	}
 	if l.state.Revision() != l.model.revision {
 		l.fail("P8", "index %d takes the cell to revision %d, and the model to %d", e.GetIndex(), l.state.Revision(), l.model.revision)
 	}

@@ -20,6 +20,10 @@ const (
 	CrashInInstall    Path = "crash between a snapshot and its log"
 	BadDiskRepaired   Path = "bad disk repaired"
 
+	WrongReplicaOutvoted Path = "replica with a wrong state outvoted"
+	WrongEntryVoid       Path = "entry of a wrong master had no effect"
+	WokeWithOldClock     Path = "master with a successor woke on a clock that had stopped"
+
 	ProofInherited          Path = "restarted process inherited a proof"
 	WitnessMetBadDisk       Path = "bad disk refused by a witness"
 	RestartedMajorityServed Path = "bare majority of restarted processes served"

@@ -23,6 +23,7 @@ type machine struct {
 	id     int
 	origin clock.Instant
 	gain   time.Duration
+	read   clock.Instant // the last reading that a process took
 
 	hasReplica bool
 	uplink     uplink
@@ -83,6 +84,8 @@ type process struct {
 	wakeAt   time.Duration // while it is paused
 	frozen   []func()      // what it was in the middle of
 
+	wantsProbe bool // see replica.probe
+
 	stalledTill time.Duration // until then, only its loop is paused
 }
 
@@ -134,6 +137,7 @@ func (p *process) endTurn() {
 // step reads the clock, and takes an input.
 func (p *process) step(in input) {
 	p.reading = reading{p.clockAt(p.now), p.now, p.ledger.revealed}
+	p.machine.read = p.reading.now
 	if !p.shouldPause(afterClock) {
 		in(p.reading.now)
 		return
@@ -179,6 +183,7 @@ func (p *process) freeze() {
 
 func (p *process) wake() {
 	p.note("%s wakes", p.name)
+	p.wantsProbe = true
 	frozen := p.frozen
 	p.paused, p.frozen = false, nil
 	for _, rest := range frozen {

@@ -186,7 +186,7 @@ func (rc *recoveryCheck) firstProblem() string {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])
 	}
 	for _, r := range rc.world.members() {
-		if !r.up || !consensus.Role(r.status.State).IsReady() || r.disk.saved.digest != rc.world.ledger.records.digest ||
+		if !r.up || !consensus.Role(r.status.State).IsReady() || r.disk.saved.at.Index < rc.world.ledger.recorded ||
 			r.status.Applied < rc.world.ledger.changed {
 			return r.name + " has not caught up"
 		}

@@ -24,11 +24,13 @@ const (
 // drives a node, and is its node.Effects. Several may go by one member's name.
 type replica struct {
 	process
-	member   string // the name that it is started with
-	disk     disk
-	memory   machineMemory
-	inUse    bool   // it is started again if it crashes
-	location *world // whose addresses it calls; by mistake, that may be the other cell's
+	member string // the name that it is started with
+	disk   disk
+	memory machineMemory
+	inUse  bool // it is started again if it crashes
+	// wrongUntil, unless zero, is the index past which a Save shows that no wrong state counts against it any more.
+	wrongUntil uint64
+	location   *world // whose addresses it calls; by mistake, that may be the other cell's
 	run
 }
 
@@ -161,6 +163,7 @@ func (r *replica) crash(powerCut bool) {
 
 func (r *replica) endRun(powerCut bool) {
 	r.loseCache()
+	r.forgetWrongState()
 	if !powerCut {
 		r.closePeerConnections()
 	}
@@ -218,12 +221,20 @@ func (r *replica) settleNode(now clock.Instant) {
 
 // probe asks a master something in every step, so that whatever else it says in that step
 // leaves with an answer that shows when it was made. It may leave long afterwards (L1).
+//
+// Where each answer takes a poll, the followers' replies would then bring probes without end.
+// So there it asks only in the steps that follow a batch from a proxy, or a pause.
 func (r *replica) probe(now clock.Instant) {
-	if epoch := r.status.Epoch; epoch != 0 {
+	wanted := r.wantsProbe || !r.polls()
+	r.wantsProbe = false
+	if epoch := r.status.Epoch; epoch != 0 && wanted {
 		call := &pb.Call{Client: uint64(r.reading.at), Request: &pb.Request{Id: 1}}
 		r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, Calls: []*pb.Call{call}})
 	}
 }
+
+// polls reports whether r's answers rest on polls, and not on its lease.
+func (r *replica) polls() bool { return r.state.Version() >= state.SumVersion }
 
 // observe tells the oracles what a step has done.
 func (r *replica) observe(status *pb.ReplicaStatus) {
@@ -276,6 +287,7 @@ func (r *replica) written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		r.reach(SnapshotInstalled)
 		r.state = r.incoming
+		r.forgetWrongState()
 	}
 	r.node.Written(now, w)
 }
@@ -293,6 +305,7 @@ func (r *replica) accept(e *end) {
 		if !r.linkClaims.replaced[link] {
 			r.ledger.observeUplink(r, r.linkClaims.inUse[link].GetProxy(), up)
 		}
+		r.wantsProbe = r.wantsProbe || !up.IsAboutLink()
 		r.node.FromProxy(now, link, up)
 	}
 	e.broken = func(clock.Instant) {
@@ -347,8 +360,6 @@ func (r *replica) Fetch(f *node.Fetch) { r.emit(func() { r.fetch(f) }) }
 func (r *replica) Notice(text string) { r.note("%s: %s", r.name, text) }
 
 func (r *replica) Warn(text string) { r.note("%s warns: %s", r.name, text) }
-
-func (r *replica) Diverged(err error) { r.fail("P1", "%s: %v", r.name, err) }
 
 func (r *replica) Halted(err error) { r.fail("P12", "%s: %v", r.name, err) }
 

@@ -6,7 +6,7 @@
 //	the drivers  replica.go peers.go proxy.go client.go: what internal/server/replica,
 //	             internal/server/proxy and the root package do with real I/O
 //	the workload workload.go claim.go access.go quota.go group.go
-//	the faults   faults.go baddisk.go partition.go grayfailure.go steps.go space.go
+//	the faults   faults.go baddisk.go partition.go grayfailure.go steps.go space.go wrongstate.go stoppedclock.go
 //	the operator operator.go mistakes.go neighbour.go repair.go stepwise.go, within assumption.go
 //	the checks   liveness.go recovery.go
 //	the oracles  ledger.go masterterm.go proxygrace.go leaseview.go identity.go witness.go,

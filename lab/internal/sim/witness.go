@@ -48,6 +48,8 @@ func (r *replica) openWitness() *consensus.Witness {
 	return r.disk.witness
 }
 
+func (r *replica) RecordSum(index, sum uint64) { r.disk.witness.RecordSum(index, sum) }
+
 // begin tells the witness of the first n unsynced Writes, of which it may know some already.
 func (d *disk) begin(n int) {
 	for ; d.begun < n; d.begun++ {
