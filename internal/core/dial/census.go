@@ -127,15 +127,9 @@ func (c *Census) Lookups() []string {
 // BeginRound returns whom to greet next, all at once: the given servers that have had no turn, or else those
 // that have waited longest for another. The members that a cell has listed are among the latter, since one may have a master.
 func (c *Census) BeginRound() []string {
-	targets := c.unheard()
+	targets := c.unheard(c.given)
 	if len(targets) == 0 {
-		addrs := slices.Clone(c.given)
-		for _, id := range c.candidates() {
-			if !c.cfg.Pinned {
-				addrs = append(addrs, slices.Sorted(maps.Keys(c.cells[id].leads))...)
-			}
-		}
-		targets = c.serversAt(addrs...)
+		targets = c.serversAt(c.givenAndLeads()...)
 	}
 	slices.SortStableFunc(targets, func(a, b string) int { return cmp.Compare(c.askedIn[a], c.askedIn[b]) })
 	targets = targets[:min(len(targets), maxTargets)]
@@ -154,10 +148,21 @@ func (c *Census) EndRound(targets []string) {
 }
 
 // HasTriedAll reports whether every given server has answered for some cell, or had its time to.
-func (c *Census) HasTriedAll() bool { return len(c.unheard()) == 0 }
+func (c *Census) HasTriedAll() bool { return len(c.unheard(c.given)) == 0 }
 
-func (c *Census) unheard() []string {
-	return slices.DeleteFunc(c.serversAt(c.given...), func(server string) bool { return c.answers[server] != 0 || c.tried[server] })
+func (c *Census) givenAndLeads() []string {
+	addrs := slices.Clone(c.given)
+	if c.cfg.Pinned {
+		return addrs
+	}
+	for _, id := range c.candidates() {
+		addrs = append(addrs, slices.Sorted(maps.Keys(c.cells[id].leads))...)
+	}
+	return addrs
+}
+
+func (c *Census) unheard(addrs []string) []string {
+	return slices.DeleteFunc(c.serversAt(addrs...), func(server string) bool { return c.answers[server] != 0 || c.tried[server] })
 }
 
 // serversAt returns the servers that some addresses stand for, each once.

@@ -16,7 +16,7 @@ const (
 	// ToUse is for all that needs a master. Without one a cell's lists may be of any age, so they do not count.
 	ToUse Purpose = iota
 	// ToRepair is for status and vouching, which are needed most when most members are down.
-	// The lists of a cell that has no master count, once every server has had its time to contradict them.
+	// The lists of a cell that has no master count, once every server, given or listed, has had its time to contradict them.
 	ToRepair
 )
 
@@ -44,7 +44,7 @@ func (c *Census) Means(id uint64, purpose Purpose) bool {
 	if isNamed && len(candidates) == 1 && c.HasTriedAll() { // mutant:identity-Means-2
 		return true
 	}
-	listsCount := c.cells[id].hasMaster() || purpose == ToRepair && c.HasTriedAll() // mutant:identity-Means-3
+	listsCount := c.cells[id].hasMaster() || purpose == ToRepair && len(c.unheard(c.givenAndLeads())) == 0 // mutant:identity-Means-3
 	return c.isResolved() && c.isMajority(c.ownedBy(id, listsCount))
 }
 
@@ -107,7 +107,7 @@ func (c *Census) listedBy(id uint64) []string {
 
 // isResolved reports whether it is known how many servers there are. A name that has had its time counts as one.
 func (c *Census) isResolved() bool {
-	return !slices.ContainsFunc(c.unheard(), func(server string) bool {
+	return !slices.ContainsFunc(c.unheard(c.given), func(server string) bool {
 		_, done := c.resolved[server]
 		return address.HasName(server) && !done
 	})
