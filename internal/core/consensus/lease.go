@@ -7,7 +7,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// L1: the log is the master lease.
+// L1: the log is the master lease. Answers rest on it only below cell version 4: see poll.go.
 //
 // A master's lease runs for a length M from the moment it proposed its newest
 // committed entry. Every successor holds that entry, and cannot have received it

@@ -24,8 +24,8 @@
 //
 //	Receive ─ admission ─ invalidator ─ scheduler ─ batcher ─ Propose ┄ log ┄ Applied ─ Flush
 //
-// A Master does not know of the master lease (L1). Its caller does, and holds back what
-// Flush hands over until the lease covers that moment. Nothing else that is decided
+// A Master does not know whether it still leads (L1), or has the right state (V4). Its caller
+// holds back what Flush hands over until it knows both. Nothing else that is decided
 // or read here is seen by anyone, unless the log commits it.
 package master
 
