@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/survey"
 )
 
@@ -86,6 +87,7 @@ type dialer struct {
 	cell      string // the name of the cell that opened its session, and empty until then; it will talk to no other
 	cellID    uint64 // likewise
 	past      *pastSeen
+	takesOld  bool // it keeps no session, so a server of an earlier release will do
 	// roundTrip is the least time that any server has taken to speak, in a handshake that succeeded; zero until one has.
 	// It is not the latest, because crowded servers speak late too, and must not be taken to be far away.
 	roundTrip time.Duration
@@ -116,6 +118,9 @@ func newConnector(cell string, o options) (*connector, error) {
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
 	hello := &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal, WantsAllProxies: c.cellID == 0}
 	hello.Seen = c.past.revision.Load() // mutant:R2-hello
+	if !c.takesOld { // mutant:V3-dial
+		hello.OldestVersion = version.SessionProtocol
+	}
 	nc, welcome, server, err := wire.DialServer(ctx, c.transport, addr, hello)
 	if welcome.GetWentBack() {
 		c.past.refusal.Store(welcome.Error)

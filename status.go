@@ -89,6 +89,7 @@ func newStatusConnector(cell string, o options, errand wire.Errand) (*connector,
 		return nil, err
 	}
 	k.cellID = errand.CellID
+	k.takesOld = true // an operator upgrades a cell with the new program
 	if !errand.NeedsMaster {
 		k.purpose = dial.ToRepair
 	}

@@ -26,6 +26,10 @@ var (
 	AdminProtocol  = Range{Oldest: 2, Newest: 2} // an operator's command to a replica
 )
 
+// SessionProtocol is the oldest version of the client protocol in which this program's clients keep a session.
+// So the program on an old image of a former member, which lacks the later rules against old disks, cannot serve them (P13).
+const SessionProtocol = 2
+
 // BelowFloorAdvice says how to upgrade a cell that is below the Floor.
 const BelowFloorAdvice = "stop every replica and start them all with this release, or first raise the cell to version 3 with release b30bd03c"
 

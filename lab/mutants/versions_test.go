@@ -25,4 +25,10 @@ var versionMutants = []mutant{
 		never("V3-Welcome")},
 	{"V3", "an old replica is called", catcher{"wire", "TestCallerCanRefuseAnOldReplica"},
 		never("V3-call")},
+	{"V3", "a session uses an old server", catcher{"compat", "TestOldServerIsAskedForStatusButNotForASession"},
+		never("V3-dial")},
+	{"V3", "the new program cannot see the cell that it is to upgrade", catcher{"compat", "TestOldServerIsAskedForStatusButNotForASession"},
+		always("V3-dial")},
+	{"V3", "a proxy uses an old replica", catcher{"compat", "TestProxyThatStandsAloneRefusesAnOldReplica"},
+		skip("V3-Embed")},
 }

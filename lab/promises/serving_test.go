@@ -22,9 +22,6 @@ var (
 	servingLong = flag.Bool("serving.long", false, "try every fault beside every activity, and hold each wait to P10's 5 s")
 	servingHold = flag.Duration("serving.hold", 7*time.Second, "how long each fault lasts at least, in the long form")
 	servingOnly = flag.String("serving.faults", "", "a regular expression that chooses among the faults, in the long form")
-	// -serving.from gains an upgrade from a real program of cell version 1; there is no gain in speed to measure. It is off because
-	// that program must be built first. Turn it on after changing what version 1 does. See journal/runs/outside-check-failover.md.
-	servingFrom = flag.String("serving.from", "", "a program of cell version 1, for TestLoadThroughUpgradeFromVersionOne")
 )
 
 // A trial is a cell as shipped, under the usual load and that of some probes.
@@ -141,58 +138,4 @@ func (tr *trial) outliveDeadHolder() {
 		}
 		return err == nil
 	})
-}
-
-// The cell is founded by a real older release (P12). Faults that that release survives come between the
-// steps of the upgrade. A large session and a large lock are made at version 1, and end at version 2.
-func TestLoadThroughUpgradeFromVersionOne(t *testing.T) {
-	if *servingFrom == "" {
-		t.Skip("this needs the older program: see -serving.from")
-	}
-	parallel(t)
-	c := planCell(t, asShipped)
-	for _, r := range c.replicas {
-		r.program = *servingFrom
-	}
-	c.found()
-	tr := startTrial(c)
-	tr.probes = tr.load.probe(c.lease) // which version 1 grants to all
-	judgeWitnesses := tr.load.callWitnesses(addrs(tr.load.doors...), newGate(t))
-	beginEnd, finishEnd := largeEnd.prepare(tr)
-	beginGrant, finishGrant := largeGrant.prepare(tr)
-
-	tr.install(c.replicas[0], program)
-	tr.install(c.replicas[0], *servingFrom) // the way back is open
-	tr.install(c.proxies[0], program)
-	for i, r := range c.replicas {
-		c.command("raise-version", "2", "--timeout", "2s").refuses(t)
-		tr.install(r, program)
-		tr.episode([]fault{killedMaster, pausedMaster}[i%2], []activity{handovers, largeEnd, largeGrant}[i%3])
-	}
-	equal(t, "the version", status(c.replicas...).Version, 1)
-	equal(t, "a lease at version 1", c.dial(shortLease).SessionLease(), c.lease)
-	c.command("raise-version", "2").exits(t, 0)
-	equal(t, "the version", status(c.replicas...).Version, 2)
-
-	tr.episode(killedMaster, activity{"what version 1 made ends", func(*trial) (begin, end func()) {
-		return func() { beginEnd(); beginGrant() }, func() { finishEnd(); finishGrant() }
-	}})
-	tr.install(c.proxies[1], program)
-	tr.probes.add(shortestLease)
-	for i, f := range chosenFaults() {
-		tr.episode(f, activities[i%len(activities)])
-	}
-	tr.load.finish()
-	judgeWitnesses()
-}
-
-// install restarts a server with another program, as the runbook does.
-func (tr *trial) install(p *process, program string) {
-	tr.episode(fault{p.name + " changes its release", func(tr *trial, _ *process) ([]*process, func()) {
-		p.terminate()
-		p.program = program
-		p.start()
-		tr.settle()
-		return []*process{p}, func() {}
-	}}, idle)
 }

@@ -26,6 +26,8 @@ import (
 // program must be built first. 'make upgrade-test' and CI turn it on. See journal/runs/review-upgrade-and-edges-fixes.md.
 var previousProgram = flag.String("upgrade.from", "", "the previous release's program, for TestLoadThroughUpgradeFromThePreviousRelease")
 
+const raiseAtOnce = "--raise-after=0"
+
 // The leases outlast every step, and the faults are ones that the previous release survives.
 // One proxy, and the old clients, stay at the previous release to the end.
 // A release that has the newest cell version leaves nothing to raise, and so must be let back in, and not shut out.
@@ -51,7 +53,6 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	beginEnd, finishEnd := largeEnd.prepare(tr)
 	beginGrant, finishGrant := largeGrant.prepare(tr)
 
-	tr.changeRelease(c.proxies[0], program)
 	for i, r := range c.replicas {
 		tr.changeRelease(r, program)
 		if isOlder && i == len(c.replicas)-2 {
@@ -60,10 +61,13 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 		tr.loseAsMaster(r, []loss{killed, paused, isolated}[i%3])
 	}
 	tr.goBackAndForth(old)
-	equal(t, "the version", c.version(), oldVersion)
-
-	eventually(t, "the version is raised", func() bool { return c.command("raise-version").status == 0 })
-	equal(t, "the version", c.version(), int(shipped.Cell.Newest))
+	tr.changeRelease(c.proxies[0], program)
+	for _, r := range c.replicas { // as if an hour had passed for each in turn
+		equal(t, "the version", c.version(), oldVersion)
+		r.args = append(r.args, raiseAtOnce)
+		tr.changeRelease(r, program)
+	}
+	eventually(t, "the version rises by itself", func() bool { return c.version() == int(shipped.Cell.Newest) })
 	beginEnd()
 	beginGrant()
 	c.failOver(killed)
@@ -149,7 +153,7 @@ func (c *cell) refusesOldProgram(r *process, old string) {
 		return strings.Contains(string(label), fmt.Sprint(`"cell_version":`, shipped.Cell.Newest))
 	})
 	r.terminate()
-	refusal := commandOf(c.t, old, r.args...)
+	refusal := commandOf(c.t, old, slices.DeleteFunc(slices.Clone(r.args), func(arg string) bool { return arg == raiseAtOnce })...)
 	refusal.refuses(c.t)
 	if want := fmt.Sprint("cell version ", shipped.Cell.Newest); !strings.Contains(refusal.stderr, want) {
 		c.t.Errorf("the old program did not mention %s: %s", want, refusal.stderr)

@@ -67,7 +67,7 @@ func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.
 		return nil, nil, err
 	}
 	err = checkReplica(nc, welcome, to)
-	if err == nil && c.RefuseOld != nil && IsOld(hello.Role, welcome.Version) { // mutant:V3-call
+	if err == nil && c.RefuseOld != nil && IsOld(welcome.Version) { // mutant:V3-call
 		err = c.RefuseOld().Err()
 	}
 	if err != nil {
@@ -154,7 +154,7 @@ func (m *Mesh) dial(ctx context.Context, to *pb.Address) (*Conn, error) {
 		return nil, err
 	}
 	conn := NewConn(nc, ServerLimits)
-	conn.ToOldPeer = m.Role == pb.Hello_PEER && IsOld(m.Role, welcome.Version)
+	conn.ToOldPeer = m.Role == pb.Hello_PEER && IsOld(welcome.Version)
 	return conn, nil
 }
 

@@ -21,24 +21,17 @@ func Protocol(role pb.Hello_Role) version.Range {
 	return version.ClientProtocol
 }
 
-// IsOld reports whether a version of a role's protocol is from before cell version 4. An image of a
-// former member holds such a program, which keeps none of the later rules against old disks (P13).
-func IsOld(role pb.Hello_Role, protocol uint32) bool {
-	switch role {
-	case pb.Hello_CLIENT:
-		return protocol < 2
-	case pb.Hello_ADMIN: // which did not change
-		return false
-	}
-	return protocol < 3
-}
+// IsOld reports whether a version of the peer or the proxy protocol is from before cell version 4. An image
+// of a former member holds such a program, which keeps none of the later rules against old disks (P13).
+func IsOld(protocol uint32) bool { return protocol < 3 }
 
 // offerVersions puts this program's versions in a hello. One that a gateway
 // passes on for its client has that client's versions, and keeps them.
 func offerVersions(hello *pb.Hello) {
 	if hello.Version == 0 {
 		ours := Protocol(hello.Role)
-		hello.OldestVersion, hello.Version = ours.Oldest, ours.Newest
+		hello.OldestVersion = max(hello.OldestVersion, ours.Oldest)
+		hello.Version = ours.Newest
 	}
 }
 

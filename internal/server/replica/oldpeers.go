@@ -9,6 +9,7 @@ import (
 const sharedVersion = 3
 
 // refuseOld returns why this replica does not work with one of such a release, or nil if it does (V3).
+// Its own proxy goes by that too, since in an upgrade the master may be such a replica.
 //
 // Below that version its first entry as master would halt the other, which nobody has agreed to.
 // Above it, the other can only be on an old or empty disk.

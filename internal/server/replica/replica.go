@@ -83,7 +83,8 @@ func start(cfg Config) (r *Replica, err error) {
 	if err := r.open(consensusConfig); err != nil {
 		return nil, errors.Join(err, r.disk.close())
 	}
-	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.budget(), cfg.Logger); err != nil {
+	r.status.Store(r.node.Status(clock.Now())) // for refuseOld
+	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.budget(), r.refuseOld, cfg.Logger); err != nil {
 		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
 	}
 	r.proxy.PublishedAt(cfg.self().Addr)

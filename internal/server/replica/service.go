@@ -33,7 +33,7 @@ func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 }
 
 func isOldPeer(hello *pb.Hello) bool {
-	return (hello.Role == pb.Hello_PEER || hello.Role == pb.Hello_SNAPSHOT) && wire.IsOld(hello.Role, hello.Version)
+	return (hello.Role == pb.Hello_PEER || hello.Role == pb.Hello_SNAPSHOT) && wire.IsOld(hello.Version)
 }
 
 func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {

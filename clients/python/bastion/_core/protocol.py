@@ -7,7 +7,7 @@ from collections.abc import Callable
 from .. import errors
 from . import messages
 
-VERSION = 1
+VERSION = 2  # and no older, so that the program on a former member's image refuses this client (P13)
 
 MAX_FILE = 256 << 10  # bytes in a file
 MAX_REQUEST = (1 << 20) - 64  # bytes in an encoded request, less room for its id, lane and timeout
