@@ -10,6 +10,7 @@ type bid struct {
 	term       uint8
 	log        entry
 	admissions entrySet // where it looks for each member's last admission
+	known      entrySet // what it has applied
 	configuration
 }
 
@@ -32,7 +33,7 @@ func (m *model) bidsWith(s *state, term uint8, last entry, yield func(bid)) {
 		if applied != committed && !m.mayLag(s, log, applied) {
 			continue
 		}
-		b := bid{term, last, log, m.configurationOf(s, log, applied, true)}
+		b := bid{term, last, log, applied, m.configurationOf(s, log, applied, true)}
 		if m.weakened == appliedAdmissions {
 			b.admissions = applied
 		}
@@ -44,7 +45,7 @@ func (m *model) bidsWith(s *state, term uint8, last entry, yield func(bid)) {
 // applied less than it might. None is ever two changes of membership behind.
 func (m *model) mayLag(s *state, log, applied entrySet) bool {
 	switch m.weakened {
-	case appliedAdmissions, appliedMembership, jointCommits:
+	case appliedAdmissions, appliedMembership, jointCommits, pendingReturnIgnored:
 		return (m.changes(s) & log &^ applied).count() <= 1
 	}
 	return false
@@ -71,7 +72,7 @@ func (m *model) voteOf(mem *member, r *run, b bid) answer {
 // internal/core/consensus it is weighVote.
 func (m *model) weigh(mem *member, r *run, b bid) answer {
 	admission := mem.lastAdmission(b.admissions)
-	isSure := r.proof == admission
+	isSure := r.proof == admission || m.vouchHolds(mem, r, b.admissions, b.known)
 	switch m.weakened {
 	case anyProvenRun:
 		isSure = r.proof != noProof
@@ -102,7 +103,7 @@ func (m *model) ballots(s *state, i int, b bid, list []ballot) []ballot {
 			list = append(list, ballot{running + source(j), a})
 		}
 	}
-	if m.rollbacks {
+	if m.rollbacks && !mem.destroyed {
 		list = append(list, ballot{rolledBack, m.weigh(mem, &run{proof: noProof}, b)})
 	}
 	if m.wipes {
@@ -120,10 +121,6 @@ func (m *model) impostorsVote(s *state, i int, b bid) answer {
 	switch m.weakened {
 	case lostAgain:
 		if s.members[i].admittedBy != only(0) {
-			return lost
-		}
-	case removedEmptyDisks:
-		if m.removed(s).has(i) {
 			return lost
 		}
 	case noMemberIDs:
@@ -254,6 +251,7 @@ func (x *expansion) win(e election, winner, slot int) {
 	for i, from := range e.sources[:x.size] {
 		mem := &s.members[i]
 		mem.bad = mem.bad || from.isFault()
+		x.stopOldRuns(mem, from)
 		if !e.tally.notLost.has(i) {
 			continue
 		}

@@ -18,6 +18,7 @@ const (
 	rolledBack        // a new run on any disk that the member may have had
 	wiped             // a new run on an empty disk
 	departed          // a run that had stopped before its reply arrived
+	noRun             // see suspend.go
 	impostor          // see impostorsVote
 )
 
@@ -58,35 +59,41 @@ func (m *member) start(from source, slot int) *run {
 	return r
 }
 
-// tolerates reports whether more members may go bad. Without -limit the assumption is
-// that in every membership that has been proposed, the bad voters are fewer than a majority.
+// stopOldRuns is for a member whose disk goes bad, in a search without copies.
+func (m *model) stopOldRuns(mem *member, from source) {
+	if from.isFault() && !m.copies {
+		mem.runs = [2]run{}
+	}
+}
+
+// tolerates reports whether more members may go bad. The bad must be fewer than half of the committed voters, and of
+// those of each change that may yet commit. A cell that keeps its voters allows for exactly half as well.
 func (m *model) tolerates(s *state, more memberSet) bool {
-	bad := more
+	bad := more | m.badMembers(s)
+	if m.maxChanges == 0 {
+		return bad.count() <= min(m.maxBad, m.voters/2)+int(bit(m.weakened == oneMoreBad))
+	}
+	former := m.formersThatCount(s)
+	holds := func(log entrySet) bool {
+		voters := m.votersAfter(s, log)
+		return (bad & (voters | former)).count() <= min(m.maxBad, (voters.count()-1)/2)
+	}
+	committed := m.committed(s, m.terms)
+	for change := range m.changes(s).all {
+		if change > committed.last() && !holds(m.entries(s, change)) && m.weakened != pendingNotCounted {
+			return false
+		}
+	}
+	return holds(committed)
+}
+
+func (m *model) badMembers(s *state) (bad memberSet) {
 	for i := range m.size {
 		if s.members[i].bad {
 			bad |= onlyMember(i)
 		}
 	}
-	if m.hasLimit() {
-		return m.toleratesNow(s, bad)
-	}
-	if m.weakened == removedRolledBack {
-		bad &^= m.removed(s)
-	}
-	for change := range m.changes(s).all {
-		voters := m.votersAfter(s, m.entries(s, change))
-		limit := min(m.maxBad, voters.count()/2)
-		if m.minority {
-			limit = min(limit, (voters.count()-1)/2)
-		}
-		if m.weakened == oneMoreBad {
-			limit++
-		}
-		if (bad & voters).count() > limit {
-			return false
-		}
-	}
-	return true
+	return bad
 }
 
 // isCurrent reports whether a run is proven by its member's last admission, among
@@ -103,8 +110,8 @@ func (m *model) isCurrent(s *state, mem *member, r *run) bool {
 // recordVote notes a bad member's vote. That is needed only if half of some
 // membership may be bad, for then the two halves could take turns to be copied.
 func (m *model) recordVote(mem *member, term uint8) {
-	halfMayBeBad := !m.minority && !m.hasLimit() && (m.voters%2 == 0 || m.maxChanges > 0)
-	if mem.bad && halfMayBeBad {
+	halfMayBeBad := m.maxChanges == 0 && m.voters%2 == 0
+	if mem.bad && (halfMayBeBad || m.maxSuspensions > 0 && m.copies) { // half of the unsuspended may be bad
 		mem.votedIn = max(mem.votedIn, term)
 	}
 }
@@ -123,8 +130,9 @@ func (m *model) recover(s *state) {
 		mem := &s.members[i]
 		for j := range mem.runs {
 			alone := mem.runs[1-j].role == stopped || m.weakened == copyOutlivesProof
-			if mem.bad && alone && m.honoursVotes(mem, &mem.runs[j]) && m.isCurrent(s, mem, &mem.runs[j]) {
+			if mem.bad && alone && (!mem.destroyed || m.isWhole(s)) && m.honoursVotes(mem, &mem.runs[j]) && m.isCurrent(s, mem, &mem.runs[j]) {
 				mem.bad, mem.votedIn = false, 0
+				mem.destroyed = mem.destroyed && mem.changedBy.count() == 2
 			}
 		}
 	}

@@ -43,7 +43,8 @@ func (x *expansion) appendsTo(to step, isMaster bool) {
 // appended returns a run as it is after a master has sent it its log up to k.
 func (m *model) appended(s *state, r run, term uint8, k entry) run {
 	r.enter(term)
-	if r.role == candidate {
+	withdraws := r.role == voter && !r.lost && m.weakened != confirmsAfterFollowing
+	if r.role == candidate || withdraws {
 		r.role = follower
 	}
 	if !m.entries(s, r.log).has(k) {
@@ -97,6 +98,7 @@ func (m *model) newProof(s *state, mem *member, r *run) entry {
 func (m *model) prove(s *state, mem *member, r *run) {
 	if e := m.newProof(s, mem, r); e != noProof {
 		r.proof, r.lost, r.stranded = e, false, false
+		r.vouchedFor = 0
 	}
 }
 

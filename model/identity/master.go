@@ -16,7 +16,8 @@ type proposal struct {
 func (x *expansion) proposals() {
 	admissions := x.maxAdmissions
 	for i := range x.size {
-		admissions -= x.from.members[i].admittedBy.count() - 1
+		mem := &x.from.members[i]
+		admissions -= (mem.admittedBy &^ mem.suspendedBy &^ only(0)).count()
 	}
 	for term := uint8(1); term <= x.terms; term++ {
 		i, r := x.find(x.from, master, term)
@@ -34,12 +35,17 @@ func (x *expansion) proposals() {
 
 // chooseAdmissions tries every choice of run to admit for the members from i on.
 func (x *expansion) chooseAdmissions(p proposal, i, left int) {
-	if i == x.size || left == 0 {
+	if i == x.size {
 		x.propose(p)
 		return
 	}
 	x.chooseAdmissions(p, i+1, left)
-	for from := running; from <= departed; from++ {
+	if x.maySuspend(p, i) {
+		with := p
+		with.sources[i] = noRun
+		x.chooseAdmissions(with, i+1, left)
+	}
+	for from := running; from <= departed && left > 0; from++ {
 		if !x.mayAdmit(p, i, from) {
 			continue
 		}
@@ -60,6 +66,8 @@ func (x *expansion) chooseAdmissions(p proposal, i, left int) {
 func (x *expansion) mayAdmit(p proposal, i int, from source) bool {
 	mem, log := &x.from.members[i], x.from.terms[p.term].log
 	switch {
+	case x.onlyExpiredAdmits && log.has(x.from.horizon):
+		return false
 	case from.isRunning():
 		r := &mem.runs[from-running]
 		isMaster := r.role == master && r.term == p.term
@@ -71,11 +79,14 @@ func (x *expansion) mayAdmit(p proposal, i int, from source) bool {
 	case from == departed:
 		return x.lateReplies
 	}
-	allowed := from == rolledBack && x.rollbacks || from == wiped && x.wipes
+	allowed := from == rolledBack && x.rollbacks && !mem.destroyed || from == wiped && x.wipes
 	return allowed && x.tolerates(x.from, p.faulty|onlyMember(i))
 }
 
 func (x *expansion) propose(p proposal) {
+	if opens := p.term > 1 && p.entry == x.firstOf[p.term]; !x.writes && !opens && p.sources == [maxMembers]source{} {
+		return
+	}
 	s := x.begin()
 	s.terms[p.term].log |= only(p.entry)
 	for i, from := range p.sources[:x.size] {
@@ -88,8 +99,15 @@ func (x *expansion) propose(p proposal) {
 
 // admit makes the master start afresh with a run, and begin a new round.
 func (m *model) admit(s *state, mem *member, from source, slot int, p proposal) {
+	if from == noRun {
+		mem.suspendedBy |= only(p.entry)
+		if m.weakened == suspensionKeepsProof {
+			return
+		}
+	}
 	mem.admittedBy |= only(p.entry)
-	if from != departed {
+	if from != departed && from != noRun {
+		m.stopOldRuns(mem, from)
 		r := mem.start(from, slot)
 		r.admittedBy |= only(p.entry)
 		if !m.isNameless(r) {
@@ -120,25 +138,54 @@ func (m *model) forgetEcho(mem *member, term uint8) {
 func (x *expansion) proposeChanges(p proposal) {
 	record, changes := x.from.terms[p.term], x.changes(x.from)
 	opened := record.commit != 0 || p.term == 1 && !x.coldStart
-	if changes.count() > x.maxChanges || !opened || (changes&record.log).last() > record.commit {
+	if !opened || (changes&record.log).last() > record.commit {
+		return
+	}
+	x.raiseVersion(p.term)
+	if changes.count() > x.maxChanges {
 		return
 	}
 	voters := x.votersAfter(x.from, record.log)
+	if !x.announcesChanges(x.from) {
+		x.eachChange(voters, record.log, func(changed memberSet) { x.proposeChange(p, changed, 0, false) })
+		return
+	}
+	x.announceChanges(p, voters)
+	if announcement, stands := x.announcement(x.from, record.log); !stands || x.termOf[announcement] != p.term || announcement > record.commit {
+		return
+	}
 	x.eachChange(voters, record.log, func(changed memberSet) {
-		s := x.begin()
-		s.terms[p.term].log |= only(p.entry)
-		for i := range x.size {
-			if changed.has(i) {
-				s.members[i].changedBy |= only(p.entry)
-			}
-		}
-		if x.oddVoters && x.canBeStopped(s) {
-			s.violation = stoppedByMinority
-		}
-		if x.tolerates(s, 0) {
-			x.finish(step{kind: change, term: p.term, entry: p.entry})
+		if changed&^voters == x.joining(x.from, record.log) {
+			x.eachBacking(p.term, voters, voters^changed, func(holders memberSet, word bool) { x.proposeChange(p, changed, holders, word) })
 		}
 	})
+}
+
+// proposeChange is one step with the holders' acknowledgements of the announcement.
+func (x *expansion) proposeChange(p proposal, changed, holders memberSet, word bool) {
+	s := x.begin()
+	log := s.terms[p.term].log
+	announcement, _ := x.announcement(s, log)
+	s.terms[p.term].log |= only(p.entry)
+	for i := range x.size {
+		mem := &s.members[i]
+		if changed.has(i) {
+			mem.changedBy |= only(p.entry)
+		}
+		if holders.has(i) {
+			r := mem.admitted(mem.lastAdmission(log))
+			*r = x.appended(s, *r, p.term, announcement)
+		}
+	}
+	if word {
+		x.destroyFormer(s, s.terms[p.term].log)
+	}
+	if x.canBeStopped(s) {
+		s.violation = stoppedByMinority
+	}
+	if x.tolerates(s, 0) {
+		x.finish(step{kind: change, term: p.term, entry: p.entry})
+	}
 }
 
 // isNameless reports whether a run may have no identity yet. Such a run answers every master, and heeds none. In
@@ -181,7 +228,8 @@ func (m *model) acknowledgements(s *state, term uint8, k entry, known entrySet) 
 	for i := range m.size {
 		p, admission := s.members[i].progressAt(term), s.members[i].lastAdmission(record.log)
 		holds := p.match >= max(k, admission)
-		settled := known.has(admission) || s.members[i].cites(admission, term) || m.weakened == uncommittedAcks
+		settled := known.has(admission) || s.members[i].cites(admission, term) || m.weakened == uncommittedAcks ||
+			m.admitsItself(&s.members[i], record.log, admission) || m.vouchHolds(&s.members[i], s.members[i].admitted(admission), record.log, known)
 		switch {
 		case holds && settled && p.echoed:
 			t.add(i, sure)

@@ -18,8 +18,6 @@ type bounds struct {
 	maxAdmissions    int
 	maxChanges       int
 	minVoters        int
-	oddVoters        bool
-	minority         bool
 	maxBad           int
 
 	restarts, rollbacks, wipes bool
@@ -29,8 +27,12 @@ type bounds struct {
 	nameless                   bool
 	witnesses, leftBehind      bool
 	strands                    bool
-	limit                      int // see limit.go
-	anyFormerDisks             bool
+	limit                      int // see migration.go
+	maxVouches                 int
+	destroysImages             bool
+	maxSuspensions, dead       int
+	copies, writes             bool
+	onlyExpiredAdmits          bool
 }
 
 func newModel(b bounds, weakened weakening) *model {
@@ -66,6 +68,12 @@ func (m *model) initial() state {
 			mem.bad = i < m.emptyDisks
 			mem.runs[0] = run{role: follower, proof: noProof, lost: mem.bad}
 		}
+		if i >= m.voters-m.dead && i < m.voters {
+			mem.runs[0] = run{}
+			if m.maxSuspensions > 0 {
+				mem.suspendedBy = only(0)
+			}
+		}
 	}
 	if !m.coldStart {
 		s.members[0].runs[0].role = master
@@ -89,6 +97,12 @@ func (x *expansion) expand(from *state) {
 	x.proposals()
 	x.appends()
 	x.recoveries()
+	if x.maxVouches > 0 {
+		x.vouchings()
+	}
+	if x.maxChanges > 0 && x.announcesChanges(from) {
+		x.letTimePass()
+	}
 	if x.stepwise {
 		x.campaigns()
 	}
@@ -120,7 +134,7 @@ func (x *expansion) finish(how step) {
 		}
 		x.recover(s)
 		s.violation = x.judge(s)
-		if x.hasLimit() && s.violation == none && !x.tolerates(s, 0) {
+		if x.maxChanges > 0 && s.violation == none && !x.tolerates(s, 0) {
 			return // a change has been committed among too many bad disks
 		}
 	}

@@ -37,14 +37,31 @@ func (t tally) without(members memberSet) tally {
 // most two, since a change is proposed only after the last one is committed.
 type configuration struct {
 	applied, latest memberSet
+
+	excused, muted memberSet // see suspend.go
+	joining        memberSet // see overlap.go
+	expired        bool      // likewise
+	limit          int       // see migration.go
+	mayMissOne     bool      // only for weakenings
 }
 
-func (c configuration) voters() memberSet { return c.applied | c.latest }
+func (c configuration) voters() memberSet { return c.applied | c.latest | c.joining }
 
 // configurationOf returns the configuration of a replica that has applied part of its log.
 func (m *model) configurationOf(s *state, log, applied entrySet, forElection bool) configuration {
-	c := configuration{m.votersAfter(s, applied), m.votersAfter(s, log)}
+	c := configuration{applied: m.votersAfter(s, applied), latest: m.votersAfter(s, log)}
+	if m.maxSuspensions > 0 {
+		c.excused, c.muted = m.excused(s, log, applied), m.muted(s, log, applied)
+	}
+	if m.maxChanges > 0 {
+		c.joining = m.joining(s, log)
+		c.expired = m.hasExpired(s, log, forElection)
+		c.limit = m.limitOf(s, log)
+	}
+	c.mayMissOne = m.weakened == allButOne
 	switch {
+	case m.weakened == joinersUnheard:
+		c.joining = 0
 	case m.weakened == switchOnAppend:
 		c.applied = c.latest
 	case m.weakened == appliedMembership,
@@ -58,13 +75,13 @@ func (m *model) configurationOf(s *state, log, applied entrySet, forElection boo
 // quorum is the one rule for both elections and commits. In internal/core/consensus it
 // is electorate.quorum.
 func (m *model) quorum(c configuration, t tally) bool {
-	return m.quorumOf(c.applied, t) && m.quorumOf(c.latest, t)
+	return m.quorumOf(c.applied, c, t) && m.quorumOf(c.latest, c, t)
 }
 
-func (m *model) quorumOf(voters memberSet, t tally) bool {
+func (m *model) quorumOf(voters memberSet, c configuration, t tally) bool {
 	majority := voters.count()/2 + 1
-	missing := (voters &^ t.answered).count()
-	allowsDoubt := m.allowsDoubt(voters) || m.weakened == oneSureVoterWillDo && voters&t.sure != 0
-	everyVoter := allowsDoubt && (missing == 0 || missing == 1 && m.weakened == allButOne)
-	return (voters&t.sure).count() >= majority || everyVoter && (voters&t.notLost).count() >= majority
+	missing := ((voters | c.joining) &^ t.answered &^ c.excused).count()
+	expired := c.expired && voters.count() > 1 && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
+	everyVoter := majority > c.limit && !expired && (missing == 0 || missing == 1 && c.mayMissOne)
+	return (voters&t.sure).count() >= majority || everyVoter && (voters&t.notLost&^c.muted).count() >= majority
 }

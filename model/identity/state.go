@@ -3,7 +3,7 @@ package main
 import "math/bits"
 
 const (
-	maxMembers = 7
+	maxMembers = 8
 	maxTerms   = 4
 	maxEntries = 16
 )
@@ -29,11 +29,11 @@ func (s entrySet) all(yield func(entry) bool) {
 }
 
 // A memberSet has one bit for each member.
-type memberSet uint8
+type memberSet uint16
 
 func onlyMember(i int) memberSet   { return 1 << i }
 func (s memberSet) has(i int) bool { return s>>i&1 != 0 }
-func (s memberSet) count() int     { return bits.OnesCount8(uint8(s)) }
+func (s memberSet) count() int     { return bits.OnesCount16(uint16(s)) }
 
 type role uint8
 
@@ -49,7 +49,8 @@ const (
 // id here: it is known by the admissions that name it.
 type run struct {
 	admittedBy entrySet
-	proof      entry // the admission that it cites, or noProof
+	vouchedFor entrySet // the entries that an operator's word for it covers; empty if he has given none
+	proof      entry    // the admission that it cites, or noProof
 	role       role
 	term       uint8
 	log        entry
@@ -69,12 +70,15 @@ type progress struct {
 // A member holds all that the state says about one member id. Nothing else in
 // the state names a member, so their order is of no account.
 type member struct {
-	runs       [2]run
-	witness    run      // the next run that a witness left behind would allow; its role is stopped if there is none
-	admittedBy entrySet // the entries that admit any run of it
-	changedBy  entrySet // the entry that makes it a voter, and the one that removes it
-	bad        bool     // no replica can see this
-	votedIn    uint8    // the last term in which any run of it has voted while it was bad
+	runs        [2]run
+	witness     run      // the next run that a witness left behind would allow; its role is stopped if there is none
+	admittedBy  entrySet // the entries that admit any run of it
+	suspendedBy entrySet // those of its admissions that name no run
+	changedBy   entrySet // the entry that makes it a voter, and the one that removes it
+	announcedBy entrySet // the announcements that it is to become a voter
+	destroyed   bool     // no run of it can start on an old disk
+	bad         bool     // no replica can see this
+	votedIn     uint8    // the last term in which any run of it has voted while it was bad
 
 	progress  [maxTerms]progress // by the master's term, less one
 	vote      answer             // in the campaign that is under way
@@ -93,6 +97,14 @@ type state struct {
 	members   [maxMembers]member
 	terms     [maxTerms + 1]termRecord // there is no term 0
 	violation violation
+
+	// See overlap.go.
+	announcements entrySet
+	horizon       entry
+	old           entrySet // what had been proposed when the horizon last moved; only for a weakening
+
+	raised, earlyFormersFree bool // see migration.go
+	vouches                  uint8
 }
 
 func (s *state) won(term uint8) bool { return term <= maxTerms && s.terms[term].log != 0 }

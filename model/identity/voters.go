@@ -1,7 +1,6 @@
 package main
 
-// With -odd, changes follow the odd-voters rule of internal/core/consensus/voters.go.
-// Without it they are those of a cell below version 3: one voter comes or goes at a time.
+// Changes follow the odd-voters rule of internal/core/consensus/voters.go.
 
 // eachChange yields each set of members whose votes one entry may give or take away, after a log.
 func (x *expansion) eachChange(voters memberSet, log entrySet, yield func(changed memberSet)) {
@@ -14,7 +13,7 @@ func (x *expansion) eachChange(voters memberSet, log entrySet, yield func(change
 	for changed := memberSet(1); changed <= changeable; changed++ {
 		next := voters ^ changed
 		shrinksTooFar := next.count() < min(voters.count(), x.minVoters)
-		if changed&^changeable == 0 && x.mayChange(voters, next) && !shrinksTooFar && x.hasRoomFor(next) {
+		if changed&^changeable == 0 && x.mayChange(voters, next) && !shrinksTooFar && x.hasRoomFor(x.from, next) {
 			yield(changed)
 		}
 	}
@@ -24,8 +23,6 @@ func (x *expansion) eachChange(voters memberSet, log entrySet, yield func(change
 func (m *model) mayChange(voters, next memberSet) bool {
 	changes := (voters ^ next).count()
 	switch {
-	case !m.oddVoters:
-		return changes == 1
 	case changes == 1 && m.weakened == bareRemoval && next.count() < voters.count():
 		return true
 	case changes == 1 && m.weakened == lonePromotion && next.count() > voters.count():
@@ -40,7 +37,7 @@ func (m *model) mayChange(voters, next memberSet) bool {
 func (m *model) canBeStopped(s *state) bool {
 	for change := range (m.changes(s) &^ only(0)).all {
 		log := m.entries(s, change)
-		c := configuration{m.votersAfter(s, log&^only(change)), m.votersAfter(s, log)}
+		c := configuration{applied: m.votersAfter(s, log&^only(change)), latest: m.votersAfter(s, log)}
 		if c.applied.count()%2 == 0 {
 			continue // the way out of an even number can be no sturdier than that number
 		}

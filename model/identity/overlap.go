@@ -1,0 +1,204 @@
+package main
+
+// The rules that let former members' disks hold anything. In internal/core/consensus they are history.go and announce.go.
+//
+//  1. Expiry. The quorum of every voter is not allowed on a log whose last known commit is over a week old.
+//  2. Announcement. A change of voters is first announced. Until the change, or another announcement,
+//     that quorum must also hear the learners who are to become voters.
+//  3. Overlap. The change is proposed only when the announcement is committed, and when every set of unsuspended
+//     voters of the last week includes at least half of the new voters, all of whom hold the announcement.
+//
+// Time is one step: a week has passed since some committed entry, the horizon. Every log that lacks it has then expired.
+
+// letTimePass moves the horizon. Only entries that give a member a say are worth moving it to.
+func (x *expansion) letTimePass() {
+	worth := x.changes(x.from)
+	for i := range x.size {
+		if mem := &x.from.members[i]; mem.suspendedBy != 0 {
+			worth |= mem.admittedBy &^ mem.suspendedBy
+		}
+	}
+	for e := range (x.committed(x.from, x.terms) & worth).all {
+		if e > x.from.horizon {
+			s := x.begin()
+			s.horizon = e
+			if x.weakened == anyEntryRenews {
+				s.old = x.proposed(s)
+			}
+			x.finish(step{kind: weekPasses, entry: e})
+		}
+	}
+}
+
+// hasExpired applies rule 1. A log of cell version 3 never expires, since the program that is on an old image may not know how.
+func (m *model) hasExpired(s *state, log entrySet, forElection bool) bool {
+	expired := m.isStamped(s, log) && !log.has(s.horizon)
+	switch m.weakened {
+	case noExpiry:
+		return false
+	case expiryOnlyForElections:
+		return expired && forElection
+	case anyEntryRenews:
+		return expired && log&^s.old == 0
+	}
+	return expired
+}
+
+// announcement returns the one that stands at the end of a log, if any does.
+func (m *model) announcement(s *state, log entrySet) (entry, bool) {
+	if s.announcements&log == 0 {
+		return 0, false
+	}
+	e := (s.announcements & log).last()
+	return e, e > (m.changes(s)&log).last() && (m.weakened != termEndsAnnouncement || m.termOf[e] == m.termOf[log.last()])
+}
+
+// joining returns the learners that the standing announcement of a log names.
+func (m *model) joining(s *state, log entrySet) (set memberSet) {
+	e, stands := m.announcement(s, log)
+	for i := 0; i < m.size && stands; i++ {
+		if s.members[i].announcedBy.has(e) {
+			set |= onlyMember(i)
+		}
+	}
+	return set
+}
+
+// announceChanges announces each change that there could be. One that names nobody also serves to withdraw the last.
+func (x *expansion) announceChanges(p proposal, voters memberSet) {
+	announceOne := func(joining memberSet) {
+		s := x.begin()
+		s.terms[p.term].log |= only(p.entry)
+		s.announcements |= only(p.entry)
+		for i := range x.size {
+			if joining.has(i) {
+				s.members[i].announcedBy |= only(p.entry)
+			}
+		}
+		x.finish(step{kind: announce, term: p.term, entry: p.entry})
+	}
+	log := x.from.terms[p.term].log
+	last, stands := x.announcement(x.from, log)
+	if stands && x.termOf[last] == p.term && !x.writes {
+		return
+	}
+	if stands || !x.isStamped(x.from, log) {
+		announceOne(0)
+	}
+	x.eachChange(voters, log, func(changed memberSet) { announceOne(changed &^ voters) })
+}
+
+// overlapNeeded is one more than the number of bad disks that some voters allow for.
+func overlapNeeded(voters memberSet) int { return (voters.count() + 1) / 2 }
+
+// recentVoters returns the unsuspended voters of each prefix of a log that has not expired.
+//
+// Of the memberships before the first stamp, nothing is on record but the founders and the last. The founders
+// stand for the rest, since a founder that is still a voter was one in them all.
+func (m *model) recentVoters(s *state, log entrySet) (sets []memberSet) {
+	for e := range log.all {
+		prefix := m.entries(s, e)
+		expired := log.has(s.horizon) && !prefix.has(s.horizon)
+		if !m.isStamped(s, prefix) {
+			expired = expired && m.weakened == unstampedPastExpires || !m.isOnRecord(s, log, prefix)
+		}
+		voters := m.votersAfter(s, prefix)
+		if m.weakened != suspendedOverlap {
+			voters &^= m.suspendedIn(s, prefix, prefix)
+		}
+		if !expired && !m.wasWaived(s, voters, log&^prefix) && (m.weakened != onlyLastMembership || e == log.last()) {
+			sets = append(sets, voters)
+		}
+	}
+	return sets
+}
+
+// wasWaived reports whether one of the later entries is a change that some past voters do not overlap. It took the operator's word.
+func (m *model) wasWaived(s *state, past memberSet, later entrySet) bool {
+	for change := range (m.changes(s) & later).all {
+		log := m.entries(s, change)
+		if next := m.votersAfter(s, log); m.destroysImages && m.isStamped(s, log) && (past&next).count() < overlapNeeded(next) {
+			return true
+		}
+	}
+	return false
+}
+
+func allOverlap(sets []memberSet, some memberSet, needed int) bool {
+	for _, set := range sets {
+		if (set & some).count() < needed {
+			return false
+		}
+	}
+	return true
+}
+
+// eachBacking yields each smallest set of members whose holding a committed announcement would allow a change,
+// and whether that takes the operator's word that the former members' images are destroyed.
+func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(holders memberSet, word bool)) {
+	log := x.from.terms[term].log
+	sets, able, needed := x.recentVoters(x.from, log), next, overlapNeeded(next)
+	switch x.weakened {
+	case noOverlap:
+		yield(0, false)
+		return
+	case overlapOfOldSize:
+		needed = overlapNeeded(voters)
+	case leaversOverlap:
+		able |= voters
+	case overlapNeedNotHold:
+		if allOverlap(sets, able, needed) {
+			yield(0, false)
+		}
+		return
+	}
+	sets, word := x.waive(sets, next)
+	for i := range x.size {
+		mem := &x.from.members[i]
+		if r := mem.admitted(mem.lastAdmission(log)); r == nil || r.proof != mem.lastAdmission(log) || r.term > term {
+			able &^= onlyMember(i)
+		}
+	}
+	for some := able; ; some = (some - 1) & able {
+		isSmallest := allOverlap(sets, some, needed)
+		for i := 0; i < x.size && isSmallest; i++ {
+			isSmallest = !some.has(i) || !allOverlap(sets, some&^onlyMember(i), needed)
+		}
+		if isSmallest {
+			yield(some, word)
+		}
+		if some == 0 {
+			return
+		}
+	}
+}
+
+// waive leaves out, with -destroy, the sets that the next voters cannot overlap, if those have a member whose images can be destroyed.
+func (m *model) waive(sets []memberSet, next memberSet) (kept []memberSet, word bool) {
+	for _, set := range sets {
+		hasFormer := set&^next != 0 || m.weakened == wordCoversGrowth
+		if m.destroysImages && hasFormer && (set&next).count() < overlapNeeded(next) {
+			word = true
+		} else {
+			kept = append(kept, set)
+		}
+	}
+	return kept, word
+}
+
+// destroyFormer makes the operator's word true of every member that a log has removed.
+func (m *model) destroyFormer(s *state, log entrySet) {
+	for i := range m.size {
+		if mem := &s.members[i]; (mem.changedBy & log).count() == 2 {
+			mem.destroy()
+		}
+	}
+	s.earlyFormersFree = true
+}
+
+// destroy stops a member's runs, and sees to it that none starts on an old disk.
+func (m *member) destroy() {
+	m.runs = [2]run{}
+	m.witness = run{}
+	m.destroyed = true
+}
