@@ -66,16 +66,16 @@ A replica that has only lost its disk needs neither: start it again as it was.`,
 }
 
 func (g *globals) memberAdd() *cobra.Command {
-	return &cobra.Command{
+	var imagesDestroyed bool
+	cmd := &cobra.Command{
 		Use:   "add NAME=HOST:PORT",
 		Short: "Add a replica, and wait until it has caught up",
 		Long: `Add a replica, and wait until it has caught up.
 
 Start it first, with 'bastion serve' on an empty directory and itself among the --members.
 It votes once 'bastion member remove' gives it a voter's place, or a second new replica has
-caught up. In a cell below version 3, or one with an even number of voters, it votes at once.
+caught up. In a cell with an even number of voters, it votes at once.
 It may have the name of a member that was removed, but never that member's data.
-A cell has room for one member more than the size that it was founded for: see 'bastion init'.
 If --timeout passes, the catching up goes on; run this again to wait for it.`,
 		Example: "  bastion member add r6=10.0.0.6:7400 --timeout 5m",
 		Args:    argCount(1, 1),
@@ -85,6 +85,7 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 				return usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", args[0]))
 			}
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
+				cell.ImagesDestroyed = imagesDestroyed
 				votes, err := withProgress(func(p admin.Progress) (bool, error) {
 					cell.Progress = p
 					return cell.AddMember(ctx, m[0].Name, m[0].Addr)
@@ -100,21 +101,25 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 			})
 		},
 	}
+	imagesDestroyedFlag(cmd, &imagesDestroyed)
+	return cmd
 }
 
 func (g *globals) memberRemove() *cobra.Command {
-	return &cobra.Command{
+	var imagesDestroyed bool
+	cmd := &cobra.Command{
 		Use:   "remove NAME [NAME]",
 		Short: "Remove a replica, or two together; then stop them, and delete their data",
 		Long: `Remove a replica, or two together; then stop them, and delete their data.
 
-From cell version 3, a removal that would leave an even number of voters is refused, unless the
+A removal that would leave an even number of voters is refused, unless the
 cell was founded with that number. Either add the replica that is to take the voter's place first,
 or name two voters to shrink the cell.`,
 		Example: "  bastion member remove r3",
 		Args:    argCount(1, 2),
 		RunE: func(_ *cobra.Command, names []string) error {
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
+				cell.ImagesDestroyed = imagesDestroyed
 				if err := cell.RemoveMember(ctx, names...); err != nil {
 					return err
 				}
@@ -126,6 +131,15 @@ or name two voters to shrink the cell.`,
 			})
 		},
 	}
+	imagesDestroyedFlag(cmd, &imagesDestroyed)
+	return cmd
+}
+
+// imagesDestroyedFlag allows changes that are otherwise refused. It is off because only the operator can know that it
+// is true, and is for when the refusal asks for it. See journal/old-disks.md.
+func imagesDestroyedFlag(cmd *cobra.Command, value *bool) {
+	cmd.Flags().BoolVar(value, "images-destroyed", false,
+		"give your word that no disk or image which a refusal has named can ever be started; if one is, acknowledged writes may be lost")
 }
 
 func (g *globals) vouch() *cobra.Command {
@@ -135,9 +149,10 @@ func (g *globals) vouch() *cobra.Command {
 		Long: `Declare that replicas' disks are current, so that a waiting cell can elect.
 
 A restarted replica cannot know that its disk was not rolled back, so after a restart of the
-whole cell an election needs all of them; 'bastion status' says for whom it waits. If one will
-not return, vouch for a majority. If a disk that you vouch for is in fact an old copy, or a copy
-of it runs elsewhere, acknowledged writes may be lost and a lock may be granted twice.`,
+whole cell an election needs all of them, but for any that had been silent for a minute. If one
+will not return, or the cell has been off for over a week, 'bastion status' gives the command to run.
+If a disk that you vouch for is in fact an old copy, or a copy of it runs elsewhere, acknowledged
+writes may be lost and a lock may be granted twice.`,
 		Example: "  bastion vouch r1 r2 r3",
 		Args:    argCount(1, math.MaxInt),
 		RunE: func(_ *cobra.Command, names []string) error {

@@ -175,7 +175,7 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 		},
 	}
 	identityFlags(cmd, &cfg)
-	planFlags(cmd, &cfg.Plan)
+	requireProofFlag(cmd, &cfg)
 	cmd.Flags().Uint64Var(&how.Incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
 	cmd.Flags().BoolVar(&how.AsCopy, "as-copy", false, "make a separate cell, as for a rehearsal: the old one may go on serving, and its id does not lead to the copy")
 	require(cmd, "incarnation")

@@ -43,11 +43,9 @@ func identityFlags(cmd *cobra.Command, cfg *replica.Config) {
 	require(cmd, "cell-name", "name", "members", "data")
 }
 
-// planFlags adds the flags with which init and restore fix a new cell's future.
-func planFlags(cmd *cobra.Command, plan *consensus.Plan) {
-	// Both are off by default. consensus.Plan says what each gains, why it is off, and when to turn it on.
-	cmd.Flags().IntVar(&plan.GrowTo, "grow-to", 0, "the `size` to which the cell may grow; while it is smaller, it needs 'bastion vouch' to start (default: that of --members)")
-	cmd.Flags().BoolVar(&plan.RequireProof, "require-proof", false, "never start without a majority that is proven or vouched for, even after a power cut; the cell may then grow to any size")
+// requireProofFlag is for init and restore. consensus.FoundOptions says what it gains, why it is off, and when to turn it on.
+func requireProofFlag(cmd *cobra.Command, cfg *replica.Config) {
+	cmd.Flags().BoolVar(&cfg.RequireProof, "require-proof", false, "need 'bastion vouch' at the first start and after every power cut; in return, trust no wall clock")
 }
 
 func require(cmd *cobra.Command, flags ...string) {
@@ -86,10 +84,7 @@ func (g *globals) init() *cobra.Command {
 
 Run it once on each replica when the cell is founded, and again only if it was cut short:
 keep it out of start-up scripts. A replica that has lost its disk needs only 'bastion serve', and
-catches up from the others before it votes.
-
-A cell can replace its members, but cannot grow unless --grow-to or --require-proof is given
-here, alike for every founder. Neither can be changed later, except by a restore.`,
+catches up from the others before it votes.`,
 		Example: "  bastion init " + exampleIdentity,
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) (err error) {
@@ -105,7 +100,7 @@ here, alike for every founder. Neither can be changed later, except by a restore
 		},
 	}
 	identityFlags(cmd, &cfg)
-	planFlags(cmd, &cfg.Plan)
+	requireProofFlag(cmd, &cfg)
 	return cmd
 }
 

@@ -27,14 +27,15 @@ const (
 type AdminRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the master.
-	HandOver       *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
-	Add            *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
-	KnowsLearners  bool          `protobuf:"varint,9,opt,name=knows_learners,json=knowsLearners,proto3" json:"knows_learners,omitempty"` // with add: the caller will heed AdminReply.learner
-	Remove         string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	RemoveTogether []string      `protobuf:"bytes,8,rep,name=remove_together,json=removeTogether,proto3" json:"remove_together,omitempty"` // two members, in one entry
-	Locate         bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                      // asks how far the log has been applied, under the lease
-	Evict          uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`                                        // a session's public id; answered once no master will renew it
-	RaiseVersion   *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
+	HandOver        *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
+	Add             *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
+	KnowsLearners   bool          `protobuf:"varint,9,opt,name=knows_learners,json=knowsLearners,proto3" json:"knows_learners,omitempty"` // with add: the caller will heed AdminReply.learner
+	Remove          string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	RemoveTogether  []string      `protobuf:"bytes,8,rep,name=remove_together,json=removeTogether,proto3" json:"remove_together,omitempty"`      // two members, in one entry
+	ImagesDestroyed bool          `protobuf:"varint,10,opt,name=images_destroyed,json=imagesDestroyed,proto3" json:"images_destroyed,omitempty"` // with add or a removal: the operator's word that no old image of a disk can be started
+	Locate          bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                           // asks how far the log has been applied, under the lease
+	Evict           uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`                                             // a session's public id; answered once no master will renew it
+	RaiseVersion    *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
 	// For any replica.
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"` // a snapshot that reaches this index follows the reply
@@ -105,6 +106,13 @@ func (x *AdminRequest) GetRemoveTogether() []string {
 		return x.RemoveTogether
 	}
 	return nil
+}
+
+func (x *AdminRequest) GetImagesDestroyed() bool {
+	if x != nil {
+		return x.ImagesDestroyed
+	}
+	return false
 }
 
 func (x *AdminRequest) GetLocate() bool {
@@ -262,13 +270,15 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe8\x02\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x93\x03\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
 	"\x0eknows_learners\x18\t \x01(\bR\rknowsLearners\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12'\n" +
-	"\x0fremove_together\x18\b \x03(\tR\x0eremoveTogether\x12\x16\n" +
+	"\x0fremove_together\x18\b \x03(\tR\x0eremoveTogether\x12)\n" +
+	"\x10images_destroyed\x18\n" +
+	" \x01(\bR\x0fimagesDestroyed\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +
 	"\x05evict\x18\a \x01(\x04R\x05evict\x12=\n" +
 	"\rraise_version\x18\x1e \x01(\v2\x18.bastion.v1.RaiseVersionR\fraiseVersion\x12\x14\n" +

@@ -60,6 +60,16 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.ImagesDestroyed {
+		i--
+		if m.ImagesDestroyed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.KnowsLearners {
 		i--
 		if m.KnowsLearners {
@@ -274,6 +284,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 		}
 	}
 	if m.KnowsLearners {
+		n += 2
+	}
+	if m.ImagesDestroyed {
 		n += 2
 	}
 	if m.RaiseVersion != nil {
@@ -580,6 +593,26 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsLearners = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImagesDestroyed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ImagesDestroyed = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaiseVersion", wireType)

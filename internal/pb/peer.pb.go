@@ -239,11 +239,14 @@ type PeerMessage struct {
 	Round uint64 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
 	// On PRE_VOTE: the master has stepped down, so don't wait for it.
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// On PRE_VOTE, VOTE and CONFIRM: the receiver is asked only because its promotion has been announced, and its answer is no vote.
+	ToLearner bool `protobuf:"varint,27,opt,name=to_learner,json=toLearner,proto3" json:"to_learner,omitempty"`
 	// On PRE_VOTE and its reply: the term of the entry at commit.
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// On INTRODUCE and its reply.
 	Founding *PeerFounding `protobuf:"bytes,24,opt,name=founding,proto3" json:"founding,omitempty"`
 	// On REFUSAL, TIMEOUT_NOW and RESIGN: why, in words for an operator. On REFUSAL: whether the sender's cell has a master.
+	// On a PRE_VOTE_REPLY that rejects: the vouch that the sender advises, if any.
 	Reason    string `protobuf:"bytes,25,opt,name=reason,proto3" json:"reason,omitempty"`
 	HasMaster bool   `protobuf:"varint,26,opt,name=has_master,json=hasMaster,proto3" json:"has_master,omitempty"`
 	// On HEARTBEAT: it was sent before, shows only that the master is alive, and needs no reply.
@@ -466,6 +469,13 @@ func (x *PeerMessage) GetRound() uint64 {
 func (x *PeerMessage) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *PeerMessage) GetToLearner() bool {
+	if x != nil {
+		return x.ToLearner
 	}
 	return false
 }
@@ -1015,14 +1025,16 @@ func (x *PeerFounding) GetLimit() uint32 {
 	return 0
 }
 
-// A PeerAdmission says which run speaks for a member.
+// A PeerAdmission says which run speaks for a member. From cell version 4, one that names no run suspends the member.
 type PeerAdmission struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
 	Run    uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	// In a position: the entry that said so.
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// In an entry that suspends: how much of the log before it was committed.
+	Committed     uint64 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1097,13 @@ func (x *PeerAdmission) GetTerm() uint64 {
 	return 0
 }
 
+func (x *PeerAdmission) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
 // A PeerIdentity is what a replica keeps about itself, beside its log.
 type PeerIdentity struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1092,9 +1111,11 @@ type PeerIdentity struct {
 	Member   uint64                 `protobuf:"fixed64,2,opt,name=member,proto3" json:"member,omitempty"`
 	Founding *PeerFounding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
 	// Its disk is known to have forgotten something.
-	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// While its log has no PeerStamp: the time of day at which it last learned of a commit, to within an hour.
+	LastCommitUnixNanos int64 `protobuf:"varint,20,opt,name=last_commit_unix_nanos,json=lastCommitUnixNanos,proto3" json:"last_commit_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerIdentity) Reset() {
@@ -1153,6 +1174,13 @@ func (x *PeerIdentity) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *PeerIdentity) GetLastCommitUnixNanos() int64 {
+	if x != nil {
+		return x.LastCommitUnixNanos
+	}
+	return 0
 }
 
 // A PeerMembership lists all replicas, sorted by name.
@@ -1263,6 +1291,201 @@ func (x *PeerLease) GetNote() []byte {
 	return nil
 }
 
+// A PeerStamp is an entry that dates the log, from cell version 4: see consensus/history.go.
+type PeerStamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A time of day after which an entry was proposed that is committed, and precedes this one.
+	UnixNanos int64 `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// At least this much time has passed since the stamp before, by the master's monotonic clock.
+	ElapsedNanos int64 `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	// The learners that the next change of membership is to make voters.
+	Joining []uint64 `protobuf:"fixed64,3,rep,packed,name=joining,proto3" json:"joining,omitempty"`
+	// On a cell's first stamp: an earlier release may have written its disks so far.
+	Undated       bool `protobuf:"varint,4,opt,name=undated,proto3" json:"undated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerStamp) Reset() {
+	*x = PeerStamp{}
+	mi := &file_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerStamp) ProtoMessage() {}
+
+func (x *PeerStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerStamp.ProtoReflect.Descriptor instead.
+func (*PeerStamp) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PeerStamp) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *PeerStamp) GetElapsedNanos() int64 {
+	if x != nil {
+		return x.ElapsedNanos
+	}
+	return 0
+}
+
+func (x *PeerStamp) GetJoining() []uint64 {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
+}
+
+func (x *PeerStamp) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
+}
+
+// A PeerHistory is what follows from a log's stamps.
+type PeerHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Begun         bool                   `protobuf:"varint,1,opt,name=begun,proto3" json:"begun,omitempty"`                          // there has been one
+	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"` // of the last; before the first, when this disk was prepared
+	Joining       []uint64               `protobuf:"fixed64,3,rep,packed,name=joining,proto3" json:"joining,omitempty"`              // of the last, unless the voters have changed since
+	Pasts         []*PeerPast            `protobuf:"bytes,4,rep,name=pasts,proto3" json:"pasts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerHistory) Reset() {
+	*x = PeerHistory{}
+	mi := &file_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerHistory) ProtoMessage() {}
+
+func (x *PeerHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerHistory.ProtoReflect.Descriptor instead.
+func (*PeerHistory) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PeerHistory) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *PeerHistory) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *PeerHistory) GetJoining() []uint64 {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
+}
+
+func (x *PeerHistory) GetPasts() []*PeerPast {
+	if x != nil {
+		return x.Pasts
+	}
+	return nil
+}
+
+// A PeerPast is a set of unsuspended voters that the cell once had, and whose logs may not have expired.
+type PeerPast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Voters        []uint64               `protobuf:"fixed64,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	NanosLeft     int64                  `protobuf:"varint,2,opt,name=nanos_left,json=nanosLeft,proto3" json:"nanos_left,omitempty"` // zero if they never do
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerPast) Reset() {
+	*x = PeerPast{}
+	mi := &file_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerPast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerPast) ProtoMessage() {}
+
+func (x *PeerPast) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerPast.ProtoReflect.Descriptor instead.
+func (*PeerPast) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PeerPast) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *PeerPast) GetNanosLeft() int64 {
+	if x != nil {
+		return x.NanosLeft
+	}
+	return 0
+}
+
 // A PeerPosition is a place in the log, and what consensus knew there.
 type PeerPosition struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1274,15 +1497,16 @@ type PeerPosition struct {
 	Admissions []*PeerAdmission       `protobuf:"bytes,6,rep,name=admissions,proto3" json:"admissions,omitempty"` // in order of member
 	Former     []string               `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`         // no longer written or read
 	// The most voters that the cell has had, if an earlier release let it grow past the limit of its founding.
-	GrownTo       uint32   `protobuf:"varint,8,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
-	Ancestors     []uint64 `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"` // as in Welcome
+	GrownTo       uint32       `protobuf:"varint,8,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
+	History       *PeerHistory `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
+	Ancestors     []uint64     `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"` // as in Welcome
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1518,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1531,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -1366,6 +1590,13 @@ func (x *PeerPosition) GetGrownTo() uint32 {
 	return 0
 }
 
+func (x *PeerPosition) GetHistory() *PeerHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 func (x *PeerPosition) GetAncestors() []uint64 {
 	if x != nil {
 		return x.Ancestors
@@ -1379,7 +1610,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xb7\x0e\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xd6\x0e\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1405,7 +1636,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\r \x01(\x04R\n" +
 	"rejectHint\x12\x14\n" +
 	"\x05round\x18\x0e \x01(\x04R\x05round\x12\x16\n" +
-	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x12\x1d\n" +
+	"\n" +
+	"to_learner\x18\x1b \x01(\bR\ttoLearner\x12\x1f\n" +
 	"\vcommit_term\x18\x11 \x01(\x04R\n" +
 	"commitTerm\x124\n" +
 	"\bfounding\x18\x18 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x16\n" +
@@ -1505,23 +1738,41 @@ const file_peer_proto_rawDesc = "" +
 	"\vconfig_hash\x18\x01 \x01(\x06R\n" +
 	"configHash\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"i\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x87\x01\n" +
 	"\rPeerAdmission\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04termJ\x04\b\x0f\x10\x10\"\x84\x01\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tcommitted\x18\x05 \x01(\x04R\tcommittedJ\x04\b\x0f\x10\x10\"\xb9\x01\n" +
 	"\fPeerIdentity\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x124\n" +
 	"\bfounding\x18\x03 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\"H\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\x123\n" +
+	"\x16last_commit_unix_nanos\x18\x14 \x01(\x03R\x13lastCommitUnixNanos\"H\n" +
 	"\x0ePeerMembership\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.bastion.v1.PeerMemberR\amembersJ\x04\b\x0f\x10\x10\"W\n" +
 	"\tPeerLease\x12\x14\n" +
 	"\x05nanos\x18\x01 \x01(\x03R\x05nanos\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\bR\breleased\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\xe3\x02\n" +
+	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\x89\x01\n" +
+	"\tPeerStamp\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12#\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
+	"\ajoining\x18\x03 \x03(\x06R\ajoining\x12\x18\n" +
+	"\aundated\x18\x04 \x01(\bR\aundatedJ\x04\b\x0f\x10\x10\"\x88\x01\n" +
+	"\vPeerHistory\x12\x14\n" +
+	"\x05begun\x18\x01 \x01(\bR\x05begun\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
+	"\ajoining\x18\x03 \x03(\x06R\ajoining\x12*\n" +
+	"\x05pasts\x18\x04 \x03(\v2\x14.bastion.v1.PeerPastR\x05pasts\"A\n" +
+	"\bPeerPast\x12\x16\n" +
+	"\x06voters\x18\x01 \x03(\x06R\x06voters\x12\x1d\n" +
+	"\n" +
+	"nanos_left\x18\x02 \x01(\x03R\tnanosLeft\"\x96\x03\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1534,7 +1785,8 @@ const file_peer_proto_rawDesc = "" +
 	"admissions\x18\x06 \x03(\v2\x19.bastion.v1.PeerAdmissionR\n" +
 	"admissions\x12\x16\n" +
 	"\x06former\x18\a \x03(\tR\x06former\x12\x19\n" +
-	"\bgrown_to\x18\b \x01(\rR\agrownTo\x12\x1c\n" +
+	"\bgrown_to\x18\b \x01(\rR\agrownTo\x121\n" +
+	"\ahistory\x18\t \x01(\v2\x17.bastion.v1.PeerHistoryR\ahistory\x12\x1c\n" +
 	"\tancestors\x18< \x03(\x06R\tancestorsB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
@@ -1550,7 +1802,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),        // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_RejoinState)(0), // 1: bastion.v1.PeerMessage.RejoinState
@@ -1564,32 +1816,37 @@ var file_peer_proto_goTypes = []any{
 	(*PeerIdentity)(nil),         // 9: bastion.v1.PeerIdentity
 	(*PeerMembership)(nil),       // 10: bastion.v1.PeerMembership
 	(*PeerLease)(nil),            // 11: bastion.v1.PeerLease
-	(*PeerPosition)(nil),         // 12: bastion.v1.PeerPosition
-	(*StateSum)(nil),             // 13: bastion.v1.StateSum
-	(*Address)(nil),              // 14: bastion.v1.Address
-	(*Program)(nil),              // 15: bastion.v1.Program
+	(*PeerStamp)(nil),            // 12: bastion.v1.PeerStamp
+	(*PeerHistory)(nil),          // 13: bastion.v1.PeerHistory
+	(*PeerPast)(nil),             // 14: bastion.v1.PeerPast
+	(*PeerPosition)(nil),         // 15: bastion.v1.PeerPosition
+	(*StateSum)(nil),             // 16: bastion.v1.StateSum
+	(*Address)(nil),              // 17: bastion.v1.Address
+	(*Program)(nil),              // 18: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.rejoin_state:type_name -> bastion.v1.PeerMessage.RejoinState
 	5,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
 	7,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
-	13, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
+	16, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
 	3,  // 5: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	14, // 6: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	15, // 7: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	17, // 6: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	18, // 7: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
 	4,  // 8: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
 	7,  // 9: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
 	6,  // 10: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	10, // 11: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	11, // 12: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	7,  // 13: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	8,  // 14: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 11: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	10, // 12: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	11, // 13: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	7,  // 14: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	8,  // 15: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	13, // 16: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1606,7 +1863,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,7 @@ type setup struct {
 	lease, grace time.Duration
 	cache        time.Duration // 0 means cacheLease
 	size         int           // 0 means five
-	growTo       int           // unless 0, the size for which it is founded; it then needs a vouch to start
+	requireProof bool          // it is founded so, and then needs a vouch to start
 	cuttable     bool          // whether cell.net stands between the replicas
 	tls          bool          // whether everybody has a certificate
 	spills       bool          // whether replicas have next to no memory for contents
@@ -85,14 +85,14 @@ func (c *cell) found() {
 	c.t.Helper()
 	for _, r := range c.replicas {
 		args := append([]string{"init"}, c.identity(r)...)
-		if c.growTo != 0 {
-			args = append(args, "--grow-to", fmt.Sprint(c.growTo))
+		if c.requireProof {
+			args = append(args, "--require-proof")
 		}
 		commandOf(c.t, cmp.Or(r.program, program), args...).exits(c.t, 0)
 	}
 	start(c.replicas...)
-	if c.growTo != 0 {
-		c.vouchForSmallCell()
+	if c.requireProof {
+		c.vouchForAll()
 	}
 	c.settle()
 	if c.tls {
@@ -100,10 +100,10 @@ func (c *cell) found() {
 	}
 }
 
-// vouchForSmallCell waits until a cell that is below its size asks for a vouch, and gives it.
-func (c *cell) vouchForSmallCell() {
+// vouchForAll waits until a cell that requires proof asks for a vouch, and gives it.
+func (c *cell) vouchForAll() {
 	c.t.Helper()
-	c.showsInStatus("it may have grown", "bastion vouch")
+	c.showsInStatus("--require-proof", "bastion vouch")
 	for _, r := range c.replicas {
 		eventually(c.t, r.name+" is vouched for", func() bool { return c.command("vouch", r.name).status == 0 })
 	}

@@ -63,7 +63,7 @@ func TestCopiedDirectoryMakesNoSecondMaster(t *testing.T) {
 // when it needed nobody's vote, and it is started, with its first --members, while the others cannot answer.
 func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	ctx := parallel(t)
-	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1, growTo: 5})
+	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1, requireProof: true})
 	first := c.replicas[0]
 	got(c.dial().Write(ctx, "/file", []byte("old"))).ok(t)
 	older := copyDisk(t, first)
@@ -72,7 +72,7 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	}
 	got(c.dial().Write(ctx, "/file", []byte("new"))).ok(t)
 	others := c.except(first)
-	const reason = "it may have grown"
+	const reason = "may have grown"
 	timesLogged := func() int { return strings.Count(string(got(os.ReadFile(first.log)).ok(t)), reason) }
 	atFirstStart := timesLogged()
 	kill(first)
@@ -88,7 +88,9 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 		t.Fatalf("P7: one replica of five answered a write (error: %v)", (<-write).err)
 	}
 	first.isUnready(reason)
-	c.showsInStatus(reason)
+	eventually(t, "status says why it waits", func() bool { // the old disk lists only one of the addresses, so the cell must be named
+		return strings.Contains(c.command("--cell", c.name+"@"+addrs(c.replicas...), "status").stdout, reason)
+	})
 	eventually(t, "the new run logs why it waits", func() bool { return timesLogged() > atFirstStart })
 
 	for _, r := range others {
@@ -99,13 +101,16 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	equal(t, "the file", read(ctx, c.dialAt(first.addr, only(first)).Fetch, "/file").ok(t).Data, "new")
 }
 
-func TestCellThatWasNotFoundedToGrowRefusesTo(t *testing.T) {
+func TestCellOfOneGrowsOnlyOnTheOperatorsWord(t *testing.T) {
 	parallel(t)
 	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1})
-	c.addReplica() // there is room for a replacement
-	if add := c.command("member", "add", "r3="+c.newProcess("r").addr).exits(t, 1); !strings.Contains(add.stderr, "--grow-to") {
+	c.addReplica() // one learner gets no vote
+	if add := c.command("member", "add", "r3="+c.newProcess("x").addr).exits(t, 1); !strings.Contains(add.stderr, "--images-destroyed") {
 		t.Fatalf("member add complained %q", add.stderr)
 	}
+	c.addReplica("--images-destroyed")
+	kill(c.replicas[0])
+	c.master(c.replicas[0])
 }
 
 // A start-up script runs init whenever it finds the disk empty.

@@ -65,13 +65,13 @@ func TestLoadThroughRollingRestart(t *testing.T) {
 	l.finish()
 }
 
-func (c *cell) addReplica() *process {
+func (c *cell) addReplica(flags ...string) *process {
 	c.t.Helper()
 	r := c.newProcess("r")
 	c.replicas = append(c.replicas, r)
 	c.configure(r)
 	r.start()
-	c.command("member", "add", r.name+"="+r.addr).exits(c.t, 0)
+	c.command(append([]string{"--cell", c.name + "@" + addrs(c.replicas...), "member", "add", r.name + "=" + r.addr}, flags...)...).exits(c.t, 0)
 	return r
 }
 
@@ -103,7 +103,10 @@ func TestLoadThroughReplacementOfEveryReplica(t *testing.T) {
 			c.command("handover", old.name).exits(t, 0)
 		}
 		c.addReplica()
-		c.command("member", "remove", old.name).exits(t, 0)
+		if i == 2 { // a majority will then have been replaced
+			c.command("member", "remove", old.name).exits(t, 1)
+		}
+		c.command("member", "remove", old.name, fmt.Sprint("--images-destroyed=", i >= 2)).exits(t, 0)
 		c.replicas = c.except(old)
 		l.advance() // while the removed one still runs, and has clients
 		old.stop()
@@ -154,7 +157,6 @@ func TestLoadThroughShrinkingAndRestart(t *testing.T) {
 	c.settle()
 	reboot(c.replicas...)
 	start(c.replicas...)
-	c.vouchForSmallCell()
 	c.settle()
 	kill(c.master()) // two of three are a majority, and two of five were not
 	l.finish()

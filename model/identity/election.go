@@ -99,7 +99,9 @@ type ballot struct {
 func (m *model) ballots(s *state, i int, b bid, list []ballot) []ballot {
 	mem := &s.members[i]
 	for j := range mem.runs {
-		if a := m.voteOf(mem, &mem.runs[j], b); a != silent {
+		if r := &mem.runs[j]; b.joining.has(i) && m.isUnpromoted(s, mem, r) {
+			list = append(list, ballot{running + source(j), lost}) // a report, for which it enters no term
+		} else if a := m.voteOf(mem, r, b); a != silent {
 			list = append(list, ballot{running + source(j), a})
 		}
 	}

@@ -64,6 +64,11 @@ func (m *model) joining(s *state, log entrySet) (set memberSet) {
 	return set
 }
 
+// isUnpromoted reports whether a run is a learner by its own log. It then answers any candidate that asks it as one.
+func (m *model) isUnpromoted(s *state, mem *member, r *run) bool {
+	return r.role != stopped && !r.stranded && (mem.changedBy&m.entries(s, r.log) == 0 || m.weakened == joinersAlwaysAnswer)
+}
+
 // announceChanges announces each change that there could be. One that names nobody also serves to withdraw the last.
 func (x *expansion) announceChanges(p proposal, voters memberSet) {
 	announceOne := func(joining memberSet) {

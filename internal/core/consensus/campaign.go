@@ -95,7 +95,7 @@ func (n *Node) handleVoteRequest(now clock.Instant, msg *pb.PeerMessage) {
 	case n.log.diskIsBehind():
 	case pre && !msg.Urgent && n.follower.hasLiveMaster(now): // mutant:P10-handleVoteRequest
 		n.follower.deferred = msg
-	case n.self.state == lost:
+	case n.self.state == lost, n.log.isUnpromoted(msg):
 		n.out.send(n.self.reply(reply, msg, msg.Term))
 	case msg.Term <= n.self.term: // mutant:rejoin-handleVoteRequest
 		// Raft would vote in its present term if it recalls no vote there, or one

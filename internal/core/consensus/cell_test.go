@@ -16,6 +16,8 @@ import (
 // timeout is the election timeout that the scenarios were timed for, whatever the default.
 const timeout = 300 * time.Millisecond
 
+var firstDay = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // A cell runs replicas on a simulated clock and network, a millisecond at a
 // time, and fails the test as soon as any of them breaks a promise.
 type cell struct {
@@ -24,9 +26,13 @@ type cell struct {
 	now      time.Duration // true time
 	events   map[time.Duration][]func()
 	replicas []*replica
-	plan     Plan // of the founders that are prepared from now on
-	// oddVoters is for the replicas that are started from now on. Without it, members change as below cell version 3.
-	oddVoters bool
+	options  FoundOptions // of the founders that are prepared from now on
+	images   Images       // what the operator says with add and remove
+
+	// These two are for the replicas that are started from now on.
+	atVersionThree bool
+	calendarSpeed  int64
+	timeOff        time.Duration // how far the wall clocks have gone on while nothing ran
 
 	blocked map[[2]string]bool
 	delays  map[string]time.Duration // what each sender's messages take, beyond a millisecond
@@ -49,14 +55,18 @@ type cell struct {
 }
 
 // newCell founds a cell of the given size, named a, b, c..., and starts nobody.
-func newCell(t *testing.T, seed uint64, size int) *cell {
+func newCell(t *testing.T, seed uint64, size int, options ...func(*cell)) *cell {
 	c := &cell{
 		t: t, rand: rand.New(rand.NewPCG(seed, 0)), streamTime: 20 * time.Millisecond,
 		events: map[time.Duration][]func(){}, blocked: map[[2]string]bool{}, delays: map[string]time.Duration{},
+		options: FoundOptions{Date: firstDay}, calendarSpeed: 1,
 		history: map[uint64]uint64{}, masters: map[uint64]uint64{},
 	}
 	for range size {
 		c.addReplica()
+	}
+	for _, set := range options {
+		set(c)
 	}
 	for _, r := range c.replicas {
 		c.prepare(r, c.replicas)
@@ -70,15 +80,18 @@ func (c *cell) prepare(r *replica, founders []*replica) {
 	for _, founder := range founders {
 		members = append(members, Member{Name: founder.as, Addr: founder.addr()})
 	}
-	founding, err := c.plan.Found(members, r.as, c.rand.Uint64(), 0)
+	founding, err := c.options.Found(members, r.as, c.rand.Uint64(), 0)
 	c.check(err)
 	r.disk = image{store: store{at: founding}}
 }
 
 // servingCell returns a cell that is up and settled, its master, and the rest.
-func servingCell(t *testing.T, size int) (*cell, *replica, []*replica) {
-	c := newCell(t, 1, size)
+func servingCell(t *testing.T, size int, options ...func(*cell)) (*cell, *replica, []*replica) {
+	c := newCell(t, 1, size, options...)
 	c.start(c.replicas...)
+	if c.options.RequireProof {
+		c.vouchAsAdvised(c.replicas...)
+	}
 	master := c.settle()
 	return c, master, c.except(master)
 }

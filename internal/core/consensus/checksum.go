@@ -16,8 +16,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/tallowmere/bastion/internal/clock"
 )
 
 // ErrAlteredEntry means that an entry is not as its master proposed it.
@@ -29,11 +27,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum covers the term too, since what an entry does depends on it.
 func checksum(term uint64, data []byte) uint32 { return crc32.Update(uint32(term), castagnoli, data) }
-
-// ProposeChecksummed is Propose for a cell whose members can all read an entry with a checksum.
-func (n *Node) ProposeChecksummed(now clock.Instant, data []byte) bool {
-	return n.proposeData(now, tagChecksummed, data)
-}
 
 // appendChecksum completes an entry that so far has its tag and its data.
 func appendChecksum(entry []byte, term uint64) []byte {
@@ -75,6 +68,8 @@ func failsChecksum(e *raftpb.Entry) bool {
 		return false
 	case e.Data[0] == tagData: // no checksum covers a tag, and that of an admission differs from this in one bit
 		return hasChecksumField(e.GetTerm(), e.Data[1:])
+	case e.Data[0] == tagStamp:
+		return !hasChecksumField(e.GetTerm(), e.Data[1:])
 	case e.Data[0] == tagChecksummed:
 		return len(e.Data) <= checksumLen || checksum(e.GetTerm(), checksummedData(e)) != binary.BigEndian.Uint32(e.Data[len(e.Data)-checksumLen:])
 	}

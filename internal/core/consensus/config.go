@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,6 +12,7 @@ const (
 	DefaultElectionTimeout = 200 * time.Millisecond
 	DefaultLease           = 20 * time.Millisecond
 	DefaultLogBytes        = 256 << 20
+	DefaultSuspendAfter    = 50 * time.Second // so that it is on every disk within the minute
 )
 
 // MaxPendingWrites bounds the Writes that a Node has handed out and not yet
@@ -52,6 +54,14 @@ type Config struct {
 	// LogBytes is the most of the log that is kept for followers that are away, or up to three times as much
 	// in a cell with very many sessions. Up to eight times LogBytes is kept for one that is catching up.
 	LogBytes int
+
+	// SuspendAfter is how long a voter may be silent before the master suspends it.
+	SuspendAfter time.Duration
+
+	// TimeOfDay reads the wall clock, for the expiry rule alone. If it is nil, the wall clock stands still.
+	TimeOfDay func() time.Time
+	// CalendarSpeed is how many times faster than the monotonic clock that runs. Only a simulation sets it, to see weeks pass.
+	CalendarSpeed int64
 }
 
 // WithDefaults returns c with its zero fields filled in, or says what is wrong with it. New does this too.
@@ -65,6 +75,11 @@ func (c Config) WithDefaults() (Config, error) {
 	if c.LogBytes == 0 {
 		c.LogBytes = DefaultLogBytes
 	}
+	c.SuspendAfter = cmp.Or(c.SuspendAfter, DefaultSuspendAfter)
+	c.CalendarSpeed = cmp.Or(c.CalendarSpeed, 1)
+	if c.TimeOfDay == nil {
+		c.TimeOfDay = func() time.Time { return time.Unix(0, 0) }
+	}
 	switch {
 	case c.Name == "":
 		return c, errors.New("the replica has no name: give it one from the list of members")
@@ -77,6 +92,9 @@ func (c Config) WithDefaults() (Config, error) {
 	}
 	return c, nil
 }
+
+// scaled returns how long some time of the calendar takes on the monotonic clock.
+func (c Config) scaled(d time.Duration) time.Duration { return d / time.Duration(c.CalendarSpeed) }
 
 // heartbeatInterval does not grow with the election timeout, since the followers' may be shorter than ours.
 func (c Config) heartbeatInterval() time.Duration {

@@ -1,11 +1,6 @@
 package consensus
 
 import (
-	"cmp"
-	"fmt"
-	"slices"
-	"strings"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -47,7 +42,7 @@ func newElection(self *localReplica, l *raftLog, out *output, term uint64, expec
 
 // requestVotes asks the other voters for their pre-votes or votes.
 func (e *election) requestVotes(kind pb.PeerMessage_Kind) {
-	for _, m := range e.log.electorate.voters() {
+	for _, m := range e.log.electorate.asked() {
 		if m.Name == e.self.name {
 			continue
 		}
@@ -55,13 +50,14 @@ func (e *election) requestVotes(kind pb.PeerMessage_Kind) {
 		ask.Index, ask.LogTerm = e.log.tail.last(), e.log.tail.lastTerm()
 		ask.Commit, ask.CommitTerm = e.log.position.Index, e.log.position.Term
 		ask.Urgent = e.urgent
+		ask.ToLearner = m.Learner
 		e.out.send(ask)
 	}
 }
 
 // awaits reports whether a reply is to this round, and from a voter that has not yet given its vote.
 func (e *election) awaits(msg *pb.PeerMessage) bool {
-	return msg.Kind == e.expect && msg.ToRun == e.self.run && e.log.electorate.isVoter(msg.FromId) && e.votes[msg.From] == nil
+	return msg.Kind == e.expect && msg.ToRun == e.self.run && e.log.electorate.isAsked(msg.FromId) && e.votes[msg.From] == nil
 }
 
 // addVote takes a vote that it awaits, and reports whether the votes now suffice.
@@ -94,10 +90,11 @@ func (e *election) weighVotes(votes map[string]*pb.PeerMessage) func(Member) sup
 // It reports whether the election is won, as it is if our own vote suffices.
 func (e *election) askToConfirm() (won bool) {
 	e.confirmed = map[string]*pb.PeerMessage{}
-	for _, m := range e.log.electorate.voters() {
+	for _, m := range e.log.electorate.asked() {
 		if e.votes[m.Name] != nil && m.Name != e.self.name {
 			ask := e.self.message(pb.PeerMessage_CONFIRM, m.peer(), e.term)
 			ask.Round = uint64(len(e.votes))
+			ask.ToLearner = m.Learner
 			e.out.send(ask)
 		}
 	}
@@ -123,93 +120,3 @@ func (e *election) confirm(voter string) (won bool) {
 
 // ownVote returns the message that tells raft that a round is won: it knows of no other voter.
 func (e *election) ownVote() *raftpb.Message { return toRaft(e.votes[e.self.name]) }
-
-// explain says why e has not been won, by the first membership in which it lacks a quorum. If there it only
-// awaits a replica with a longer log, it goes on to the later memberships, unless that log may replace them.
-func (e *election) explain() string {
-	memberships := e.log.electorate.memberships
-	lacking := slices.IndexFunc(memberships, func(members membership) bool { return !members.quorum(e.log.electorate.limit, e.weighVotes(e.votes)) })
-	for _, members := range memberships[max(lacking, 0):] {
-		if reason := e.explainIn(members); reason != "" {
-			return reason
-		}
-		if !e.longerLogsHaveOurMemberships() {
-			break
-		}
-	}
-	return "waiting for a replica with a longer log to campaign"
-}
-
-// longerLogsHaveOurMemberships reports whether all who have rejected us await the same change of membership as we do.
-func (e *election) longerLogsHaveOurMemberships() bool {
-	for _, r := range e.rejections {
-		if r.Index != e.log.electorate.changeIndex || r.LogTerm != e.log.electorate.changeTerm {
-			return false
-		}
-	}
-	return true
-}
-
-// explainIn says why a membership can elect nobody. It returns "" if a replica with a longer log might be elected.
-func (e *election) explainIn(members membership) string {
-	var silent, unsure, lostDisks []string
-	usable := 0
-	for _, m := range members {
-		switch vote := e.votes[m.Name]; {
-		case m.Learner:
-		case e.rejections[m.Name] != nil:
-			usable++
-			if state := e.rejections[m.Name].RejoinState; state == unproven || state == stranded { // our log is too short to weigh its proof
-				unsure = append(unsure, m.Name)
-			}
-		case vote == nil:
-			silent = append(silent, m.Name)
-		case e.log.electorate.isSuspect(vote.ConfiguredMembers):
-			return fmt.Sprintf("%s is told by --members of more members than this disk lists, so the disks may be old copies: "+
-				"waiting for a master; if the cell really is that small, correct --members or %s", m.Name, vouchAdvice(m.Name))
-		case vote.RejoinState == vouched && e.log.electorate.admitsAnotherSince(m, runInfoOf(vote).proof):
-			return fmt.Sprintf("%s was vouched for before it had heard of another run of it: "+
-				"if no copy of its directory is running, vouch for it again: %s", m.Name, vouchAdvice(m.Name))
-		case e.weighVotes(e.votes)(m) == sure:
-			usable++
-		case vote.RejoinState != lost:
-			usable++
-			unsure = append(unsure, m.Name)
-		default:
-			lostDisks = append(lostDisks, m.Name)
-		}
-	}
-	majority := members.majority()
-	names := strings.Join(silent, ", ")
-	switch {
-	case usable+len(silent) < majority:
-		return fmt.Sprintf("too many disks have lost data: without %s there is no majority of %d voters, so no master can be elected; "+
-			"stop the replicas, save the best disk with 'bastion backup --data', and restore that", strings.Join(lostDisks, ", "), members.voters())
-	case usable-len(unsure) >= majority:
-	case usable >= majority && !e.log.electorate.limit.allowsDoubt(members):
-		return startFirst(silent) + e.log.electorate.limit.describeWait(members, unsure)
-	case usable >= majority && len(e.strandedAmong(unsure)) > 0:
-		return startFirst(silent) + strandedDetail(e.strandedAmong(unsure), unsure)
-	case len(silent) > 0 && usable >= majority:
-		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
-			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", names, vouchAdvice(unsure...))
-	case len(silent) > 0:
-		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
-	}
-	return ""
-}
-
-// startFirst goes before the advice to vouch: a voter that is silent may have the proof that makes a vouch needless.
-func startFirst(silent []string) string {
-	if len(silent) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("waiting for %s: start the missing replicas if you can; meanwhile ", strings.Join(silent, ", "))
-}
-
-// strandedAmong returns those of some voters who have answered that they are stranded.
-func (e *election) strandedAmong(names []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return cmp.Or(e.votes[name], e.rejections[name]).GetRejoinState() != stranded
-	})
-}

@@ -34,10 +34,11 @@ func (e Entry) Voters() []Member {
 // The first byte of a normal entry says what the rest is. An entry with no
 // bytes at all opens a term.
 const (
-	tagData        = 1 // the caller's
+	tagData        = 1 // the caller's, from below cell version 3
 	tagLease       = 2 // a pb.PeerLease
 	tagAdmission   = 3 // a pb.PeerAdmission
 	tagChecksummed = 4 // as tagData, and then a checksum
+	tagStamp       = 5 // a pb.PeerStamp
 )
 
 // after returns the Position that follows p once e is applied, and the
@@ -49,6 +50,7 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 	case changesMembers(e):
 		next.members, err = decodeMembership(e.Data)
 		next.admissions, next.grownTo = p.admissions.of(next.members), p.grownToAfter()
+		next.history = p.historyAfter(next)
 	case len(e.Data) == 0:
 	case e.Data[0] == tagData:
 		data = e.Data[1:]
@@ -58,6 +60,9 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 		next.lease, err = decodeLeaseTerms(e.Data[1:])
 	case e.Data[0] == tagAdmission:
 		next.admissions, err = p.admissions.after(e)
+		next.history = p.historyAfter(next)
+	case e.Data[0] == tagStamp:
+		next.history, err = p.historyAfterStamp(e.Data[1:])
 	default:
 		err = ErrUnknownEntry
 	}
@@ -66,9 +71,13 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 
 func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
 
-// changesElectorate reports whether e is a change of membership or an admission.
+func hasTag(e *raftpb.Entry, tag byte) bool {
+	return !changesMembers(e) && len(e.Data) > 0 && e.Data[0] == tag
+}
+
+// changesElectorate reports whether e is a change of membership, an admission or a stamp.
 func changesElectorate(e *raftpb.Entry) bool {
-	return changesMembers(e) || len(e.Data) > 0 && e.Data[0] == tagAdmission
+	return changesMembers(e) || hasTag(e, tagAdmission) || hasTag(e, tagStamp)
 }
 
 // encodeMembership wraps the whole new membership as a configuration change,

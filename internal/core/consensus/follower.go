@@ -76,6 +76,9 @@ func (f *follower) heardFromMaster(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Term != f.master.term {
 		f.master = masterContact{name: msg.From, run: msg.FromRun, term: msg.Term, heard: now}
 	}
+	if msg.Term == f.votedFor.term {
+		f.votedFor = candidacy{} // mutant:suspension-heardFromMaster
+	}
 	f.timer.detector.observe(now, now.Sub(f.master.heard))
 	if msg.Narrow {
 		f.timer.detector.observe(now, f.cfg.ElectionTimeout) // the gaps are about to grow: see RepeatDelay
@@ -112,9 +115,9 @@ func (f *follower) hasLiveMaster(now clock.Instant) bool {
 	return f.self.leading || alive && now.Sub(m.heard) < f.timer.detector.timeout(now)*2/3
 }
 
-// confirmVote tells a candidate that our vote, or our report of being lost, stands.
+// confirmVote tells a candidate that our vote, or our report of being lost or a learner, stands.
 func (f *follower) confirmVote(msg *pb.PeerMessage) {
-	if f.self.state == lost || f.votedFor == (candidacy{msg.FromRun, msg.Term}) && f.self.term == msg.Term {
+	if f.self.state == lost || f.log.isUnpromoted(msg) || f.votedFor == (candidacy{msg.FromRun, msg.Term}) && f.self.term == msg.Term {
 		reply := f.self.reply(pb.PeerMessage_CONFIRM_REPLY, msg, msg.Term)
 		reply.Round = msg.Round
 		f.out.send(reply)

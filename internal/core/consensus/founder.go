@@ -26,11 +26,12 @@ type founder struct {
 }
 
 // recallIdentity reads what meta wrote, and checks it against the store.
-func (f *founder) recallIdentity(meta []byte) error {
+func (f *founder) recallIdentity(disk Disk) error {
 	var saved pb.PeerIdentity
-	if err := saved.UnmarshalVT(meta); err != nil {
+	if err := saved.UnmarshalVT(disk.Meta); err != nil {
 		return fmt.Errorf("cannot read this replica's identity (%w): run the version that wrote it, or empty its disk", err)
 	}
+	f.log.calendar.recallDate(saved.LastCommitUnixNanos, disk)
 	if saved.Cell != 0 {
 		f.self.identity.member = saved.Member
 	}
@@ -90,7 +91,7 @@ func (f *founder) handleIntroduction(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	case f.log.isFounding() && theirs.configHash != ours.configHash:
 		first, second := min(f.cfg.Name, msg.From), max(f.cfg.Name, msg.From)
-		f.refusals.refuse(now, msg, fmt.Sprintf("%s and %s were prepared with different members or plans for growth, or from different backups: "+
+		f.refusals.refuse(now, msg, fmt.Sprintf("%s and %s were prepared with different members or options, or from different backups: "+
 			"empty the data directory of each founder, and prepare them all alike", first, second))
 		return
 	case f.log.isFounding():

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -23,12 +24,28 @@ import (
 type founding struct {
 	configHash uint64   // a hash of the founders' names, the first state, and any raised limit
 	nonces     []uint64 // in order of name; zero if not yet known; never changed in place
-	raised     limit    // the cell's limit, if its Plan gave it a higher one than the founders' number does; otherwise zero
+	raised     limit    // the cell's limit, if it was founded with a higher one than the founders' number gives; otherwise zero
 }
 
 func (f founding) founders() int { return len(f.nonces) }
 
-func (f founding) limit() limit { return max(f.raised, limitOfSize(f.founders())) }
+// limit rounds an even number of founders up, or such a cell would have no room for a replacement.
+func (f founding) limit() limit { return max(f.raised, limit(f.founders()/2)) }
+
+func (f founding) requiresProof() bool { return f.raised == unlimited }
+
+// FoundOptions are what a founding may add to its members and contents.
+type FoundOptions struct {
+	// Date is the time of day, from which this disk expires. It must be zero if an earlier release could run the cell.
+	Date time.Time
+
+	// RequireProof means that the cell never starts without a majority that is proven or vouched for. All founders must share it.
+	//
+	// Former members' disks can then do no harm even if wall clocks are wrong, and no change of members needs the
+	// operator's word. It is off because the cell then needs an operator after every power cut. Turn it on if clocks
+	// may be wrong by more than a day, and waiting is better than any loss. See journal/old-disks.md.
+	RequireProof bool
+}
 
 // Found returns the Position that the store of the founder called self must hold
 // before its first start; its log may be empty. The nonce must be random, and
@@ -37,11 +54,11 @@ func (f founding) limit() limit { return max(f.raised, limitOfSize(f.founders())
 // All founders must be given the same members and contents, and all must be up
 // for the first election.
 func Found(members []Member, self string, nonce, contents uint64) (Position, error) {
-	return Plan{}.Found(members, self, nonce, contents)
+	return FoundOptions{}.Found(members, self, nonce, contents)
 }
 
-// Found is the function Found for a cell with this plan, which all founders must share.
-func (p Plan) Found(members []Member, self string, nonce, contents uint64) (Position, error) {
+// Found is the function Found with these options.
+func (o FoundOptions) Found(members []Member, self string, nonce, contents uint64) (Position, error) {
 	sorted := membership(slices.Clone(members))
 	slices.SortFunc(sorted, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	configHash := binary.BigEndian.AppendUint64(nil, contents)
@@ -56,19 +73,20 @@ func (p Plan) Found(members []Member, self string, nonce, contents uint64) (Posi
 	if place < 0 {
 		return Position{}, fmt.Errorf("replica %q is not among the founders: add it to the list", self)
 	}
-	planned, err := p.limitFor(len(sorted))
-	if err != nil {
-		return Position{}, err
-	}
 	f := founding{nonces: make([]uint64, len(sorted))}
-	if planned > f.limit() {
-		f.raised, configHash = planned, append(configHash, byte(planned))
+	if o.RequireProof { // mutant:limit-Found
+		f.raised = unlimited
+		configHash = append(configHash, byte(unlimited))
 	}
 	f.configHash = xxhash.Sum64(configHash)
 	f.nonces[place] = nonce | 1 // mutant:identity-Found
 	// No log holds entry 1, so an empty replica always begins with a snapshot,
 	// which tells it who the members are.
-	return Position{Index: 1, Term: 1, founding: f, members: sorted}, nil
+	at := Position{Index: 1, Term: 1, founding: f, members: sorted}
+	if !o.Date.IsZero() {
+		at.history.stamp = o.Date.UnixNano()
+	}
+	return at, nil
 }
 
 // founderID returns a founder's id as a member. That need only be unique within

@@ -101,7 +101,7 @@ func (ld *leader) chooseSuccessor(now clock.Instant, name string) (*progress, er
 	if !ld.serving(now) {
 		return nil, ErrNotMaster
 	}
-	if ld.log.position.Index < ld.changed {
+	if ld.isChangingMembers() {
 		return nil, ErrBusy // the change may remove the successor, and a sole voter cannot step down
 	}
 	successor := ld.tracker.successor(now, name)

@@ -31,11 +31,11 @@ func (c *cell) replaceUnheard(master, old *replica) *replica {
 	c.t.Helper()
 	c.split(old)
 	c.run(2 * timeout)
-	c.remove(master, old)
+	c.removeAsOfOld(master, old)
 	successor := c.addNamesake(old, image{})
 	c.split(old)
 	successor.start()
-	c.check(master.node.AddMember(master.clock(), old.as, old.addr()))
+	c.check(master.node.AddMember(master.clock(), old.as, old.addr(), ImagesMayExist))
 	c.await("the new one is a voter", func() bool { return master.store.at.members.isVoter(old.as) })
 	c.settle()
 	return successor
@@ -81,11 +81,11 @@ func TestEmptyDiskTakesNoIDFromALateMessage(t *testing.T) {
 	c.run(timeout / 4)
 	c.intercept = nil
 	r.crash()
-	c.remove(master, r)
+	c.removeAsOfOld(master, r)
 	r.restartWith(image{})
 	c.deliver(*late...)
 	c.run(timeout)
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), ImagesMayExist))
 	c.await("it is a voter", func() bool { return master.store.at.members.isVoter(r.name) })
 }
 
@@ -98,13 +98,13 @@ func TestEmptyDiskTakesNoIDFromADeposedMaster(t *testing.T) {
 	c.split(deposed)
 	c.await("a successor serves", func() bool { return c.master() != nil && c.master() != deposed })
 	master := c.master()
-	c.remove(master, r)
+	c.removeAsOfOld(master, r)
 	c.split(deposed, r)
 	r.restartWith(image{})
 	deposed.tickAt -= time.Hour
 	c.run(timeout)
 	c.heal()
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), ImagesMayExist))
 	if !c.within(10*timeout, func() bool { return master.store.at.members.isVoter(r.name) }) {
 		c.fail("it never joins")
 	}
@@ -131,9 +131,9 @@ func TestMasterThatCannotCommitDoesNotFloodAnEmptyDisk(t *testing.T) {
 func TestAddingARemovedReplicaSaysWhatToDo(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
 	r := rest[0]
-	c.remove(master, r)
+	c.removeAsOfOld(master, r)
 	c.await("the master explains", func() bool {
-		err := master.node.AddMember(master.clock(), r.name, r.addr())
+		err := master.node.AddMember(master.clock(), r.name, r.addr(), ImagesMayExist)
 		return err != nil && strings.Contains(err.Error(), "start it on an empty directory")
 	})
 	r.restartWith(image{})
@@ -277,14 +277,9 @@ func TestFounderRolledBackToItsPreparationCatchesUp(t *testing.T) {
 	r, prepared := c.replicas[0], c.replicas[0].disk
 	c.start(c.replicas...)
 	master := c.settle()
+	c.images = ImagesDestroyed
 	for _, founder := range c.replicas[1:3] {
-		joined := c.join(master)
-		if founder == master {
-			c.check(master.node.HandOver(master.clock(), joined.name, nil))
-		}
-		master = c.settle()
-		c.remove(master, founder)
-		founder.crash()
+		master = c.replace(master, founder)
 	}
 	r.restartWith(prepared)
 	c.await("it is proven", r.proven)
@@ -304,7 +299,7 @@ func TestHalvesOfDifferentCellsDoNotStart(t *testing.T) {
 // The cell grew under a release that had no limit, so only --members tells of its size.
 func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 	for _, size := range []int{1, 2, 3} {
-		c, master, _ := servingCell(t, size)
+		c, master, _ := servingCell(t, size, atVersionThree)
 		early := slices.Clone(c.replicas)
 		var old []image
 		for _, r := range early {
@@ -333,9 +328,8 @@ func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 }
 
 func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
-	c, master, rest := servingCell(t, 5)
-	c.remove(master, rest[0])
-	c.remove(master, rest[1])
+	c, master, rest := servingCell(t, 5, atVersionThree)
+	c.remove(master, rest[0], rest[1])
 	c.settle()
 	c.crash(c.replicas...)
 	rest[2].disk = image{}
@@ -350,14 +344,14 @@ func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
 // A promotion is committed, and then a write. A replica holds the promotion but
 // has not heard that it is committed, and two others go back to before it.
 func TestElectionNeedsBothMemberships(t *testing.T) {
-	c, a, rest := servingCell(t, 5)
+	c, a, rest := servingCell(t, 5, atVersionThree)
 	b, holder, behind, fifth := rest[0], rest[1], rest[2], rest[3]
 	fifth.crash()
-	c.remove(a, fifth)
+	c.removeAsOfOld(a, fifth)
 	for _, r := range []*replica{a, b, holder, behind} {
 		c.await("the removal is flushed", func() bool { return r.disk.store.at.members.voters() == 4 })
 	}
-	c.check(a.node.AddMember(a.clock(), fifth.name, fifth.addr()))
+	c.check(a.node.AddMember(a.clock(), fifth.name, fifth.addr(), ImagesMayExist))
 	c.run(50 * time.Millisecond)
 	oldA, oldB, added := a.disk, b.disk, a.node.leader.changed
 
@@ -383,9 +377,10 @@ func TestElectionNeedsBothMemberships(t *testing.T) {
 func TestChangeOfMembershipIsCommittedInBoth(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
 	leaving := rest[0]
-	c.check(master.node.RemoveMember(master.clock(), leaving.name))
+	c.add(master)
+	c.proposeRemoval(master, leaving)
 	removal := master.node.leader.changed
-	c.split(master, leaving, rest[1]) // three of the five, but two of the four
+	c.split(master, leaving, rest[1]) // three of the old five, but two of the new
 	c.never("the old majority alone committed it", func() bool { return master.node.log.commit >= removal })
 }
 
@@ -409,16 +404,16 @@ func TestCopyOfTheMasterIsToldWhy(t *testing.T) {
 
 // The others hold a learner's promotion, and have not heard that it is committed.
 func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
+	c, master, rest := servingCell(t, 2)
 	joiner := c.addReplica()
 	joiner.start()
-	c.check(master.node.AddMember(master.clock(), joiner.name, joiner.addr()))
+	c.check(master.node.AddMember(master.clock(), joiner.name, joiner.addr(), ImagesMayExist))
 	c.await("the promotion is proposed", func() bool { return master.node.log.electorate.isVoter(joiner.node.self.identity.member) })
 	c.hold(func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY })
 	c.run(timeout / 4)
 	c.intercept = nil
 	c.crash(c.replicas...)
-	c.start(master, rest[0], rest[1])
+	c.start(master, rest[0])
 	master.awaitDetail("waiting for " + joiner.name + ":")
 	joiner.start()
 	c.settle()
@@ -427,7 +422,7 @@ func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
 // The master of a cell of three is paused while the others grow it to five, under a release that had no limit. They
 // go back to their old disks, and are all the voters that it knows of when it wakes.
 func TestSleepingMasterOfASmallerCellCommitsNothing(t *testing.T) {
-	c, sleeper, rest := servingCell(t, 3)
+	c, sleeper, rest := servingCell(t, 3, atVersionThree)
 	old := []image{rest[0].disk, rest[1].disk}
 	sleeper.tickAt += time.Hour // paused
 	c.split(sleeper)

@@ -27,6 +27,10 @@ type leader struct {
 	handover    *handover // non-nil once the lease is given up
 	heartbeatAt clock.Instant
 
+	stamps stamper
+	change *voterChange // non-nil from its announcement until it is proposed or given up
+	images Images       // as the operator said with the last addition, for the promotion that follows it
+
 	began       clock.Instant
 	succeeded   string    // the last master that this replica knew of; empty if none
 	predecessor departure // how the last master went; released only if its term came just before ours

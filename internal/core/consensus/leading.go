@@ -13,6 +13,7 @@ import (
 
 // becomeLeader tells raft that the election is won, and sets up the term that it then leads.
 func (n *Node) becomeLeader(now clock.Instant) {
+	timeOfDay := n.cfg.TimeOfDay()
 	n.step(now, n.election.ownVote())
 	// Our own vote was synced after every entry we hold, so the tail lacks only
 	// the entry with which raft has opened the term.
@@ -22,6 +23,7 @@ func (n *Node) becomeLeader(now clock.Instant) {
 		term: n.self.term, last: first, changed: first,
 		tracker: progressTracker{cfg: n.cfg, self: n.self, log: n.log, round: 1, followers: map[string]*progress{}},
 		lease:   lease{from: clock.Never},
+		stamps:  stamper{reading: timeOfDay.UnixNano(), index: first, lastAt: now},
 		began:   now, succeeded: n.follower.master.name, predecessor: n.follower.master.departureBefore(n.self.term),
 	}
 	n.leader.lease.propose(now)
@@ -38,11 +40,7 @@ func (n *Node) becomeLeader(now clock.Instant) {
 // flight. Otherwise data will be in Committed, under the present term and in
 // the order proposed, unless the replica steps down first.
 func (n *Node) Propose(now clock.Instant, data []byte) bool {
-	return n.proposeData(now, tagData, data)
-}
-
-func (n *Node) proposeData(now clock.Instant, tag byte, data []byte) bool {
-	return n.leader.serving(now) && len(n.leader.lease.proposed) < maxProposals && n.leader.propose(now, tag, data)
+	return n.leader.serving(now) && len(n.leader.lease.proposed) < maxProposals && n.leader.propose(now, tagChecksummed, data)
 }
 
 // tickLeader does a master's periodic work.
@@ -55,7 +53,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	n.leader.tracker.advanceDue(now, n.cfg.lagTimeout()+n.peers.exchangeTime())
 	n.admitRuns(now)
 	n.leader.requestSnapshots(now)
-	if n.leader.promoteLearners(now) {
+	if n.leader.advanceChange(now) || n.leader.stampIfDue(now) || n.leader.promoteLearners(now) {
 		n.drain(now)
 	}
 	n.leader.watchDisk(now, elapsed) // mutant:P10-tickLeader
@@ -70,13 +68,16 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	}
 }
 
-// admitRuns proposes an admission for each run that needs one, the leader's own included.
+// admitRuns proposes an admission for each run that needs one, the leader's own included, and suspends the silent.
 func (n *Node) admitRuns(now clock.Instant) {
 	if n.leader.admit(now, n.self.identity.member, n.self.runInfo) {
 		n.drain(now)
 	}
 	for _, f := range n.leader.tracker.sorted() {
-		if n.leader.admit(now, f.id, f.runInfo) {
+		if n.log.electorate.admissions[f.id].isSuspension() {
+			continue // until it replies
+		}
+		if n.leader.admit(now, f.id, f.runInfo) || n.leader.suspendIfSilent(now, f) {
 			n.drain(now)
 		}
 	}

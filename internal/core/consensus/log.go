@@ -12,8 +12,9 @@ import (
 // committed, applied and durable, and who may vote by them. It hands out the Writes
 // that keep the disk in step.
 type raftLog struct {
-	self *localReplica
-	out  *output
+	self     *localReplica
+	out      *output
+	calendar calendar
 
 	tail       tail
 	limits     logLimits
@@ -36,7 +37,7 @@ type raftLog struct {
 func (l *raftLog) isFounding() bool { return l.position.Index == 1 && l.position.founding.cell() == 0 }
 
 // meta returns the Meta for a Write.
-func (l *raftLog) meta() []byte { return l.self.meta(l.position.founding) }
+func (l *raftLog) meta() []byte { return l.self.meta(l.position.founding, l.calendar.lastCommit) }
 
 // recover makes the log agree with the store. A log that does not lead to
 // the store's position is worthless: the store holds all of it that was
@@ -78,26 +79,33 @@ func (l *raftLog) knownCommit() uint64 {
 	return l.position.Index
 }
 
-// updateElectorate works out the electorate afresh. It must be called whenever the
-// membership is applied, or an entry that bears on it enters or leaves the tail.
+// updateElectorate works out the electorate afresh. It must be called whenever a membership
+// or an admission is applied, or an entry that bears on it enters or leaves the tail.
 func (l *raftLog) updateElectorate() {
 	at := l.position
 	if l.installing != nil {
 		at = *l.installing
 	}
 	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, limit: at.limit()} // mutant:limit-updateElectorate
+	end := at
 	for _, e := range l.tail.between(at.Index, l.tail.last()) {
-		var err error
-		if changesMembers(e) {
-			var members membership
-			members, err = decodeMembership(e.Data)
-			found.memberships = append(found.memberships, members)
-			found.changeIndex, found.changeTerm = e.GetIndex(), e.GetTerm()
-		} else if changesElectorate(e) {
-			err = found.admit(e)
+		if !changesElectorate(e) {
+			continue
 		}
+		var err error
+		end, _, err = end.after(e)
 		must(err) // entries are checked as they arrive
+		if changesMembers(e) {
+			found.memberships = append(found.memberships, end.members)
+			found.changeIndex, found.changeTerm = e.GetIndex(), e.GetTerm()
+		} else if hasTag(e, tagAdmission) {
+			must(found.admit(e))
+		}
 	}
+	found.applied = at.Index
+	found.active = end.activeVoters()
+	found.history = end.history
+	found.calendar = &l.calendar
 	l.electorate = found
 }
 
@@ -139,7 +147,14 @@ func (l *raftLog) save(now clock.Instant, m *raftpb.Message) *pendingWrite {
 func (l *raftLog) handOut(e *raftpb.Entry) {
 	at, data, err := l.position.after(e)
 	must(err) // entries are checked as they arrive
+	// Only the store records what is committed, so a restart must find in it who is suspended.
+	if hasTag(e, tagAdmission) && !slices.Equal(l.position.activeVoters(), at.activeVoters()) {
+		l.out.Flush = true // mutant:suspension-handOut
+	}
 	l.position = at
+	if hasTag(e, tagAdmission) {
+		l.updateElectorate()
+	}
 	if changesMembers(e) {
 		l.membersAt = at.Index
 	}

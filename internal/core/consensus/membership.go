@@ -86,6 +86,24 @@ func (ms membership) voters() int {
 	return count
 }
 
+func (ms membership) voterIDs() (ids []uint64) {
+	for _, m := range ms {
+		if !m.Learner {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func (ms membership) learners() (names []string) {
+	for _, m := range ms {
+		if m.Learner {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 func (ms membership) majority() int { return ms.voters()/2 + 1 }
 
 func (ms membership) hasOddVoters() bool { return ms.voters()%2 == 1 }

@@ -23,6 +23,7 @@ type Position struct {
 	members    membership
 	grownTo    int // the most voters that an earlier membership had, if that was past the founding's limit; otherwise zero
 	admissions admissions
+	history    history
 	lease      leaseTerms
 }
 
@@ -37,6 +38,7 @@ func (p Position) Marshal() []byte {
 	return pb.Encode(&pb.PeerPosition{
 		Index: p.Index, Term: p.Term, Founding: p.founding.proto(), Ancestors: p.ancestors,
 		Membership: p.members.proto(), GrownTo: uint32(p.grownTo), Admissions: p.admissions.proto(), Lease: p.lease.proto(),
+		History: p.history.proto(),
 	})
 }
 
@@ -60,6 +62,7 @@ func ParsePosition(b []byte) (Position, error) {
 	at := Position{
 		Index: m.Index, Term: m.Term, founding: foundingFrom(m.Founding), ancestors: m.Ancestors,
 		members: members, grownTo: int(min(m.GrownTo, maxMembers)), admissions: admissionsFrom(m.Admissions), lease: lease,
+		history: historyFrom(m.History),
 	}
 	if at.founding.cell() == 0 && (at.Index > 1 || len(at.founding.nonces) != len(members)) {
 		return Position{}, errors.New("malformed log position: it does not say how its cell was founded")

@@ -182,7 +182,7 @@ func (t *progressTracker) isHeldByQuorum(index uint64) bool {
 		return t.weighCopy(m, index)
 	}
 	return !slices.ContainsFunc(t.log.electorate.memberships, func(members membership) bool { // mutant:identity-isHeldByQuorum
-		return !members.quorum(t.log.electorate.limit, sureOnly) && !members.quorum(t.log.electorate.limit, confirmed)
+		return !t.log.electorate.quorumOf(members, sureOnly) && !t.log.electorate.quorumOf(members, confirmed)
 	})
 }
 

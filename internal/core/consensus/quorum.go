@@ -23,8 +23,12 @@ type electorate struct {
 	admissions admissions
 	// replaced has those that pending ones have taken the place of, by member.
 	replaced map[uint64][]admission
+	applied  uint64 // the admissions up to this index are known to be committed
 
-	limit limit
+	active   []uint64 // the voters at the end of the log, less those that are suspended
+	history  history  // likewise at its end
+	calendar *calendar
+	limit    limit
 }
 
 // admit takes in a pending admission.
@@ -40,7 +44,7 @@ func (e *electorate) admit(entry *raftpb.Entry) error {
 }
 
 // voters returns the members who vote in any of the memberships.
-func (e electorate) voters() []Member {
+func (e *electorate) voters() []Member {
 	var all []Member
 	for _, m := range slices.Concat(e.memberships...) {
 		if !m.Learner && !slices.Contains(all, m) {
@@ -50,12 +54,29 @@ func (e electorate) voters() []Member {
 	return all
 }
 
-func (e electorate) isVoter(id uint64) bool {
+func (e *electorate) isVoter(id uint64) bool {
 	return slices.ContainsFunc(e.voters(), func(m Member) bool { return m.ID == id })
 }
 
+// joining returns the learners whose promotion has been announced, and not yet proposed.
+func (e *electorate) joining() (learners []Member) {
+	for _, m := range e.memberships[len(e.memberships)-1] {
+		if slices.Contains(e.history.joining, m.ID) {
+			learners = append(learners, m)
+		}
+	}
+	return learners
+}
+
+// asked returns the members whose answers an election may need.
+func (e *electorate) asked() []Member { return append(e.voters(), e.joining()...) }
+
+func (e *electorate) isAsked(id uint64) bool {
+	return e.isVoter(id) || slices.Contains(e.history.joining, id)
+}
+
 // size returns the most voters that any of the memberships has.
-func (e electorate) size() int {
+func (e *electorate) size() int {
 	largest := 0
 	for _, members := range e.memberships {
 		largest = max(largest, members.voters())
@@ -68,43 +89,63 @@ type support int
 
 const (
 	absent   support = iota
-	excused          // it gives nothing, but reports that its disk is one of the bad ones
+	excused          // it gives nothing, but reports that its disk is one of the bad ones, or is suspended
 	doubtful         // it comes from a run whose disk may be bad
 	sure             // it comes from the run that is known to speak for the member
 )
 
 // quorum reports whether the members' support suffices in every membership.
-func (e electorate) quorum(weigh func(Member) support) bool {
+func (e *electorate) quorum(weigh func(Member) support) bool {
 	for _, members := range e.memberships { // mutant:identity-quorum
-		if !members.quorum(e.limit, weigh) {
+		if !e.quorumOf(members, weigh) {
 			return false
 		}
 	}
 	return true
 }
 
-// quorum reports whether a majority of the voters are sure, or else must have
-// sound disks. Any doubtful voter may be among the minority of bad disks, so the
-// second is certain only once every voter has been heard, and never if the cell
-// may since have grown so large that a majority of these could be bad (limit.go).
-func (ms membership) quorum(l limit, weigh func(Member) support) bool {
+// quorumOf reports whether a majority of the voters are sure, or else must have sound disks. Any doubtful
+// voter may be among the minority of bad disks, so the second is certain only once every voter has been
+// heard, but for those that are suspended (suspend.go), and with those that are about to join (history.go).
+func (e *electorate) quorumOf(members membership, weigh func(Member) support) bool {
 	var count [sure + 1]int
-	for _, m := range ms {
-		if !m.Learner {
-			count[weigh(m)]++
+	for _, m := range members {
+		if m.Learner {
+			continue
 		}
+		weight := weigh(m)
+		if weight == absent && e.excuses(m.ID) { // mutant:suspension-quorumOf
+			weight = excused
+		}
+		count[weight]++
 	}
-	return count[sure] >= ms.majority() || l.allowsDoubt(ms) && count[absent] == 0 && count[sure]+count[doubtful] >= ms.majority() // mutant:rejoin-quorum
+	if count[sure] >= members.majority() {
+		return true
+	}
+	if count[absent] > 0 || count[sure]+count[doubtful] < members.majority() { // mutant:rejoin-quorum
+		return false
+	}
+	joinerIsAbsent := slices.ContainsFunc(e.joining(), func(m Member) bool { return weigh(m) == absent }) // mutant:history-quorumOf
+	return !joinerIsAbsent && e.allowsDoubt(members)
+}
+
+// allowsDoubt reports whether members may elect and commit on the answers of every voter, with no sure majority.
+// The log of a sole voter does not expire, since no change of voters overlaps it: that takes the operator's word.
+func (e *electorate) allowsDoubt(members membership) bool {
+	if !e.history.begun && members.majority() <= int(e.limit) { // mutant:limit-allowsDoubt
+		return false
+	}
+	return members.voters() == 1 || !e.hasExpired()
 }
 
 // weighVote returns the worth of a vote from a run of m.
-func (e electorate) weighVote(m Member, voter runInfo) support {
+func (e *electorate) weighVote(m Member, voter runInfo) support {
 	switch {
 	case voter.provenBy(e.admissions[m.ID]), voter.state == vouched && !e.admitsAnotherSince(m, voter.proof): // mutant:identity-weighVote
 		return sure
 	case voter.state == stranded, e.isSuspect(voter.listed): // mutant:witness-weighVote
 		return absent
-	case voter.state == lost:
+	case voter.state == lost, e.mayBeSuspended(m.ID):
 		return excused
 	}
 	return doubtful
@@ -113,17 +154,7 @@ func (e electorate) weighVote(m Member, voter runInfo) support {
 // admitsAnotherSince reports whether a run of m other than that of vouchedAt was
 // admitted after that entry. An operator's word for a disk cannot cover a copy
 // that was started later.
-func (e electorate) admitsAnotherSince(m Member, vouchedAt admission) bool {
+func (e *electorate) admitsAnotherSince(m Member, vouchedAt admission) bool {
 	supersedes := func(a admission) bool { return a.run != vouchedAt.run && a.isAfter(vouchedAt) }
 	return supersedes(e.admissions[m.ID]) || slices.ContainsFunc(e.replaced[m.ID], supersedes) // mutant:identity-admitsAnotherSince
-}
-
-// isSuspect reports whether the electorate is too small to be believed by a run
-// that is not yet proven, and whose operator lists these members.
-//
-// The limit rule makes this needless, except in a cell that an earlier release let
-// grow. The disks of its small past do not record its limit, so we go by the list.
-func (e electorate) isSuspect(listed []string) bool {
-	allowedFor := (len(listed) - 1) / 2
-	return allowedFor > int(e.limit) && e.size()/2+1 <= allowedFor // mutant:identity-isSuspect
 }

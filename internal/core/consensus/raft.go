@@ -24,7 +24,7 @@ type raftNode struct {
 func startRaft(self *localReplica, l *raftLog) *raftNode {
 	r := &raftNode{self: self, log: l}
 	hard := l.saved.hardState()
-	hard.Commit = new(l.knownCommit())
+	hard.Commit = new(max(l.knownCommit(), l.committedBeforeSuspension()))
 	var err error
 	r.RawNode, err = raft.NewRawNode(&raft.Config{
 		ID:      self.raftID,
@@ -62,7 +62,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // propose reports whether raft has appended an entry of data, behind its tag.
 func (r *raftNode) propose(tag byte, data []byte) bool {
-	if tag == tagLease || tag == tagAdmission {
+	if tag != tagChecksummed {
 		data = withChecksumField(r.self.term, data)
 	}
 	r.scratch = append(append(r.scratch[:0], tag), data...) // raft copies it

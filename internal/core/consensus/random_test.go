@@ -59,8 +59,11 @@ func runStorm(t *testing.T, seed uint64) *cell { return runStormWith(t, seed, 0)
 
 func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
 	size := []int{5, 5, 5, 5, 5, 3, 3, 1}[seed%8]
-	s := &storm{cell: newCell(t, seed, size), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}, spared: spared}
-	s.oddVoters = seed%3 != 0
+	var options []func(*cell)
+	if seed%3 == 0 {
+		options = append(options, atVersionThree)
+	}
+	s := &storm{cell: newCell(t, seed, size, options...), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}, spared: spared}
 	if size == 5 {
 		s.addReplica()
 	}
@@ -101,14 +104,14 @@ func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
 	return s.cell
 }
 
-// awaitMembers waits until every member is proven, on the machine that the operator means, and is a voter unless it
-// awaits a swap. To settle, a cell need only wait for machines that have the right ids.
+// awaitMembers waits until every member is proven, on the machine that the operator means.
+// To settle, a cell need only wait for machines that have the right ids.
 func (s *storm) awaitMembers() {
-	s.await("every member is a proven voter", func() bool {
+	s.await("every member is proven", func() bool {
 		m := s.master()
 		return m != nil && !slices.ContainsFunc(s.machines, func(r *replica) bool {
 			members := m.node.log.position.members
-			return members.find(r.as) >= 0 && !((members.isVoter(r.as) || s.oddVoters) && members.has(r.as, r.node.self.identity.member) && r.proven())
+			return members.find(r.as) >= 0 && !(members.has(r.as, r.node.self.identity.member) && r.proven())
 		})
 	})
 }
@@ -282,16 +285,16 @@ func (s *storm) handOver() {
 	}
 }
 
-// changeMembers moves between five members and six, by swaps or one voter at a time. Both allow for two
-// bad disks. A replica that is removed keeps running, and its name is used again.
+// changeMembers moves between five members and six, by swaps.
+// A replica that is removed keeps running, and its name is used again.
 func (s *storm) changeMembers() {
 	m, r := s.master(), pick(s, s.machines...)
 	if m == nil || s.size != 5 {
 		return
 	}
 	members := m.node.log.position.members
-	if len(members) == 6 && (s.oddVoters || members.voters() == 6) || members.find(r.as) >= 0 && !members.isVoter(r.as) {
-		s.note("removing %s: %v", r.as, m.node.RemoveMember(m.clock(), r.as))
+	if len(members) == 6 || members.find(r.as) >= 0 && !members.isVoter(r.as) {
+		s.note("removing %s: %v", r.as, m.node.RemoveMember(m.clock(), ImagesDestroyed, r.as))
 		return
 	}
 	i := slices.IndexFunc(s.machines, func(r *replica) bool { return members.find(r.as) < 0 })
@@ -299,7 +302,7 @@ func (s *storm) changeMembers() {
 		return
 	}
 	r = s.machines[i]
-	err := m.node.AddMember(m.clock(), r.as, r.addr())
+	err := m.node.AddMember(m.clock(), r.as, r.addr(), ImagesMayExist)
 	s.note("adding %s: %v", r.as, err)
 	if err != nil {
 		return

@@ -13,11 +13,11 @@ import (
 
 // AddMember proposes a new replica, which should be started with an empty disk.
 // It gets an id of its own, even if its name has been used before.
-// It is refused if the cell would then be larger than its limit allows (limit.go).
+// It is refused if the promotion that would follow is not allowed (announce.go).
 // It joins as a learner: voters.go says when it becomes a voter.
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
-func (n *Node) AddMember(now clock.Instant, name, addr string) error {
+func (n *Node) AddMember(now clock.Instant, name, addr string, images Images) error {
 	if err := n.leader.mayChangeMembers(now); err != nil {
 		return err
 	}
@@ -26,14 +26,20 @@ func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 		if d, refused := n.refusals.recent(now)[name]; refused && !n.leader.tracker.answers(now, n.leader.tracker.followers[name]) {
 			return errors.New(d.reason)
 		}
-		return nil
+		return n.leader.planPromotion(now, members, images)
 	}
-	if err := n.log.position.checkRoomForMember(); err != nil {
+	if err := n.leader.checkRoomForMember(); err != nil {
 		return err
 	}
 	members = append(slices.Clone(members), Member{Name: name, Addr: addr, ID: n.rand.Uint64() | 1, Learner: true}) // mutant:identity-AddMember
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
-	return n.proposeMembers(now, members)
+	if err := members.check(); err != nil {
+		return err
+	}
+	if err := n.leader.planPromotion(now, members, images); err != nil {
+		return err
+	}
+	return n.changeMembers(now, members, ImagesMayExist)
 }
 
 // ErrMasterLeaves is returned for a removal that the next master must propose: hand over to a voter that stays.
@@ -42,7 +48,7 @@ var ErrMasterLeaves = errors.New("the master is to be removed: hand the mastersh
 // RemoveMember proposes that a replica leave the cell, or two together. A learner takes
 // a voter's place if the odd-voters rule calls for that (voters.go). A nil error means
 // what it does for AddMember. It refuses a change that would stop the cell.
-func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
+func (n *Node) RemoveMember(now clock.Instant, images Images, names ...string) error {
 	if err := n.leader.mayChangeMembers(now); err != nil {
 		return err
 	}
@@ -57,10 +63,13 @@ func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
 	if err := n.leader.checkRemoval(now, names, members); err != nil {
 		return err
 	}
+	if err := n.leader.checkOverlap(now, members, images); err != nil {
+		return err
+	}
 	if slices.Contains(names, n.cfg.Name) && present.voters() > 1 {
 		return ErrMasterLeaves // a sole voter has nobody to hand over to, so it steps down once it has been swapped out
 	}
-	return n.proposeMembers(now, members)
+	return n.changeMembers(now, members, images)
 }
 
 // ErrVoterIsSilent is returned when a sound voter can be removed once a silent one has answered, or has been replaced.
@@ -114,7 +123,7 @@ func (n *Node) MoveMembers(now clock.Instant, addrs map[string]string) error {
 		}
 		members[i].Addr = cmp.Or(addrs[m.Name], m.Addr)
 	}
-	return n.proposeMembers(now, members)
+	return n.changeMembers(now, members, ImagesMayExist)
 }
 
 // MembersAreDurable reports whether this master's last change of membership is in the flushed stores of a majority
@@ -135,8 +144,8 @@ func (n *Node) MembersAreDurable() bool {
 	return flushed >= members.majority()
 }
 
-func (n *Node) proposeMembers(now clock.Instant, members membership) error {
-	if err := n.leader.proposeMembers(now, members); err != nil {
+func (n *Node) changeMembers(now clock.Instant, members membership, images Images) error {
+	if err := n.leader.changeMembers(now, members, images); err != nil {
 		return err
 	}
 	n.drain(now)
@@ -166,10 +175,14 @@ func (ld *leader) mayChangeMembers(now clock.Instant) error {
 	switch {
 	case !ld.serving(now):
 		return ErrNotMaster
-	case ld.log.position.Index < ld.changed || ld.log.backlogged():
+	case ld.isChangingMembers() || ld.log.backlogged():
 		return ErrBusy
 	}
 	return nil
+}
+
+func (ld *leader) isChangingMembers() bool {
+	return ld.change != nil || ld.log.position.Index < ld.changed
 }
 
 // proposeMembers proposes a new membership. If it succeeds the caller must drain raft,
@@ -193,5 +206,31 @@ func (ld *leader) promoteLearners(now clock.Instant) (proposed bool) {
 	if len(names) == 0 || ld.mayChangeMembers(now) != nil {
 		return false
 	}
-	return ld.proposeMembers(now, ld.log.position.members.promote(names...)) == nil
+	if ld.changeMembers(now, ld.log.position.members.promote(names...), ld.images) != nil {
+		return false
+	}
+	ld.images = ImagesMayExist // the word serves one attempt; the operator's command repeats it
+	return true
+}
+
+// planPromotion returns an error if the learners among some members could not be promoted once they have caught up.
+func (ld *leader) planPromotion(now clock.Instant, members membership, images Images) error {
+	promoted := members.promotable(members.learners())
+	if promoted == nil {
+		return nil
+	}
+	ld.images = images
+	return ld.checkOverlap(now, members.promote(promoted...), images)
+}
+
+// checkPromotion returns an error if learners that have caught up can be promoted only on the operator's word.
+func (ld *leader) checkPromotion(now clock.Instant) error {
+	if ld.mayChangeMembers(now) != nil {
+		return nil
+	}
+	err := ld.checkOverlap(now, ld.log.position.members.promote(ld.learnersToPromote(now)...), ld.images)
+	if errors.Is(err, ErrBusy) || errors.Is(err, ErrVoterIsNeeded) {
+		return nil
+	}
+	return err
 }

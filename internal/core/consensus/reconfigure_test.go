@@ -10,34 +10,46 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func (c *cell) join(master *replica) *replica {
+// proposeRemoval returns as soon as the master has appended the removal, after any announcement of it.
+func (c *cell) proposeRemoval(master *replica, rs ...*replica) {
 	c.t.Helper()
-	r := c.addReplica()
-	r.start()
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
-	c.await(r.name+" is a voter", func() bool { return master.store.at.members.isVoter(r.name) })
-	return r
+	var names []string
+	for _, r := range rs {
+		names = append(names, r.as)
+	}
+	ld := master.node.leader
+	c.check(master.node.RemoveMember(master.clock(), c.images, names...))
+	master.more = true
+	c.await("the removal is proposed", func() bool { return ld.change == nil })
 }
 
-func (c *cell) remove(master, r *replica) {
+func (c *cell) remove(master *replica, rs ...*replica) {
 	c.t.Helper()
-	c.check(master.node.RemoveMember(master.clock(), r.name))
-	c.await(r.name+" is removed", func() bool { return master.store.at.members.find(r.name) < 0 })
+	c.proposeRemoval(master, rs...)
+	c.await(rs[0].name+" is removed", func() bool { return master.store.at.members.find(rs[0].as) < 0 })
+}
+
+// replace puts a new replica in the place of a voter, and returns the master afterwards.
+func (c *cell) replace(master, old *replica) *replica {
+	c.t.Helper()
+	c.add(master)
+	if old == master {
+		c.check(master.node.HandOver(master.clock(), "", nil))
+		master = c.settle()
+		c.run(timeout)
+	}
+	c.remove(master, old)
+	old.crash()
+	return master
 }
 
 func TestEveryReplicaIsReplaced(t *testing.T) {
 	c, master, _ := servingCell(t, 3)
+	c.images = ImagesDestroyed
 	for _, old := range c.except() {
-		joined := c.join(master)
-		if old == master {
-			c.check(master.node.HandOver(master.clock(), joined.name, nil))
-		}
-		master = c.settle()
-		c.remove(master, old)
-		old.crash()
+		master = c.replace(master, old)
 	}
 	c.settle()
 	c.crash(c.replicas...)
@@ -46,30 +58,30 @@ func TestEveryReplicaIsReplaced(t *testing.T) {
 }
 
 func TestCellGrowsFromOneAndShrinksBack(t *testing.T) {
-	c, master, _ := plannedCell(t, 1, Plan{GrowTo: 5})
+	c, master, _ := servingCell(t, 1)
+	c.images = ImagesDestroyed
 	for range 4 {
-		c.join(master)
+		c.add(master)
 	}
-	for _, r := range c.except(master) {
-		c.remove(master, r)
-	}
+	c.remove(master, c.replicas[1:3]...)
+	c.remove(master, c.replicas[3:]...)
 	c.never("a removed replica disturbed the master", func() bool { return !master.holdsLease() })
 }
 
 func TestAbsentLearnerIsNotPromoted(t *testing.T) {
-	c, master, _ := servingCell(t, 1)
+	c, master, _ := servingCell(t, 2)
 	r := c.addReplica()
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), ImagesMayExist))
 	c.never("it got a vote", func() bool { return master.store.at.members.isVoter(r.name) })
 	c.remove(master, r)
 }
 
 func TestPowerCutAsLearnerIsPromoted(t *testing.T) {
-	c, master, _ := servingCell(t, 1)
+	c, master, rest := servingCell(t, 2)
 	r := c.addReplica()
 	r.syncTime = timeout / 4
 	r.start()
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), ImagesMayExist))
 	added := master.node.leader.changed
 	c.intercept = func(msg *pb.PeerMessage) bool { // it is slow to learn that it is proven
 		if msg.To == r.name && c.now < 5*time.Second {
@@ -77,16 +89,19 @@ func TestPowerCutAsLearnerIsPromoted(t *testing.T) {
 		}
 		return false
 	}
-	c.await("it is a voter", func() bool { return master.disk.store.at.members.isVoter(r.name) })
+	c.await("it is a voter", func() bool {
+		return master.disk.store.at.members.isVoter(r.name) && rest[0].store.at.members.isVoter(r.name)
+	})
 	c.crash(c.replicas...)
+	rest[0].restartWith(image{}) // so that the newcomer is needed
 	c.start(c.replicas...)
 	c.settle()
 }
 
 func TestHandOverToAReplicaThatIsBeingRemoved(t *testing.T) {
-	c, master, _ := servingCell(t, 1)
-	r := c.join(master)
-	c.check(master.node.RemoveMember(master.clock(), r.name))
+	c, master, rest := servingCell(t, 2)
+	r := rest[0]
+	c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, r.name))
 	if err := master.node.HandOver(master.clock(), r.name, nil); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v, want ErrBusy", err)
 	}
@@ -95,12 +110,11 @@ func TestHandOverToAReplicaThatIsBeingRemoved(t *testing.T) {
 }
 
 func TestRemovedReplicaHasTheLongestLog(t *testing.T) {
-	c, master, _ := servingCell(t, 1)
-	r := c.join(master)
+	c, master, rest := servingCell(t, 2)
+	r := rest[0]
 	c.write(master, 1)
 	master.noFlush = true
-	c.check(master.node.RemoveMember(master.clock(), r.name))
-	master.more = true
+	c.proposeRemoval(master, r)
 	c.await("the master's disk has the removal", func() bool { log := master.disk.tail(); return log.last() >= master.node.leader.changed })
 
 	// The next entry reaches the replica that is leaving, and never the master's own disk.
@@ -115,23 +129,24 @@ func TestRemovedReplicaHasTheLongestLog(t *testing.T) {
 
 func TestUnwiseChangesAreRefused(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
+	c.add(master)
 	rest[0].crash()
 	c.run(2 * timeout)
 	n, now := master.node, master.clock()
 	for why, err := range map[string]error{
-		"removes the master":      n.RemoveMember(now, master.name),
-		"leaves no quorum":        n.RemoveMember(now, rest[1].name),
-		"reuses a name":           n.AddMember(now, rest[0].name, "elsewhere:1"),
-		"reuses an address":       n.AddMember(now, "z", rest[0].addr()),
-		"has no address":          n.AddMember(now, "z", ""),
-		"is asked of a follower ": rest[1].node.RemoveMember(now, rest[0].name),
+		"removes the master":      n.RemoveMember(now, ImagesMayExist, master.name),
+		"leaves no quorum":        n.RemoveMember(now, ImagesMayExist, rest[1].name),
+		"reuses a name":           n.AddMember(now, rest[0].name, "elsewhere:1", ImagesMayExist),
+		"reuses an address":       n.AddMember(now, "z", rest[0].addr(), ImagesMayExist),
+		"has no address":          n.AddMember(now, "z", "", ImagesMayExist),
+		"is asked of a follower ": rest[1].node.RemoveMember(now, ImagesMayExist, rest[0].name),
 	} {
 		if err == nil {
 			c.fail("accepted a change that %s", why)
 		}
 	}
-	c.check(n.RemoveMember(now, rest[0].name))
-	if err := n.AddMember(now, "z", "z:1"); !errors.Is(err, ErrBusy) {
+	c.check(n.RemoveMember(now, ImagesMayExist, rest[0].name))
+	if err := n.AddMember(now, "z", "z:1", ImagesMayExist); !errors.Is(err, ErrBusy) {
 		c.fail("a second change at once got %v", err)
 	}
 }
@@ -139,11 +154,11 @@ func TestUnwiseChangesAreRefused(t *testing.T) {
 // After a full restart the newest voter has the longest log, so only it can
 // win; but its store does not yet say that it is a voter.
 func TestNewVoterLearnsOfItsVoteFromACandidate(t *testing.T) {
-	c, master, _ := servingCell(t, 3)
+	c, master, _ := servingCell(t, 4)
 	r := c.addReplica()
 	r.noFlush = true
 	r.start()
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), ImagesMayExist))
 	c.run(10 * time.Millisecond)
 	master.disk.store = master.store // so that the snapshot is past the first change
 	c.await("it is a voter", func() bool { return master.store.at.members.isVoter(r.name) })
@@ -163,7 +178,7 @@ func TestNewVoterLearnsOfItsVoteFromACandidate(t *testing.T) {
 
 func TestRemovalIsDurableOnlyOnceAMajorityHaveFlushedIt(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
-	gone, flushes := rest[0], rest[1:]
+	gone, flushes := rest[0], append(rest[1:], c.add(master))
 	gone.crash()
 	for _, r := range flushes {
 		r.noFlush = true
@@ -172,7 +187,7 @@ func TestRemovalIsDurableOnlyOnceAMajorityHaveFlushedIt(t *testing.T) {
 	c.check(master.node.HandOver(master.clock(), flushes[0].name, nil))
 	next := c.settle()
 	for _, r := range flushes[:2] {
-		c.never("fewer than three of the four had flushed it", next.node.MembersAreDurable)
+		c.never("fewer than three of the five had flushed it", next.node.MembersAreDurable)
 		r.noFlush = false
 	}
 	c.await("it is durable", next.node.MembersAreDurable)
@@ -185,14 +200,15 @@ func TestRestartRecallsThatAnEarlierChangeCommitted(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
 	r := rest[0]
 	r.noFlush = true
-	c.remove(master, rest[2])
-	c.remove(master, rest[3])
+	c.remove(master, rest[2], rest[3])
+	c.check(master.node.AddMember(master.clock(), "z", "z:1", ImagesMayExist))
+	master.more = true
 	c.run(10 * time.Millisecond)
 	c.crash(c.replicas...)
 	r.start()
 	c.run(time.Millisecond)
-	if got := len(r.node.Position().Members()); got != 4 {
-		c.fail("with two removals in its log it would campaign among %d members, want 4", got)
+	if got := len(r.node.Position().Members()); got != 3 {
+		c.fail("with two changes in its log it would campaign among %d members, want 3", got)
 	}
 }
 
@@ -204,21 +220,6 @@ func TestStatusWhenADiskIsLostDuringARemoval(t *testing.T) {
 	if !c.within(5*timeout, advised) {
 		c.fail("%s does not advise a salvage, though %s cannot be elected either", staying.name, leaving.name)
 	}
-}
-
-// Two of the three members are sound, and the removal was never committed.
-func TestCellSurvivesADiskThatIsLostDuringARemovalAtVersionTwo(t *testing.T) {
-	c, _, _ := cellThatLostADiskDuringARemoval(t, func(*cell, *replica) {})
-	knownbug.Expect(t, c.checkServes)
-}
-
-// Two of the three members that the cell is to have are sound, but for the moment it has four.
-func TestCellSurvivesTheLossOfANewcomerAtVersionTwo(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
-	rest[0].crash()
-	c.join(master).restartWith(image{})
-	c.run(10 * timeout)
-	knownbug.Expect(t, c.checkServes)
 }
 
 func (c *cell) checkServes() error {
@@ -247,11 +248,10 @@ func TestStatusAdvisesNoSalvageForARemovalThatWillBeOverwritten(t *testing.T) {
 }
 
 func cellThatLostADiskDuringARemoval(t *testing.T, whileDown func(c *cell, leaving *replica)) (c *cell, leaving, staying *replica) {
-	c, master, rest := servingCell(t, 3)
+	c, master, rest := servingCell(t, 3, atVersionThree)
 	leaving, staying = rest[0], rest[1]
 	c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY }
-	c.check(master.node.RemoveMember(master.clock(), leaving.name))
-	master.more = true
+	c.proposeAsOfOld(master, master.store.at.members.without(leaving.name))
 	c.run(20 * time.Millisecond)
 	staying.crash()
 	master.propose()

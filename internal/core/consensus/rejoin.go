@@ -129,9 +129,6 @@ func (r *rejoin) noteEntry(index, term uint64) {
 	}
 }
 
-// salvageAdvice is the way on for an operator who cannot honestly vouch for a majority.
-const salvageAdvice = "if half of the disks may be old ones, save the best with 'bastion backup --data' and restore that"
-
 // strandedDetail says why stranded replicas do not count, and how to end the wait.
 func strandedDetail(names []string, vouchFor []string) string {
 	return fmt.Sprintf("%s started away from a witness that may still hold a proof, and cannot count until a master admits them; "+

@@ -12,14 +12,14 @@ import (
 
 func (c *cell) wantRefusal(master *replica, want string, leaving ...string) {
 	c.t.Helper()
-	if err := master.node.RemoveMember(master.clock(), leaving...); err == nil || !strings.Contains(err.Error(), want) {
+	if err := master.node.RemoveMember(master.clock(), ImagesMayExist, leaving...); err == nil || !strings.Contains(err.Error(), want) {
 		c.fail("the removal of %v got %v, want an error about %q", leaving, err, want)
 	}
 }
 
 // The full replicas answer, and are not behind.
 func TestFullVoterIsNotSpare(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	for i, r := range []*replica{master, rest[0]} {
 		r.node.SetDiskFull(true)
 		c.run(timeout)
@@ -34,20 +34,20 @@ func TestFullVoterIsNotSpare(t *testing.T) {
 	if master.node.HandOver(master.clock(), rest[0].name, nil) == nil {
 		c.fail("a full replica was given the mastership")
 	}
-	c.check(master.node.RemoveMember(master.clock(), rest[0].name, rest[1].name))
+	c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name, rest[1].name))
 	master.more = true
 	c.wantVoters(master, 3)
 }
 
 func TestSoundVoterDoesNotLeaveBesideOneInDoubt(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	c.add(master)
 	rest[0].node.SetInDoubt(true)
 	c.run(timeout)
 	for _, leaving := range [][]string{{rest[1].name}, {rest[1].name, rest[2].name}, {master.name}, {master.name, rest[1].name}} {
 		c.wantRefusal(master, rest[0].name+" is in doubt", leaving...)
 	}
-	c.check(master.node.RemoveMember(master.clock(), rest[0].name, rest[1].name))
+	c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name, rest[1].name))
 	master.more = true
 	c.wantVoters(master, 3)
 }
@@ -59,7 +59,7 @@ func TestUnsoundVoterIsReplacedBesideOneInDoubt(t *testing.T) {
 		"in doubt": func(r *replica) { r.node.SetInDoubt(true) },
 	} {
 		t.Run(what, func(t *testing.T) {
-			c, master, rest := oddCell(t, 3)
+			c, master, rest := servingCell(t, 3)
 			c.add(master)
 			rest[0].node.SetInDoubt(true)
 			fault(rest[1])
@@ -72,7 +72,7 @@ func TestUnsoundVoterIsReplacedBesideOneInDoubt(t *testing.T) {
 
 // It would hand over to the voter in doubt, which would hand back.
 func TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	rest[1].node.SetInDoubt(true)
 	c.intercept = func(m *pb.PeerMessage) bool {
 		return m.From == rest[1].name && m.Kind == pb.PeerMessage_HEARTBEAT_REPLY
@@ -81,7 +81,7 @@ func TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt(t *testing.T) {
 	c.check(master.node.HandOver(master.clock(), next.name, nil))
 	c.await("there is a new master", next.holdsLease)
 	c.write(next, 1)
-	if err := next.node.RemoveMember(next.clock(), next.name, master.name); !errors.Is(err, ErrBusy) {
+	if err := next.node.RemoveMember(next.clock(), ImagesMayExist, next.name, master.name); !errors.Is(err, ErrBusy) {
 		c.fail("got %v", err)
 	}
 	c.intercept = nil
@@ -102,7 +102,7 @@ func TestVoterThatSyncsNoEntriesIsNotSpare(t *testing.T) {
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
-			c, master, rest := oddCell(t, 5)
+			c, master, rest := servingCell(t, 5)
 			fault(c, rest[:2])
 			c.run(1500 * time.Millisecond)
 			c.never("they were counted as spare", func() bool { return master.status().Spare != 0 })
@@ -120,7 +120,7 @@ func TestVoterThatSyncsNoEntriesIsNotSpare(t *testing.T) {
 
 // It has nobody to hand over to, since both followers are full.
 func TestMasterWhoseSyncHangsDoesNotCountItself(t *testing.T) {
-	c, master, rest := oddCell(t, 3)
+	c, master, rest := servingCell(t, 3)
 	master.syncTime = forever
 	for _, r := range rest {
 		r.node.SetDiskFull(true)
@@ -133,7 +133,7 @@ func TestMasterWhoseSyncHangsDoesNotCountItself(t *testing.T) {
 
 func TestVotersThatAreAllSlowOrFarAwayAreSpare(t *testing.T) {
 	t.Parallel()
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	for i, r := range append(rest, master) {
 		r.syncTime = time.Duration(900+20*i) * time.Millisecond
 	}
@@ -143,7 +143,7 @@ func TestVotersThatAreAllSlowOrFarAwayAreSpare(t *testing.T) {
 }
 
 func TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	c.add(master)
 	rest[0].node.SetInDoubt(true)
 	c.run(timeout)
@@ -155,7 +155,7 @@ func TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent(t *testing.T)
 
 // If two of the four sound voters are fresh copies, the loss of one original puts all in doubt (V4).
 func TestNoVoterIsSpareBesideOneInDoubt(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	wantSpare := func(want int) {
 		t.Helper()
 		c.run(2 * timeout)
@@ -173,7 +173,7 @@ func TestNoVoterIsSpareBesideOneInDoubt(t *testing.T) {
 
 // Only the master that heard of a doubt knows of it.
 func TestSoundVoterDoesNotLeaveBesideADoubtThatANewMasterHasNotHeardOf(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	c.add(master)
 	rest[0].node.SetInDoubt(true)
 	c.run(timeout)
@@ -194,17 +194,17 @@ func TestSoundVoterDoesNotLeaveBesideADoubtThatANewMasterHasNotHeardOf(t *testin
 
 // It takes entries and digests, but cannot say what it makes of them.
 func TestSoundVoterDoesNotLeaveBesideADoubtThatAroseInSilence(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	c.blocked[[2]string{rest[0].name, master.name}] = true
 	rest[0].node.SetInDoubt(true)
 	c.run(2 * timeout)
-	if err := master.node.RemoveMember(master.clock(), rest[1].name, rest[2].name); !errors.Is(err, ErrVoterIsSilent) {
+	if err := master.node.RemoveMember(master.clock(), ImagesMayExist, rest[1].name, rest[2].name); !errors.Is(err, ErrVoterIsSilent) {
 		c.fail("got %v", err)
 	}
 }
 
 func TestDeadVotersAreReplacedInTurn(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	c.crash(rest[:2]...)
 	c.run(2 * timeout)
 	for _, dead := range rest[:2] {

@@ -15,18 +15,19 @@ import (
 // A replica plays the part of a Node's caller, and of its machine.
 type replica struct {
 	*cell
-	name     string // of its machine
-	as       string // the name that it runs under; the same, but for namesakes
-	cfg      Config
-	rate     float64 // of its clock
-	syncTime time.Duration
-	disk     image  // what would survive a power cut
-	bad      bool   // the disk has forgotten something, and the replica is not yet proven
-	lostLogs []tail // while it is bad, what it had each time that it forgot
-	foreign  bool   // it belongs to another cell
-	retired  bool   // it is never started again
-	repeats  bool   // it sends its last heartbeats again at every tick
-	noFlush  bool   // the store is never flushed
+	name      string // of its machine
+	as        string // the name that it runs under; the same, but for namesakes
+	cfg       Config
+	rate      float64       // of its clock
+	wallError time.Duration // how far its wall clock is ahead
+	syncTime  time.Duration
+	disk      image  // what would survive a power cut
+	bad       bool   // the disk has forgotten something, and the replica is not yet proven
+	lostLogs  []tail // while it is bad, what it had each time that it forgot
+	foreign   bool   // it belongs to another cell
+	retired   bool   // it is never started again
+	repeats   bool   // it sends its last heartbeats again at every tick
+	noFlush   bool   // the store is never flushed
 
 	mostApplied int // entries in one Ready
 
@@ -68,6 +69,10 @@ func (d image) tail() tail {
 func (r *replica) addr() string { return r.as + ":1" }
 
 func (r *replica) clock() clock.Instant { return 1 + clock.Instant(float64(r.now)*r.rate) }
+
+func (r *replica) timeOfDay() time.Time {
+	return firstDay.Add(r.now*time.Duration(r.calendarSpeed) + r.timeOff + r.wallError)
+}
 
 func (r *replica) status() Status { return r.node.Status(r.clock()) }
 
@@ -112,6 +117,8 @@ func (r *replica) start() {
 	disk, cfg := r.disk.log, r.cfg
 	cfg.Name, cfg.Seed, cfg.ElectionTimeout = r.as, r.rand.Uint64(), cmp.Or(cfg.ElectionTimeout, timeout)
 	cfg.Lease = cmp.Or(cfg.Lease, cfg.ElectionTimeout*19/20) // long, so that leases would overlap if they could
+	cfg.TimeOfDay = r.timeOfDay
+	cfg.CalendarSpeed = r.calendarSpeed
 	var err error
 	disk.Position, err = ParsePosition(r.disk.store.at.Marshal())
 	r.check(err)
@@ -120,7 +127,7 @@ func (r *replica) start() {
 	disk.Witness = r.witness
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
-	r.node.KeepVotersOdd(r.oddVoters)
+	r.node.KeepHistory(!r.atVersionThree)
 	r.beats, r.repeatAt = map[string]*pb.PeerMessage{}, map[string]time.Duration{}
 	r.store, r.more = r.disk.store, true
 	if r.node.self.state != proven {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,8 @@ type Disk struct {
 	Meta                []byte
 	BaseIndex, BaseTerm uint64 // the entry before Entries
 	Entries             []*raftpb.Entry
+	// Modified is when the log's files were last written, or zero if that is not known.
+	Modified time.Time
 
 	// Damaged means that something once synced may be missing. A torn tail that
 	// was never synced is not damage: a cell with three damaged disks stops.
@@ -55,7 +58,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 	if disk.lost() { // mutant:rejoin-New
 		n.self.state = lost
 	}
-	if err := n.founder.recallIdentity(disk.Meta); err != nil {
+	if err := n.founder.recallIdentity(disk); err != nil {
 		return nil, err
 	}
 	n.log.recover(disk)
@@ -73,7 +76,7 @@ func newNode(cfg *Config, at Position, now clock.Instant) *Node {
 	n := &Node{cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, uint64(now))), out: &output{}, streams: snapshotStreams{}}
 	n.self = &localReplica{name: cfg.Name, raftID: idOf(cfg.Name), runInfo: runInfo{run: n.rand.Uint64() | 1, listed: cfg.Listed}}
 	n.ticks = tickClock{usualGap: cfg.heartbeatInterval(), maxElapsed: cfg.normalDelay(), last: now}
-	n.log = &raftLog{self: n.self, out: n.out, limits: logLimits{logBytes: cfg.LogBytes}, position: at, durable: at.Index}
+	n.log = &raftLog{self: n.self, out: n.out, calendar: calendar{cfg: cfg}, limits: logLimits{logBytes: cfg.LogBytes}, position: at, durable: at.Index}
 	n.rejoin = &rejoin{cfg: cfg, self: n.self, log: n.log, out: n.out}
 	n.peers = &peerHealth{cfg: cfg, self: n.self, log: n.log, out: n.out}
 	n.probes = &prober{cfg: cfg, self: n.self, log: n.log, peers: n.peers, out: n.out, narrowUntil: map[string]clock.Instant{}}

@@ -17,7 +17,7 @@ type localReplica struct {
 	inDoubt  bool // see Node.SetInDoubt
 	diskFull bool // see Node.SetDiskFull
 
-	keepsVotersOdd bool // see Node.KeepVotersOdd
+	keepsHistory bool // see Node.KeepHistory
 
 	// These are raft's, as of the last call to Node.observe.
 	term    uint64
@@ -35,10 +35,10 @@ type identity struct{ cell, member uint64 }
 
 // meta returns what the log keeps beside the entries. It remembers a loss, which
 // a further restart would hide, and the founding, which the store may not yet have.
-func (s *localReplica) meta(f founding) []byte {
+func (s *localReplica) meta(f founding, lastCommit int64) []byte {
 	return pb.Encode(&pb.PeerIdentity{
 		Cell: s.identity.cell, Member: s.identity.member,
-		Founding: f.proto(), Lost: s.state == lost && !s.repaired,
+		Founding: f.proto(), Lost: s.state == lost && !s.repaired, LastCommitUnixNanos: lastCommit,
 	})
 }
 

@@ -24,13 +24,6 @@ const (
 	Refused   Role = "refused"
 )
 
-const vouchCommand = "bastion vouch"
-
-// vouchAdvice names the command that ends a wait for want of proven replicas.
-func vouchAdvice(names ...string) string {
-	return fmt.Sprintf("run '%s %s'", vouchCommand, strings.Join(names, " "))
-}
-
 // IsReady reports whether a replica in this role counts in its cell, and has caught up.
 func (r Role) IsReady() bool { return r == Master || r == Follower || r == Candidate }
 
@@ -90,7 +83,7 @@ func (n *Node) Status(now clock.Instant) Status {
 	case n.election != nil:
 		s.Role = Candidate
 	}
-	s.AwaitsVouch = strings.Contains(s.Detail, vouchCommand)
+	s.AwaitsVouch = advisesVouch(s.Detail)
 	return s
 }
 
@@ -123,7 +116,7 @@ func (f *follower) describe(now clock.Instant, r *rejoin) string {
 		return f.waitReason // its log makes it a voter, and it may be the only one left to say what the cell waits for
 	case !members.isVoter(f.cfg.Name) && f.log.storeIsBehind():
 		return "joining, but its store is stuck, and its log is full"
-	case !members.isVoter(f.cfg.Name) && f.self.keepsVotersOdd && members.hasOddVoters():
+	case !members.isVoter(f.cfg.Name) && members.hasOddVoters():
 		return "joining: not yet a voter, until 'bastion member remove' gives it a voter's place, or the cell grows by two"
 	case !members.isVoter(f.cfg.Name):
 		return "joining: not yet a voter"
@@ -154,13 +147,18 @@ func (ld *leader) describe(now clock.Instant) string {
 		parts = append(parts, "commits are slow")
 	}
 	for _, f := range ld.tracker.sorted() {
-		if !ld.tracker.answers(now, f) {
+		if ld.log.electorate.admissions[f.id].isSuspension() {
+			parts = append(parts, f.name+" does not answer, and is suspended")
+		} else if !ld.tracker.answers(now, f) {
 			parts = append(parts, f.name+" does not answer")
 		} else if !ld.tracker.keepsUp(now, f) {
 			parts = append(parts, f.name+" is catching up")
 		} else if slow := ld.peers.paths.describeIfSlow(now, ld.log.position.members, f.name, ld.cfg.slowMargin()); slow != "" {
 			parts = append(parts, slow)
 		}
+	}
+	if err := ld.checkPromotion(now); err != nil {
+		parts = append(parts, "the learners have no votes, and 'bastion member add' must be repeated: "+err.Error())
 	}
 	return strings.Join(parts, "; ")
 }

@@ -1,10 +1,7 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // leaveWitness restarts r's process with a new witness. If knows, the run is told that the old one could not be erased.
@@ -32,16 +29,6 @@ func TestStrandedReplicaHelpsNoElection(t *testing.T) {
 	if electsBesideALeftWitness(t, true) {
 		t.Error("it helped to elect a master while its old proof stood")
 	}
-}
-
-// Releases of cell versions 1 and 2 do not look for the witness that a directory had, and may run until the version is raised.
-func TestReleaseThatKnowsNoMarkHelpsNoElectionBesideALeftWitness(t *testing.T) {
-	knownbug.Expect(t, func() error {
-		if electsBesideALeftWitness(t, false) {
-			return errors.New("it helped to elect a master while its old proof stood")
-		}
-		return nil
-	})
 }
 
 func TestStrandedReplicaHelpsNoCommit(t *testing.T) {
@@ -77,7 +64,7 @@ func TestStatusNamesTheMissingVoterThatWouldSpareAVouch(t *testing.T) {
 	for _, requireProof := range []bool{false, true} {
 		c, master, rest := servingCell(t, 3)
 		if requireProof {
-			c, master, rest = plannedCell(t, 3, Plan{RequireProof: true})
+			c, master, rest = servingCell(t, 3, requiringProof)
 		}
 		rest[0].kill()
 		rest[1].leaveWitness(!requireProof)

@@ -27,10 +27,6 @@ import (
 var ErrLearnerNotReady = errors.New("the replica that is to take its place has not caught up, or cannot serve: " +
 	"see 'bastion status', and put it right, or remove it and add another")
 
-// KeepVotersOdd says whether the odd-voters rule is on. It must be off while a release that lacks the rule can become
-// master, since that would promote a waiting learner. Voters then come and go one at a time.
-func (n *Node) KeepVotersOdd(on bool) { n.self.keepsVotersOdd = on }
-
 // readyLearners returns the names of the learners that may become voters. Until its disk says
 // that it is no longer lost, a crash would leave us with a voter that cannot vote. And one that
 // is in doubt or stuck could not stand in for the sound voter that it might replace.
@@ -45,11 +41,15 @@ func (ld *leader) readyLearners(now clock.Instant) (names []string) {
 
 // learnersToPromote returns the learners that are to become voters now, with no voter leaving.
 func (ld *leader) learnersToPromote(now clock.Instant) []string {
+	return ld.log.position.members.promotable(ld.readyLearners(now))
+}
+
+// promotable returns as many of some learners as leave an odd number of voters, or nil if they are too few.
+func (ms membership) promotable(ready []string) []string {
 	count := 1
-	if ld.self.keepsVotersOdd && ld.log.position.members.hasOddVoters() {
+	if ms.hasOddVoters() {
 		count = 2 // mutant:odd-voters-learnersToPromote
 	}
-	ready := ld.readyLearners(now)
 	if len(ready) < count {
 		return nil
 	}
@@ -63,9 +63,7 @@ func (ld *leader) membersAfterRemoval(now clock.Instant, names []string) (member
 	switch {
 	case len(names) > 2, len(members)-len(rest) != len(names):
 		return nil, fmt.Errorf("%q are not one or two different members of the cell; 'bastion status' lists its members", names)
-	case !ld.self.keepsVotersOdd && len(names) > 1:
-		return nil, errors.New("until the cell's version is raised, members are removed one at a time")
-	case !ld.self.keepsVotersOdd, rest.hasOddVoters(), rest.voters() == members.voters(): // mutant:odd-voters-membersAfterRemoval
+	case rest.hasOddVoters(), rest.voters() == members.voters(): // mutant:odd-voters-membersAfterRemoval
 		return rest, nil
 	case len(rest) == rest.voters() && rest.voters() == ld.log.position.founding.founders():
 		return rest, nil

@@ -10,28 +10,12 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// keepVotersOdd turns the rule on, as raising the cell's version does.
-func (c *cell) keepVotersOdd() {
-	c.oddVoters = true
-	for _, r := range c.replicas {
-		if r.node != nil {
-			r.node.KeepVotersOdd(true)
-		}
-	}
-}
-
-func oddCell(t *testing.T, size int) (*cell, *replica, []*replica) {
-	c, master, rest := servingCell(t, size)
-	c.keepVotersOdd()
-	return c, master, rest
-}
-
 // add adds a replica, and waits for as long as the operator's command would.
 func (c *cell) add(master *replica) *replica {
 	c.t.Helper()
 	r := c.addReplica()
 	r.start()
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), c.images))
 	c.await(r.name+" has joined", func() bool { return master.node.HasJoined(master.clock(), r.name) })
 	return r
 }
@@ -46,9 +30,9 @@ func (c *cell) wantVoters(master *replica, want int) {
 
 func TestVoterIsNotRemovedWithNobodyInItsPlace(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
-		c, master, _ := oddCell(t, size)
+		c, master, _ := servingCell(t, size)
 		for _, r := range c.replicas {
-			if err := master.node.RemoveMember(master.clock(), r.name); err == nil || !strings.Contains(err.Error(), "add the new replica first") {
+			if err := master.node.RemoveMember(master.clock(), ImagesMayExist, r.name); err == nil || !strings.Contains(err.Error(), "add the new replica first") {
 				c.fail("removing %s of %d got %v", r.name, size, err)
 			}
 		}
@@ -61,11 +45,11 @@ func TestVoterIsNotRemovedWithNobodyInItsPlace(t *testing.T) {
 func TestCellSurvivesADiskThatIsLostDuringARemoval(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for first := range size + 1 {
-			for delay := time.Duration(0); delay <= 12*time.Millisecond; delay += 2 * time.Millisecond {
+			for delay := time.Duration(0); delay <= 36*time.Millisecond; delay += 2 * time.Millisecond {
 				t.Run(fmt.Sprint(size, first, delay), func(t *testing.T) {
-					c, master, rest := oddCell(t, size)
+					c, master, rest := servingCell(t, size)
 					c.add(master)
-					c.check(master.node.RemoveMember(master.clock(), rest[0].name))
+					c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name))
 					master.more = true
 					c.run(delay)
 					c.crash(c.replicas...)
@@ -84,17 +68,16 @@ func TestCellSurvivesADiskThatIsLostDuringARemoval(t *testing.T) {
 func TestCellSurvivesTheLossOfANewcomerThatReplacesADeadMember(t *testing.T) {
 	for _, when := range []string{"before", "during", "after"} {
 		t.Run(when, func(t *testing.T) {
-			c, master, rest := oddCell(t, 3)
+			c, master, rest := servingCell(t, 3)
 			rest[0].crash()
 			newcomer := c.add(master)
+			if when != "before" {
+				c.proposeRemoval(master, rest[0])
+			}
 			if when == "during" {
 				c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY }
 			}
-			if when != "before" {
-				c.check(master.node.RemoveMember(master.clock(), rest[0].name))
-				master.more = true
-				c.run(50 * time.Millisecond)
-			}
+			c.run(50 * time.Millisecond)
 			newcomer.restartWith(image{})
 			c.run(10 * timeout)
 			c.intercept = nil
@@ -105,11 +88,11 @@ func TestCellSurvivesTheLossOfANewcomerThatReplacesADeadMember(t *testing.T) {
 }
 
 func TestVoterIsNotSwappedForALearnerThatIsNotReady(t *testing.T) {
-	c, master, rest := oddCell(t, 3)
+	c, master, rest := servingCell(t, 3)
 	learner := c.add(master)
 	learner.crash()
 	c.run(2 * timeout)
-	if err := master.node.RemoveMember(master.clock(), rest[0].name); !errors.Is(err, ErrLearnerNotReady) {
+	if err := master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name); !errors.Is(err, ErrLearnerNotReady) {
 		c.fail("got %v", err)
 	}
 	c.remove(master, learner)
@@ -144,16 +127,15 @@ func TestLearnerThatCouldNotServeGetsNoVote(t *testing.T) {
 	} {
 		t.Run(what, func(t *testing.T) {
 			c, master, rest := cellThatFillsQuickly(t, 3)
-			c.keepVotersOdd()
 			learner := c.addReplica()
 			learner.cfg.LogBytes = master.cfg.LogBytes
 			learner.start()
-			c.check(master.node.AddMember(master.clock(), learner.name, learner.addr()))
+			c.check(master.node.AddMember(master.clock(), learner.name, learner.addr(), ImagesMayExist))
 			hasJoined := func() bool { return master.node.HasJoined(master.clock(), learner.name) }
 			c.await("it has joined", hasJoined)
 			fault.begin(c, master, learner)
 			c.run(timeout)
-			if err := master.node.RemoveMember(master.clock(), rest[0].name); !errors.Is(err, ErrLearnerNotReady) || hasJoined() {
+			if err := master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name); !errors.Is(err, ErrLearnerNotReady) || hasJoined() {
 				c.fail("the removal of a sound voter got %v", err)
 			}
 			fault.end(learner)
@@ -166,7 +148,7 @@ func TestLearnerThatCouldNotServeGetsNoVote(t *testing.T) {
 
 // Only the reply to a heartbeat tells of a doubt, and a new master may have the learner's other replies first.
 func TestNewMasterGivesNoVoteToALearnerWhoseHealthItHasNotHeard(t *testing.T) {
-	c, master, rest := oddCell(t, 3)
+	c, master, rest := servingCell(t, 3)
 	learner := c.add(master)
 	learner.node.SetInDoubt(true)
 	c.intercept = func(m *pb.PeerMessage) bool {
@@ -175,36 +157,36 @@ func TestNewMasterGivesNoVoteToALearnerWhoseHealthItHasNotHeard(t *testing.T) {
 	c.check(master.node.HandOver(master.clock(), rest[0].name, nil))
 	c.await("there is a new master", rest[0].holdsLease)
 	c.write(rest[0], 1)
-	if err := rest[0].node.RemoveMember(rest[0].clock(), rest[1].name); !errors.Is(err, ErrLearnerNotReady) {
+	if err := rest[0].node.RemoveMember(rest[0].clock(), ImagesMayExist, rest[1].name); !errors.Is(err, ErrLearnerNotReady) {
 		c.fail("got %v", err)
 	}
 }
 
 func TestCellGrowsAndShrinksByTwo(t *testing.T) {
-	c, master, _ := plannedCell(t, 1, Plan{GrowTo: 5})
-	c.keepVotersOdd()
+	c, master, _ := servingCell(t, 1)
+	c.images = ImagesDestroyed
 	for _, voters := range []int{1, 3, 3, 5} {
 		c.add(master)
 		c.wantVoters(master, voters)
 	}
 	rest := c.except(master)
 	for _, names := range [][]string{{"b", "b"}, {"b", "nobody"}, {"b", "c", "d"}} {
-		if master.node.RemoveMember(master.clock(), names...) == nil {
+		if master.node.RemoveMember(master.clock(), ImagesMayExist, names...) == nil {
 			c.fail("removed %v", names)
 		}
 	}
 	for i, voters := range []int{3, 1} {
-		c.check(master.node.RemoveMember(master.clock(), rest[2*i].name, rest[2*i+1].name))
+		c.check(master.node.RemoveMember(master.clock(), ImagesDestroyed, rest[2*i].name, rest[2*i+1].name))
 		c.wantVoters(master, voters)
 	}
 }
 
 // The voter that stays with the master is down, so the two that are to leave are needed.
 func TestCellDoesNotShrinkToTooFewThatAreUp(t *testing.T) {
-	c, master, rest := oddCell(t, 5)
+	c, master, rest := servingCell(t, 5)
 	c.crash(rest[2:]...)
 	c.run(2 * timeout)
-	if err := master.node.RemoveMember(master.clock(), rest[0].name, rest[1].name); err == nil || !strings.Contains(err.Error(), "too few") {
+	if err := master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name, rest[1].name); err == nil || !strings.Contains(err.Error(), "too few") {
 		c.fail("got %v", err)
 	}
 }
@@ -212,9 +194,10 @@ func TestCellDoesNotShrinkToTooFewThatAreUp(t *testing.T) {
 // The newcomer may miss the news that the swap is committed, and must then learn it from the one that has left.
 func TestSoleVoterIsReplacedAndRestarts(t *testing.T) {
 	for _, missesCommit := range []bool{false, true} {
-		c, old, _ := oddCell(t, 1)
+		c, old, _ := servingCell(t, 1)
 		newcomer := c.add(old)
-		c.check(old.node.RemoveMember(old.clock(), old.name))
+		c.images = ImagesDestroyed
+		c.proposeRemoval(old, old)
 		swap := old.node.leader.changed
 		c.intercept = func(m *pb.PeerMessage) bool { return missesCommit && fromMaster(m) && m.Commit >= swap }
 		old.more = true
@@ -229,21 +212,21 @@ func TestSoleVoterIsReplacedAndRestarts(t *testing.T) {
 
 func TestEvenNumberOfVotersBecomesOdd(t *testing.T) {
 	t.Run("an unfinished replacement that added first", func(t *testing.T) {
-		c, master, rest := servingCell(t, 3)
-		c.join(master)
-		c.keepVotersOdd()
+		c, master, rest := servingCell(t, 3, atVersionThree)
+		c.joinAsOfOld(master)
+		c.raiseVersion()
 		c.remove(master, rest[0])
 		c.wantVoters(master, 3)
 	})
 	t.Run("one that removed first", func(t *testing.T) {
-		c, master, rest := servingCell(t, 3)
-		c.remove(master, rest[0])
-		c.keepVotersOdd()
+		c, master, rest := servingCell(t, 3, atVersionThree)
+		c.removeAsOfOld(master, rest[0])
+		c.raiseVersion()
 		c.add(master)
 		c.wantVoters(master, 3)
 	})
 	t.Run("a dead member of four founders", func(t *testing.T) {
-		c, master, rest := oddCell(t, 4)
+		c, master, rest := servingCell(t, 4)
 		rest[0].crash()
 		c.remove(master, rest[0])
 		c.wantVoters(master, 3)
@@ -252,9 +235,10 @@ func TestEvenNumberOfVotersBecomesOdd(t *testing.T) {
 
 // The operator stops a sole voter too soon, before its successor has heard that the swap is committed.
 func TestSuccessorOfASoleVoterSaysWhomItAwaits(t *testing.T) {
-	c, old, _ := oddCell(t, 1)
+	c, old, _ := servingCell(t, 1)
 	newcomer := c.add(old)
-	c.check(old.node.RemoveMember(old.clock(), old.name))
+	c.images = ImagesDestroyed
+	c.proposeRemoval(old, old)
 	swap := old.node.leader.changed
 	c.intercept = func(m *pb.PeerMessage) bool { return fromMaster(m) && m.Commit >= swap }
 	old.more = true
@@ -269,7 +253,8 @@ func TestSuccessorOfASoleVoterSaysWhomItAwaits(t *testing.T) {
 // The runbook adds and then removes. Here the newcomer votes at once, so the removal has no learner to swap in.
 func TestCellFoundedWithAnEvenNumberReplacesEveryMember(t *testing.T) {
 	for _, size := range []int{2, 4, 6} {
-		c, master, rest := oddCell(t, size)
+		c, master, rest := servingCell(t, size)
+		c.images = ImagesDestroyed
 		if size > 2 {
 			rest[0].crash()
 		}
@@ -290,14 +275,14 @@ func TestCellFoundedWithAnEvenNumberReplacesEveryMember(t *testing.T) {
 }
 
 func TestCellFoundedWithFourTakesNoOtherEvenNumber(t *testing.T) {
-	c, master, rest := oddCell(t, 4)
+	c, master, rest := servingCell(t, 4)
 	c.add(master)
 	c.add(master)
 	c.remove(master, rest[0]) // the learner takes its place
 	c.wantVoters(master, 5)
-	c.check(master.node.RemoveMember(master.clock(), rest[1].name, rest[2].name))
+	c.check(master.node.RemoveMember(master.clock(), ImagesDestroyed, rest[1].name, rest[2].name))
 	c.wantVoters(master, 3)
-	if master.node.RemoveMember(master.clock(), c.replicas[4].name) == nil {
+	if master.node.RemoveMember(master.clock(), ImagesMayExist, c.replicas[4].name) == nil {
 		c.fail("it went from three voters to two")
 	}
 }
@@ -305,11 +290,11 @@ func TestCellFoundedWithFourTakesNoOtherEvenNumber(t *testing.T) {
 // Four voters bear one failure. So must each step of a replacement, whichever disk is lost in a power cut.
 func TestCellOfFourSurvivesADiskThatIsLostDuringAReplacement(t *testing.T) {
 	for lost := range 5 {
-		for delay := time.Duration(0); delay <= 12*time.Millisecond; delay += 2 * time.Millisecond {
+		for delay := time.Duration(0); delay <= 36*time.Millisecond; delay += 2 * time.Millisecond {
 			t.Run(fmt.Sprint(lost, delay), func(t *testing.T) {
-				c, master, rest := oddCell(t, 4)
+				c, master, rest := servingCell(t, 4)
 				c.add(master)
-				c.check(master.node.RemoveMember(master.clock(), rest[0].name))
+				c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name))
 				master.more = true
 				c.run(delay)
 				c.crash(c.replicas...)

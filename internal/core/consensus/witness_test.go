@@ -205,7 +205,7 @@ func TestWitnessLeftBehindIsSuperseded(t *testing.T) {
 
 // The sole voter's directory was moved, and the cell has grown since.
 func TestWitnessOfASmallerCellProvesNothing(t *testing.T) {
-	c, r, _ := servingCell(t, 1)
+	c, r, _ := servingCell(t, 1, atVersionThree)
 	r.cfg.Listed = []string{"a", "b", "c"}
 	c.restartProcess(r)
 	c.never("it served", c.hasMaster)

@@ -12,17 +12,17 @@ import (
 )
 
 // AddMember starts to add a replica, as a learner.
-func (n *Node) AddMember(now clock.Instant, name, addr string) error {
+func (n *Node) AddMember(now clock.Instant, name, addr string, images consensus.Images) error {
 	if n.lists.moving {
 		return errMoving
 	}
-	return n.consensus.AddMember(now, name, addr)
+	return n.consensus.AddMember(now, name, addr, images)
 }
 
 // RemoveMember starts to remove a replica, or two together. If this master is among them it may
 // only hand over, and then returns errPending: the next master must be asked again.
-func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
-	err := n.consensus.RemoveMember(now, names...)
+func (n *Node) RemoveMember(now clock.Instant, images consensus.Images, names ...string) error {
+	err := n.consensus.RemoveMember(now, images, names...)
 	if !errors.Is(err, consensus.ErrMasterLeaves) {
 		return err
 	}
@@ -82,7 +82,7 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 	case err == nil:
 	case errors.Is(err, errPending), errors.Is(err, errMoving), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
 		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy),
-		errors.Is(err, consensus.ErrLearnerNotReady), errors.Is(err, consensus.ErrVoterIsSilent):
+		errors.Is(err, consensus.ErrLearnerNotReady), errors.Is(err, consensus.ErrVoterIsSilent), errors.Is(err, consensus.ErrVoterIsNeeded):
 		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
 	default:
 		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
@@ -92,6 +92,7 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 
 func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	members := n.consensus.Position().Members()
+	images := consensus.Images(r.ImagesDestroyed)
 	switch {
 	case r.Vouch && n.halted != nil:
 		return n.halted
@@ -116,32 +117,32 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 		return nil
 	case r.HandOver != nil:
 		return n.HandOver(now, *r.HandOver)
-	case r.Add != nil && !r.KnowsLearners && n.state.VersionToPropose() >= oddVotersVersion:
+	case r.Add != nil && !r.KnowsLearners:
 		return errors.New("a new member of this cell does not vote at once, which your program does not know: upgrade it")
 	case r.Add != nil:
-		return n.administerAddition(now, r.Add)
+		return n.administerAddition(now, r.Add, images)
 	case r.Remove != "":
-		return n.administerRemoval(now, r.Remove)
+		return n.administerRemoval(now, images, r.Remove)
 	case len(r.RemoveTogether) > 0:
-		return n.administerRemoval(now, r.RemoveTogether...)
+		return n.administerRemoval(now, images, r.RemoveTogether...)
 	}
 	return errors.New("this replica does not know that request; upgrade it")
 }
 
-func (n *Node) administerAddition(now clock.Instant, added *pb.Address) error {
+func (n *Node) administerAddition(now clock.Instant, added *pb.Address, images consensus.Images) error {
 	isAdded := func(m consensus.Member) bool { return m.Name == added.Name && m.Addr == added.Addr }
 	if slices.ContainsFunc(n.consensus.Position().Members(), isAdded) && n.consensus.HasJoined(now, added.Name) {
 		return n.awaitDurableMembers()
 	}
-	return cmp.Or(n.AddMember(now, added.Name, added.Addr), errPending)
+	return cmp.Or(n.AddMember(now, added.Name, added.Addr, images), errPending)
 }
 
-func (n *Node) administerRemoval(now clock.Instant, names ...string) error {
+func (n *Node) administerRemoval(now clock.Instant, images consensus.Images, names ...string) error {
 	isLeaving := func(m consensus.Member) bool { return slices.Contains(names, m.Name) }
 	if !slices.ContainsFunc(n.consensus.Position().Members(), isLeaving) {
 		return n.awaitDurableMembers()
 	}
-	return cmp.Or(n.RemoveMember(now, names...), errPending)
+	return cmp.Or(n.RemoveMember(now, images, names...), errPending)
 }
 
 // awaitDurableMembers returns errPending while a restart of the cell could still need the members that it had before.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
@@ -92,7 +93,7 @@ func TestMoveIsLoggedWithoutAMemberThatIsLeftOutOfTheLists(t *testing.T) {
 	}
 	c.replicas[2].paused = true
 	c.run(2 * time.Second)
-	if err := master.node.AddMember(c.now, "d", "d:1"); err != nil {
+	if err := master.node.AddMember(c.now, "d", "d:1", consensus.ImagesMayExist); err != nil {
 		t.Error(err)
 	}
 }
@@ -102,7 +103,7 @@ func TestMoveIsLoggedOntoTheAddressOfAMemberThatWillNotReturn(t *testing.T) {
 	c.awaitMaster()
 	c.replicas[2].paused = true
 	c.run(3 * time.Second)
-	if err := c.awaitMaster().node.AddMember(c.now, "d", "d:1"); err != nil {
+	if err := c.awaitMaster().node.AddMember(c.now, "d", "d:1", consensus.ImagesMayExist); err != nil {
 		t.Error(err)
 	}
 }
@@ -158,7 +159,7 @@ func TestNoMemberIsAddedUntilAMoveIsLogged(t *testing.T) {
 	}
 	silent = ""
 	c.run(time.Second)
-	if err := master.node.AddMember(c.now, "f", "f:1"); err != nil {
+	if err := master.node.AddMember(c.now, "f", "f:1", consensus.ImagesMayExist); err != nil {
 		t.Errorf("once it has, the answer is %v", err)
 	}
 }
@@ -313,7 +314,7 @@ func TestMasterWhoseListAloneDiffersAddsAMember(t *testing.T) {
 	}
 	master := c.awaitMaster()
 	c.run(5 * time.Second)
-	if err := master.node.AddMember(c.now, "d", "d:1"); err != nil {
+	if err := master.node.AddMember(c.now, "d", "d:1", consensus.ImagesMayExist); err != nil {
 		t.Error(err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -217,7 +218,7 @@ func TestAuditIsJudgedByTheVotersOfItsTime(t *testing.T) {
 	if master.node.Metrics(c.now).Disagreements == 0 {
 		t.Fatal("no audit differed")
 	}
-	if err := master.node.RemoveMember(c.now, rs[1].name, rs[3].name); err != nil {
+	if err := master.node.RemoveMember(c.now, consensus.ImagesMayExist, rs[1].name, rs[3].name); err != nil {
 		t.Fatal(err)
 	}
 	c.run(time.Second)

@@ -29,7 +29,7 @@ type Config struct {
 	Release     string        // names the program; see version.Release
 	RaiseAfter  time.Duration // for how long it holds a newer cell version back; zero for the default
 	Budget      budget.Server // for the master's pools and the log
-	// TimeOfDay is read as this replica becomes master, for master.CountFrom. If it is nil no revisions are skipped.
+	// TimeOfDay is for master.CountFrom, and for consensus. If it is nil no revisions are skipped, and no log expires.
 	TimeOfDay func() time.Time
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
@@ -101,6 +101,7 @@ type Node struct {
 
 // New starts a node from its disk, and the state that the disk's store holds.
 func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, out Effects) (n *Node, err error) {
+	cfg.Consensus.TimeOfDay = cfg.TimeOfDay // mutant:history-TimeOfDay
 	if cfg.Consensus, err = cfg.Consensus.WithDefaults(); err != nil {
 		return nil, err
 	}
@@ -226,9 +227,6 @@ func (n *Node) propose(now clock.Instant) {
 		if n.state.Damage() != nil {
 			return false
 		}
-		if n.state.VersionToPropose() >= checksumVersion {
-			return n.consensus.ProposeChecksummed(now, data)
-		}
 		return n.consensus.Propose(now, data)
 	}
 	n.master.SetConfirmed(n.sums.confirmed.index, n.sums.confirmed.sum) // mutant:V4-SetConfirmed
@@ -256,7 +254,7 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 		n.out.Write(w)
 	}
 	n.applyAll(now, rd.Committed)
-	n.consensus.KeepVotersOdd(n.state.VersionToPropose() >= oddVotersVersion) // mutant:odd-voters-handleReady
+	n.consensus.KeepHistory(n.state.Version() >= HistoryVersion) // mutant:history-handleReady
 	for _, s := range rd.Snapshots {
 		n.sendSnapshot(now, s)
 	}

@@ -41,6 +41,8 @@ type Cell struct {
 	Credentials *trust.Credentials // an administrator's; nil in the clear
 	Pinned      bool               // dial no address but those
 	Progress    Progress
+	// ImagesDestroyed is the operator's word, with a change of members, that no old image of a disk can be started.
+	ImagesDestroyed bool
 	// ID is shared by the steps of one command. The first to find the cell sets it. From then on
 	// no other cell is acted on (P13). If it is nil, each method finds the cell for itself.
 	ID *uint64
@@ -59,7 +61,7 @@ func (c Cell) AddMember(ctx context.Context, name, addr string) (votes bool, err
 			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
 		}
 		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
-		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, KnowsLearners: true})
+		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, KnowsLearners: true, ImagesDestroyed: c.ImagesDestroyed})
 		votes = err == nil && !reply.Learner
 		return err
 	})
@@ -81,6 +83,7 @@ func (c Cell) RemoveMember(ctx context.Context, names ...string) error {
 	if len(names) == 1 {
 		request = &pb.AdminRequest{Remove: names[0]} // which every release knows
 	}
+	request.ImagesDestroyed = c.ImagesDestroyed
 	known := false
 	return c.retry(ctx, func(status bastion.Status) error {
 		known = known || statusOf(status, names[0]).Name != ""

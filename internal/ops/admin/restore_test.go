@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -138,7 +137,7 @@ func TestCellThatIsRestoredWithAPlanShutsOutReleasesThatKnowOfNone(t *testing.T)
 	ctx := withLongTimeout(t)
 	cfg := replica.Config{
 		Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}},
-		Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Plan: consensus.Plan{RequireProof: true},
+		Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), RequireProof: true,
 	}
 	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9, AsCopy: true}, cfg, nil)
 	must(t, err)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/budget"
-	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/trust"
@@ -32,8 +31,8 @@ type Config struct {
 	// Members lists the replicas, this one included. Once the data directory
 	// has a list of its own that one counts, unless this replica has moved.
 	Members []Member
-	// Plan is used only by Found.
-	Plan consensus.Plan
+	// RequireProof is used only by Found: see consensus.FoundOptions.
+	RequireProof bool
 	// Ancestors is used only by FoundWith: the lineage of the backup that is being restored.
 	Ancestors []uint64
 	Dir       string

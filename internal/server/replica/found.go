@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/version"
@@ -34,7 +36,11 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	for i, m := range cfg.Members {
 		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
 	}
-	if _, err := cfg.Plan.Found(members, cfg.Name, 0, 0); err != nil { // to refuse before the disk is touched
+	options := consensus.FoundOptions{RequireProof: cfg.RequireProof}
+	if cellVersion >= node.HistoryVersion {
+		options.Date = time.Now()
+	}
+	if _, err := options.Found(members, cfg.Name, 0, 0); err != nil { // to refuse before the disk is touched
 		return err
 	}
 	d, err := lockDisk(cfg)
@@ -54,7 +60,7 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 		return err
 	}
 	if err := d.saveFirstState(records, func(contents uint64) (consensus.Position, error) {
-		at, err := cfg.Plan.Found(members, cfg.Name, rand.Uint64(), contents)
+		at, err := options.Found(members, cfg.Name, rand.Uint64(), contents)
 		return at.WithAncestors(cfg.Ancestors), err
 	}); err != nil {
 		return err

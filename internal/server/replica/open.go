@@ -100,6 +100,7 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 			return found, nil, err
 		}
 	}
+	modified := d.dir.LogModified()
 	var log *storage.Recovered
 	if d.log, log, err = d.dir.OpenLog(); err != nil {
 		return found, nil, err
@@ -115,6 +116,7 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 		return found, nil, err
 	}
 	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
+	found.Modified = modified
 	found.Position, err = consensus.ParsePosition(at.Data)
 	return found, st, err
 }

@@ -7,17 +7,13 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// P7 and P13 assume that fewer than half of the present voters are bad at once, and count
-// a former member's bad disk as one of them. The faults go up to that limit and somewhat
-// beyond: to fewer than half in each membership that the cell has had. This file keeps them there.
+// P7 and P13 assume that fewer than half of the present voters are bad at once. This file keeps the faults to
+// fewer than a majority in each membership that the cell has had, except for those that mayHoldAnything.
 //
 // A member is bad from when a run starts on a rolled-back, copied or empty disk
 // under its name, until isRepaired. A removed member's own sound disk is never
 // bad. An empty disk counts for every member that has had its name, until it takes
 // a new id. A removed member's bad disk counts until it is stopped.
-//
-// Any number may be bad in a membership that the cell has outgrown, so that
-// its majority is among the bad disks that are now allowed for. That ends if the cell shrinks.
 
 // A diskOwner is what a directory says of whose it is.
 type diskOwner struct {
@@ -91,13 +87,7 @@ func (w *world) soundDisk(m consensus.Member) *replica {
 	return nil
 }
 
-// isBad reports whether m counts as bad in a membership that is large enough for it to vote in.
-func (w *world) isBad(m consensus.Member) bool { return w.isBadAmong(m, w.settings.replicas) }
-
-func (w *world) isBadAmong(m consensus.Member, voters int) bool {
-	if outgrown := voters/2+1 <= (min(w.memberHistory.largest, w.settings.replicas)-1)/2; outgrown && !w.memberHistory.shrunk {
-		return false
-	}
+func (w *world) isBad(m consensus.Member) bool {
 	if slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.disk.bad && r.mayActAs(m.Name, m.ID) }) {
 		return true
 	}
@@ -113,9 +103,7 @@ func (w *world) isBadAmong(m consensus.Member, voters int) bool {
 // allows reports whether few enough of the members are bad, now and once their learners have become voters.
 // The operator checks a swap when he asks for it.
 func (w *world) allows(members membership) bool {
-	voters := members.voters()
-	bad := members.count(func(m consensus.Member) bool { return w.isBadAmong(m, voters) })
-	if bad >= members.majority() {
+	if members.count(w.isBad) >= members.majority() {
 		return false
 	}
 	learners := members.learners()
@@ -127,7 +115,7 @@ func (w *world) allows(members membership) bool {
 	}
 	grown := members.promote(learners...)
 	return grown.count(func(m consensus.Member) bool {
-		return w.isBadAmong(m, grown.voters()) && (!members.find(m.Name).Learner || w.mayBePromotedBad(m))
+		return w.isBad(m) && (!members.find(m.Name).Learner || w.mayBePromotedBad(m))
 	}) < grown.majority()
 }
 
@@ -141,6 +129,10 @@ func (w *world) allowsImage(r *replica, i image) bool {
 	if len(w.ledger.entries) == 0 {
 		return false // a cell that loses a founder before it has formed must be founded again
 	}
+	if w.isDestroyed(i) {
+		return false
+	}
+	w.noteSettledMembers()
 	before := *r
 	defer func() {
 		r.disk.diskOwner, r.disk.bad, r.inUse = before.disk.diskOwner, before.disk.bad, before.inUse
@@ -151,5 +143,10 @@ func (w *world) allowsImage(r *replica, i image) bool {
 
 // allowsPast reports whether few enough are bad in every membership that has been proposed.
 func (w *world) allowsPast() bool {
-	return !slices.ContainsFunc(w.memberHistory.past, func(members membership) bool { return !w.allows(members) })
+	for i, members := range w.memberHistory.past {
+		if !w.mayHoldAnything(i) && !w.allows(members) {
+			return false
+		}
+	}
+	return true
 }

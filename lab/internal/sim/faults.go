@@ -121,6 +121,9 @@ func (s *storm) run() {
 	if s.world.settings.stepped && !s.world.settings.replicaFaultsOnly {
 		s.faults = append(s.faults, fault{"client ends", s.processes.endClient})
 	}
+	if s.world.settings.history {
+		s.faults = append(s.faults, s.historyFaults()...)
+	}
 	s.mistakes.grow()
 	s.mistakes.vouchThroughTheStorm()
 	s.pass(s.upTo(1500 * ms))

@@ -103,6 +103,7 @@ func (r *replica) checkLeader(m *pb.PeerMessage) {
 		r.fail("P13", "%s is the second master of term %d", r.name, m.Term)
 	}
 	r.memberHistory.leaders[m.Term] = m.FromRun
+	r.noteElection()
 	voted := func(voter consensus.Member) bool {
 		return voter.ID == m.FromId || r.memberHistory.votes[candidacy{m.FromRun, m.Term}][voter.ID]
 	}

@@ -73,6 +73,7 @@ const (
 	batchTag       = 1
 	checksummedTag = 4 // a batch, and then a checksum of four bytes
 	admissionTag   = 3
+	stampTag       = 5
 )
 
 func newLedger(w *world) *ledger {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,10 @@ type memberHistory struct {
 	past    []membership                // all that were ever proposed
 	largest int                         // the most voters that a committed one has had
 	shrunk  bool                        // one with two voters fewer has been proposed
+
+	// These are indexes into past: see mayHoldAnything.
+	present, settled, boundByWord int
+	stamp                         time.Time // the last that was committed, or firstDay
 
 	last     position               // of the last committed entry
 	admitted map[uint64]admission   // each member's last that was committed, by id
@@ -44,6 +49,7 @@ type membership []consensus.Member
 
 func newMemberHistory() memberHistory {
 	return memberHistory{
+		stamp:    firstDay,
 		removed:  map[string]consensus.Member{},
 		admitted: map[uint64]admission{}, proposed: map[uint64][]admission{},
 		used: map[uint64]bool{}, adopted: map[uint64]bool{}, voted: map[string]uint64{},
@@ -72,6 +78,12 @@ func (r *memberHistory) adopt(members membership) {
 	for _, m := range members {
 		r.used[m.ID] = true
 	}
+	for i, known := range r.past {
+		if slices.Equal(known, members) {
+			r.present = i
+		}
+	}
+	r.settled = min(r.settled, r.present)
 }
 
 // written takes an entry that has entered some replica's log.
@@ -89,6 +101,10 @@ func (r *memberHistory) committed(e *raftpb.Entry) {
 		r.adopt(members)
 	} else if id, a, ok := admissionIn(e); ok {
 		r.admitted[id] = a
+	} else if data, ok := payload(e, stampTag); ok {
+		var stamp pb.PeerStamp
+		must(stamp.UnmarshalVT(data))
+		r.stamp = time.Unix(0, stamp.UnixNanos)
 	}
 }
 

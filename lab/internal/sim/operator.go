@@ -68,6 +68,10 @@ func (f *mistakes) grow() {
 func (o *operator) addMember() {
 	o.administer(func(now clock.Instant, m *replica, members membership) {
 		learners := len(members.learners())
+		if learners == 2 { // a new master must be given his word again
+			last := members.learners()[1]
+			_ = o.withWordIfNeeded(func(images consensus.Images) error { return m.node.AddMember(now, last.Name, last.Addr, images) })
+		}
 		if len(members) > o.world.settings.replicas || learners >= 2 || learners == 1 && o.world.promotesOne(members) {
 			return
 		}
@@ -76,7 +80,9 @@ func (o *operator) addMember() {
 		if !o.world.allowsImage(r, image{}) || o.hasEmptyNamesake(r) {
 			return
 		}
-		err := m.node.AddMember(now, r.member, address(r.member).Addr)
+		err := o.withWordIfNeeded(func(images consensus.Images) error {
+			return m.node.AddMember(now, r.member, address(r.member).Addr, images)
+		})
 		if o.note("%s adds %s: %v", m.name, r.member, err); err != nil {
 			return
 		}
@@ -193,12 +199,12 @@ func (o *operator) remove(names ...string) {
 			history.shrunk = hadShrunk
 			return
 		}
-		err := m.node.RemoveMember(now, names...)
+		err := o.withWordIfNeeded(func(images consensus.Images) error { return m.node.RemoveMember(now, images, names...) })
 		if o.note("%s removes %v: %v", m.name, names, err); err != nil {
 			history.shrunk = hadShrunk
 			return
 		}
-		history.remember(rest)
+		history.past = append(history.past, rest) // even if it has been seen before
 		o.world.maybeInjectAt(m)
 	})
 }
@@ -208,7 +214,9 @@ func (o *operator) vouch() { o.vouchFor(o.world.someReplica()) }
 // vouchFor is an operator's word for a disk, and is true when it is given.
 func (o *operator) vouchFor(r *replica) {
 	r.post(func(now clock.Instant) {
-		if !r.disk.bad && !o.hasEmptyNamesake(r) {
+		// For a suspended voter it is also his word that no disk goes bad until the cell is whole.
+		tooSoon := r.memberHistory.mayBeSuspended(r.disk.id) && (o.phase == stormy || o.unhealed > 0)
+		if !r.disk.bad && !o.hasEmptyNamesake(r) && !tooSoon {
 			err := r.node.Vouch(now)
 			o.note("an operator vouches for %s: %v", r.name, err)
 			r.vouched = r.vouched || err == nil
@@ -216,17 +224,20 @@ func (o *operator) vouchFor(r *replica) {
 	})
 }
 
-// vouchAsAsked gives the word that status asks for in a cell that needs proofs, or
-// has a stranded replica. Any other gets no such help.
+// vouchAsAsked gives the word that status asks for in a cell that needs proofs, has
+// a stranded replica, or waits by a rule of history.go. Any other gets no such help.
 func (o *operator) vouchAsAsked() {
 	for _, asker := range o.world.members() {
-		if asker == nil || !asker.up || asker.disk.bad || !o.world.hasStranded() && !slices.ContainsFunc(asker.memberships(), o.world.needsProofs) {
+		if asker == nil || !asker.up || asker.disk.bad {
+			continue
+		}
+		if !o.world.hasStranded() && !asker.needsProofs() && !o.world.historyCallsForVouch(asker.status.Detail) {
 			continue
 		}
 		_, names, _ := strings.Cut(asker.status.Detail, "bastion vouch")
 		for _, r := range o.world.replicas {
 			if r.up && mentions(r.member, names) && (r == o.world.memberDirectory(r.member) || o.isAwaitedFormerMember(r)) {
-				o.vouchFor(r)
+				o.vouchOrEmpty(r)
 			}
 		}
 	}

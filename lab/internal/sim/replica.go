@@ -36,11 +36,12 @@ type replica struct {
 
 // A run is what a replica has from one start to the next crash.
 type run struct {
-	timing   timing
-	node     *node.Node
-	links    map[master.LinkID]*end
-	lastLink master.LinkID
-	seeds    []*pb.Address // the members that it was started with
+	timing    timing
+	wallError time.Duration // how far its wall clock is ahead
+	node      *node.Node
+	links     map[master.LinkID]*end
+	lastLink  master.LinkID
+	seeds     []*pb.Address // the members that it was started with
 	peering
 	refreshAt clock.Instant
 	alarmAt   clock.Instant
@@ -84,8 +85,11 @@ func (w *world) prepare(name string, founders []string, first store) image {
 		members = append(members, consensus.Member{Name: a.Name, Addr: a.Addr})
 	}
 	var err error
-	plan := consensus.Plan{GrowTo: max(w.settings.replicas, len(founders)), RequireProof: w.settings.requireProof}
-	first.at, err = plan.Found(members, name, w.rand.Uint64(), first.digest)
+	options := consensus.FoundOptions{RequireProof: w.settings.requireProof}
+	if w.settings.firstVersion == 0 {
+		options.Date = w.trueTimeOfDay()
+	}
+	first.at, err = options.Found(members, name, w.rand.Uint64(), first.digest)
 	must(err)
 	return image{store: first}
 }
@@ -119,16 +123,20 @@ func (r *replica) start() {
 	found.LeftWitness = r.maybeLeaveWitness()
 	found.Witness = r.openWitness()
 	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, mustHave: r.ledger.revealed}
+	r.wallError = r.drawWallError()
 	r.linkClaims = newLinkClaims()
 	r.seeds, r.callers, r.peerConns = r.configuredMembers(), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
-		Consensus:   consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes},
+		Consensus: consensus.Config{
+			Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes,
+			SuspendAfter: r.settings.suspendAfter, CalendarSpeed: r.settings.calendarSpeed,
+		},
 		Leases:      t.leases(),
 		Seeds:       r.seeds,
 		LeaseBounds: r.settings.bounds,
-		TimeOfDay:   r.unreliableTimeOfDay,
+		TimeOfDay:   r.timeOfDay,
 		RaiseAfter:  r.settings.raiseAfter,
 
 		CacherScanStep: r.settings.cacherScanStep,
@@ -144,11 +152,6 @@ func (r *replica) start() {
 			p.start()
 		}
 	}
-}
-
-// unreliableTimeOfDay is wrong by up to a minute at each reading, so that a master often counts from below its predecessor's gap (R2).
-func (r *replica) unreliableTimeOfDay() time.Time {
-	return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(r.now + r.upTo(time.Minute))
 }
 
 // crash ends the process. A power cut ends the machine too, and with it the witness.

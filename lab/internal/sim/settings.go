@@ -57,9 +57,12 @@ type settings struct {
 	operatorMistakes bool // the operator makes mistakes
 	neighbour        neighbourKind
 
-	requireProof, strands bool   // see vouching.go
-	stepwise              bool   // see stepwise.go
-	firstVersion          uint32 // unless zero, see versions.go
+	requireProof, strands bool          // see vouching.go
+	history               bool          // see history.go
+	suspendAfter          time.Duration // likewise
+	calendarSpeed         int64         // likewise
+	stepwise              bool          // see stepwise.go
+	firstVersion          uint32        // unless zero, see versions.go
 	raiseAfter            time.Duration
 }
 
@@ -119,6 +122,9 @@ func drawSettings(d rng, seed uint64) settings {
 		s.stepped, s.steps = true, s.drawSteps(d)
 	}
 	s.lowSpace = seed%lowSpaceEvery == 0
+	if seed > HistorySeeds && seed <= UpgradeSeeds {
+		s = s.forHistory(d)
+	}
 	if seed > UpgradeSeeds && seed <= StepwiseSeeds {
 		s = s.forUpgrade(d)
 	}

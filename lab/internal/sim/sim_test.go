@@ -105,6 +105,21 @@ func TestSeedsThatNeedAVouch(t *testing.T) {
 	}
 }
 
+func TestSeedsWithSuspensionsAndFormerMembers(t *testing.T) {
+	count := *seeds / 4
+	if testing.Short() || raceDetector {
+		count /= 10
+	}
+	s := Sweep(t.Context(), HistorySeeds+1, HistorySeeds+count, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	for _, path := range []Path{ServedWithoutSuspended, PastReturned, ImagesDestroyed, LogExpired} {
+		if count >= 90 && s.Reached[path].Times == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
 func TestSeedsThatChangeOneVoterAtATime(t *testing.T) {
 	count := *seeds / 6
 	if testing.Short() || raceDetector {

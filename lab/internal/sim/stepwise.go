@@ -45,7 +45,7 @@ func (rp *repairer) halfAreBad() bool {
 	}
 	lacksProofs := func(r *replica, members membership) bool {
 		advised := strings.Contains(r.status.Detail, "if half of the disks may be old ones")
-		return advised && slices.ContainsFunc(r.memberships(), rp.world.needsProofs) && 2*members.count(rp.isSound) == members.voters()
+		return advised && r.needsProofs() && 2*members.count(rp.isSound) == members.voters()
 	}
 	return rp.anyReplica(func(r *replica) bool {
 		return rp.isCurrent(r) && slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) || lacksProofs(r, members) })

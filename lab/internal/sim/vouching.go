@@ -13,9 +13,10 @@ import (
 // VouchingSeeds is the seed after which replicas are stranded, and cells require proof.
 const VouchingSeeds = 500_000_000
 
-// needsProofs reports whether these members may not elect on the answers of every voter.
-func (w *world) needsProofs(members membership) bool {
-	return w.settings.requireProof || members.majority() <= w.settings.replicas/2
+// needsProofs reports whether r's log has members who may not elect on the answers of every voter.
+func (r *replica) needsProofs() bool {
+	isWithinLimit := func(members membership) bool { return members.majority() <= r.settings.founders/2 }
+	return r.settings.requireProof || r.memberHistory.stamp == firstDay && slices.ContainsFunc(r.memberships(), isWithinLimit)
 }
 
 // maybeLeaveWitness may give a process that is starting a new witness, as a new container would.

@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// The history rules (P7 and P13 in a cell whose members change).
+//
+// After a power cut nobody has a proof, so the answers of every voter may elect a master (quorum.go). But
+// old disks of any earlier set of voters see just the same, and former members' disks may hold anything.
+// Three rules keep such a past from electing a master of its own:
+//
+//   - Expiry (stamp.go). That quorum is refused on a log whose last commit is over a week old, by the wall clock,
+//     which is on no disk.
+//   - Overlap (announce.go). Each set of unsuspended voters that has not expired includes at least half of the
+//     present voters, who have all gone on from it. One of those has a sound disk, and refuses to go back.
+//   - Announcement (announce.go). A change of voters is announced, and waits until those voters hold the announcement.
+//     A log that ends between the two needs the answers of the voters to come as well. Only a master that has
+//     committed in its term may withdraw an announcement, since until then the change may yet commit.
+//
+// model/identity checks them. unstamped.go has the rules for logs from before cell version 4.
+
+// A history is what a log records for those rules. It is never changed in place.
+type history struct {
+	begun bool // the log has had a stamp
+	// stamp is a time of day, in Unix nanoseconds, after which a committed entry of this log was proposed.
+	// Before the first stamp it is when this disk was prepared, or zero if an earlier release did that.
+	stamp   int64
+	joining []uint64 // the learners that a standing announcement names
+	pasts   []past
+}
+
+// A past is a set of unsuspended voters that the cell once had, and whose logs may not have expired.
+type past struct {
+	voters []uint64
+	left   time.Duration // how much longer masters must count before it has surely expired; zero if it never will
+}
+
+// overlapNeeded is one more than the number of bad disks that these members allow for.
+func (ms membership) overlapNeeded() int { return (ms.voters() + 1) / 2 } // mutant:history-overlapNeeded
+
+// among returns the names of p's voters that are still among some members.
+func (p past) among(members membership) (names []string) {
+	for _, m := range members {
+		if slices.Contains(p.voters, m.ID) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func (p past) overlaps(members membership) bool {
+	return len(p.among(members)) >= members.overlapNeeded()
+}
+
+// includes reports whether p has all of some voters. A later past of those then asks all that p does.
+func (p past) includes(voters []uint64) bool {
+	return !slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(p.voters, id) })
+}
+
+// activeVoters returns the ids of the voters that are not suspended.
+func (p Position) activeVoters() (ids []uint64) {
+	for _, m := range p.members {
+		suspended := p.admissions[m.ID].isSuspension() // mutant:history-activeVoters
+		if !m.Learner && !suspended {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// with returns the history with a past that has just ended.
+func (h history) with(voters []uint64) history {
+	needless := func(old past) bool { return old.left != 0 && old.includes(voters) }
+	h.pasts = append(slices.DeleteFunc(slices.Clone(h.pasts), needless), past{voters: voters, left: pastLifetime})
+	return h
+}
+
+// historyAfter returns the history at next, which follows p by an admission or a change of membership.
+func (p Position) historyAfter(next Position) history {
+	h := next.history
+	if ended := (past{voters: p.activeVoters()}); h.begun && !ended.includes(next.activeVoters()) {
+		h = h.with(ended.voters) // mutant:history-historyAfter
+	}
+	if !slices.Equal(p.members.voterIDs(), next.members.voterIDs()) {
+		// A change that some past does not overlap was made on the operator's word that this past's images are gone.
+		h.pasts = slices.DeleteFunc(slices.Clone(h.pasts), func(old past) bool { return !old.overlaps(next.members) })
+		h.joining = nil
+	}
+	return h
+}
+
+// historyAfterStamp returns the history that follows p by an entry with a stamp.
+func (p Position) historyAfterStamp(encoded []byte) (history, error) {
+	var s pb.PeerStamp
+	if err := s.UnmarshalVT(encoded); err != nil {
+		return history{}, err
+	}
+	h := history{begun: true, stamp: s.UnixNanos, joining: s.Joining}
+	for _, old := range p.history.pasts {
+		if left := old.left - time.Duration(s.ElapsedNanos); left > 0 {
+			h.pasts = append(h.pasts, past{voters: old.voters, left: left})
+		} else if old.left == 0 {
+			h.pasts = append(h.pasts, old) // mutant:history-neverExpires
+		}
+	}
+	if !p.history.begun {
+		h = p.withUnstampedPasts(h, s.Undated)
+	}
+	return h, nil
+}
+
+func (h history) proto() *pb.PeerHistory {
+	if !h.begun && h.stamp == 0 {
+		return nil
+	}
+	m := &pb.PeerHistory{Begun: h.begun, UnixNanos: h.stamp, Joining: h.joining}
+	for _, p := range h.pasts {
+		m.Pasts = append(m.Pasts, &pb.PeerPast{Voters: p.voters, NanosLeft: int64(p.left)})
+	}
+	return m
+}
+
+func historyFrom(m *pb.PeerHistory) history {
+	h := history{begun: m.GetBegun(), stamp: m.GetUnixNanos(), joining: m.GetJoining()}
+	for _, p := range m.GetPasts() {
+		h.pasts = append(h.pasts, past{voters: p.GetVoters(), left: time.Duration(p.GetNanosLeft())})
+	}
+	return h
+}
