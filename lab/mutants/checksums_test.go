@@ -55,4 +55,8 @@ var checksumMutants = []mutant{
 		never("S5-listing")},
 	{"S5", "an ACL list is used unchecked", catcher{"state", "TestAlteredMemoryIsNeitherServedNorSaved"},
 		skip("S5-list")},
+	{"S5", "a snapshot is installed whatever its sum", catcher{"replica", "TestSnapshotThatLacksAFileIsRefusedAndItsSenderRepaired"},
+		edit("S5-receiver", "st.Restored(), ", "")},
+	{"S5", "the sender of a corrupt snapshot goes on", catcher{"replica", "TestSnapshotThatLacksAFileIsRefusedAndItsSenderRepaired"},
+		skip("S5-sender")},
 }

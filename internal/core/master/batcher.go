@@ -143,7 +143,7 @@ func (b *batcher) addInterest(r read) {
 // or its removal is on its way already. So an interest is removed in the log only once.
 func (b *batcher) removeInterest(sess *state.Session, name string, number uint64) {
 	key := interestKey{sess.Token, name}
-	if !b.removing[key] && b.state.Lookup(name).WouldForget(sess, number) {
+	if !b.removing[key] && b.state.Interests.WouldForget(sess, name, number) {
 		b.removing[key] = true
 		p := b.reserve(interestSize(name))
 		p.batch.RemovedInterests = append(p.batch.RemovedInterests, &pb.Interest{Session: sess.Token, Name: name, Number: number})

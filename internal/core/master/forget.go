@@ -27,7 +27,7 @@ func (rd *reader) removeInterests(now clock.Instant, r removal) {
 		r.caller.fail(state.ErrExpired)
 		return
 	}
-	remains := func(f *pb.Forget) bool { return rd.state.Lookup(f.Name).WouldForget(sess, f.Interest) }
+	remains := func(f *pb.Forget) bool { return rd.state.Interests.WouldForget(sess, f.Name, f.Interest) }
 	if r.proposed && !slices.ContainsFunc(r.forgets, remains) { // mutant:C1-removeInterests
 		r.caller.reply(&pb.Reply{})
 		return

@@ -18,7 +18,7 @@ package state
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -46,7 +46,7 @@ const (
 // Earlier releases had a record for each interest, with a token where this has zeros.
 const interestLogKey = string(rune(kindInterest)) + "\x00\x00\x00\x00\x00\x00\x00\x00"
 
-var errPage = errors.New("it is not a page of interests")
+var errPage = fmt.Errorf("%w: it is not a page of interests", ErrCorrupt)
 
 // eventBytes returns the most that an event takes in the store, with its part of a page's key.
 func eventBytes(name string) int { return 24 + len(name) }

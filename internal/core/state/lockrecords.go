@@ -15,7 +15,7 @@ package state
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -35,7 +35,7 @@ const (
 	longLockPath         = 128 // a node's overhead covers the record of a lock whose path is no longer
 )
 
-var errNoLock = errors.New("it is a claim on no lock")
+var errNoLock = fmt.Errorf("%w: it is a claim on no lock", ErrCorrupt)
 
 type claimKey struct {
 	path     string

@@ -50,8 +50,8 @@ func (l Lookup) HasInterest(sess *Session, number uint64) bool {
 }
 
 // WouldForget reports whether a Forget of that number would remove an interest of the session's.
-func (l Lookup) WouldForget(sess *Session, number uint64) bool {
-	i, ok := sess.findTopic(l.topic)
+func (it *InterestTable) WouldForget(sess *Session, of string, number uint64) bool {
+	i, ok := sess.findTopic(it.topics.find(of))
 	return ok && sess.interests[i].number <= number
 }
 

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -13,7 +12,7 @@ import (
 )
 
 var (
-	errOrphan = errors.New("it belongs to no session")
+	errOrphan = fmt.Errorf("%w: it belongs to no session", ErrCorrupt)
 	errKey    = fmt.Errorf("%w: its key is unknown", version.ErrUnsupported)
 )
 

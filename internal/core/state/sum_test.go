@@ -116,8 +116,8 @@ func TestLoadFindsADroppedRecord(t *testing.T) {
 	for key := range c.disk {
 		disk := maps.Clone(c.disk)
 		delete(disk, key)
-		if _, err := load(disk); err == nil && key != interestLogKey { // which only paces the compaction
-			t.Errorf("the state loads without %q", key)
+		if _, err := load(disk); !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrBadContents) && key != interestLogKey { // which only paces the compaction
+			t.Errorf("without %q the load gives %v", key, err)
 		}
 	}
 }

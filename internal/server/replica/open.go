@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -132,11 +131,11 @@ func (d *disk) loadState() (storage.Position, *state.State, error) {
 		return err
 	})
 	if err := cmp.Or(loader.finish(), err); err != nil {
-		return at, nil, err
+		return at, nil, ownDamage(err)
 	}
 	st.Contents.RestoreHashes(hashes.Load())
 	if err := st.Restored(); err != nil { // mutant:S1-loadState
-		return at, nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+		return at, nil, ownDamage(err)
 	}
 	return at, st, nil
 }

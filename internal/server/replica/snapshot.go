@@ -22,7 +22,7 @@ import (
 
 // A snapshot has a connection of its own, so that it delays no other message.
 // The master sends a header and then its store; one byte back says that the
-// snapshot is on the follower's disk and has been offered to its node.
+// snapshot is on the follower's disk and has been offered to its node, or that it is corrupt (selfcheck.go).
 const snapshotRate = 256 << 20 // bytes a second
 
 func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
@@ -82,8 +82,7 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 	if err := r.writeSnapshot(conn, view); err != nil {
 		return err
 	}
-	_, err = io.ReadFull(conn, make([]byte, 1))
-	return err
+	return r.awaitVerdict(conn, view)
 }
 
 // writeSnapshot does not finish a snapshot or backup of a state that has fallen into doubt since it began (V4).
@@ -144,6 +143,9 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 		})
 	case err != nil:
 		r.snapshotFailed("could not receive a snapshot", from, err)
+		if isCorrupt(err) {
+			refuseCorruptSnapshot(conn)
+		}
 	}
 }
 
@@ -155,7 +157,7 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) erro
 		return err
 	}
 	at, err := consensus.ParsePosition(staged.Data)
-	if err := errors.Join(err, st.Restored(), r.disk.dir.RaiseVersion(st.Version())); err != nil {
+	if err := errors.Join(err, st.Restored(), r.disk.dir.RaiseVersion(st.Version())); err != nil { // mutant:S5-receiver
 		staged.Discard()
 		return err
 	}

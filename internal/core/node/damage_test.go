@@ -1,0 +1,33 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestMasterWithAnAlteredBitServesNothingAndIsRepaired(t *testing.T) {
+	c := newCell(t)
+	first, id := c.awaitMaster(), uint64(0)
+	call := func(token uint64, r *pb.Request) {
+		id++
+		r.Id = id
+		first.node.FromProxy(c.now, link, &pb.Uplink{Epoch: first.epoch(), Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}})
+		c.run(time.Second)
+	}
+	call(0, &pb.Request{Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}})
+	token, read := first.state.Sessions.Slots()[0].Token, &pb.Read{Name: "/acl/f"} // a list never leaves memory
+	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: read.Name, Parents: true, Contents: []byte("true")}}}}})
+	call(token, &pb.Request{Read: read})
+
+	first.state.Read(read).Contents[0] ^= 1
+	call(token, &pb.Request{Read: read})
+	if !slices.Equal(first.served, []string{"true"}) || !errors.Is(first.damage, state.ErrCorrupt) {
+		t.Errorf("it served %q, and stopped with %v", first.served, first.damage)
+	}
+	first.damage = nil
+}
