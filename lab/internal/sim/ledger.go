@@ -158,7 +158,7 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	}
 	records := slices.Collect(l.state.TakeChanges().Records())
 	l.records.update(records)
-	if len(records) > 1 || len(batch.Commands) > 0 { // every entry changes the sums in the cell's own record
+	if len(records) > 1 || len(batch.Commands) > 0 || batch.SkipTo != 0 { // every entry changes the sums in the cell's own record
 		l.recorded = e.GetIndex()
 	}
 	if l.state.Revision() != l.model.revision {
