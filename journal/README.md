@@ -15,6 +15,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
 | [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
+| [own-grace](own-grace.md) | a session's own grace period, and why none ends early |
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |
 | [busy-names](busy-names.md) | names that change too often to cache, one way to send a fan-out, listings as edits, and a shorter cache lease |
@@ -34,6 +35,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
 | [audits](audits.md) | comparing replicas' states |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
+| [raising](raising.md) | a version that rises by itself, a floor of 3, and which old servers are refused |
 | [storage](storage.md) | our own log, and Pebble |
 | [disk-space](disk-space.md) | a cap that suits the disks, and waiting for room instead of dying |
 | [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |
