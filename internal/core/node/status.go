@@ -22,7 +22,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if n.halted != nil {
 		status.State, status.Detail = StateHalted, n.halted.Error()
 	} else if doubt := n.doubt(); doubt != nil {
-		status.Detail = doubt.Error()
+		status.Detail = addDetail(doubt.Error(), status.Detail)
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(cs.Spare)

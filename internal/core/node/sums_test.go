@@ -80,6 +80,8 @@ func TestWrongMasterServesNothingBeforeTheAudit(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		c, rs := cellWithFile(t, size)
 		c.withoutAudits()
+		rs[0].runPastAnAudit()
+		c.run(50 * time.Millisecond) // so that all is confirmed when the first read comes
 		c.runUntilLevel()
 		for _, r := range rs[:size/2] {
 			r.spoil()
@@ -87,6 +89,13 @@ func TestWrongMasterServesNothingBeforeTheAudit(t *testing.T) {
 		for range 10 {
 			c.wantServed("")
 		}
+	}
+}
+
+// runPastAnAudit runs an idle cell until its next audit is far off.
+func (r *replica) runPastAnAudit() {
+	for before := r.state.Sum(); r.state.Sum() == before; {
+		r.run(time.Millisecond)
 	}
 }
 
@@ -101,7 +110,7 @@ func (c *cell) runUntilLevel() {
 	}
 }
 
-// No record differs, and so no audit's hash.
+// No file differs: only the history.
 func TestWrongReplicaIsFoundByTheNextAudit(t *testing.T) {
 	c, rs := cellWithFile(t, 5)
 	rs[4].state.Apply(0, &pb.Batch{})
@@ -111,9 +120,7 @@ func TestWrongReplicaIsFoundByTheNextAudit(t *testing.T) {
 
 func TestWrongMasterIsReplacedAtOnce(t *testing.T) {
 	c, rs := cellWithFile(t, 3)
-	for audited := rs[0].state.Sum(); rs[0].state.Sum() == audited; { // so that the next audit is far off
-		c.run(time.Millisecond)
-	}
+	rs[0].runPastAnAudit()
 	rs[0].corrupt(1)
 	rs[0].call(&pb.Request{Change: writeOf("true")})
 	c.run(30 * time.Millisecond)
