@@ -175,7 +175,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 // read now after the last of them arrived. It reports whether there is more to
 // do without waiting for another.
 func (n *Node) Process(now clock.Instant) (more bool) {
-	if digest := n.audits.digestToRepeat(now); digest != nil {
+	if digest := n.audits.digestToRepeat(now); digest != nil && n.IsMember(n.cfg.Consensus.Name, n.consensus.MemberID()) {
 		n.broadcast(digest)
 	}
 	if n.halted != nil {
