@@ -41,8 +41,7 @@ class AddressTest(unittest.TestCase):
     def test_which_cell_is_meant(self):
         for world in table("worlds.json"):
             for seed in range(10):
-                with self.subTest(world["name"], seed=seed):
-                    self.survey(world, random.Random(seed))
+                self.survey(world, random.Random(seed))
 
     def survey(self, world, rand):
         census = Census(parse_cell(world["cell"]), certified=world.get("certified", False), pinned=world.get("pinned", False))
@@ -57,7 +56,7 @@ class AddressTest(unittest.TestCase):
             targets = census.begin_round()
             for address in rand.sample(targets, len(targets)):
                 census.answered(address, servers.get(address, m.Welcome()))
-                self.assertLessEqual(meant(), {world["use"]})
+                self.assertLessEqual(meant(), {world["use"]}, world["name"])
             census.end_round(targets)
-        self.assertEqual(meant(), {world["use"]} - {0})
-        self.assertEqual(bool(census.doubt()), not world["use"])
+        self.assertEqual(meant(), {world["use"]} - {0}, world["name"])
+        self.assertEqual(bool(census.doubt()), not world["use"], world["name"])
