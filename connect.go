@@ -16,8 +16,8 @@ import (
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/survey"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -118,7 +118,7 @@ func newConnector(cell string, o options) (*connector, error) {
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
 	hello := &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal, WantsAllProxies: c.cellID == 0}
 	hello.Seen = c.past.revision.Load() // mutant:R2-hello
-	if !c.takesOld { // mutant:V3-dial
+	if !c.takesOld {                    // mutant:V3-dial
 		hello.OldestVersion = version.SessionProtocol
 	}
 	nc, welcome, server, err := wire.DialServer(ctx, c.transport, addr, hello)
