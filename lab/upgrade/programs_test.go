@@ -75,7 +75,7 @@ func TestFixturesNoticeAChangeWithoutAVersion(t *testing.T) {
 	for _, patch := range features("s != nil") {
 		patches := []overlay.Patch{patch}
 		if patch.File == "internal/core/state/draft.go" { // the corpus has no journal
-			patches = append(patches, overlay.Patch{File: patch.File, Old: fmt.Sprintf("op.Path == %q", journal), New: "!old.external"})
+			patches = append(patches, overlay.Patch{File: patch.File, Old: fmt.Sprintf("op.Path == %q", journal), New: "!old.isExternal()"})
 		}
 		if _, out := passes("TestEntriesMeanWhatTheyDid", patches...); !strings.Contains(out, "make it under a new version") {
 			t.Errorf("a change to %s was not noticed:\n%s", patch.File, out)
