@@ -179,6 +179,9 @@ func openOnce(ctx context.Context, cell string, o options, connector *connector)
 		if refusal := c.driver.session.Refusal(); refusal != nil {
 			return nil, refusal
 		}
+		if c.driver.awaitsVouch.Load() {
+			return nil, c.explain(err)
+		}
 		if why := connector.explain(c.driver.dialErr); why != nil {
 			return nil, fmt.Errorf("%w (last attempt: %v)", err, why) //nolint:errorlint // only the first gives the kind
 		}
@@ -205,7 +208,7 @@ func call[T any](ctx context.Context, c *Client, start func(clock.Instant, func(
 			r.err = unavailable(ctx)
 		}
 	}
-	return r.value, c.connector.past.explain(r.err)
+	return r.value, c.explain(r.err)
 }
 
 type result[T any] struct {

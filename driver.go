@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -22,6 +23,8 @@ type driver struct {
 	stopped chan struct{}      // stayConnected has returned
 	dialErr error              // why its last attempt failed; read it only once that has
 	done    chan struct{}      // the session has ended
+
+	awaitsVouch atomic.Bool // so the last pong said, and the session has not been renewed since
 
 	turn sync.Mutex // see stepInTurn
 
@@ -206,6 +209,9 @@ func (d *driver) receiveFrames(ctx context.Context, conn *wire.Conn, k *connecto
 		}
 		if f.Renewal != nil {
 			k.succeeded()
+		}
+		if f.Pong || f.Renewal != nil {
+			d.awaitsVouch.Store(f.AwaitsVouch)
 		}
 		var secret uint64
 		d.step(func(now clock.Instant) {

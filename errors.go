@@ -55,3 +55,11 @@ var (
 func kind(code pb.Code, text string) error { return &pb.Error{Code: code, Message: text} }
 
 func unavailable(ctx context.Context) error { return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()) }
+
+// explain adds to an error, which may be nil, what servers have said of an outage that needs a person.
+func (c *Client) explain(err error) error {
+	if err != nil && c.driver.awaitsVouch.Load() {
+		return fmt.Errorf("%w (%w)", err, pb.ErrAwaitsVouch)
+	}
+	return c.connector.past.explain(err)
+}

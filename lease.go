@@ -82,7 +82,7 @@ func (c *Client) Done() <-chan struct{} { return c.driver.done }
 // Err returns ErrExpired or ErrClosed once the session has ended, and nil before.
 func (c *Client) Err() error {
 	if state := c.State(); state >= Expired {
-		return c.connector.past.explain(state.err())
+		return c.explain(state.err())
 	}
 	return nil
 }

@@ -607,10 +607,11 @@ type ServerFrame struct {
 	NoMaster      bool                   `protobuf:"varint,7,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"` // with pong: the proxy is in touch with no master
 	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`                // all of them, when they have changed since the Welcome
 	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
-	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                // with no_master: nor are the other proxies that it has asked, so moving will not help
-	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                   // many of the proxy's clients find it slow, so give it longer to answer a ping
-	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the proxy has lost touch with the replicas: move, if a server that has a master can be found
-	Receiving     bool                   `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`         // a frame from the client is slowly arriving, and what was sent after it must wait
+	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                               // with no_master: nor are the other proxies that it has asked, so moving will not help
+	AwaitsVouch   bool                   `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // with no_master: a replica says that the cell waits for missing ones, or for an operator
+	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                                  // many of the proxy's clients find it slow, so give it longer to answer a ping
+	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the proxy has lost touch with the replicas: move, if a server that has a master can be found
+	Receiving     bool                   `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`                        // a frame from the client is slowly arriving, and what was sent after it must wait
 	// With pong and cut_off, unless another proxy is known to have a master: the addresses of the
 	// replicas that this one cannot reach. If the cell has a master, it is among them.
 	Unreachable   []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
@@ -718,6 +719,13 @@ func (x *ServerFrame) GetMove() *Move {
 func (x *ServerFrame) GetOutage() bool {
 	if x != nil {
 		return x.Outage
+	}
+	return false
+}
+
+func (x *ServerFrame) GetAwaitsVouch() bool {
+	if x != nil {
+		return x.AwaitsVouch
 	}
 	return false
 }
@@ -1035,7 +1043,7 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\x85\x05\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xa8\x05\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1045,7 +1053,8 @@ const file_frame_proto_rawDesc = "" +
 	"\tno_master\x18\a \x01(\bR\x06adrift\x12/\n" +
 	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12$\n" +
 	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
-	"\x06outage\x18\t \x01(\bR\x06outage\x12\x12\n" +
+	"\x06outage\x18\t \x01(\bR\x06outage\x12!\n" +
+	"\fawaits_vouch\x18P \x01(\bR\vawaitsVouch\x12\x12\n" +
 	"\x04busy\x18\n" +
 	" \x01(\bR\x04busy\x12\x17\n" +
 	"\acut_off\x18( \x01(\bR\x06cutOff\x12\x1c\n" +

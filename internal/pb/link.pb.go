@@ -448,7 +448,8 @@ type Report struct {
 	Master string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
 	// It is master, and for a second has taken no calls, or sent no answers, whichever proxy they are for.
 	Backlogged    bool     `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
-	History       *History `protobuf:"bytes,90,opt,name=history,proto3" json:"history,omitempty"` // while it is master
+	AwaitsVouch   bool     `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // its status asks for 'bastion vouch'
+	History       *History `protobuf:"bytes,90,opt,name=history,proto3" json:"history,omitempty"`                             // while it is master
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +536,13 @@ func (x *Report) GetMaster() string {
 func (x *Report) GetBacklogged() bool {
 	if x != nil {
 		return x.Backlogged
+	}
+	return false
+}
+
+func (x *Report) GetAwaitsVouch() bool {
+	if x != nil {
+		return x.AwaitsVouch
 	}
 	return false
 }
@@ -1222,7 +1230,7 @@ const file_link_proto_rawDesc = "" +
 	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
 	"\x06shared\x18< \x01(\bR\x06shared\x12\x1a\n" +
-	"\brevision\x18Z \x01(\x04R\brevision\"\xd6\x02\n" +
+	"\brevision\x18Z \x01(\x04R\brevision\"\xf9\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -1235,7 +1243,8 @@ const file_link_proto_rawDesc = "" +
 	"\x06master\x18( \x01(\tR\x06master\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18F \x01(\bR\n" +
-	"backlogged\x12-\n" +
+	"backlogged\x12!\n" +
+	"\fawaits_vouch\x18P \x01(\bR\vawaitsVouch\x12-\n" +
 	"\ahistory\x18Z \x01(\v2\x13.bastion.v1.HistoryR\ahistory\"9\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +

@@ -518,6 +518,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.AwaitsVouch {
+		i--
+		if m.AwaitsVouch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Backlogged {
 		i--
 		if m.Backlogged {
@@ -1473,6 +1485,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Ancestors)*8)) + len(m.Ancestors)*8
 	}
 	if m.Backlogged {
+		n += 3
+	}
+	if m.AwaitsVouch {
 		n += 3
 	}
 	if m.History != nil {
@@ -3160,6 +3175,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Backlogged = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsVouch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsVouch = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

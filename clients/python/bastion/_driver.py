@@ -139,7 +139,7 @@ class Driver:
         """Return why the session may not act as a holder at this moment."""
         if self.forked:
             return errors.Forked("the client belongs to the parent of this process; connect again after a fork")
-        return state_error(self.state(), self.session.leases.went_back)
+        return state_error(self.state(), self.session.leases.note)
 
     def cached(self, name: str, stat_only: bool) -> Answer | None:
         steps = self._steps
@@ -183,7 +183,7 @@ class Driver:
     def no_answer(self) -> errors.Error:
         """Return why a wait ended with nothing ready."""
         error = self.error() if self.forked or self.stopped else None
-        return error or errors.Unavailable(f"no answer from the cell within the timeout{self.session.leases.went_back}")
+        return error or errors.Unavailable(f"no answer from the cell within the timeout{self.session.leases.note}")
 
     def call(self, outcome: Outcome[T], start: Callable[[], Call | None], deadline: int) -> T:
         """Start a call in a step and wait for its outcome. At the deadline, or if the wait is interrupted, cancel it."""

@@ -87,7 +87,8 @@ def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
         # may expire. Nobody has used it, so another can take its place.
         if state is not State.EXPIRED or _clock.now() >= deadline:
             failure = driver.connector.census.doubt() or driver.connector.last_failure
-            raise errors.Unavailable(f"no session within the timeout ({failure or 'the cell may have no master'})")
+            why = driver.session.leases.note or f" ({failure or 'the cell may have no master'})"
+            raise errors.Unavailable(f"no session within the timeout{why}")
 
 
 class Client:

@@ -459,3 +459,12 @@ class Changes(SessionTest):
         self.assertEqual(self.sent().change, m.Change(lane=acquire.change.lane, release=acquire.id))
         self.reply(acquire, grant=m.Sequencer("/l"))
         self.assertResults(m.Reply, errors.Released)
+
+
+class VouchTest(SessionTest):
+    def test_errors_say_that_the_cell_awaits_a_vouch_until_it_serves(self):
+        self.wait(13)
+        self.receive(pong=True, no_master=True, awaits_vouch=True)
+        self.assertIn("bastion vouch", self.session.leases.note)
+        self.renew()
+        self.assertEqual(self.session.leases.note, "")

@@ -20,7 +20,8 @@ func vouchAdvice(names ...string) string {
 	return fmt.Sprintf("run '%s %s'", vouchCommand, strings.Join(names, " "))
 }
 
-func advisesVouch(reason string) bool { return strings.Contains(reason, vouchCommand) }
+// AdvisesVouch reports whether a Status.Detail names the command with which an operator can end the wait.
+func AdvisesVouch(reason string) bool { return strings.Contains(reason, vouchCommand) }
 
 // explain says why e has not been won, by the first membership in which it lacks a quorum. If there it only
 // awaits a replica with a longer log, it goes on to the later memberships, unless that log may replace them.

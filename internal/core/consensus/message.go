@@ -89,7 +89,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
 		msg.Commit, msg.CommitTerm = n.log.position.Index, n.log.position.Term
 		msg.Index, msg.LogTerm = n.log.electorate.changeIndex, n.log.electorate.changeTerm
-		if msg.Reject && advisesVouch(n.follower.waitReason) {
+		if msg.Reject && AdvisesVouch(n.follower.waitReason) {
 			msg.Reason = n.follower.waitReason
 		}
 	case msg.Term == n.follower.master.term:

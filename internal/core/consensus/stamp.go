@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -102,11 +103,16 @@ func (e *electorate) hasExpired() bool {
 	return age > logLifetime || age < -2*wallClockError // mutant:history-hasExpired
 }
 
+const expiryReason = "so the members may have changed since"
+
+// SaysExpired reports whether a Status.Detail asks for a vouch because the log has expired.
+func SaysExpired(detail string) bool { return strings.Contains(detail, expiryReason) }
+
 func (e *electorate) describeExpiry() string {
 	when := "over a week ago"
 	if e.lastCommit().After(e.calendar.cfg.TimeOfDay()) {
 		when = "in the future"
 	}
-	return fmt.Sprintf("this disk was last written on %s, which by this machine's clock is %s, so the members may have changed since",
-		e.lastCommit().UTC().Format(time.DateOnly), when)
+	return fmt.Sprintf("this disk was last written on %s, which by this machine's clock is %s, %s",
+		e.lastCommit().UTC().Format(time.DateOnly), when, expiryReason)
 }

@@ -83,7 +83,7 @@ func (n *Node) Status(now clock.Instant) Status {
 	case n.election != nil:
 		s.Role = Candidate
 	}
-	s.AwaitsVouch = advisesVouch(s.Detail)
+	s.AwaitsVouch = AdvisesVouch(s.Detail)
 	return s
 }
 

@@ -105,6 +105,7 @@ func (n *Node) report(now clock.Instant) {
 	status, replicas, proxyList := n.Status(now), n.Replicas(), n.proxies.proxyList(now)
 	followed, _ := n.consensus.WayToMaster(now)
 	backlogged := n.isBacklogged(now)
+	awaitsVouch := n.master == nil && n.halted == nil && n.consensus.Status(now).AwaitsVouch
 	var history *pb.History
 	if n.master != nil {
 		history = n.master.History()
@@ -112,6 +113,7 @@ func (n *Node) report(now clock.Instant) {
 	for _, p := range n.proxies.links {
 		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed, Backlogged: backlogged}
 		report.History = history
+		report.AwaitsVouch = awaitsVouch
 		report.Ancestors = n.consensus.Ancestors()
 		n.out.ToProxy(p.link, &pb.Downlink{Report: report})
 	}

@@ -128,3 +128,12 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 	status.Refusals = slices.Compact(status.Refusals)
 	return status
 }
+
+func (v *cellView) awaitsVouch() bool {
+	for _, report := range v.reports {
+		if report.AwaitsVouch {
+			return true
+		}
+	}
+	return false
+}

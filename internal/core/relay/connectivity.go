@@ -125,5 +125,6 @@ func (r *Relay) pong() *pb.ServerFrame {
 	return &pb.ServerFrame{
 		Pong: true, Busy: r.busy.isBusy(r.now), NoMaster: noMaster, Outage: noMaster && r.connectivity.outage,
 		CutOff: leave, Unreachable: replicas, Congested: r.connectivity.congested,
+		AwaitsVouch: noMaster && r.cell.awaitsVouch(),
 	}
 }

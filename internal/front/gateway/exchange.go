@@ -61,6 +61,7 @@ func (s service) converse(ctx context.Context, x exchange) error {
 	defer cancel()
 	go repeat(ctx, conn, x.ask)
 
+	awaitsVouch := false
 	for inTouch := time.Now(); time.Since(inTouch) < s.Timeout+retryInterval; {
 		f := &pb.ServerFrame{}
 		if err := conn.Receive(f); err != nil {
@@ -72,6 +73,16 @@ func (s service) converse(ctx context.Context, x exchange) error {
 		if f.Pong && !f.NoMaster {
 			inTouch = time.Now()
 		}
+		if f.Pong {
+			awaitsVouch = f.AwaitsVouch
+		}
+	}
+	return noMaster(awaitsVouch)
+}
+
+func noMaster(awaitsVouch bool) error {
+	if awaitsVouch {
+		return fmt.Errorf("%w: %w", bastion.ErrUnavailable, pb.ErrAwaitsVouch)
 	}
 	return errNoMaster
 }

@@ -27,7 +27,7 @@ func (s service) withPooledSession(ctx context.Context, f func(context.Context, 
 	})
 	lapsed := errors.Is(err, bastion.ErrJeopardy) || errors.Is(err, bastion.ErrExpired)
 	if lapsed && !errors.Is(err, bastion.ErrUnknownOutcome) {
-		return errNoMaster
+		return noMaster(errors.Is(err, pb.ErrAwaitsVouch))
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -128,6 +129,16 @@ func (c Cell) vouch(ctx context.Context, status bastion.Status, name string) err
 	return err
 }
 
+// noMaster returns the error for a status that has none.
+func noMaster(status bastion.Status) error {
+	for _, r := range status.Replicas {
+		if consensus.AdvisesVouch(r.Detail) {
+			return pb.Errorf(pb.Code_OVERLOADED, "%v: %s", errNoMaster, r.Detail)
+		}
+	}
+	return errNoMaster
+}
+
 // mayBeOutOfDate reports whether a status may come from a server that has missed a change of members.
 func mayBeOutOfDate(status bastion.Status) bool {
 	silent := 0
@@ -220,7 +231,7 @@ func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r
 	addr := statusOf(status, replica).Addr
 	switch {
 	case replica == "":
-		return call{}, nil, unsentError{errNoMaster}
+		return call{}, nil, unsentError{noMaster(status)}
 	case addr == "":
 		return call{}, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	}

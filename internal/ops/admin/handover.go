@@ -42,7 +42,7 @@ func (h *handover) attempt(status bastion.Status, ask func() error) error {
 	h.master, h.first = status.Master, cmp.Or(h.first, status.Master)
 	switch {
 	case h.master == "" || h.unseated > 0 && status.Epoch <= h.epoch:
-		return unsentError{errNoMaster}
+		return unsentError{noMaster(status)}
 	case h.master == h.to || h.to == "" && h.master != h.first:
 		return nil
 	case h.isSuperseded(status):

@@ -62,7 +62,7 @@ func Run(ctx context.Context, cfg Config, ready func(Manifest) error) (err error
 	defer runtime.UnlockOSThread()
 	supervisor := newSupervisor(filepath.Join(cfg.Dir, "logs"), len(manifest.Processes))
 	defer supervisor.stop()
-	if err := startAll(ctx, cfg.StartTimeout, manifest, supervisor); err != nil || ctx.Err() != nil {
+	if err := startAll(ctx, cfg, manifest, supervisor); err != nil || ctx.Err() != nil {
 		return err
 	}
 	defer os.Remove(manifestPath)
@@ -94,8 +94,8 @@ func prepare(cfg Config) (Manifest, error) {
 
 // startAll starts the replicas and, once they serve, the proxies, which would otherwise warn
 // of a cell that is slow to form. It returns nil when all are up, or if ctx ends.
-func startAll(ctx context.Context, timeout time.Duration, m Manifest, f *supervisor) error {
-	deadline := time.Now().Add(timeout)
+func startAll(ctx context.Context, cfg Config, m Manifest, f *supervisor) error {
+	deadline := time.Now().Add(cfg.StartTimeout)
 	for _, role := range []string{"replica", "proxy"} {
 		for i := range m.Processes {
 			if m.Processes[i].Role != role {
@@ -105,7 +105,7 @@ func startAll(ctx context.Context, timeout time.Duration, m Manifest, f *supervi
 				return err
 			}
 		}
-		if err := awaitCell(ctx, deadline, m.started(), f); err != nil || ctx.Err() != nil {
+		if err := awaitCell(ctx, deadline, m.started(), f, cfg.Logger); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -113,7 +113,8 @@ func startAll(ctx context.Context, timeout time.Duration, m Manifest, f *supervi
 }
 
 // awaitCell returns nil once every process is ready and a session can be opened, or if ctx ends.
-func awaitCell(ctx context.Context, deadline time.Time, m Manifest, f *supervisor) error {
+func awaitCell(ctx context.Context, deadline time.Time, m Manifest, f *supervisor, log *slog.Logger) error {
+	slow := time.Tick(time.Second)
 	for {
 		err := answers(ctx, m)
 		if err == nil || ctx.Err() != nil {
@@ -127,6 +128,8 @@ func awaitCell(ctx context.Context, deadline time.Time, m Manifest, f *superviso
 			if ctx.Err() == nil {
 				return fmt.Errorf("%s did not start (%v): %s", c.name, c.cmd.ProcessState, c.lastLogLine())
 			}
+		case <-slow:
+			vouchIfExpired(ctx, m, log)
 		case <-time.After(20 * time.Millisecond):
 		}
 	}

@@ -137,7 +137,7 @@ class CallTable:
     def submit(self, call: Call) -> Call:
         """Enqueue a call on the application's behalf, or fail it if the session may not make it."""
         may_wait = self._leases.state is State.JEOPARDY and call.window is not self.reads
-        error = None if may_wait else state_error(self._leases.state, self._leases.went_back)
+        error = None if may_wait else state_error(self._leases.state, self._leases.note)
         if error is None:
             self.enqueue(call)
         else:

@@ -53,7 +53,7 @@ class Leases:
         self.granted = self.grace = self.renew_every = 0  # as of the latest renewal
         self.renew_at = NEVER
         self.last_keep_alive = 0
-        self.went_back = ""  # a note for errors, if since the last renewal a server has said that the cell has gone back in time
+        self.note = ""  # for errors: what a server has said, since the last renewal, of an outage that needs a person
 
     @property
     def is_open(self) -> bool:

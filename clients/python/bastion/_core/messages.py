@@ -319,4 +319,5 @@ class ServerFrame:
     fragment: bytes = scalar(44, "bytes")
     last_fragment: bool = scalar(45, "bool")
     congested: bool = scalar(46, "bool")
+    awaits_vouch: bool = scalar(80, "bool")
     no_room: bool = scalar(47, "bool")

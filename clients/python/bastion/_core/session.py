@@ -21,6 +21,8 @@ from .reader import OnAnswer, Reader
 
 MAX_FRAME_ACKS = 4096  # a proxy refuses a frame of over 32,768 nested messages
 
+AWAITS_VOUCH = " (the cell has no master, and waits for missing replicas or for 'bastion vouch': 'bastion status' says what to do)"
+
 
 @dataclass(eq=False)
 class Claim:
@@ -118,7 +120,7 @@ class Session:
     def refused(self, welcome: messages.Welcome) -> None:
         """Note why a server would not take the session, if its caller must be told (R2)."""
         if welcome.went_back and welcome.error:
-            self.leases.went_back = f" ({welcome.error.message})"
+            self.leases.note = f" ({welcome.error.message})"
 
     def receive(self, frame: messages.ServerFrame) -> None:
         """Take a frame. Raise Malformed if it is a fragment of garbage, and then the connection must end."""
@@ -128,8 +130,10 @@ class Session:
             frame = self._replies.add(self.leases.now, frame, self.leases.granted) or frame
         for invalidation in frame.invalidations:
             self._invalidate(invalidation)
+        if frame.pong:
+            self.leases.note = AWAITS_VOUCH if frame.awaits_vouch else ""
         if frame.renewal:
-            self.leases.went_back = ""
+            self.leases.note = ""
             self._renew(frame.renewal)
         for reply in frame.replies:
             expired = self._calls.receive(reply, no_room=frame.no_room)
@@ -343,6 +347,6 @@ class Session:
     def _enter_failed(self, state: State) -> errors.Error:
         """Enter a state other than SAFE, and return the error with which calls fail in it."""
         self._enter(state)
-        error = state_error(state, self.leases.went_back)
+        error = state_error(state, self.leases.note)
         assert error
         return error
