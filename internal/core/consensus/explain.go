@@ -100,11 +100,16 @@ func (e *election) censusOf(members membership) census {
 
 // explainIn says why a membership can elect nobody. It returns "" if a replica with a longer log might be elected.
 func (e *election) explainIn(members membership) string {
+	reason := e.explainCensus(members)
 	for _, m := range members {
-		if reason := e.explainVote(m); reason != "" {
-			return reason
+		if first := e.explainVote(m); first != "" {
+			return strings.TrimSuffix(first+"; "+reason, "; ")
 		}
 	}
+	return reason
+}
+
+func (e *election) explainCensus(members membership) string {
 	c, majority := e.censusOf(members), members.majority()
 	usable := c.sure + len(c.unsure)
 	away := slices.Concat(c.silent, c.excused)
