@@ -13,6 +13,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [several-faults](several-faults.md) | replacing a master that has several faults at once; status when a disk is lost during a removal |
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
+| [addresses](addresses.md) | which cell an address means, and why silence counts for none |
+| [settings](settings.md) | config files, empty values and published addresses |
 | [old-disks](old-disks.md) | former members' disks: expiry, announcement and overlap |
 | [suspension](suspension.md) | restarting without a voter that is long dead |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
