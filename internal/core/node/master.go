@@ -57,12 +57,7 @@ func (n *Node) sendAnswers(now clock.Instant) (more bool) {
 func (n *Node) gatherEvidence(now clock.Instant) evidence {
 	if n.usesPolls() { // mutant:L1-gatherEvidence
 		n.pollIfDue(now)
-		if len(n.outbox.held) > 0 {
-			n.consensus.EnsureLease(now, n.outbox.needs().time)
-		}
-		e := n.polledEvidence()
-		e.time = n.consensus.Mastership(now).Until
-		return e
+		return n.polledEvidence()
 	}
 	if len(n.outbox.held) > 0 {
 		n.consensus.EnsureLease(now, n.outbox.needs().time)

@@ -110,7 +110,7 @@ func (n *Node) repeatPollIfSlow(now clock.Instant) {
 
 // neededEvidence returns what must be known before anything that the master decides or reads now may leave.
 func (n *Node) neededEvidence(now clock.Instant) evidence {
-	return evidence{time: now, index: n.sums.indexOf(n.sum())}
+	return evidence{time: now, poll: n.coveringPoll(), index: n.sums.indexOf(n.sum())}
 }
 
 // polledEvidence returns what the polls have shown so far.
@@ -133,7 +133,7 @@ func (p *poller) deadline() clock.Instant {
 // hasLedSince reports whether this master is known to have had no successor at a time
 // after that of an operator's request. If not it sets about finding out: call it again.
 func (n *Node) hasLedSince(now, askedAt clock.Instant) bool {
-	if true {
+	if !n.usesPolls() {
 		holds := n.consensus.Mastership(now).Holds(askedAt)
 		if !holds {
 			n.consensus.EnsureLease(now, askedAt)
