@@ -4,7 +4,7 @@
 
 A lease bug may show for a microsecond, after three faults in the right order. Real processes give about one second of
 history for each second, and cannot say what was true at an instant. The cores take time as an argument, so they can be
-run faster than time, by something that knows the truth. [docs/simulation.md](../docs/simulation.md) describes the result.
+run faster than time, by something that knows the truth. [simulation](../lab/internal/sim/README.md) describes the result.
 
 ## Decisions
 

@@ -1,7 +1,7 @@
 # The recorded check, at `89abfbf`
 
 An independent review ran a check that was written from the documents alone. Five replicas and a spare, three proxies, a DNS server and five Go client processes each had a network
-namespace of their own, with the shipped timeouts. It records what clients send and get back under random faults, and judges that against [the list of promises](../../docs/promises.md).
+namespace of their own, with the shipped timeouts. It records what clients send and get back under random faults, and judges that against [the list of promises](../../lab/promises/PROMISES.md).
 The check was used unchanged. Two seeds ran at a time, on four cores of a 32-core machine that other work held at load averages of about 100.
 
 ## Seeds 81001 to 81010

@@ -1,7 +1,7 @@
 # The simulator's check of P10 while a fault lasts
 
 Until 178acf1 the simulator required only that a cell recover within 45 s of its last fault. A master that served nobody for as long as it was
-sick passed. Now every eleventh seed is a [liveness seed](../../docs/simulation.md#liveness-seeds), and the same sicknesses are among the faults of the storms.
+sick passed. Now every eleventh seed is a [liveness seed](../../lab/internal/sim/README.md#liveness-seeds), and the same sicknesses are among the faults of the storms.
 
 A storm cannot have this check. Its faults overlap, so it would have to work out at each moment whether P10's conditions hold, and its leases are too short for a limit of 5 s to mean anything.
 

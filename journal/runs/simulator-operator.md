@@ -2,7 +2,7 @@
 
 The simulator had one directory for each name, one cell, and a fixed count of bad disks, so it could not express any of the
 mistakes that P13 is about. It now has several processes under one name, addresses that move, a second cell with oracles of its
-own, and a count of bad disks that follows the stated assumption. [docs/simulation.md](../../docs/simulation.md) describes it.
+own, and a count of bad disks that follows the stated assumption. [simulation](../../lab/internal/sim/README.md) describes it.
 Seeds are those of the commit that added this file, or of drafts shortly before it.
 
 ## Runs

@@ -1,7 +1,7 @@
 # Torture's check of P10 while a fault lasts
 
 Torture required only that a cell recover once its faults had ended, so a master that served nobody for as long as it was sick passed.
-It now has [trials](../../docs/torture.md#trials), the faults of a sick master and a slow cell, and sessions with leases of their own.
+It now has [trials](../../lab/internal/torture/README.md#trials), the faults of a sick master and a slow cell, and sessions with leases of their own.
 All runs were on a 32-core machine that was shared with other work, with a load average of 70 to 130 when it was looked at.
 
 ## Why trials have clients of their own

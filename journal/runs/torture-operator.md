@@ -1,6 +1,6 @@
 # Torture's operator who makes mistakes
 
-[docs/torture.md](../../docs/torture.md#the-operators-mistakes) lists the faults. This page has the runs, what they found, and what they cannot see.
+[torture](../../lab/internal/torture/README.md#the-operators-mistakes) lists the faults. This page has the runs, what they found, and what they cannot see.
 
 ## Runs
 

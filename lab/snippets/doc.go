@@ -1,5 +1,5 @@
-// Package snippets tests every fenced block in README.md and docs/. What follows
-// a block's opening fence says how:
+// Package snippets tests the links and fenced blocks in README.md, docs/ and the
+// pages beside the code that continue them. What follows a block's opening fence says how:
 //
 //	sh              It is run, after the earlier such blocks of its page, against a
 //	                dev cell. Ports 7400 to 7499 are moved to free ones.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -61,12 +62,28 @@ func inspect(b block) error {
 	return findExcerpt(b)
 }
 
+// matching returns the repository's files that match the patterns, each of which must match some.
+func matching(t *testing.T, patterns ...string) (files []string) {
+	for _, pattern := range patterns {
+		found, err := fs.Glob(os.DirFS(repository), pattern)
+		if len(found) == 0 {
+			t.Fatalf("no file matches %s: %v", pattern, err)
+		}
+		files = append(files, found...)
+	}
+	return files
+}
+
+// testedPages returns the manual, and the pages beside the code that continue it.
+func testedPages(t *testing.T) []string {
+	return matching(t, "README.md", "docs/*.md", "lab/internal/*/README.md")
+}
+
 func TestPages(t *testing.T) {
-	docs, _ := filepath.Glob(filepath.Join(repository, "docs", "*.md"))
-	for _, file := range append(docs, filepath.Join(repository, "README.md")) {
-		t.Run(filepath.Base(file), func(t *testing.T) {
+	for _, file := range testedPages(t) {
+		t.Run(strings.TrimPrefix(file, "docs/"), func(t *testing.T) {
 			t.Parallel()
-			page, err := os.ReadFile(file)
+			page, err := os.ReadFile(filepath.Join(repository, file))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -34,7 +34,8 @@ func tortureCommand() *cobra.Command {
 
 It starts a cell of its own: with short leases if the seed is odd, and the shipped ones if it is even.
 With --cell it only loads and checks one that is already up, and leaves the faults to you. They must
-be over when --duration is, and the lease flags must match the cell's. docs/torture.md has more.`,
+be over when --duration is, and the lease flags must match the cell's.
+lab/internal/torture/README.md has more.`,
 		Example: "  bastion-lab torture --seed 1 --duration 10m --json result.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },

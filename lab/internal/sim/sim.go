@@ -13,7 +13,7 @@
 //	             against model.go locks.go view.go memberhistory.go
 //
 // The oracles see only what goes into and out of the cores, but they see it in
-// true time, which no core knows. docs/simulation.md says how to use all this.
+// true time, which no core knows. README.md says how to use all this.
 package sim
 
 import (

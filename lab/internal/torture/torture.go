@@ -1,5 +1,5 @@
 // Package torture runs real clients against real servers while faults rain on
-// both, and then judges what the clients were told. docs/torture.md describes it.
+// both, and then judges what the clients were told. README.md describes it.
 //
 //	load     the clients, and the audit that follows them
 //	nemesis  the faults
