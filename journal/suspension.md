@@ -32,3 +32,5 @@ The wait goes by pings across a change of master, or frequent handovers would pu
 - **Two of three were suspended at once,** with sound disks (simulator seeds 150000003 and 150001725). Our first guess was that a restart had forgotten that one's return was committed.
   That can happen, so a suspension now carries the commit index. But these seeds failed until the master counted only committed admissions, its own too, before it suspends another.
 - Status asked only for a vouch to be repeated, and hid that another would do (seed 150002675). It now says both.
+- Seed 150003450 reported a breach of P7, and only in some runs. Both were the simulator's faults. Its wall clock drew a random number at each reading, and it took a replica
+  that had just halted for a wrong state to be proven.

@@ -4,6 +4,7 @@ package sim
 // clocks that are up to a day wrong, and former members' disks may hold anything (consensus/history.go and suspend.go).
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -51,8 +52,10 @@ func (w *world) trueTimeOfDay() time.Time {
 }
 
 // timeOfDay is wrong by up to a minute at each reading, so that a master often counts from below its predecessor's gap (R2).
+// It draws no random number, since how often a master reads it depends on the order of a map.
 func (r *replica) timeOfDay() time.Time {
-	return r.trueTimeOfDay().Add(r.wallError + r.upTo(time.Minute))
+	noise := time.Duration(rand.NewPCG(uint64(r.now), 0).Uint64() % uint64(time.Minute))
+	return r.trueTimeOfDay().Add(r.wallError + noise)
 }
 
 func (w *world) drawWallError() time.Duration {

@@ -283,7 +283,7 @@ func (r *replica) checkCaughtUp() {
 
 // takesPart reports whether a replica says that it counts in its cell, as one that is behind does.
 func takesPart(status *pb.ReplicaStatus) bool {
-	return status.State != string(consensus.Unproven) && status.State != string(consensus.Refused)
+	return !slices.Contains([]string{string(consensus.Unproven), string(consensus.Refused), node.StateHalted}, status.State)
 }
 
 func (r *replica) written(now clock.Instant, w consensus.Write) {

@@ -79,7 +79,7 @@ func TestSeedsThatHaveFailedToBeLive(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint64]bool{}
-	for seed := range uint64(8) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, HistorySeeds + 1, HistorySeeds + 2, HistorySeeds + 3} {
 		var first, second strings.Builder
 		hash := Run(seed, nil).Hash
 		if Run(seed, &first).Hash != hash || Run(seed, &second).Hash != hash || first.String() != second.String() {
