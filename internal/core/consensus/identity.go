@@ -88,6 +88,15 @@ func (mf *messageFilter) objection(now clock.Instant, candidate *pb.PeerMessage,
 	return ""
 }
 
+// RefuseIfRemoved takes a message of the caller's own, from a replica that has applied up to an index. A master tells the
+// sender if it has been removed. A learner never campaigns, and so would not otherwise hear of that.
+func (n *Node) RefuseIfRemoved(now clock.Instant, msg *pb.PeerMessage, applied uint64) {
+	canTell := n.leader.serving(now) && msg.Cell == n.self.identity.cell && applied < n.log.position.Index
+	if canTell && !n.FromMember(msg) {
+		n.refusals.refuse(now, msg, removed(msg.From))
+	}
+}
+
 // runsTwice reports whether another run of a candidate, which is a member, has
 // been heard from well after the candidate first was. To have heard from it just
 // before proves nothing, as a process can be restarted in milliseconds.

@@ -48,3 +48,13 @@ func TestDisksExpireByTheTimeOfDay(t *testing.T) {
 		t.Errorf("its status is %v", n.Status(c.now))
 	}
 }
+
+// It may be a learner that missed its removal, and sends nothing else.
+func TestDigestOfAFormerMemberIsRefused(t *testing.T) {
+	c, rs := settledCell(t, 3)
+	master := rs[0].node
+	master.FromPeer(c.now, &pb.PeerMessage{Cell: master.Cell(), From: "d", FromId: 1, FromRun: 1, To: rs[0].name, Digest: &pb.PeerDigest{Index: 2}})
+	if refusals := master.Status(c.now).Refusals; len(refusals) != 1 || !strings.Contains(refusals[0], "a member that was removed") {
+		t.Errorf("its refusals are %q", refusals)
+	}
+}

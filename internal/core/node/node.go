@@ -168,6 +168,8 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 			n.spaces.record(m.From, m.Digest)
 		}
 		n.actOnAudit(now, n.audits.add(memberKey{m.From, m.FromId}, m.Digest))
+	default:
+		n.consensus.RefuseIfRemoved(now, m, m.Digest.Index)
 	}
 }
 
