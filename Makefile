@@ -77,7 +77,7 @@ generate:
 	go tool -modfile=tools/go.mod buf generate
 	go tool -modfile=tools/go.mod buf generate --template buf.gateway.yaml
 
-# Records what a new version means: see docs/versions.md. It changes nothing that is recorded already.
+# Records what a new version means: see internal/version/README.md. It changes nothing that is recorded already.
 fixtures:
 	go test -count=1 ./internal/test/compat -record
 

@@ -15,7 +15,13 @@ var (
 )
 
 func TestArchitectureNamesOnlyWhatExists(t *testing.T) {
-	page, err := os.ReadFile("docs/architecture.md")
+	for _, file := range []string{"docs/architecture.md", "internal/core/README.md"} {
+		t.Run(file, func(t *testing.T) { checkQuotedNames(t, file) })
+	}
+}
+
+func checkQuotedNames(t *testing.T, file string) {
+	page, err := os.ReadFile(file)
 	is(t, err, nil)
 	for _, m := range quotedPath.FindAllStringSubmatch(string(page), -1) {
 		if errOf(os.Stat(m[1])) != nil && errOf(os.Stat(inInternal(m[1]))) != nil {

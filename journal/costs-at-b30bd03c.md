@@ -23,7 +23,7 @@
 - A master whose system calls are far slower than the others', as under `strace`, may hand over where it used to stay.
 - A load that leaves a former master slow for over a second can [move the mastership](bugs/second-narrow-master-stayed.md#cost) twice a minute in a cell of five, where it was once. A load that [comes and goes](bugs/bursts-of-reads-move-the-mastership.md) needs shorter pauses to move it at each burst: on links of 10 Mbit/s, bursts of reads moved it 5 and 9 times in a minute where they had moved it 1 and 4, in two pairs of runs out of nine.
 - When a [pool](../docs/limits.md#shares) has less than a 64th left, a principal that holds over a 65,536th of it gets no more. It used to get up to a 1024th.
-- A proxy with under 8 GiB, or a replica with under 16, has [smaller budgets](../docs/limits.md#a-servers-memory), and so refuses calls or closes connections sooner. A proxy with 1 GiB holds about 1,000 HTTP or gRPC connections, where it held 4,000.
+- A proxy with under 8 GiB, or a replica with under 16, has [smaller budgets](../internal/budget/README.md#a-servers-memory), and so refuses calls or closes connections sooner. A proxy with 1 GiB holds about 1,000 HTTP or gRPC connections, where it held 4,000.
   A replica with 4 GiB keeps 512 MiB of log for a follower that is catching up, where it kept 2 GiB. Beyond 20,000 clients, a proxy needs 256 KiB of memory for each, and a replica 1 MiB.
   Under a flood of large writes, a replica with 1 GiB makes about two thirds as many as it did.
 - In TLS, a client's half-received record counts against the budget for clients' buffers, and a stranger whose TLS hello is over 5 KiB counts as two. So a server that is full closes such connections sooner.
@@ -99,7 +99,7 @@
 
 - Under Python 3.12, a process that has used the client keeps twelve idle threads.
 - Every reading of the clock, and so every cache hit, makes a system call.
-- Work at the HTTP port is [limited](../docs/limits.md#work-at-the-ports), and busy principals share one rate.
+- Work at the HTTP port is [limited](../internal/budget/README.md#work-at-the-ports), and busy principals share one rate.
 - The master and each follower exchange probes of 18 KB/s each way, over a third connection. Where those show that the whole network is narrow, a failover takes up to 0.15 s longer.
 - A proxy and a replica [send each other large batches in fragments](bugs/large-call-held-up-a-proxys-renewals.md), once both have been upgraded. That takes new fields in the proxies' protocol.
   A flood of large reads over a round trip of 100 ms made a fifth fewer, and one of large writes on one machine up to a third fewer.

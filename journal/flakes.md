@@ -69,7 +69,7 @@ Now a test only shuts its listener down, and the thread closes it. No assertion 
 ## A wait for an expiry that a failover outlasted
 
 `TestAnAcquireThatEndsWithItsSessionSaysWhetherItsClaimWasSent` failed 4 runs of 5 when its process was stopped now and then for up to 0.7 s. It waits a minute for a session of 5 s to expire,
-in a cell whose grace period was a minute. But a master that stalls for 50 to 200 ms [loses office](../docs/failover.md#the-election-timeout), and the next rightly keeps every session for a lease and a grace period (F2).
+in a cell whose grace period was a minute. But a master that stalls for 50 to 200 ms [loses office](../internal/core/consensus/README.md#the-election-timeout), and the next rightly keeps every session for a lease and a grace period (F2).
 The cell's grace period is now 10 s. No assertion has changed.
 
 To find other tests that assume one master, we made each replica's loop sleep once for 450 ms, at a random time from 30 ms to 4.5 s after it became master.

@@ -161,7 +161,7 @@ The master's window on invalidations did not help: it is for all links together,
 | **Above 262,144 cachers, send no invalidations: renewals carry them anyway (C5)** | Chosen: `throng` in `master/crowd.go`. They then cost no packets of their own, and come evenly. Such a write waits for a round of KeepAlives, 2 s. |
 
 In G the same write, at the same second, brought those two proxies to 30,000 packets a second and 100 repeats, and nobody left. **That does not prove the mend.** Their hosts
-withheld only an eighth of a core that time, and G also had the rule that [a busy proxy says so](../docs/proxies.md). A proxy that was well in both runs peaked at 33,000 packets in F and 29,000 in G.
+withheld only an eighth of a core that time, and G also had the rule that [a busy proxy says so](../docs/deploying.md#proxies). A proxy that was well in both runs peaked at 33,000 packets in F and 29,000 in G.
 
 ### What was left: a round began in one step
 

@@ -80,4 +80,4 @@ A holder of one certificate could keep a proxy full for good, and no quota count
 be one principal. To make room at the cost of whoever has most would let an attacker put such a fleet out. So a proxy that is seven eighths full hangs up
 on connections that are not a live session's one (`relay/squatter.go`), and the quota of sessions bounds the rest. With room to spare it does nothing new.
 
-[docs/capacity.md](../docs/capacity.md) has the figures.
+[capacity](../docs/deploying.md#what-to-provide) has the figures.

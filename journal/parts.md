@@ -13,7 +13,7 @@ could not say what that would touch.
 another keeps imports between the groups pointing one way. Five small packages were folded into their users or each other.
 
 **Each large type became parts that own their data** and hold no pointer back to the whole. A part returns what is ready, and does not call onward.
-[docs/architecture.md](../docs/architecture.md#inside-the-cores) lists them.
+[architecture](../internal/core/README.md#inside-the-cores) lists them.
 
 | type | methods before | after | its largest part |
 |---|---|---|---|

@@ -8,7 +8,7 @@ Things were counted one by one, where they were counted at all, and nothing boun
 
 ## The design
 
-[limits.md](../docs/limits.md#the-ports) has the result. Only the chosen options were built; the others were rejected on reasoning.
+[limits](../internal/budget/README.md#the-ports) has the result. Only the chosen options were built; the others were rejected on reasoning.
 
 | question | chosen | rejected |
 |---|---|---|

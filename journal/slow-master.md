@@ -15,7 +15,7 @@ Only the last was built. We ruled the others out by argument.
 | what to measure | why not |
 |---|---|
 | The master's commit latency, against a threshold | It is high in a cell that is slow all over, and under a burst of writes. Nothing says what another master would give. |
-| The service that proxies get | The same, and it counts waits for clients' caches. A proxy that cannot reach the master has [another way](../docs/proxies.md#reaching-the-master). |
+| The service that proxies get | The same, and it counts waits for clients' caches. A proxy that cannot reach the master has [another way](../internal/server/proxy/README.md#reaching-the-master). |
 | The master's own pings to its followers | A process that is stopped for 30 ms of every 40 sends pings only while it runs, and finds them quick. |
 | Pings that go through the master's loop | A busy loop looks sick. Any master's would be as busy. |
 | Pings on the connection that carries entries | Under loss everywhere that connection suffers far more than the followers' idle ones, so the comparison is unfair. |

@@ -88,7 +88,7 @@ func TestTooz(t *testing.T) {
 	env := []string{"PYTHONPATH=" + installed, "TOOZ_TEST_URL=bastion://" + bastiontest.Start(t).Addrs()}
 	out := run(t, installed, env, python, "-m", "unittest", "-v", "tooz.tests.test_coordination", "tooz.tests.test_partitioner.TestPartitioner")
 	t.Log(out)
-	// A call that the driver lacks only makes a test skip. docs/python.md says why each of these does.
+	// A call that the driver lacks only makes a test skip. README.md says why each of these does.
 	want := []string{"test_get_lock_release_broken", "test_timeout", "test_watch_join_group_booted_out", "test_watch_join_group_disappear"}
 	var skipped []string
 	for _, match := range regexp.MustCompile(`(test_\w+)\)? \.\.\. skipped`).FindAllStringSubmatch(out, -1) {

@@ -2,7 +2,7 @@
 //
 // Each budget is a part of the memory, between two bounds. The lower lets the largest honest call through,
 // and the upper is more than any honest load has needed. Files and sessions are not here: they are the same
-// at every replica, and so follow the cell's cap. docs/limits.md has the sums.
+// at every replica, and so follow the cell's cap. README.md has the sums.
 package budget
 
 const (

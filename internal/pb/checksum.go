@@ -2,7 +2,7 @@ package pb
 
 // A frame's checksum covers it only on one connection. Requests also wait in a proxy's queues and at
 // the master, and answers lie in a proxy's cache for as long as they are current. So each has a checksum
-// that only its two ends make and check (S4). Zero is no checksum. docs/protocol.md defines them for other clients.
+// that only its two ends make and check (S4). Zero is no checksum. proto/README.md defines them for other clients.
 
 import (
 	"encoding/binary"

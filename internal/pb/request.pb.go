@@ -255,7 +255,7 @@ type Request struct {
 	Timeout       int64       `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
 	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
 	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
-	Checksum      uint32      `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See docs/protocol.md.
+	Checksum      uint32      `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,7 +964,7 @@ type Answer struct {
 	NotDir    bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
 	// If there are any, entries is left out. Apply them, in order, to the entries of the known version.
 	Edits         []*ListingEdit `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`
-	Checksum      uint32         `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's, unless the name is absent or unchanged. See docs/protocol.md.
+	Checksum      uint32         `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's, unless the name is absent or unchanged. See proto/README.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1,5 +1,5 @@
 // Package version says which versions of the cell and of the protocols this
-// program supports. docs/versions.md explains them, and how to add one.
+// program supports. README.md explains them, and how to add one.
 package version
 
 import (

@@ -7,7 +7,7 @@ A second later it resigned, saying that "calls of real size were not getting thr
 
 ## Cause
 
-The pause between [probes](../../docs/failover.md#probes) grows to 4 s while they go unanswered. When the cut ended, the follower's pings and its probes of the other follower were answered at once, but
+The pause between [probes](../../internal/core/consensus/README.md#probes) grows to 4 s while they go unanswered. When the cut ended, the follower's pings and its probes of the other follower were answered at once, but
 it did not probe the master again for 2.7 s. Until then it complained, of probes that its own cut had lost. The other follower, which the master could no longer hear, was counted with it, and two of three are a majority.
 
 The next probe was followed by another pause of 4 s, though it was answered. A real fault of the master went unnoticed by that follower for as long.

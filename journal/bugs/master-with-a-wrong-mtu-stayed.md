@@ -13,7 +13,7 @@ It was judged by small pings, which took any connection that there was, and by i
 
 ## Fix
 
-Followers [probe](../../docs/failover.md#probes) it with messages that fill a packet both ways, on a connection that they dial (`consensus/probe.go`). The longest wait is now 1.5 s, and no session is lost.
+Followers [probe](../../internal/core/consensus/README.md#probes) it with messages that fill a packet both ways, on a connection that they dial (`consensus/probe.go`). The longest wait is now 1.5 s, and no session is lost.
 
 Two simpler designs were ruled out by argument. Probes on the connection for entries would block it, and so stop a cell in which small writes still worked.
 Probes of one size would depose every master on a network that is narrow all over, since only the master's links carry a load. So a follower

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-When fan-outs are over their budget, [the watchers of a busy name are put off](../../docs/caching.md) by at most 5 ms for each session that watches it.
+When fan-outs are over their budget, [the watchers of a busy name are put off](../../docs/concepts.md#caching) by at most 5 ms for each session that watches it.
 An independent review had one session leave 100 reads waiting on a leader's file. The file's only other watcher, which was owed the news in 10 ms, had not been told after 20.
 
 ## Cause

@@ -3,7 +3,7 @@
 ## How it showed
 
 Found by independent testing of the real programs. A principal at its quota replaced another's file of 5,000 bytes with one byte, and was refused.
-[docs/access.md](../../docs/access.md) says that shrinking is never refused.
+[access](../../docs/security.md#acls) says that shrinking is never refused.
 
 ## Cause
 

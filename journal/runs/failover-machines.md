@@ -66,7 +66,7 @@ The worst second of each fault and of the 5 s after it, with how the mastership 
 | is 200 ms late | 130 | 15 | 500 | 21,000; stayed | 204; election | **4,840**; election |
 | loses power | 165 | 10 | 50 | | **133**; election | **441**; election |
 
-In run 4 a master that was late cost one slow second, and one on a narrow link two. With loss every second had 140 to 282 ms, since [that is not noticed](../../docs/failover.md#what-is-not-noticed).
+In run 4 a master that was late cost one slow second, and one on a narrow link two. With loss every second had 140 to 282 ms, since [that is not noticed](../../internal/core/consensus/README.md#what-is-not-noticed).
 
 Then all five lost power at 205 s, and were started 6 s later. All times are from that start.
 
@@ -106,7 +106,7 @@ A start is mostly one goroutine's loading of the store's records: 1.7 of 2.3 s i
 
 We changed nothing for these. All three are waits for caches, or a backlog.
 
-**A hung proxy.** Its idle clients notice only at their next KeepAlive, and [a write to a file that they cache waits for them](../../docs/proxies.md#losing-one). In run 5 the time that changes spent
+**A hung proxy.** Its idle clients notice only at their next KeepAlive, and [a write to a file that they cache waits for them](../../internal/server/proxy/README.md#losing-one). In run 5 the time that changes spent
 waiting for caches, summed over those that ended in a second, went from 4 s to 134 and 412. Their time in the log stayed at 14 or 15 s. The 220 names that waited are enough to set a p99.
 A proxy that is cut off costs less because it can tell its clients to leave.
 

@@ -31,14 +31,14 @@ If the store was already durable past the audit, then by reading the code the fa
 ## Reads of new names, and a quota of writes
 
 It is so. In the master's scripted cell, a principal with a quota of one write a second read 1,000 new names at one instant, and the log took their interests.
-But `writes` counts [changes and lock requests](../../docs/access.md), and no quota is promised for reads. To count them would stop the caches of an honest
+But `writes` counts [changes and lock requests](../../docs/security.md#acls), and no quota is promised for reads. To count them would stop the caches of an honest
 fleet from filling. What P11 needs is bounded by [other limits](../../docs/limits.md): the interests that a principal holds by its share of session memory, and
 the rate at which they are logged by the disks' allowance, past half of which it is 1 MiB of names a second.
 
 ## A handle, and a new node that the caller may not use
 
 It is so. A file was deleted and made again with an ACL that shut out the holder of a handle, whose `Read` and `Write` then failed with `ErrPermission`.
-That answer is true, and the handle reaches nothing of the new node. The cell tells a node's instance only to those who may read or write it, and [tests the ACL before any guard](../../docs/access.md).
+That answer is true, and the handle reaches nothing of the new node. The cell tells a node's instance only to those who may read or write it, and [tests the ACL before any guard](../../docs/security.md#acls).
 `ErrGone` would tell a principal with no right to a node whether it had been replaced.
 
 ## A holder that crashes under a low `ulimit -v`

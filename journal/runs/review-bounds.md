@@ -77,6 +77,6 @@ The reproductions of the eleven defects that led to the bounds were run again be
 
 ## What is left
 
-- The bound on a server's memory is [far more](../../docs/limits.md#a-servers-memory) than honest clients need, since the ports' budgets do not follow the machine's size.
+- The bound on a server's memory is [far more](../../internal/budget/README.md#a-servers-memory) than honest clients need, since the ports' budgets do not follow the machine's size.
 - Two principals that work together can exhaust the cap's reserve: one borrows, and the other overwrites the files and so takes them over.
 - gRPC's stream of frames is read outside the limit on a principal's time, and so are frames of under 8 KiB. Neither was tried.

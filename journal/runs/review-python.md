@@ -1,6 +1,6 @@
 # An independent review of the Python client
 
-It read `clients/python` beside `internal/core/session` and [the protocol](../../docs/protocol.md#frames-a-client-that-caches), rule by rule. Everything ran on six cores of a 32-core machine that was
+It read `clients/python` beside `internal/core/session` and [the protocol](../../proto/README.md#frames-a-client-that-caches), rule by rule. Everything ran on six cores of a 32-core machine that was
 shared with other work, with Python 3.11.
 
 ## What broke

@@ -22,7 +22,7 @@ so neither ever sees the other's. Such a handover counts as an election, which i
 
 - **A late KeepAlive can take away a grace period.** A session's proxy was cut off, and 3 s later another proxy, which was answering, delivered a KeepAlive that was 13 s old. The session expired 12 s
   after that. P6 holds as it is worded, since the session was last heard through a proxy that answers. To ignore older stamps would break it for callers
-  of the gateway, whose stamps come from the clocks of different gateways. [leases.md](../../docs/leases.md) now states the case.
+  of the gateway, whose stamps come from the clocks of different gateways. [leases](../../docs/concepts.md#sessions-and-leases) now states the case.
 - **While a proxy of an earlier release has clients, a holder behind any proxy that dies just before a handover gets a grace period.** Its lock moved after 50 s, and after 3.5 s once all proxies were new. That is stated too.
 
 Read but not tried: if `--grace` is lowered, the shorter period applies to sessions that are already cut off.

@@ -95,7 +95,7 @@ The follower fits [a store that never compacted again](../bugs/restarted-store-n
 
 The holder had been cut off just before it was frozen. A temporary test of `a02c09d` held a holder's KeepAlive in the network, stopped the holder, and delivered the KeepAlive 12 s later.
 With a lease of 30 s the lock moved after 42.0 s, and after 29.6 s if nothing had been held. The master cannot tell a late KeepAlive from a new one, and P6 requires it to honour the lease that it then grants.
-The recorded check's judge counts from the first fault of the holder, so it is too strict there. That judge is not part of this repository, and was not changed. [leases.md](../../docs/leases.md#when-a-dead-holders-lock-moves) now lists the case.
+The recorded check's judge counts from the first fault of the holder, so it is too strict there. That judge is not part of this repository, and was not changed. [leases](../../docs/concepts.md#when-a-dead-holders-lock-moves) now lists the case.
 
 ## U15: masters that could not commit
 

@@ -10,7 +10,7 @@ fail the same 21 of seeds 1 to 400, in the same words.
 
 **21 seeds with the shipped leases broke recovery, and the oracle was wrong.** An Open that was sent twice left a session that nobody used, and P6 obliges the master to keep it for longer than
 the 45 s that recovery is given. In 11 seeds it had a lease of 12 s and a failover's grace period, in 7 a lease of 60 s that it had chosen, and in 3 that lease and a grace period.
-In two of the 11 (206745 and 218328) the master handed over, but to a replica that had been following for under 1.5 s, which [counts as an election](../../docs/leases.md).
+In two of the 11 (206745 and 218328) the master handed over, but to a replica that had been following for under 1.5 s, which [counts as an election](../../docs/concepts.md#sessions-and-leases).
 
 The first mend put off the whole verdict for 58 s while there was a session too many. An independent review found that 20 of the 21 still failed: 17 because the replicas had no time to store the expiry, and 3 because
 of the longer lease. It also excused stray claims and lagging replicas for that time. Now each unused session has a limit of its own, and all else is held to 45 s, as before.

@@ -25,7 +25,7 @@ func size() (memory int, o orders, pause string) {
 	return 2 << 30, orders{Claims: 500, Interests: 1000}, "200ms"
 }
 
-// memoryBound catches a server that grows without limit. It is far above the budgets of docs/limits.md, which are checked
+// memoryBound catches a server that grows without limit. It is far above the budgets of internal/budget/README.md, which are checked
 // one by one, because resident memory includes garbage, and that depends on how busy the machine is.
 func memoryBound(p devcell.Process, memory int) int {
 	if p.Role == "proxy" {
@@ -103,7 +103,7 @@ func (c *cell) checkFull() {
 	}
 }
 
-// budgets returns those of docs/limits.md for a server, in MiB. Those of the master are the largest, since invalidations may overfill a small pool.
+// budgets returns those of internal/budget/README.md for a server, in MiB. Those of the master are the largest, since invalidations may overfill a small pool.
 func (c *cell) budgets(p devcell.Process) map[string]int {
 	b := budget.Replica(c.memory)
 	if p.Role == "proxy" {

@@ -76,7 +76,9 @@ func matching(t *testing.T, patterns ...string) (files []string) {
 
 // testedPages returns the manual, and the pages beside the code that continue it.
 func testedPages(t *testing.T) []string {
-	return matching(t, "README.md", "docs/*.md", "lab/internal/*/README.md")
+	return matching(t, "README.md", "docs/*.md",
+		"cmd/*/README.md", "examples/storage/README.md", "fence/README.md", "proto/README.md",
+		"internal/*/README.md", "internal/*/*/README.md", "lab/internal/*/README.md")
 }
 
 func TestPages(t *testing.T) {

@@ -41,7 +41,7 @@ func named(release string) overlay.Patch {
 	return overlay.Patch{File: "internal/version/version.go", Old: "func Release() string {", New: fmt.Sprintf("func Release() string { return %q }\nfunc _() string {", release)}
 }
 
-// nextRelease adds the features as docs/versions.md says to, and a version of each protocol.
+// nextRelease adds the features as internal/version/README.md says to, and a version of each protocol.
 func nextRelease() []overlay.Patch {
 	return append(features(fmt.Sprint("s.Version() >= ", nextVersion)), named("next"), overlay.Patch{
 		File: "internal/version/version.go", Old: "// A Range is",

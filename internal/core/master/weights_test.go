@@ -106,7 +106,7 @@ func TestInterestsWaitForTheDisksToo(t *testing.T) {
 	}
 }
 
-// The fleet of lab/workloads/tallowmere.yaml, were every session to do all that any does, on the disks of docs/capacity.md.
+// The fleet of lab/workloads/tallowmere.yaml, were every session to do all that any does, on the disks of docs/deploying.md.
 func TestTheMainJobFitsTheAdvisedReplicas(t *testing.T) {
 	const sessions, names, disk, memory = 90_000, 250_000, 13_000_000_000, 4 << 30
 	c := newTenants(t, 1)

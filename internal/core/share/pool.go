@@ -1,6 +1,6 @@
 // Package share divides memory and turns among principals, so that none can
 // starve another. It is pure, like the cores that use it, and nothing in it is
-// safe for concurrent use. docs/limits.md lists what is divided.
+// safe for concurrent use. internal/budget/README.md lists what is divided.
 package share
 
 // Fits is the rule of every pool. It reports whether a principal may take n

@@ -15,7 +15,7 @@ const firstVersion = 1
 
 // Version returns the cell version: the highest that an entry has carried, or 0
 // before the first entry. Any rule that differs between releases must look at it,
-// and not at which program is running (V1). See docs/versions.md.
+// and not at which program is running (V1). See internal/version/README.md.
 func (s *State) Version() uint32 { return s.meta.version }
 
 // BeginAtLeastAt raises the version of a state that is about to found a cell. A running cell's is raised only by its log.

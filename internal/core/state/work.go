@@ -10,7 +10,7 @@ package state
 //     Between steps the state is whole and says what is left, so any master can go on.
 //
 // The last two change what entries do, and so begin with cell version 2.
-// docs/limits.md has the bounds that follow.
+// internal/budget/README.md has the bounds that follow.
 
 import (
 	"bytes"

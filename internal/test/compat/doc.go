@@ -1,6 +1,6 @@
 // Package compat has only tests. They hold this program to what each version that
 // it supports was recorded to mean, so that an incompatible change fails unless it
-// comes with a new version. docs/versions.md says what to do when one fails.
+// comes with a new version. internal/version/README.md says what to do when one fails.
 //
 //	testdata/cell-N/         what cell version N means
 //	    schema.txt           the fields of entries and records

@@ -21,7 +21,7 @@ var (
 // generated has the paths of the fixtures that this run has written.
 var generated = map[string]bool{}
 
-const incompatibilityAdvice = "Replicas of two releases would not agree. Undo the change, or make it under a new version: see docs/versions.md."
+const incompatibilityAdvice = "Replicas of two releases would not agree. Undo the change, or make it under a new version: see internal/version/README.md."
 
 func check(t *testing.T, err error) {
 	t.Helper()

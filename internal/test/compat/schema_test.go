@@ -189,12 +189,12 @@ func TestSchemaOfProtocols(t *testing.T) {
 				recorded := readLines(t, path)
 				switch gone, added := without(recorded, now), without(now, recorded); {
 				case gone != "":
-					t.Errorf("these have been changed or removed:\n%sUndo that, or stop speaking this version: see docs/versions.md.", gone)
+					t.Errorf("these have been changed or removed:\n%sUndo that, or stop speaking this version: see internal/version/README.md.", gone)
 				case added == "" || !newest:
 				case *record:
 					check(t, os.WriteFile(path, text(now), 0o644))
 				default:
-					t.Errorf("these are new:\n%sIf an older program may safely ignore them, run 'make fixtures'. If not, add a version: see docs/versions.md.", added)
+					t.Errorf("these are new:\n%sIf an older program may safely ignore them, run 'make fixtures'. If not, add a version: see internal/version/README.md.", added)
 				}
 			})
 		}

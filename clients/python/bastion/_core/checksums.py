@@ -1,4 +1,4 @@
-"""The checksums of frames, requests and answers (S4). docs/protocol.md defines them."""
+"""The checksums of frames, requests and answers (S4). proto/README.md defines them."""
 
 import struct
 import zlib
