@@ -34,28 +34,50 @@ type sink interface {
 	holding() int
 }
 
-// dispatch hands on every arrival when it is due, whatever has become of the
-// earlier ones, unless the sink already holds maxHeld.
-func dispatch(ctx context.Context, sources []source, to sink, shortSleep func(time.Duration)) {
-	var batch []arrival
-	for ctx.Err() == nil {
-		now, next, room := history.Now(), history.Never, to.holding() < maxHeld
-		batch = batch[:0]
-		for _, src := range sources {
-			if room {
-				batch = src.draw(batch, now)
-			}
-			next = min(next, src.next)
+// A lane leads some streams to a sink.
+type lane struct {
+	sources []source
+	sink    sink
+	batch   []arrival // only for its memory
+}
+
+// handOn submits what is due, unless the sink already holds maxHeld. It returns when to come again, or Never.
+func (l *lane) handOn() (next history.Time) {
+	now, room := history.Now(), l.sink.holding() < maxHeld
+	next = history.Never
+	l.batch = l.batch[:0]
+	for _, src := range l.sources {
+		if room {
+			l.batch = src.draw(l.batch, now)
 		}
-		to.submit(batch)
-		switch {
-		case room && next <= now:
-		case next == history.Never && to.holding() == 0:
+		next = min(next, src.next)
+	}
+	l.sink.submit(l.batch)
+	switch {
+	case room && next <= now:
+		return atOnce
+	case l.sink.holding() > 0:
+		return now
+	}
+	return next
+}
+
+// atOnce asks a dispatcher not to sleep at all.
+const atOnce history.Time = 0
+
+// dispatch hands on every arrival when it is due, whatever has become of the earlier ones.
+// The lanes take turns, so one that is behind delays another by a batch at most.
+func dispatch(ctx context.Context, sleep func(time.Duration), lanes ...*lane) {
+	for ctx.Err() == nil {
+		next := history.Never
+		for _, l := range lanes {
+			next = min(next, l.handOn())
+		}
+		if next == history.Never {
 			return
-		case to.holding() > 0:
-			shortSleep(minSleep)
-		default:
-			shortSleep(min(max(next.Sub(history.Now()), minSleep), maxSleep))
+		}
+		if next != atOnce {
+			sleep(min(max(next.Sub(history.Now()), minSleep), maxSleep))
 		}
 	}
 }

@@ -123,10 +123,11 @@ func (sh *Shard) play(ctx context.Context) error {
 	}
 	fillers, workers := newPool(sh.perform), newPool(sh.perform)
 	reads, others := sh.sources()
-	var dispatchers sync.WaitGroup
-	dispatchers.Go(func() { dispatch(ctx, others, workers, shortSleep) })
-	dispatchers.Go(func() { dispatch(ctx, reads, sh.newReader(fillers), rawSleep) })
-	dispatchers.Wait()
+	pause := rawSleep
+	if len(reads) == 0 {
+		pause = shortSleep // with no hits to do, it has no use for a thread of its own
+	}
+	dispatch(ctx, pause, &lane{sources: others, sink: workers}, &lane{sources: reads, sink: sh.newReader(fillers)})
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()
