@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -135,9 +134,7 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 	if err := shard.Open(ctx); err != nil {
 		return err
 	}
-	// The run can then use the pages that logging in took. It also teaches Go
-	// how large a new stack should be, or each KeepAlive would have to grow one.
-	runtime.GC()
+	shard.Settle(ctx)
 	if supervised {
 		if start, err = askForStart(shard); err != nil {
 			return err

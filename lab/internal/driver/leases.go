@@ -2,11 +2,12 @@ package driver
 
 import (
 	"context"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/lab/internal/history"
 )
 
@@ -76,8 +77,7 @@ func (sh *Shard) lookAtLease(ctx context.Context, l *watchedLease) {
 		l.lookAt = now.Add(time.Second)
 		return
 	}
-	// Both leases count from the same KeepAlive.
-	cacheLeft := left - clock.LessDrift(timeouts.Lease) + clock.LessDrift(timeouts.Cache)
+	cacheLeft := timeouts.CacheLeft(left)
 	lapsed := cacheLeft <= 0
 	if lapsed && !l.lapsed && s.awakeSince(now.Add(-timeouts.Cache)) {
 		sh.meter.lapse(now)
@@ -86,5 +86,27 @@ func (sh *Shard) lookAtLease(ctx context.Context, l *watchedLease) {
 	l.lookAt = now.Add(min(cacheLeft, 2*timeouts.Renewal))
 	if lapsed {
 		l.lookAt = now.Add(lookAgain)
+	}
+}
+
+// Settle lets a large shard get over its login, which may have filled the machine.
+// It waits, but not for long, until it has seen no lapse for a cache lease.
+func (sh *Shard) Settle(ctx context.Context) {
+	const large, sample, patience = 2000, 200, 30 * time.Second
+	// The run can now use the pages that logging in took. This also teaches Go
+	// how large a new stack should be, or each KeepAlive would have to grow one.
+	runtime.GC()
+	sessions, lease := liveSessions(sh.groups), sh.System.Timeouts(0).Cache
+	if len(sessions) < large {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for calmSince := history.Now(); history.Now().Sub(calmSince) < lease && sleep(ctx, lookAgain); {
+		for range sample {
+			if s := sessions[rand.N(len(sessions))]; s.group.timeouts.CacheLeft(s.noteLease()) <= 0 {
+				calmSince = history.Now()
+			}
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/check"
 )
@@ -64,6 +65,11 @@ type Timeouts struct {
 	Renewal time.Duration // between renewals of it
 	Grace   time.Duration // that a failover adds to it
 	Cache   time.Duration // the cache lease; zero if the system has none
+}
+
+// CacheLeft returns what is left of the cache lease when so much is of the session's. Both count from the same KeepAlive.
+func (t Timeouts) CacheLeft(sessionLeft time.Duration) time.Duration {
+	return sessionLeft - clock.LessDrift(t.Lease) + clock.LessDrift(t.Cache)
 }
 
 // A Session is one client. It is safe for concurrent use.
