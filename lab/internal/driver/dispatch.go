@@ -24,6 +24,9 @@ const (
 const (
 	maxBatch = 64 // of one stream
 	maxHeld  = 16 << 10
+	// maxMissed takes its place for reads, since a hit that is not drawn waits for other sessions' misses.
+	// It is a minute of all that a driver may be due, and 120 MB.
+	maxMissed = 2_400_000
 )
 
 // A sink takes arrivals from a dispatcher, and never waits for the cell.
@@ -38,12 +41,13 @@ type sink interface {
 type lane struct {
 	sources []source
 	sink    sink
+	room    int       // how many the sink may hold
 	batch   []arrival // only for its memory
 }
 
-// handOn submits what is due, unless the sink already holds maxHeld. It returns when to come again, or Never.
+// handOn submits what is due, unless the sink is full. It returns when to come again, or Never.
 func (l *lane) handOn() (next history.Time) {
-	now, room := history.Now(), l.sink.holding() < maxHeld
+	now, room := history.Now(), l.sink.holding() < l.room
 	next = history.Never
 	l.batch = l.batch[:0]
 	for _, src := range l.sources {

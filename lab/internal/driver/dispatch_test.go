@@ -36,7 +36,7 @@ func TestADriverThatIsBehindOffersEverythingAsItWasDue(t *testing.T) {
 	for src := newSource(); src.next != history.Never; {
 		punctual.submit(src.draw(nil, src.next))
 	}
-	dispatch(t.Context(), func(time.Duration) { to.held = 0 }, &lane{sources: []source{newSource()}, sink: &to})
+	dispatch(t.Context(), func(time.Duration) { to.held = 0 }, &lane{sources: []source{newSource()}, sink: &to, room: maxHeld})
 	if !slices.Equal(to.due, punctual.due) {
 		t.Errorf("it offered %d of %d, or not with the times when they were due", len(to.due), len(punctual.due))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
 // openScripted opens the one session of a workload that has one file in its working set.
@@ -127,5 +128,39 @@ func TestALostZoneLeavesEveryLockSomeCandidates(t *testing.T) {
 	}
 	if len(victims) != 100 || len(struck) != 100 {
 		t.Errorf("%d candidates of %d locks were lost, want one of each of 100", len(victims), len(struck))
+	}
+}
+
+// A stuckCache has one name, and never gets another.
+type stuckCache struct {
+	scriptedCache
+	has string
+}
+
+func (c *stuckCache) Read(ctx context.Context, path string) (system.File, error) {
+	if path != c.has {
+		<-ctx.Done()
+		return system.File{}, ctx.Err()
+	}
+	return system.File{Version: 1}, nil
+}
+
+func TestHitsGoOnBehindManyMisses(t *testing.T) {
+	s := openScripted(t)
+	s.conn = &stuckCache{scriptedCache{Session: s.conn}, s.working[0].path}
+	s.begin()
+	sh, cached := s.shard, s.group.streams[0]
+	cold := &stream{Stream: &workload.Stream{Op: workload.Read}, distribution: cached.distribution, paths: pathSet{dirs: []string{"/cold"}}}
+	due := func(n float64, of *stream) source {
+		return source{newPoisson(sh.w.Rand(""), n, history.Now().Add(-time.Second), history.Now()), s.group, of}
+	}
+	reads := sh.readLane([]source{due(2*maxHeld, cold)}, newPool(sh.perform))
+	defer sh.giveUp()
+	for range maxHeld {
+		reads.handOn()
+	}
+	reads.sources = []source{due(maxBatch, cached)}
+	if reads.handOn(); sh.Progress().Reads == 0 {
+		t.Errorf("no hit was done behind %d misses", reads.sink.holding())
 	}
 }

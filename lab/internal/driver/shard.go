@@ -127,7 +127,7 @@ func (sh *Shard) play(ctx context.Context) error {
 	if len(reads) == 0 {
 		pause = shortSleep // with no hits to do, it has no use for a thread of its own
 	}
-	dispatch(ctx, pause, &lane{sources: others, sink: workers}, &lane{sources: reads, sink: sh.newReader(fillers)})
+	dispatch(ctx, pause, &lane{sources: others, sink: workers, room: maxHeld}, sh.readLane(reads, fillers))
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()
@@ -137,14 +137,14 @@ func (sh *Shard) play(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (sh *Shard) newReader(fillers *pool) *reader {
+func (sh *Shard) readLane(reads []source, fillers *pool) *lane {
 	hits := &hitter{meter: sh.meter}
 	r := &reader{hit: hits.perform, flush: hits.flush, recount: sh.cache.recount, fillers: fillers, unlimited: history.Never}
 	if sh.System.Traits().Peer {
 		// A peer's stall is long enough for the misses of one server to take every place.
 		r.unlimited = sh.begin
 	}
-	return r
+	return &lane{sources: reads, sink: r, room: maxMissed}
 }
 
 // measure takes the figures that are read at the edges of the timed part.

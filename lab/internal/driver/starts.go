@@ -10,28 +10,31 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/history"
 )
 
-// startFleet opens the first session of every slot, and fills its cache. Each campaigns as soon as it can:
-// if all waited for the warm-up, that would begin with news for every watcher of every leader.
+// startFleet opens the first session of every slot, and then fills their caches. Each campaigns as soon as
+// it can: if all waited for the warm-up, that would begin with news for every watcher of every leader.
 func (sh *Shard) startFleet(ctx context.Context) error {
-	batch := figures.Batch{Occurrence: figures.FirstStart, Due: history.Now()}
+	due := history.Now()
+	var opened []*session
 	for _, g := range sh.groups {
-		if err := inParallel(ctx, len(g.slots), func(ctx context.Context, i int) error {
-			s, err := sh.open(ctx, g, g.slots[i], 0)
-			if err != nil {
-				return while("opening sessions", err)
-			}
-			if err := s.subscribe(ctx); err != nil {
-				return while("watching", err)
-			}
-			s.begin()
-			return while("reading the working sets", s.readUnwatched(ctx))
+		sessions := make([]*session, len(g.slots))
+		if err := inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
+			sessions[i], err = sh.open(ctx, g, g.slots[i], 0)
+			return err
 		}); err != nil {
+			return while("opening sessions", err)
+		}
+		opened = append(opened, sessions...)
+	}
+	if err := inParallel(ctx, len(opened), func(ctx context.Context, i int) error {
+		if err := opened[i].subscribe(ctx); err != nil {
 			return err
 		}
-		batch.Sessions += len(g.slots)
+		opened[i].begin()
+		return opened[i].readUnwatched(ctx)
+	}); err != nil {
+		return while("reading and watching the working sets", err)
 	}
-	batch.Current = history.Now()
-	sh.reportBatch(batch)
+	sh.reportBatch(figures.Batch{Occurrence: figures.FirstStart, Sessions: len(opened), Due: due, Current: history.Now()})
 	return nil
 }
 
