@@ -157,9 +157,11 @@ class BastionLock(locking.Lock):
                 own = _on_this_thread(blocks)
                 hold = own[-1] if own else blocks[0]
                 hold.in_block = False
-            elif holds := slot.unreleased():
+            elif own := _on_this_thread(slot.unreleased()):
+                hold = own[-1]
+            elif (holds := slot.unreleased()) and not _on_this_thread(slot.blocks()):  # a block releases only what it took
                 # Among shared holds, another thread's block comes last: its end would release nothing, and ours a second time.
-                hold = (_on_this_thread(holds) or [hold for hold in holds if not hold.in_block] or holds)[-1]
+                hold = ([hold for hold in holds if not hold.in_block] or holds)[-1]
             else:
                 return False
             grant = slot.grant

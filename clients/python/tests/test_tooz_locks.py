@@ -70,6 +70,16 @@ class ToozLockTest(ToozCase):
         self.assertTrue(lock.is_still_owner() and lock.release())
         self.assertFalse(lock.is_still_owner())
 
+    def test_a_block_whose_lock_was_released_for_it_cannot_release_the_next_grant(self):
+        lock, watchdog = self.start(b"a").get_lock(b"lock"), self.thread()
+        for take, give in (lock.acquire, lock.release), (lock.__enter__, lock.__exit__):
+            second = self.thread()
+            with lock:
+                self.assertTrue(watchdog.submit(lock.release).result() and second.submit(take).result())
+                self.assertFalse(lock.release())
+            self.assertTrue(lock.is_still_owner())
+            second.submit(give).result()
+
     def test_a_block_releases_a_lock_that_it_took_again_after_its_session_was_lost(self):
         driver = self.start(b"a")
         with driver.get_lock(b"lock") as lock:
