@@ -41,6 +41,9 @@ func (d *disk) openWitness(cfg Config) error {
 	if w.file, err = storage.OpenWitness(cfg.WitnessDir, cfg.Dir, consensus.WitnessWords); err != nil {
 		d.logger.Warn("this replica has no witness, so a restart of its process will count as a restart of its machine; "+
 			"give --witness-dir a directory of its own in a tmpfs", "error", err)
+	} else if w.file.WasChanged() {
+		d.logger.Warn("this replica's witness has been changed since its last run, so this start counts as a restart of its machine; "+
+			"see that nothing runs chown or chmod on it, relabels it or writes to it", "witness", path)
 	}
 	w.inPlace.Store(w.file != nil)
 	if cfg.standby { // whose empty disk would erase the real one's proof

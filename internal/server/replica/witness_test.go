@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -217,6 +218,29 @@ func TestDeletedWitnessIsReportedAndMadeAgain(t *testing.T) {
 	abortAll(t, cell)
 	if state := firstState(t, cell, 0); state != "behind" {
 		t.Errorf("beside the new witness the replica restarts as %s", state)
+	}
+}
+
+// A script that runs chown before each start would otherwise cost every proof, with nothing to say why.
+func TestWitnessThatWasChangedBetweenRunsIsReported(t *testing.T) {
+	cell := startUnused(t)
+	path, err := storage.WitnessPath(storage.DefaultWitnessDir(), cell.Configs[0].Dir)
+	must(t, err)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	for _, changed := range []bool{false, true} {
+		must(t, cell.Replicas[0].Close())
+		if changed {
+			time.Sleep(20 * time.Millisecond) // a tick of the kernel's clock
+			must(t, os.Chown(path, os.Geteuid(), -1))
+		}
+		cell.Configs[0].Logger = slog.New(slog.NewTextHandler(log, nil))
+		must(t, cell.Restart(0))
+		text, err := os.ReadFile(log.Name())
+		if err != nil || strings.Contains(string(text), "chown") != changed {
+			t.Errorf("changed: %v; the log has %q, %v", changed, text, err)
+		}
 	}
 }
 

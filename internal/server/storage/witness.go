@@ -47,7 +47,8 @@ type WitnessFile struct {
 	noteAt  int             // the slot that follows the caller's first words
 	mark    witnessMark
 
-	dataTree fileTree // in which the data directory is
+	dataTree   fileTree // in which the data directory is
+	wasChanged bool
 }
 
 // noteDataTree records dataTree. That also says that a directory has named the file, so it must follow the mark: see VacateWitness.
@@ -61,6 +62,9 @@ func (w *WitnessFile) noteDataTree() {
 
 // InPlace reports whether the file is still where the next process will look for it, and would be believed.
 func (w *WitnessFile) InPlace() bool { return w.isAt([]byte(w.file.Name())) && w.isSealed() }
+
+// WasChanged reports whether the words were discarded only because something had touched the file since its last process.
+func (w *WitnessFile) WasChanged() bool { return w.wasChanged }
 
 // Discard removes the file, unless another has taken its place. Its words can still be used.
 func (w *WitnessFile) Discard() {

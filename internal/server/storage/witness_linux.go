@@ -249,7 +249,9 @@ func (w *WitnessFile) attach(dataPath string, words int) error {
 	if err := w.mapSlots(words+noteSlots, sealed); err != nil {
 		return err
 	}
-	if !sealed || !bytes.Equal(w.mapping[:witnessLabelSize], label) {
+	labelled := bytes.Equal(w.mapping[:witnessLabelSize], label)
+	w.wasChanged = labelled && !sealed
+	if !sealed || !labelled {
 		clear(w.mapping) // first, so that the right label is never found over the wrong words // mutant:witness-attach
 		copy(w.mapping, label)
 	}
