@@ -24,6 +24,10 @@ func TestOldValuesLeaveAStoreThatHasOneBlobFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const files = 64
 		s := newRewrittenStore(t, files, 45)
+		// The last record is saved again before each compaction. A large one would make a second blob file.
+		s.index++
+		s.want["last"] = "small"
+		check(s.Save(nil, s.index, []Record{{Key: []byte("last"), Value: []byte("small")}}))
 		for i := range files {
 			if i%8 != 0 {
 				s.write(i, true)

@@ -21,10 +21,10 @@ func saysMissing(t *testing.T, fs vfs.FS, last uint64) bool {
 	return strings.Contains(fmt.Sprint(s.Warnings), "MISSING")
 }
 
-// openBegunLog returns the Log of a new directory whose segments are begun.
-func openBegunLog(t *testing.T, fs vfs.FS) *Log {
+// openNewLog returns the Log of a new directory of a cell version.
+func openNewLog(t *testing.T, fs vfs.FS, version uint32) *Log {
 	d := openFormatted(testOptions(fs))
-	check(errors.Join(d.RaiseVersion(begunVersion), must(d.OpenStore(0)).Close()))
+	check(errors.Join(d.RaiseVersion(version), must(d.OpenStore(0)).Close()))
 	l, _, err := d.OpenLog()
 	check(err)
 	t.Cleanup(func() { check(errors.Join(l.Close(), d.Close())) })
@@ -34,7 +34,7 @@ func openBegunLog(t *testing.T, fs vfs.FS) *Log {
 // The power fails after each sync, and so after those that begin a segment and those that end one.
 func TestSalvageSaysMissingAfterNoPowerCut(t *testing.T) {
 	mem := vfs.NewCrashableMem()
-	l := openBegunLog(t, mem)
+	l := openNewLog(t, mem, begunVersion)
 	for last, first := uint64(1), l.summary.current().id; l.summary.current().id < first+3; last++ {
 		appendSynced(l, last, make([]byte, 5000))
 		if saysMissing(t, afterPowerCut(mem), last) {
@@ -44,8 +44,14 @@ func TestSalvageSaysMissingAfterNoPowerCut(t *testing.T) {
 }
 
 func TestSalvageSaysMissingOfALostLastSegment(t *testing.T) {
+	for _, version := range []uint32{begunVersion - 1, begunVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { loseLastSegment(t, version) })
+	}
+}
+
+func loseLastSegment(t *testing.T, version uint32) {
 	mem := vfs.NewCrashableMem()
-	l := openBegunLog(t, mem)
+	l := openNewLog(t, mem, version)
 	var last uint64
 	for first := l.summary.current().id; l.summary.current().id == first; {
 		last++
