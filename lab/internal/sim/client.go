@@ -126,6 +126,7 @@ func (c *client) connect() {
 // adopt sets up a connection that a proxy has welcomed, and returns the input that begins to use it.
 func (c *client) adopt(p *proxy, near, far *end, secret uint64) input {
 	c.metID = p.relay.Cell()
+	p.checkPast(c.session.Seen())
 	near.receive = c.receive
 	near.broken = func(now clock.Instant) {
 		c.disconnected()
