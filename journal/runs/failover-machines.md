@@ -30,7 +30,7 @@ least was withheld in a test of 12 s, and made runs 4 to 7 there, with the same 
 
 - Runs 2 to 5 are `tallowmere.yaml` with other events and a longer duration. Each fault began within about half a second of its time.
 - To be sure of the victim, we called `bastion handover` 5 to 7 s before each fault of the master. Those moves are not counted below, but their seconds are in the figures.
-- A power loss closes no connection. We deleted the [witness](../../docs/guarantees.md#restarts) after it, as a reboot would.
+- A power loss closes no connection. We deleted the [witness](../../docs/deploying.md#restarts) after it, as a reboot would.
   In runs 3 and 4 it also dropped unsynced writes. The disk that can do that has only 8 GiB, so those two runs had half of the `bundles`, and stored 1.3 GB instead of 2.
 - *Before* is one trial of `ea71ce9` on 254 machines, with the same load, servers of the same sizes, and clients of one core. Its faults came in one run, and in another order.
 - *Normal* means that a second's p99 is under 300 ms.

@@ -23,7 +23,7 @@ var (
 // hasAnchor reports whether GitHub would give one of a page's headings that anchor.
 func hasAnchor(page, anchor string) bool {
 	for _, m := range heading.FindAllStringSubmatch(fencedBlock.ReplaceAllString(page, ""), -1) {
-		words := notInAnchor.ReplaceAllString(strings.ToLower(m[1]), "")
+		words := notInAnchor.ReplaceAllString(strings.ToLower(linkTarget.ReplaceAllString(m[1], "")), "")
 		if strings.ReplaceAll(words, " ", "-") == anchor {
 			return true
 		}
@@ -86,7 +86,7 @@ func TestBrokenLinksAreCaught(t *testing.T) {
 	} {
 		tree := fstest.MapFS{
 			"docs/a.md": {Data: []byte("# Top\n" + text)},
-			"docs/b.md": {Data: []byte("## A `cell`'s size\n```sh\n# comment\n```\n")},
+			"docs/b.md": {Data: []byte("## A `cell`'s [size](a.md)\n```sh\n# comment\n```\n")},
 		}
 		if got := brokenLinks(tree, "docs/a.md"); len(got) != want {
 			t.Errorf("%q has %d broken links, but these were found: %v", text, want, got)
