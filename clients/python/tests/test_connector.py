@@ -186,7 +186,7 @@ class ConnectorTest(unittest.TestCase):
         self.start("a:1")
         self.open_session()
         for book in self.book, self.book.copy():
-            self.assertEqual(book.hello("a:1", 9), m.Hello(version=1, cell="cell", session=9, cell_id=1))
+            self.assertEqual(book.hello("a:1", 9), m.Hello(version=2, cell="cell", session=9, cell_id=1))
 
     def test_a_session_takes_no_welcome_from_another_cell_or_from_none(self):
         self.start("a:1")

@@ -385,7 +385,7 @@ class DriverTest(unittest.TestCase):
     def test_a_new_connection_names_the_session_and_its_cell(self):
         self.cell.hellos.get()
         self.cell.sock.shutdown(socket.SHUT_RDWR)
-        self.assertEqual(self.cell.hellos.get(timeout=PATIENCE), m.Hello(version=1, cell="fake", session=9, cell_id=5))
+        self.assertEqual(self.cell.hellos.get(timeout=PATIENCE), m.Hello(version=2, cell="fake", session=9, cell_id=5))
 
     def test_a_change_that_times_out_has_an_unknown_outcome(self):
         def sleep_once_it_is_sent():
