@@ -78,7 +78,7 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 		return Salvaged{}, err
 	}
 	defer source.Close()
-	r, err := loadStore(ctx, source.Store)
+	r, err := loadStore(ctx, source)
 	if err != nil {
 		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
 	}
@@ -128,6 +128,7 @@ var errNeverJoined = errors.New("the replica holds no data, since it has not cau
 type replay struct {
 	at    consensus.Position
 	state *state.State
+	early bool // see storage.Salvage.IsEarly
 	// omitted is the keys in the store that the backup leaves out.
 	omitted [][]byte
 
@@ -135,15 +136,20 @@ type replay struct {
 	sums        map[uint64]bool // all that the state has had since
 }
 
-func loadStore(ctx context.Context, store *storage.View) (*replay, error) {
+func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
+	store := source.Store
 	if store.Index == 0 {
 		return nil, errNeverJoined
 	}
-	at, err := consensus.ParsePosition(store.Data)
+	parse := consensus.ParsePosition
+	if source.IsEarly() {
+		parse = consensus.ParseEarlyPosition
+	}
+	at, err := parse(store.Data)
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{at: at, storedIndex: at.Index, state: state.New()}
+	r := &replay{at: at, storedIndex: at.Index, state: state.New(), early: source.IsEarly()}
 	err = store.Scan(func(key, value []byte) error {
 		if state.IsLockKey(key) {
 			r.omitted = append(r.omitted, bytes.Clone(key))
@@ -179,6 +185,9 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 	if confirmed := batch.Confirmed; confirmed.GetIndex() > r.storedIndex && !r.sums[confirmed.Sum] { // mutant:V4-salvage
 		return fmt.Errorf("log entry %d has not left the state that a majority confirmed; "+
 			"use the release that wrote the log, or another replica's directory", confirmed.Index)
+	}
+	if r.early {
+		r.state.AdaptEarlyEntry(batch)
 	}
 	r.state.Apply(entry.Term, batch)
 	if batch.Audit != nil {

@@ -130,6 +130,10 @@ func (d *Dir) inspect() error {
 	err = d.root.readLabel(identityName, &label)
 	if err == nil {
 		d.empty, d.unusable, d.version = false, nil, label.Version
+		if label.Version == 1 && formatOfLog(d.root) == earlyFrames {
+			return fmt.Errorf("%s was %w, from before cells had ids, and has not been changed: "+
+				"stop every replica, run 'bastion backup --data DIR FILE' on each, and restore the backup with the highest term and index", d.root.path, ErrOlderFormat)
+		}
 		return d.checkIdentity(label)
 	} else if !errors.Is(err, ErrDamaged) {
 		return err
@@ -151,7 +155,7 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 	case label.Format > formatVersion:
 		return fmt.Errorf("%s was %w (format %d; this one reads %d): upgrade this program",
 			d.root.path, ErrNewerFormat, label.Format, formatVersion)
-	case label.Format < formatVersion || label.Version == 0, label.Version == 1 && d.hasEarlyLog():
+	case label.Format < formatVersion || label.Version == 0:
 		return fmt.Errorf("%s was %w, and has not been changed: "+
 			"run the cell with the program that wrote it, take a backup, and restore that with this program", d.root.path, ErrOlderFormat)
 	case !version.Cell.Has(label.Version): // mutant:V2-checkIdentity

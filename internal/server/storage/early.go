@@ -1,22 +1,33 @@
 package storage
 
-import (
-	"hash/crc32"
-	"slices"
+// The first programs of cell version 1 wrote the same label as the later ones. But their cells and members had no ids,
+// and a frame's checksum left out the number of its segment. No replica can run on such a directory, since ids
+// that each made up alone would not tell its cell from another (P13). A Salvage reads all of it.
+
+import "slices"
+
+// A frameFormat says what the checksum of a frame's header covers.
+type frameFormat int
+
+const (
+	currentFrames frameFormat = iota
+	earlyFrames               // only ever read
 )
 
-// hasEarlyLog reports whether the log was written by one of the first programs of cell version 1. Their label is
-// like the later ones', but their cells had no ids, and a frame's checksum left out the number of its segment.
-// Such a log cannot be read, and must not be taken for a damaged one (V2).
-func (d *Dir) hasEarlyLog() bool {
-	log := d.root.sub(logName)
+// formatOfLog keeps an early log from being taken for a damaged one (V2).
+func formatOfLog(root folder) frameFormat {
+	log := root.sub(logName)
 	names, _ := log.list() // recovery reports whatever cannot be read
-	return slices.ContainsFunc(names, func(name string) bool {
+	isEarly := func(name string) bool {
 		data, _ := log.read(name)
-		if len(data) < frameHeaderLen {
-			return false
-		}
-		covered := le.AppendUint64(slices.Clone(data[:headerChecksumAt]), 0) // the offset
-		return le.Uint32(data[headerChecksumAt:]) == crc32.Checksum(covered, castagnoli)
-	})
+		_, ok := earlyFrames.readSecret(firstSegment, data) // any number would do
+		return ok
+	}
+	if slices.ContainsFunc(names, isEarly) {
+		return earlyFrames
+	}
+	return currentFrames
 }
+
+// IsEarly reports whether one of those programs wrote the directory.
+func (s *Salvage) IsEarly() bool { return s.log.format == earlyFrames }

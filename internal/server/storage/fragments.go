@@ -18,6 +18,8 @@ import (
 
 // logFragments is every frame of a Log that can still be read.
 type logFragments struct {
+	format frameFormat
+
 	runs  [][]*raftpb.Entry // in the order written; each is consecutive, and not empty
 	start logStart          // the last that was read
 	gap   bool              // frames may be missing since the last entries
@@ -43,10 +45,10 @@ func (f *logFragments) read(dir folder) error {
 		}
 		segments = append(segments, segmentImage{id: id, data: data})
 	}
-	secret, ok := findSecret(segments)
+	secret, ok := f.findSecret(segments)
 	for i := 0; ok && i < len(segments); i++ {
 		segment := segments[i]
-		segment.tag = secret.tag(segment.id)
+		segment.tag = f.format.tag(secret, segment.id)
 		f.gap = f.gap || i > 0 && segments[i-1].id+1 != segment.id
 		f.readSegment(segment)
 	}
@@ -57,10 +59,10 @@ func (f *logFragments) read(dir folder) error {
 const maxRenumbering = 1024
 
 // findSecret reads the secret from the first frame of any file, a spare if need be.
-func findSecret(segments []segmentImage) (logSecret, bool) {
+func (f *logFragments) findSecret(segments []segmentImage) (logSecret, bool) {
 	for earlier := range segmentID(maxRenumbering) {
 		for _, s := range segments {
-			if secret, ok := readLogSecret(s.id-min(earlier, s.id), s.data); ok {
+			if secret, ok := f.format.readSecret(s.id-min(earlier, s.id), s.data); ok {
 				return secret, true
 			}
 		}

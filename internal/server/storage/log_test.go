@@ -284,7 +284,7 @@ func TestSecretIsNotReadFromASpare(t *testing.T) {
 	secret := newLogSecret()
 	data := secret.tag(7).appendFrame(nil, 0, 0, &change{})
 	for id := range segmentID(1000) {
-		if got, ok := readLogSecret(id, data); ok != (id == 7) || ok && got != secret {
+		if got, ok := currentFrames.readSecret(id, data); ok != (id == 7) || ok && got != secret {
 			t.Errorf("read as segment %d: %v", id, ok)
 		}
 	}

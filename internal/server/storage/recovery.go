@@ -54,6 +54,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 
 type recovery struct {
 	dir            folder
+	format         frameFormat
 	present        []segmentID // used or spare, in order
 	oldest, newest segmentID   // of those
 	secret         logSecret
@@ -110,7 +111,7 @@ func (r *recovery) startsWithFrame(id segmentID) bool {
 	defer func() { _ = file.Close() }() // only read
 	header := make([]byte, frameHeaderLen)
 	n, _ := file.ReadAt(header, 0)
-	_, ok := readLogSecret(id, header[:n])
+	_, ok := r.format.readSecret(id, header[:n])
 	return ok
 }
 
@@ -121,7 +122,7 @@ func (r *recovery) readSecret() error {
 		return err
 	}
 	var ok bool
-	if r.secret, ok = readLogSecret(r.oldest, data); !ok {
+	if r.secret, ok = r.format.readSecret(r.oldest, data); !ok {
 		return damaged("%s is corrupt at offset 0", r.dir.join(r.oldest.name()))
 	}
 	return nil
@@ -129,7 +130,7 @@ func (r *recovery) readSecret() error {
 
 func (r *recovery) read(id segmentID) (segmentImage, error) {
 	data, err := r.dir.read(id.name())
-	return segmentImage{id, r.secret.tag(id), data}, err
+	return segmentImage{id, r.format.tag(r.secret, id), data}, err
 }
 
 // replay follows the chain of segments to its end.

@@ -128,7 +128,8 @@ func (s *Salvage) guessLiveStore(cause error) (oldest uint64, err error) {
 }
 
 func (s *Salvage) readLog() error {
-	r := recovery{dir: s.root.sub(logName)}
+	s.log.format = formatOfLog(s.root)
+	r := recovery{dir: s.root.sub(logName), format: s.log.format}
 	err := inOrder(r.list, r.readSecret, r.replay, r.trim)
 	switch {
 	case errors.Is(err, os.ErrPermission):

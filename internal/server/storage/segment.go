@@ -64,28 +64,37 @@ func newLogSecret() logSecret {
 	return logSecret(le.Uint64(b[:])) // mutant:S2-newLogSecret
 }
 
-// readLogSecret returns the secret of the Log that wrote data as segment id. It
+// readSecret returns the secret of the Log that wrote data as segment id. It
 // reports false if the header of the first frame is broken, or is that of another segment.
-func readLogSecret(id segmentID, data []byte) (logSecret, bool) {
+func (f frameFormat) readSecret(id segmentID, data []byte) (logSecret, bool) {
 	if len(data) < frameHeaderLen {
 		return 0, false
 	}
 	secret := logSecret(le.Uint64(data) ^ uint64(id))
-	return secret, le.Uint32(data[headerChecksumAt:]) == secret.tag(id).headerChecksum(data, 0)
+	return secret, le.Uint32(data[headerChecksumAt:]) == f.tag(secret, id).headerChecksum(data, 0)
 }
 
 // A frameTag begins every frame of one segment of one Log.
 type frameTag struct {
 	value   uint64
 	segment segmentID
+	format  frameFormat
 }
 
-func (s logSecret) tag(id segmentID) frameTag { return frameTag{uint64(s) ^ uint64(id), id} }
+func (s logSecret) tag(id segmentID) frameTag { return currentFrames.tag(s, id) }
+
+func (f frameFormat) tag(s logSecret, id segmentID) frameTag {
+	return frameTag{uint64(s) ^ uint64(id), id, f}
+}
 
 func (tag frameTag) headerChecksum(header []byte, offset int64) uint32 {
 	var covered [headerChecksumAt + 16]byte
 	le.PutUint64(covered[:], tag.value)
 	copy(covered[lengthAt:], header[lengthAt:headerChecksumAt])
+	if tag.format == earlyFrames {
+		le.PutUint64(covered[headerChecksumAt:], uint64(offset))
+		return crc32.Checksum(covered[:headerChecksumAt+8], castagnoli)
+	}
 	le.PutUint64(covered[headerChecksumAt:], uint64(tag.segment))
 	le.PutUint64(covered[headerChecksumAt+8:], uint64(offset))
 	return crc32.Checksum(covered[:], castagnoli)

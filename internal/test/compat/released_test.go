@@ -127,9 +127,40 @@ func TestDirectoryOfTheEarlyProgramIsRefusedAndNotSetAside(t *testing.T) {
 	if err == nil {
 		check(t, r.Abort())
 	}
-	if !errors.Is(err, storage.ErrOlderFormat) {
+	if !errors.Is(err, storage.ErrOlderFormat) || !strings.Contains(err.Error(), "bastion backup --data") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// whileServingSalvaged restores a backup of a stopped replica's directory.
+func whileServingSalvaged(t *testing.T, dir string, f func(ctx context.Context, c *bastion.Client, addr string)) {
+	file := filepath.Join(t.TempDir(), "backup")
+	salvaged, err := admin.Salvage(t.Context(), dir, 0, file, nil)
+	check(t, err)
+	if len(salvaged.Warnings) > 0 || salvaged.Index != salvaged.LogIndex {
+		t.Errorf("it was not read whole: %+v", salvaged)
+	}
+	cfg := singleReplica(t, "restored")
+	_, err = admin.Restore(file, admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+	check(t, err)
+	whileServing(t, cfg, func(ctx context.Context, c *bastion.Client) { f(ctx, c, cfg.ListenAddr()) })
+}
+
+func TestDirectoryOfTheEarlyProgramIsSalvagedWhole(t *testing.T) {
+	whileServingSalvaged(t, releasedCell(t, earlyProgram).Configs[0].Dir, func(ctx context.Context, c *bastion.Client, addr string) {
+		wantReleasedFiles(ctx, t, c, addr)
+	})
+}
+
+// By the later rule there is no grant to the evicted session. Every later session would then have another id, and its writes no effect.
+func TestLogOfTheEarlyProgramIsAppliedByItsOwnRules(t *testing.T) {
+	dir := t.TempDir()
+	unzip(t, filepath.Join("testdata", "released", earlyProgram+"-evicted.zip"), dir)
+	whileServingSalvaged(t, filepath.Join(dir, "r1"), func(ctx context.Context, c *bastion.Client, _ string) {
+		if f, err := c.Fetch(ctx, "/after"); err != nil || f.Data != "eviction" {
+			t.Errorf("the last write left %q, %v", f.Data, err)
+		}
+	})
 }
 
 func TestBackupOfAnOldReleaseRestoresWhole(t *testing.T) {
