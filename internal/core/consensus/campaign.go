@@ -28,7 +28,7 @@ func (n *Node) campaign(now clock.Instant, urgent bool) {
 		}
 		return
 	}
-	if n.log.installing != nil || n.log.backlogged() {
+	if n.log.installing != nil || n.log.diskIsBehind() || n.log.awaitsStore() {
 		return
 	}
 	n.drain(now) // so that the tail is the whole log

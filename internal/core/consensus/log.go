@@ -197,6 +197,9 @@ func (l *raftLog) storeIsBehind() bool {
 	return l.tail.bytes()-l.tail.bytesAfter(committed) > l.limits.maxLogBytes()
 }
 
+// awaitsStore is storeIsBehind, unless the store in turn waits for what only a master can give.
+func (l *raftLog) awaitsStore() bool { return l.storeIsBehind() && !l.storeAwaitsEntries }
+
 // shorten drops the entries that the log need not keep. A follower still needs those after keepAfter.
 func (l *raftLog) shorten(keepAfter uint64) {
 	l.trim(keepAfter)

@@ -66,7 +66,7 @@ func (n *Node) SetStateSize(fileBytes, sessionBytes int) {
 }
 
 // SetStoreAwaitsEntries says whether the flush that would shorten the log must wait for
-// something in the next few entries. A follower then takes those, though its log is at its bound.
+// something in the next few entries. A follower then takes those, or stands for election, though its log is at its bound.
 func (n *Node) SetStoreAwaitsEntries(awaits bool) { n.log.storeAwaitsEntries = awaits }
 
 // LogRoom returns how many more bytes of entries the log can take before clients' writes

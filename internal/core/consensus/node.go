@@ -189,7 +189,7 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 	if needsDisk := !beat || msg.Term != n.self.term; needsDisk && (n.log.diskIsBehind() || n.log.installing != nil) {
 		return
 	}
-	if len(m.Entries) > 0 && n.log.storeIsBehind() && !n.log.storeAwaitsEntries {
+	if len(m.Entries) > 0 && n.log.awaitsStore() {
 		return
 	}
 	n.stepRequest(now, msg, m)
