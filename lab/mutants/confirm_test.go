@@ -38,6 +38,8 @@ func init() {
 		{"V4", "a salvage goes on from a state that was not confirmed", catcher{"admin", "TestSalvageStopsShortOfAnEntryThatCannotBeApplied"}, never("V4-salvage")},
 
 		{"P10", "a master waits for the followers that it polled first", catcher{"node", "TestMasterPollsOnlyAQuorumUntilOneOfThoseIsSlow"}, skip("P10-repeatPollIfSlow")},
+		{"V4", "a store is copied while it is in doubt, though this run has not seen it confirmed", catcher{"node", "TestWrongStoreIsNotCopiedWhileItIsInDoubt"},
+			edit("V4-loadedIndex", "s.loadedIndex", "0")},
 		{"P10", "a full log waits for a flush that waits for more entries", catcher{"node", "TestFollowerWithASmallLogCatchesUp"}, skip("P10-save")},
 	}...)
 }

@@ -11,6 +11,8 @@ import (
 func (n *Node) Written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		n.state, n.incoming, n.saves.savedIndex = n.incoming, nil, w.Reset.Index
+		n.saves.loadedIndex = w.Reset.Index
+		n.saves.isConfirmed = false
 		n.audits.forget()
 		n.sums.reset(stateSum{w.Reset.Index, n.sum()})
 	}
@@ -32,7 +34,7 @@ func (n *Node) save(now clock.Instant) {
 	}
 	if s.held != nil && n.sums.isConfirmed(s.heldUntil) { // mutant:V4-save
 		n.out.Save(*s.held)
-		s.isConfirmed = s.heldUntil != 0
+		s.isConfirmed = s.heldUntil > s.loadedIndex // mutant:V4-loadedIndex
 		s.held = nil
 	}
 	n.consensus.SetStoreAwaitsEntries(s.holdsUpFlush() && !n.inDoubt()) // mutant:P10-save
@@ -69,7 +71,7 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at conse
 	return true
 }
 
-// CheckStore returns an error if the store must not be copied, to a snapshot or a backup. Below cell version 4
+// CheckStore returns an error if the store must not be copied, to a snapshot or a backup. Until this run has seen it confirmed
 // it may hold a state that is in doubt, and the copy might take the place of the last one that is right (V4).
 func (n *Node) CheckStore() error {
 	if n.halted == nil && !n.saves.isConfirmed {

@@ -120,7 +120,7 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 		raiser:  raiser{startedAt: now, after: cmp.Or(cfg.RaiseAfter, DefaultRaiseAfter)},
 		fetches: fetcher{timeout: min(fetchTimeouts*cfg.Consensus.ElectionTimeout, maxFetchWait)},
 		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
-		saves:   saver{savedIndex: disk.Position.Index, isConfirmed: st.Version() >= state.SumVersion},
+		saves:   saver{savedIndex: disk.Position.Index, loadedIndex: disk.Position.Index},
 		sums:    sumHistory{record: out.RecordSum},
 	}
 	n.sums.expected.index, n.sums.expected.sum = disk.Witness.LastSum()

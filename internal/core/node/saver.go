@@ -26,7 +26,8 @@ type saver struct {
 	held      *Save  // the one under way, until the state that it holds is confirmed (V4)
 	heldUntil uint64 // the index at which it must be
 
-	isConfirmed bool // the store has reached cell version 4, and so holds a confirmed state
+	loadedIndex uint64 // where the store was at the start, or the last snapshot left it
+	isConfirmed bool   // a later sum has been confirmed and saved, so the store is right whatever it was loaded from
 }
 
 // due reports whether a Save may begin, given that none is under way. If so, st has prepared its changes.

@@ -316,3 +316,23 @@ func TestFollowerWithASmallLogCatchesUp(t *testing.T) {
 		t.Errorf("it has not reached entry %d: %v", written, status)
 	}
 }
+
+// The store adds up, but is not what a majority confirmed. A copy of it would side with it, and the two would outvote the right replica.
+func TestWrongStoreIsNotCopiedWhileItIsInDoubt(t *testing.T) {
+	c, rs := cellWithFile(t, 3)
+	wrong := rs[1]
+	rs[2].paused = true
+	wrong.runPastAnAudit()
+	c.run(120 * time.Millisecond) // so that its first Save after the restart has no new sum to wait for
+	wrong.state = wrong.loadStore()
+	wrong.spoil()
+	wrong.Save(node.Save{Position: wrong.position, Changes: wrong.state.TakeChanges()})
+	wrong.restart()
+	c.run(time.Second)
+	if wrong.node.CheckStore() == nil {
+		t.Errorf("its store may be copied, though it says %q", wrong.node.Status(c.now).Detail)
+	}
+	if err := rs[0].node.CheckStore(); err != nil {
+		t.Errorf("a store that this run has seen confirmed may not be: %v", err)
+	}
+}

@@ -132,6 +132,28 @@ func TestSalvageAppliesTheLogToTheStore(t *testing.T) {
 	}
 }
 
+// If the cell has no other replica, or they all share the fault, this is the only way to the rest of its files.
+func TestSalvageOfAStoreThatDoesNotAddUp(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	disk := crash(ctx, t)
+	dir, err := storage.OpenDir(disk.cfg.Dir, storage.Identity{Cell: disk.cfg.Cell, Replica: disk.cfg.Name}, storage.Options{})
+	must(t, err)
+	store, err := dir.OpenStore(0)
+	must(t, err)
+	view, err := store.View()
+	must(t, err)
+	dropped := []storage.Record{{Key: []byte("\x05/kept"), Delete: true}, {Key: []byte("\x05/kept\x00\x00\x00\x00\x00\x00\x00\x00\x01"), Delete: true}} // its lock
+	must(t, errors.Join(view.Close(), store.Save(view.Data, view.Index, dropped), store.Close(), dir.Close()))
+
+	result, c := salvageAndRestore(ctx, t, disk.cfg.Dir, 0)
+	expectFiles(ctx, t, c, disk.files)
+	expectAbsent(ctx, t, c, "/removed")
+	if len(result.Warnings) != 1 || !strings.HasPrefix(result.Warnings[0], "SUSPECT") {
+		t.Errorf("it warns of %q", result.Warnings)
+	}
+}
+
 func TestSalvageReadsPastDamageThatTheStoreCovers(t *testing.T) {
 	t.Parallel()
 	ctx := withLongTimeout(t)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/node"
@@ -58,11 +59,19 @@ func TestWrongStoreIsNotBackedUp(t *testing.T) {
 	_, err = c.Write(ctx, "/f", []byte("the true contents"))
 	must(t, errors.Join(err, c.Close()))
 	awaitSaved(t, cell, "/f")
-	must(t, cell.Replicas[4].Close())
+	must(t, errors.Join(cell.Replicas[3].Close(), cell.Replicas[4].Close()))
 	if !tamper(t, cell, 2, "true", "fake") {
 		t.Fatal("the store lacks the file")
 	}
 	must(t, cell.Restart(2))
+	for !strings.Contains(cell.Replicas[2].Detail(), "in doubt") {
+		must(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	if _, reply := askForBackup(t, cell.Replicas[2]); !strings.Contains(reply.Error.GetMessage(), "in doubt") {
+		t.Errorf("while it is in doubt it answers a request for a backup with %v", reply)
+	}
+	must(t, cell.Restart(3))
 	select {
 	case <-cell.Replicas[2].Done():
 	case <-ctx.Done():
@@ -79,19 +88,26 @@ func TestWrongStoreIsNotBackedUp(t *testing.T) {
 	}
 }
 
-// A large state takes many seconds to send, and the audits go on meanwhile.
-func TestStateThatIsFoundWrongWhileItIsSentIsCutShort(t *testing.T) {
-	_, cell, _ := start(t, replica.Config{})
-	awaitWhole(t, cell)
-	source := cell.Replicas[0]
+// askForBackup returns a replica's reply, and the connection on which the backup follows.
+func askForBackup(t *testing.T, source *replica.Replica) (net.Conn, *pb.AdminReply) {
 	near, far := net.Pipe()
-	defer near.Close()
+	t.Cleanup(func() { must(t, near.Close()) })
 	go func() {
 		defer far.Close()
 		_ = source.SendBackup(far) // the reader sees what comes of it
 	}()
 	reply := &pb.AdminReply{}
-	if must(t, wire.ReadMessage(near, reply)); reply.Error != nil {
+	must(t, wire.ReadMessage(near, reply))
+	return near, reply
+}
+
+// A large state takes many seconds to send, and the audits go on meanwhile.
+func TestStateThatIsFoundWrongWhileItIsSentIsCutShort(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{})
+	awaitWhole(t, cell)
+	source := cell.Replicas[0]
+	near, reply := askForBackup(t, source)
+	if reply.Error != nil {
 		t.Fatal(reply.Error)
 	}
 	source.Dispute()

@@ -68,3 +68,9 @@ func OnDisk(cfg Config, fs vfs.FS) Config {
 	cfg.fs = fs
 	return cfg
 }
+
+// Detail returns that of the node's status.
+func (r *Replica) Detail() (detail string) {
+	r.inputs.ask(func(now clock.Instant) { detail = r.node.Status(now).Detail })
+	return detail
+}
