@@ -32,7 +32,7 @@ func (v *vandal) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func (v *vandal) carry(to, from net.Conn, armed *atomic.Bool) {
-	const checksumLen = 9
+	const checksumLen = 13
 	defer to.Close()
 	for size := uint32(0); binary.Read(from, binary.BigEndian, &size) == nil; {
 		body := make([]byte, size)

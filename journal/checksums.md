@@ -49,7 +49,7 @@ Nothing was measured at ten million names.
 A checksum for each frame covers everything, but not a proxy's memory. One from end to end cannot cover what proxies merge and remake. So there are both, in CRC-32.
 
 A frame's looks like an unknown field, so it needs no negotiation and covers the Hello. Its tag has five bytes, so that one altered byte cannot make it pass for absent.
-It costs 9 bytes a frame, and for both ends 60 ns when small, 160 ns at 1 KiB and 21 µs at 256 KiB. A request's or an answer's costs 150 to 220 ns each time
+It costs 13 bytes a frame, four of which [repeat its length](runs/recorded-check-version-4.md#an-altered-length), and for both ends 60 ns when small, 160 ns at 1 KiB and 21 µs at 256 KiB. A request's or an answer's costs 150 to 220 ns each time
 at 1 KiB, and 114 µs for a listing of 10,000. The master checks a change twice: as it arrives, and after its entry is encoded.
 
 ## The main job

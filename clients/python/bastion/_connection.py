@@ -95,6 +95,7 @@ class Connection:
         while len(self._received) >= 4 and len(self._received) >= (end := 4 + _size(self._received)):
             frames.append(codec.decode(messages.ServerFrame, checksums.verify_frame(bytes(self._received[4:end]))))
             del self._received[:end]
+        checksums.verify_length(self._received)
         return frames or ([messages.ServerFrame(receiving=True)] if size else [])
 
     def close(self) -> None:

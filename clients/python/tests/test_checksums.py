@@ -1,8 +1,10 @@
 """An altered byte costs time, and never a wrong answer (S4). Every test with a real cell shows that Go makes the same checksums."""
 
 import contextlib
+import socket
 import unittest
 
+from bastion._connection import Connection
 from bastion._core import checksums, codec
 from bastion._core import messages as m
 
@@ -18,6 +20,14 @@ class FrameTest(unittest.TestCase):
             for value in range(256):
                 with contextlib.suppress(codec.Malformed):
                     self.assertEqual(checksums.verify_frame(sent[:at] + bytes([value]) + sent[at + 1 :]), message)
+
+    def test_altered_length_is_refused_without_waiting_for_more(self):
+        body = checksums.add_to_frame(b"")
+        with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as near:
+            connection = Connection(near, "here")
+            with server.accept()[0] as far:
+                far.sendall((len(body) + 0x10000).to_bytes(4, "big") + body)
+            self.assertRaisesRegex(codec.Malformed, "altered", connection.read)
 
 
 class CallTest(unittest.TestCase):

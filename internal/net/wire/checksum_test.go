@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -45,5 +47,20 @@ func TestProgramsWithAndWithoutChecksumsUnderstandEachOther(t *testing.T) {
 	plain := pb.Encode(grantFrame)
 	if message, err := verifyChecksum(plain); err != nil || !bytes.Equal(message, plain) {
 		t.Errorf("a frame without one is read as %x, %v", message, err)
+	}
+}
+
+// The rest of a frame that seems long may take hours to come, and meanwhile every heartbeat passes for progress.
+func TestAlteredLengthIsRefusedWithoutWaitingForMore(t *testing.T) {
+	for at := range headerLen {
+		data := appendFrame(nil, frame{grantFrame, grantFrame.SizeVT()})
+		data[at]++
+		c := &Conn{limits: ServerLimits, in: bufio.NewReader(bytes.NewReader(data))}
+		if err := c.readFrame(&pb.ServerFrame{}); !errors.Is(err, ErrAltered) {
+			t.Errorf("with byte %d altered, a Conn says %v", at, err)
+		}
+		if err := (&splitter{limit: ServerLimits.Frame, quota: 1}).feed(data); !errors.Is(err, ErrAltered) {
+			t.Errorf("with byte %d altered, a Poller says %v", at, err)
+		}
 	}
 }

@@ -309,7 +309,14 @@ func readHeader(r io.Reader, limit int) (int, error) {
 
 // readBody fills buf, and decodes it.
 func readBody(r io.Reader, m Decoder, buf []byte) error {
-	if _, err := io.ReadFull(r, buf); err != nil {
+	n, err := io.ReadAtLeast(r, buf, min(len(buf), checksumLen))
+	if err != nil {
+		return err
+	}
+	if err := verifyLength(buf[:n], len(buf)); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(r, buf[n:]); err != nil {
 		return err
 	}
 	message, err := verifyChecksum(buf)

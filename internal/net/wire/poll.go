@@ -93,6 +93,9 @@ func (s *splitter) feed(data []byte) error {
 			return err
 		}
 		if len(data) < headerLen+size {
+			if err := verifyLength(data[headerLen:], size); err != nil {
+				return err
+			}
 			break
 		}
 		message, err := verifyChecksum(data[headerLen : headerLen+size])

@@ -6,21 +6,34 @@ from dataclasses import replace
 
 from . import codec, messages
 
-_MARK = b"\xed\x90\xce\xd6\x0d"
-_PREFIX = len(_MARK) + 4
+_MARK = b"\xe9\x90\xce\xd6\x0d"
+_CRC_OFFSET = len(_MARK) + 4
+_PREFIX = _CRC_OFFSET + 4
+_ALTERED = "a frame was altered on its way; look for a faulty network device or relay"
 
 
 def add_to_frame(message: bytes) -> bytes:
-    return _MARK + struct.pack("<I", zlib.crc32(message)) + message
+    return _MARK + struct.pack(">I", _PREFIX + len(message)) + struct.pack("<I", zlib.crc32(message)) + message
+
+
+def _has_checksum(body: bytes) -> bool:
+    return len(body) >= _PREFIX and (body.startswith(_MARK) or sum(a != b for a, b in zip(body, _MARK, strict=False)) <= 1)
+
+
+def verify_length(frame: bytearray) -> None:
+    """Raise Malformed if the start of a frame shows that its length is altered, so that nobody waits for the rest."""
+    start = bytes(frame[4 : 4 + _PREFIX])
+    if _has_checksum(start) and start[len(_MARK) : _CRC_OFFSET] != frame[:4]:
+        raise codec.Malformed(_ALTERED)
 
 
 def verify_frame(body: bytes) -> bytes:
     """Return the message in a frame's body, which need not have a checksum. Raise Malformed if it is altered."""
-    if len(body) < _PREFIX or (not body.startswith(_MARK) and sum(a != b for a, b in zip(body, _MARK, strict=False)) > 1):
+    if not _has_checksum(body):
         return body
     message = body[_PREFIX:]
-    if body[len(_MARK) : _PREFIX] != struct.pack("<I", zlib.crc32(message)):
-        raise codec.Malformed("a frame was altered on its way; look for a faulty network device or relay")
+    if body[_CRC_OFFSET:_PREFIX] != struct.pack("<I", zlib.crc32(message)):
+        raise codec.Malformed(_ALTERED)
     return message
 
 
