@@ -180,6 +180,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [earlier-figures](runs/earlier-figures.md) | the figures up to `b30bd03c`: one machine, separate machines, the baseline, and each failure of the master |
 | [capacity](runs/capacity.md) | fleets of up to a million sessions, and where a replica's memory goes |
 | [review-of-disks-and-jobs](runs/review-of-disks-and-jobs.md) | an independent review of failed syncs, numbers, jobs and front ends |
+| [review-of-membership](runs/review-of-membership.md) | an independent review of former members' disks and of suspension |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

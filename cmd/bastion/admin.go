@@ -152,7 +152,8 @@ A restarted replica cannot know that its disk was not rolled back, so after a re
 whole cell an election needs all of them, but for any that had been silent for a minute. If one
 will not return, or the cell has been off for over a week, 'bastion status' gives the command to run.
 If a disk that you vouch for is in fact an old copy, or a copy of it runs elsewhere, acknowledged
-writes may be lost and a lock may be granted twice.`,
+writes may be lost and a lock may be granted twice. Name only the replicas that status does: to
+vouch for a suspended one also says that the missing will return only on empty disks.`,
 		Example: "  bastion vouch r1 r2 r3",
 		Args:    argCount(1, math.MaxInt),
 		RunE: func(_ *cobra.Command, names []string) error {

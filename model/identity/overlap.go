@@ -157,7 +157,7 @@ func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(h
 		}
 		return
 	}
-	sets, word := x.waive(sets, next)
+	sets, word := x.waive(sets, next, x.suspendedIn(x.from, log, log))
 	for i := range x.size {
 		mem := &x.from.members[i]
 		if r := mem.admitted(mem.lastAdmission(log)); r == nil || r.proof != mem.lastAdmission(log) || r.term > term {
@@ -178,11 +178,12 @@ func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(h
 	}
 }
 
-// waive leaves out, with -destroy, the sets that the next voters cannot overlap, if those have a member whose images can be destroyed.
-func (m *model) waive(sets []memberSet, next memberSet) (kept []memberSet, word bool) {
+// waive leaves out, with -destroy, the sets that the next voters cannot overlap
+// without the suspended, if those sets have a member whose images can be destroyed.
+func (m *model) waive(sets []memberSet, next, suspended memberSet) (kept []memberSet, word bool) {
 	for _, set := range sets {
 		hasFormer := set&^next != 0 || m.weakened == wordCoversGrowth
-		if m.destroysImages && hasFormer && (set&next).count() < overlapNeeded(next) {
+		if m.destroysImages && hasFormer && (set&next&^suspended).count() < overlapNeeded(next) {
 			word = true
 		} else {
 			kept = append(kept, set)

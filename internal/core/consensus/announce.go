@@ -87,6 +87,13 @@ func (ld *leader) pastsToOverlap() []past {
 	return append(slices.Clone(ld.log.electorate.history.pasts), past{voters: ld.log.electorate.active})
 }
 
+// canOverlap reports whether enough of some members are in p, and not suspended. To wait for a suspended
+// one instead would leave no way to replace two dead voters, each of which is needed for the other's removal.
+func (ld *leader) canOverlap(p past, members membership) bool {
+	isSuspended := func(m Member) bool { return ld.log.electorate.admissions[m.ID].isSuspension() } // mutant:history-canOverlap
+	return len(p.among(slices.DeleteFunc(slices.Clone(members), isSuspended))) >= members.overlapNeeded()
+}
+
 // checkOverlap returns an error unless the overlap rule would soon allow these members.
 func (ld *leader) checkOverlap(now clock.Instant, members membership, images Images) error {
 	if !ld.mustAnnounce(members) {
@@ -95,7 +102,7 @@ func (ld *leader) checkOverlap(now clock.Instant, members membership, images Ima
 	if !ld.log.position.history.begun {
 		return ErrBusy
 	}
-	apart := slices.DeleteFunc(ld.pastsToOverlap(), func(p past) bool { return p.overlaps(members) })
+	apart := slices.DeleteFunc(ld.pastsToOverlap(), func(p past) bool { return ld.canOverlap(p, members) })
 	if len(apart) > 0 && images != ImagesDestroyed { // mutant:history-checkOverlap
 		return overlapError(apart, members)
 	}
@@ -114,7 +121,7 @@ func (ld *leader) missingFromOverlap(members membership, isReady func(Member) bo
 	for _, p := range ld.pastsToOverlap() {
 		names := p.among(members)
 		missing := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isReady(members[members.find(name)]) })
-		if p.overlaps(members) && len(names)-len(missing) < members.overlapNeeded() {
+		if ld.canOverlap(p, members) && len(names)-len(missing) < members.overlapNeeded() {
 			return missing[0]
 		}
 	}
@@ -137,8 +144,12 @@ func overlapError(apart []past, members membership) error {
 	if waitHelps {
 		orWait = fmt.Sprintf("; or wait %.1f days", float64(wait)/float64(day))
 	}
+	were := fmt.Sprintf("[%s] were;", strings.Join(apart[0].among(members), " "))
+	if apart[0].overlaps(members) {
+		were += " start those of them that are suspended now, or else"
+	}
 	return fmt.Errorf("old disks could elect a second master after this change: %d of its %d voters must have been voters all along, "+
-		"with no suspension for silence, but at one time only [%s] were; destroy every image and copy of %s, "+
-		"and then repeat this with --images-destroyed%s",
-		members.overlapNeeded(), members.voters(), strings.Join(apart[0].among(members), " "), whose, orWait)
+		"with no suspension for silence, but at one time only %s stop any former member for good, even on an empty disk, "+
+		"destroy every image and copy of %s, and then repeat this with --images-destroyed%s",
+		members.overlapNeeded(), members.voters(), were, whose, orWait)
 }

@@ -185,7 +185,11 @@ func TestFormerMembersElectNobodyOnceTheirPastIsForgotten(t *testing.T) {
 }
 
 func TestGrowthFromThreeNeedsAllThree(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
+	growBesideOldDisks(servingCell(t, 3))
+	growBesideOldDisks(shrunkenCell(t))
+}
+
+func growBesideOldDisks(c *cell, master *replica, rest []*replica) {
 	c.add(master)
 	rest[1].crash()
 	c.run(2 * timeout)
@@ -194,11 +198,18 @@ func TestGrowthFromThreeNeedsAllThree(t *testing.T) {
 	old := disksOf(master, rest[0])
 	rest[1].start()
 	c.settle()
+	c.await("it is spare", func() bool { return master.status().Spare == 1 })
 	c.add(master)
 	c.wantVoters(master, 5)
+	c.split(master, rest[0], rest[1])
+	master.restartWith(old[0])
+	rest[0].restartWith(old[1])
+	c.never("two old disks and a proven voter elected a master", leads(master, rest[0], rest[1]))
 	if c.electsInThePast(old, master, rest[0], rest[1]) {
 		c.fail("the first three elected a master of their own")
 	}
+	c.heal()
+	c.settle()
 }
 
 func TestGrowthFromOneTakesTheOperatorsWord(t *testing.T) {

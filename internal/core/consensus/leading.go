@@ -105,7 +105,7 @@ func (n *Node) handleAppendReply(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY || !n.leader.tracker.awaitsAdmission(f) {
 		n.step(now, toRaft(msg))
 	}
-	if n.leader.admit(now, f.id, f.runInfo) {
+	if n.leader.tracker.mayReturn(f) && n.leader.admit(now, f.id, f.runInfo) {
 		n.drain(now)
 	}
 	n.advanceCommit(now)

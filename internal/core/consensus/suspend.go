@@ -68,6 +68,15 @@ func (ld *leader) suspendIfSilent(now clock.Instant, f *progress) (proposed bool
 	return true
 }
 
+// mayReturn reports whether the master may admit a run of f, if f is suspended. That ends its excuse, so
+// with no sure majority nothing would commit until it had caught up. Only a vouch makes it of use by then.
+func (t *progressTracker) mayReturn(f *progress) bool {
+	if !t.log.electorate.excuses(f.id) || f.state == vouched { // mutant:suspension-mayReturn
+		return true
+	}
+	return t.isSureQuorum(func(*progress) bool { return true })
+}
+
 // hasMajorityWithout reports whether a majority of the voters, other than f, answer and have committed admissions.
 func (t *progressTracker) hasMajorityWithout(now clock.Instant, f *progress) bool {
 	count := 0

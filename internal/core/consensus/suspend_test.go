@@ -226,3 +226,81 @@ func TestPowerCutAfterSuspensionsInTurnNeedsNoOperator(t *testing.T) {
 	c.cutPower(c.replicas...)
 	c.settle()
 }
+
+// Each of the two is needed for the overlap that the other's replacement asks for.
+func TestTwoDeadVotersAreReplacedAfterAnEarlierAbsence(t *testing.T) {
+	for what, earlier := range map[string]func(c *cell, master *replica, rest []*replica){
+		"a third was replaced": func(c *cell, master *replica, rest []*replica) { c.replace(master, rest[2]) },
+		"a third was away":     func(c *cell, master *replica, rest []*replica) { c.suspendForAWhile(master, rest[2]) },
+		"each was away with a third": func(c *cell, master *replica, rest []*replica) {
+			c.suspendForAWhile(master, rest[0], rest[2])
+			c.suspendForAWhile(master, rest[1], rest[2])
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c, master, rest := servingCell(t, 5, suspendingSoon)
+			earlier(c, master, rest)
+			c.crash(rest[:2]...)
+			c.awaitSuspension(master, rest[:2]...)
+			for _, dead := range rest[:2] {
+				c.add(master)
+				c.wantRefusal(master, "--images-destroyed", dead.name)
+				c.images = ImagesDestroyed
+				c.remove(master, dead)
+			}
+			c.await("two may fail again", func() bool { return master.status().Spare == 2 })
+		})
+	}
+}
+
+func (c *cell) suspendForAWhile(master *replica, rs ...*replica) {
+	c.t.Helper()
+	c.crash(rs...)
+	c.awaitSuspension(master, rs...)
+	c.start(rs...)
+	c.settle()
+}
+
+// A power cut also starts the dead one's process. It answers the new master, and then fails as it did before, or cannot catch up.
+func TestSuspendedVoterThatStirsAfterAPowerCutStopsNobody(t *testing.T) {
+	for _, dies := range []bool{true, false} {
+		c, master, rest := servingCell(t, 5, suspendingSoon)
+		sick := rest[0]
+		sick.crash()
+		c.awaitSuspension(master, sick)
+		c.intercept = func(m *pb.PeerMessage) bool {
+			if dies && m.From == sick.name && (m.Kind == pb.PeerMessage_APPEND_REPLY || m.Kind == pb.PeerMessage_HEARTBEAT_REPLY) {
+				c.after(0, sick.crash)
+			}
+			return m.From == sick.name && m.Kind == pb.PeerMessage_APPEND_REPLY && !m.Reject
+		}
+		c.cutPower(c.replicas...)
+		c.check(c.checkServes())
+		c.run(10 * timeout)
+		c.write(c.awaitMaster(), 1)
+	}
+}
+
+func TestPowerCutAsASuspendedVoterIsReplacedOrReturnsNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{false, true} {
+		for delay := time.Duration(0); delay <= 40*time.Millisecond; delay += 4 * time.Millisecond {
+			c, master, rest := servingCell(t, 5, suspendingSoon)
+			c.crash(rest[:2]...)
+			c.awaitSuspension(master, rest[:2]...)
+			dead := rest[:2]
+			if returns {
+				dead = rest[1:2]
+				rest[0].start()
+				c.await("its return is proposed", func() bool { return !master.hasSuspension(rest[0]) })
+			} else {
+				c.add(master)
+				c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name))
+				master.more = true
+			}
+			c.run(delay)
+			c.cutPower(c.except(dead...)...)
+			c.settle()
+		}
+	}
+}

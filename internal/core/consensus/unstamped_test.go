@@ -356,3 +356,19 @@ func TestRecentChangeUnderAnEarlierReleaseIsNotProtected(t *testing.T) {
 		return nil
 	})
 }
+
+// With two changes of membership in its log, a replica applies the first as it starts.
+func TestReplayDoesNotRenewALogFromBeforeTheRaise(t *testing.T) {
+	c, master, _ := servingCell(t, 3, atVersionThree)
+	for _, r := range c.replicas {
+		r.noFlush = true
+	}
+	voters := c.except()
+	c.remove(master, c.add(master))
+	c.run(timeout)
+	c.crash(c.replicas...)
+	c.timeOff = 8 * day
+	c.start(voters...)
+	c.vouchAsAdvised(voters...)
+	c.settle()
+}
