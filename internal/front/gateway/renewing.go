@@ -1,7 +1,7 @@
 package gateway
 
 // A gateway that has hung may wake to many KeepAlives of one session, whose caller has long since left. The proxy gives each renewal
-// to only one of them, so if the others asked again, they would look to the master like a caller that is back, and end its grace period (P6).
+// to only one of them, so if the others asked again, a master of an earlier release would take them for a caller that is back, and end its grace period (P6).
 // So a session's calls take turns, and one renewal answers all that began before it was asked for.
 
 import (
