@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -152,6 +153,10 @@ func meaning(name, text string) string {
 	case name == "cell" || name == "members":
 		at := strings.LastIndex(text, "@") + 1
 		return text[:at] + strings.Join(slices.Sorted(slices.Values(address.Split(text[at:]))), ",")
+	case name == "pin" || name == "insecure":
+		if on, err := strconv.ParseBool(text); err == nil {
+			return strconv.FormatBool(on)
+		}
 	case slices.Contains(pathSettings, name):
 		if path, err := absolutePath(text); err == nil {
 			return filepath.Clean(path)
