@@ -21,6 +21,9 @@ const (
 	longestRound = time.Second
 	// shortestRound is doubled after each, up to Survey.Every. It is also the head start of the first look-ups, which may spare all greetings.
 	shortestRound = 50 * time.Millisecond
+	// maxRedraws is how many rounds follow with no pause while only other cells have answered. An address may be a load
+	// balancer, whose next choice is right. It is enough for one that takes nine servers in turn, most of them ours.
+	maxRedraws = 4
 )
 
 // A Survey runs a census against real sockets. It is not safe for concurrent use.
@@ -67,9 +70,14 @@ func (s *Survey) Run(ctx context.Context, isDone func(Greeting) bool) {
 
 	r.lookUp()
 	going := !isDone(Greeting{}) && r.await(shortestRound, isDone, func() bool { return len(r.lookingUp) > 0 })
+	redraws := 0
 	for least := shortestRound; going; least = min(2*least, s.Every) {
 		next := time.Now().Add(least/2 + rand.N(least/2))
-		going = r.round(isDone) && r.await(time.Until(next), isDone, func() bool { return true })
+		going = r.round(isDone)
+		for ; going && redraws < maxRedraws && s.HasHeardOnlyOthers(); redraws++ {
+			going = r.round(isDone)
+		}
+		going = going && r.await(time.Until(next), isDone, func() bool { return true })
 	}
 }
 

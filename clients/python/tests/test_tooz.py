@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.util
+import json
 import os
 import threading
 import unittest
@@ -23,10 +24,10 @@ class ToozCase(unittest.TestCase):
     def setUpClass(cls):
         cls.cell = Cell(cls.addClassCleanup, "--replicas=1")
 
-    def start(self, member, **options):
+    def start(self, member, identity="", **options):
         from bastion.tooz import BastionDriver
 
-        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), options)
+        driver = BastionDriver(member, parse.urlsplit(f"bastion://{identity}{self.cell.addresses}/{self.id()}"), options)
         driver.start()
         self.addCleanup(driver.stop)
         return driver
@@ -37,6 +38,15 @@ class ToozCase(unittest.TestCase):
 
 
 class ToozTest(ToozCase):
+    def test_the_url_names_its_cell(self):
+        import tooz.coordination
+
+        status = json.loads(self.cell.command("status", "--json"))
+        for identity in status["cell"], status["address"].partition("@")[0]:
+            self.assertEqual(list(self.start(b"a", identity + "@").get_groups().get()), [])
+        with self.assertRaises(tooz.coordination.ToozConnectionError):
+            self.start(b"a", "another@", timeout=["0.5"])
+
     def test_the_url_chooses_a_grace_period(self):
         self.assertEqual(self.start(b"a", grace=["7"])._client.grace, 7)
 

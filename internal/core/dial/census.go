@@ -9,7 +9,8 @@
 //   - With a name, which a certificate gives too, no other cell is ever meant. A majority is then needed only
 //     if two cells of that name answer.
 //
-// Time only ever delays a decision: no cell is meant because the others were slow.
+// Without a name, no cell is meant because the others were slow, unless it lists their addresses as its own.
+// With one, a second cell of that name is meant if it alone answers in the first round. Only an id rules out both.
 package dial
 
 import (
@@ -149,6 +150,9 @@ func (c *Census) EndRound(targets []string) {
 
 // HasTriedAll reports whether every given server has answered for some cell, or had its time to.
 func (c *Census) HasTriedAll() bool { return len(c.unheard(c.given)) == 0 }
+
+// HasHeardOnlyOthers reports whether every given server has answered, and each for a cell with the wrong name or id.
+func (c *Census) HasHeardOnlyOthers() bool { return c.whereIs(0) == "" && len(c.candidates()) == 0 }
 
 func (c *Census) givenAndLeads() []string {
 	addrs := slices.Clone(c.given)

@@ -264,8 +264,8 @@ func TestNewProxyPassesOverAStrayBehindALoadBalancer(t *testing.T) {
 		behind []*pb.Welcome
 		within time.Duration
 	}{
-		{"a stray is first of three", []*pb.Welcome{stray, ours, ours}, 50 * time.Millisecond},
-		{"two are first of five", []*pb.Welcome{stray, stray, ours, ours, ours}, 150 * time.Millisecond},
+		{"a stray is first of three", []*pb.Welcome{stray, ours, ours}, 10 * time.Millisecond},
+		{"two are first of five", []*pb.Welcome{stray, stray, ours, ours, ours}, 10 * time.Millisecond},
 		{"there is only one server", []*pb.Welcome{ours}, 10 * time.Millisecond},
 		{"most are hung", []*pb.Welcome{ours, nil, nil, nil, nil}, 1500 * time.Millisecond},
 	} {
