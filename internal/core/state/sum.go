@@ -33,6 +33,9 @@ const SumVersion = 4
 // ErrCorrupt means that a check has shown the state to be wrong, in memory or in the records that were loaded.
 var ErrCorrupt = errors.New("the state is corrupt")
 
+// ErrWrongSum is the ErrCorrupt of loaded records that are each sound, but do not add up to the sum that was saved with them.
+var ErrWrongSum = errors.New("a record is missing, altered or out of date")
+
 // Sum returns the sum of the checksums of all records, in constant time.
 // Replicas have the same once they have applied the same entry, and its audit.
 func (s *State) Sum() uint64 {
@@ -54,7 +57,7 @@ type corruption struct{ first error }
 
 func (c *corruption) report(format string, args ...any) {
 	if c.first == nil {
-		c.first = fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
+		c.first = fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, args...))
 	}
 }
 
@@ -64,7 +67,7 @@ func (s *State) verifyLoaded() {
 	isEmpty := len(s.tree.nodes) == 1 && s.Sessions.Len() == 0
 	switch {
 	case hasSum && s.Sum() != s.meta.savedSum: // mutant:S5-load
-		s.corruption.report("a record is missing, altered or out of date: their sum is %016x, and was saved as %016x", s.Sum(), s.meta.savedSum)
+		s.corruption.report("%w: their sum is %016x, and was saved as %016x", ErrWrongSum, s.Sum(), s.meta.savedSum)
 	case !isEmpty && s.meta.revision == rootRevision: // mutant:S5-load-cell
 		s.corruption.report("the cell's own record is missing")
 	}

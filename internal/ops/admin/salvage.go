@@ -83,6 +83,9 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
 	}
 	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: warningsOf(source)}
+	if r.hasWrongSum {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("SUSPECT: In the store %v.", state.ErrWrongSum))
+	}
 	if cell := r.at.Cell(); cell != 0 {
 		result.CellID = pb.CellID(cell)
 	}
@@ -134,6 +137,7 @@ type replay struct {
 
 	storedIndex uint64          // where it began
 	sums        map[uint64]bool // all that the state has had since
+	hasWrongSum bool            // the store did not add up, so no sum in the log can match
 }
 
 func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
@@ -159,7 +163,9 @@ func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.state.Restored(); err != nil {
+	err = r.state.Restored()
+	r.hasWrongSum = errors.Is(err, state.ErrWrongSum)
+	if err != nil && !r.hasWrongSum {
 		return nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 	}
 	r.sums = map[uint64]bool{r.state.Sum(): true}
@@ -180,6 +186,9 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 	batch, err := state.DecodeEntry(entry.Data)
 	if err != nil {
 		return err
+	}
+	if r.hasWrongSum {
+		batch.Basis, batch.Confirmed = 0, nil
 	}
 	// An entry's effect depends on the sums before it, so after a wrong one nothing more would be applied.
 	if confirmed := batch.Confirmed; confirmed.GetIndex() > r.storedIndex && !r.sums[confirmed.Sum] { // mutant:V4-salvage

@@ -62,8 +62,9 @@ func TestStoreThatDroppedAFileIsSetAsideAtTheStart(t *testing.T) {
 	editStore(t, cell.Configs[2], func(*storage.View) []storage.Record {
 		return []storage.Record{{Key: []byte(nodeKind + "/f"), Delete: true}, {Key: contentsKey, Delete: true}}
 	})
-	if _, err := admin.Salvage(ctx, cell.Configs[2].Dir, 0, filepath.Join(t.TempDir(), "backup"), nil); !errors.Is(err, state.ErrCorrupt) {
-		t.Errorf("a backup of it gave %v", err)
+	salvaged, err := admin.Salvage(ctx, cell.Configs[2].Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+	if must(t, err); !slices.Contains(salvaged.Warnings, "SUSPECT: In the store a record is missing, altered or out of date.") {
+		t.Errorf("a salvage of it warns only of %q", salvaged.Warnings)
 	}
 	must(t, cell.Restart(2))
 	if cause, err := os.ReadFile(filepath.Join(cell.Configs[2].Dir, "quarantine", "1", "CAUSE")); !strings.Contains(string(cause), "a record is missing") {
