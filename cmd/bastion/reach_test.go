@@ -31,6 +31,17 @@ func TestAPublishedAddressThatLeadsNowhereIsNotNeeded(t *testing.T) {
 	run("backup", backup, "--cell", proxy, "--pin", "--timeout=2s").wantFailure(exitUnreachable, "--pin forbids")
 }
 
+func TestAnOperatorPinnedToAFollowerReachesTheMaster(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--replicas=3", "--tls")
+	pinned := func(args ...string) *process {
+		return c.bastion(append(args, "--certs", c.Certs, "--cell", c.Processes[0].Addr, "--pin", "--timeout=20s")...)
+	}
+	pinned("handover", "r2").wantExit(0)
+	pinned("backup", filepath.Join(t.TempDir(), "b")).wantExit(0)
+	pinned("handover", "r3").wantExit(0)
+}
+
 func TestCommonMistakesAreToldTheirCure(t *testing.T) {
 	t.Parallel()
 	plain, secure := startCell(t), startCell(t, "--tls")

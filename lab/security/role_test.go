@@ -20,7 +20,7 @@ func TestEachRolePlaysOnlyItsPart(t *testing.T) {
 		pb.Hello_CLIENT:   {"client", "admin", "proxy", "replica"},
 		pb.Hello_ADMIN:    {"admin"},
 		pb.Hello_PROXY:    {"proxy", "replica"},
-		pb.Hello_TUNNEL:   {"proxy", "replica"},
+		pb.Hello_TUNNEL:   {"admin", "proxy", "replica"},
 		pb.Hello_PEER:     {"replica"},
 		pb.Hello_SNAPSHOT: {"replica"},
 		99:                nil,

@@ -2,6 +2,7 @@ package admin
 
 // The address that a replica publishes may lead nowhere from here, as when
 // the operator has a tunnel or a container's port. Then one that was given may lead to it.
+// If --pin forbids the master's address, a follower that was given carries the call.
 
 import (
 	"context"
@@ -34,23 +35,22 @@ type call struct {
 func (c Cell) reach(ctx context.Context, status bastion.Status, replica bastion.ReplicaStatus) (found call) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
+	routes := c.routes(status, replica)
+	if c.forbids(replica.Addr) {
+		found.err = errPinned
+	}
 	calls := make(chan call)
-	try := func(addr string, after time.Duration) {
-		if c.Pinned && !slices.Contains(c.given(), addr) {
-			calls <- call{err: errPinned}
-			return
-		}
-		clock.Sleep(ctx, after)
-		nc, err := caller.Call(ctx, &pb.Address{Name: replica.Name, Addr: addr}, pb.Hello_ADMIN)
-		calls <- call{nc, addr != replica.Addr, err}
+	for _, r := range routes {
+		go func() {
+			isDetour := r.addr != replica.Addr
+			if isDetour {
+				clock.Sleep(ctx, headStart)
+			}
+			nc, err := r.caller.Call(ctx, &pb.Address{Name: replica.Name, Addr: r.addr}, pb.Hello_ADMIN)
+			calls <- call{nc, isDetour, err}
+		}()
 	}
-	detours := c.detours(status)
-	go try(replica.Addr, 0)
-	for _, addr := range detours {
-		go try(addr, headStart)
-	}
-	for range 1 + len(detours) {
+	for range routes {
 		switch next := <-calls; {
 		case found.Conn != nil && next.err == nil:
 			_ = next.Close()
@@ -67,6 +67,32 @@ func (c Cell) reach(ctx context.Context, status bastion.Status, replica bastion.
 	}
 	return found
 }
+
+// A route is one way that may lead to a replica.
+type route struct {
+	caller wire.Caller
+	addr   string
+}
+
+func (c Cell) routes(status bastion.Status, to bastion.ReplicaStatus) (routes []route) {
+	direct := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
+	for _, addr := range c.detours(status) {
+		routes = append(routes, route{direct, addr})
+	}
+	if !c.forbids(to.Addr) {
+		return append(routes, route{direct, to.Addr})
+	}
+	for _, via := range status.Replicas {
+		if to.Name == status.Master && !c.forbids(via.Addr) {
+			carried := direct
+			carried.Dial = c.Credentials.ServerDialer(direct.Tunnel(&pb.Address{Name: via.Name, Addr: via.Addr}, to.Name))
+			routes = append(routes, route{carried, to.Addr})
+		}
+	}
+	return routes
+}
+
+func (c Cell) forbids(addr string) bool { return c.Pinned && !slices.Contains(c.given(), addr) }
 
 // detours returns the given addresses that the cell does not know as those of its servers.
 func (c Cell) detours(status bastion.Status) []string {
