@@ -201,4 +201,5 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
 | [separate-machines](separate-machines.md) | the main job over a network |
+| [region-lab](region-lab.md) | what the lab costs at the size of a region, and what gives way first |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |

@@ -38,8 +38,7 @@ type stream struct {
 	distribution *workload.Distribution
 	paths        pathSet
 	deletable    bool
-	changed      bool // its items are in a fileset that the workload changes
-	firstWorking int  // where its working set begins in session.working
+	firstWorking int // where its working set begins in session.working
 }
 
 func (s *stream) target(path string) target {
@@ -75,8 +74,7 @@ func (d *driver) newGroups() (groups []*group) {
 		dealt += g.Sessions
 		for i, s := range g.Ops {
 			deletable := s.Op != workload.Leader && d.w.Uses(workload.Delete, s.On)
-			changed := s.Op != workload.Leader && d.w.Changes(s.On)
-			g.streams = append(g.streams, &stream{s, i, d.w.Distribution(s), d.layout.targets(s), deletable, changed, g.workingItems})
+			g.streams = append(g.streams, &stream{s, i, d.w.Distribution(s), d.layout.targets(s), deletable, g.workingItems})
 			g.workingItems += g.streams[i].workingItems()
 		}
 		g.silenceable = g.Churn.Crash > 0

@@ -18,7 +18,6 @@ const catchUp = 15 * time.Second
 type watch struct {
 	target
 	session *session
-	timed   bool // the workload changes the name
 
 	// Guarded by session.mu.
 	last    system.File // the latest event
@@ -27,7 +26,7 @@ type watch struct {
 	reading bool        // readAgain is running
 
 	from      history.Time
-	sightings []figures.Sighting // if timed; they belong to readAgain
+	sightings []figures.Sighting // they belong to readAgain
 }
 
 // subscribe watches the working sets of the streams that ask for it.
@@ -37,7 +36,7 @@ func (s *session) subscribe(ctx context.Context) error {
 			continue
 		}
 		for _, item := range s.workingSet(stream) {
-			w := &watch{target: stream.target(item.path), session: s, timed: stream.changed}
+			w := &watch{target: stream.target(item.path), session: s}
 			if slices.ContainsFunc(s.watches, func(other *watch) bool { return other.path == w.path }) {
 				continue
 			}
@@ -81,7 +80,7 @@ func (w *watch) readAgain() {
 		if s.stay.Err() == nil { // a read may lose the race with the session's close
 			s.problem("read after an event", err)
 		}
-		if err == nil && w.timed {
+		if err == nil {
 			w.sightings = append(w.sightings, figures.Sighting{At: history.Now(), Version: version})
 		}
 	}
@@ -158,8 +157,6 @@ func (w *watch) recordLastEvent(ctx context.Context, quiet history.Time, latest 
 
 // report hands in the sightings, once nothing reads again.
 func (w *watch) report(left history.Time) {
-	if w.timed {
-		watcher := figures.Watcher{Session: w.session.id, Path: w.path, From: w.from, Until: left, Sightings: w.sightings}
-		w.session.meter.update(func(p *figures.Part) { p.Watchers = append(p.Watchers, watcher) })
-	}
+	watcher := figures.Watcher{Session: w.session.id, Path: w.path, From: w.from, Until: left, Sightings: w.sightings}
+	w.session.meter.update(func(p *figures.Part) { p.Watchers = append(p.Watchers, watcher) })
 }

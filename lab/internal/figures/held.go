@@ -114,7 +114,7 @@ func (r *run) namesChanged(c Timing) []string {
 func (r *run) creationsAndDeletions() map[uint64]bool {
 	timed := map[string]bool{}
 	for _, p := range r.shards {
-		for _, c := range slices.Concat(p.Changes, p.Publications) {
+		for _, c := range slices.Concat(p.Changes, p.Publications, r.announcements(p)) {
 			timed[c.Path] = true
 		}
 	}

@@ -76,7 +76,7 @@ type Silence struct {
 	Cached          []string     // the files and directories it had read
 }
 
-// A Watcher is one session's watch on a name that the workload changes.
+// A Watcher is one session's watch on one name.
 type Watcher struct {
 	Session     uint64
 	Path        string

@@ -23,7 +23,7 @@ func (r *run) sumWatchers(result *Result) {
 		for _, c := range p.Publications {
 			publications = append(publications, &delivery{Timing: c})
 		}
-		for _, c := range p.Changes {
+		for _, c := range slices.Concat(p.Changes, r.announcements(p)) {
 			if c.Revision != 0 {
 				changes = append(changes, &delivery{Timing: c})
 			}
@@ -44,6 +44,18 @@ func (r *run) sumWatchers(result *Result) {
 		}
 	}
 	result.WatchMs = WatchMs{len(waits), quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
+}
+
+// announcements returns a shard's writes of leaders' addresses and of ephemeral files.
+// They belong to no stream, and so were due when they began.
+func (r *run) announcements(p *Part) (writes []Timing) {
+	for _, c := range p.History.Changes {
+		timed := c.Start >= r.begin && c.Start < r.end
+		if timed && (c.Ephemeral || c.Guard.Number != 0) {
+			writes = append(writes, Timing{c.Path, c.Start, c.End, c.Revision})
+		}
+	}
+	return writes
 }
 
 // deliver finds each change's live watchers, and when the last of them had it.

@@ -61,3 +61,14 @@ func TestABatchIsCurrentWhenItsLastShardIs(t *testing.T) {
 		t.Errorf("starts %+v and %v, want %+v", r.Starts, err, want)
 	}
 }
+
+func TestAMembersArrivalIsAWatchedChange(t *testing.T) {
+	r := merge(t, func(p *Part) {
+		p.History.Sessions = []history.Session{{ID: 2}}
+		p.History.Changes = []history.Change{{Path: "/g/m", Session: 2, Ephemeral: true, Start: second(10), End: second(11), Revision: 7}}
+		p.Watchers = []Watcher{{1, "/g", second(0), second(101), []Sighting{{second(12), 7}}}}
+	})
+	if r.WatchMs.Max != 2000 {
+		t.Errorf("watch_ms %+v, want 2000", r.WatchMs)
+	}
+}

@@ -202,12 +202,6 @@ func (w *Workload) Uses(op Op, set string) bool {
 	return false
 }
 
-// Changes reports whether any stream or event changes a fileset.
-func (w *Workload) Changes(fileset string) bool {
-	published := slices.ContainsFunc(w.Events, func(e *Event) bool { return e.Do == Publish && e.On == fileset })
-	return published || slices.ContainsFunc([]Op{Write, CAS, Delete}, func(op Op) bool { return w.Uses(op, fileset) })
-}
-
 // Sessions returns the number of sessions in all groups.
 func (w *Workload) Sessions() (n int) {
 	for _, g := range w.Groups {
