@@ -4,7 +4,7 @@
 Every figure here is of `b30bd03c`'s servers. Those on 32 cores are of its client too.
 
 **In short.** The drivers became 2 to 17% cheaper, not several times: two thirds of a driver is the real client and its sockets.
-What helped was to remove stalls of the lab's own making. It now offers the cached reads of scale 0.25 in full, until the cell collapses
+What helped was to remove stalls of the lab's own making. It now completes 82 to 96% of the reads of scale 0.25, until the cell collapses
 some 20 s later. **No run at 0.25 has finished**, and the machine is full at that size even before the collapse.
 
 ## The floor
@@ -105,8 +105,8 @@ Cores, in the 10 s after the warm-up, before any fault or the burst. Totals are 
 
 Two of the lab's faults showed in those runs, and `08ec5b74` mends both. **It has not been run at 0.25.**
 
-- Reads fell to a tenth before the kill, while few caches had lapsed. Behind 16,384 waiting misses a driver drew no reads at all,
-  and 900 a second reach that in 18 s. Earlier figures such as "2% of reads hit the cache" include this.
+- In two runs reads fell to a tenth while most caches were still good. We believe this is why: behind 16,384 waiting misses a driver drew no reads at all,
+  and 900 a second reach that in 18 s. Earlier figures such as "2% of reads hit the cache" may include this.
 - With directories watched while their members logged in, the login took 170 s, against 60 to 85 when all sessions open first.
   The first start opens them first again. `region-cold-start` cannot avoid it.
 
