@@ -13,8 +13,8 @@ import (
 type Role string
 
 // The roles. A follower or candidate that is not proven is Unproven. One that has inherited
-// its proof is Behind until it has caught up with a master. One that a working cell will not
-// take for the member that it claims to be is Refused.
+// its proof is Behind until it has caught up with a master, and so is any that has much to apply.
+// One that a working cell will not take for the member that it claims to be is Refused.
 const (
 	Master    Role = "master"
 	Follower  Role = "follower"
@@ -23,6 +23,10 @@ const (
 	Behind    Role = "behind"
 	Refused   Role = "refused"
 )
+
+// maxUnapplied is how many committed entries a ready replica may have yet to apply: about a quarter
+// of a second's work at worst. Until it has applied them it cannot confirm a master's answers (V4).
+const maxUnapplied = 8 * maxApplyEntries
 
 // IsReady reports whether a replica in this role counts in its cell, and has caught up.
 func (r Role) IsReady() bool { return r == Master || r == Follower || r == Candidate }
@@ -78,7 +82,7 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Role, s.Detail = Refused, refusal
 	case !n.rejoin.isProven():
 		s.Role = Unproven
-	case n.rejoin.catchUp.pending:
+	case n.rejoin.catchUp.pending, n.log.commit > n.log.position.Index+maxUnapplied:
 		s.Role = Behind
 	case n.election != nil:
 		s.Role = Candidate
