@@ -196,7 +196,7 @@ func TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell(t *testing.T) {
 	c.configure(next)
 	next.start()
 	c.command("member", "add", next.name+"="+next.addr).exits(t, 0)
-	c.command("member", "remove", old.name).exits(t, 0)
+	c.command("member", "remove", old.name, "--images-destroyed").exits(t, 0)
 	c.replicas = c.except(old)
 	old.stop()
 	c.settle()
