@@ -17,6 +17,8 @@ func init() {
 
 		{"S2", "a segment is ended before the next is begun", catcher{"storage", "TestSalvageSaysMissingAfterNoPowerCut"},
 			always("S2-begin")},
+		{"S2", "a marker is removed before its successor is durable", catcher{"storage", "TestMarkerIsDurableBeforeTheLastIsRemoved"},
+			skip("S2-marker")},
 		{"V1", "segments are begun at every version", catcher{"compat", "TestStorageWritesTheSameBytes"},
 			edit("V1-begun", "d.version >= begunVersion", "true")},
 

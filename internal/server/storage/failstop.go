@@ -62,15 +62,19 @@ type failStopFS struct {
 
 func (fs failStopFS) Unwrap() vfs.FS { return fs.FS }
 
+// syncBeforeMarker orders a change to a marker after the folder's other changes, which Pebble trusts the disk to do. If the disk
+// kept a marker and not the manifest that it names, or its removal and not its successor, a mere power cut would look like damage.
+func (fs failStopFS) syncBeforeMarker(name string) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		fs.latch.guard(folder{fs.FS, fs.PathDir(name)}.sync)
+	}
+}
+
 func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if fs.latch.err() != nil {
 		time.Sleep(retryDelay)
 	}
-	// Pebble trusts the disk to keep new names in order. If it kept a marker and
-	// not the manifest that this names, a mere power cut would look like damage.
-	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		fs.latch.guard(folder{fs.FS, fs.PathDir(name)}.sync)
-	}
+	fs.syncBeforeMarker(name)
 	file := vfs.NewMemFile(nil) // stands in if the latch trips, and so is never written
 	fs.latch.guard(func() error {
 		created, err := fs.FS.Create(name, category)
@@ -96,6 +100,7 @@ func (fs failStopFS) Rename(from, to string) error {
 }
 
 func (fs failStopFS) Remove(name string) error {
+	fs.syncBeforeMarker(name) // mutant:S2-marker
 	fs.latch.guard(func() error {
 		if err := fs.FS.Remove(name); !errors.Is(err, os.ErrNotExist) {
 			return err

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,5 +25,24 @@ func TestManifestIsDurableBeforeAMarkerNamesIt(t *testing.T) {
 	})
 	if _, _, err := start(t, disk); err != nil || markers == 0 {
 		t.Fatalf("the start made %d markers, and gave %v", markers, err)
+	}
+}
+
+// If a power cut kept the removal of the old marker and not the name of the new, the Store would seem not to exist.
+func TestMarkerIsDurableBeforeTheLastIsRemoved(t *testing.T) {
+	disk := filledDisk()
+	removed := 0
+	disk.beforeChange(func(op errorfs.Op) error {
+		if old := path.Base(op.Path); strings.HasPrefix(old, "marker.manifest.") && op.Kind == errorfs.OpRemove {
+			removed++
+			isSuccessor := func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") && name > old }
+			if durable := must(afterPowerCut(disk.mem).List(path.Dir(op.Path))); !slices.ContainsFunc(durable, isSuccessor) {
+				t.Errorf("%s is removed while only these names are durable: %v", old, durable)
+			}
+		}
+		return nil
+	})
+	if _, _, err := start(t, disk); err != nil || removed == 0 {
+		t.Fatalf("the start removed %d markers, and gave %v", removed, err)
 	}
 }
