@@ -15,7 +15,7 @@ file made its worst second 2.4 s. G, with a mend for that, had 1.3 s; but a need
 Virtual machines on AMD EPYC: five replicas of 8 cores, 60 proxies of 3, and 62 or 64 drivers of 4 (shard 0 had 8), one process on each.
 Traffic goes through tunnels that use the machines' own cores. A round trip took 2 ms when quiet and up to 100 ms on a busy machine.
 **Speeds differ between machines and from minute to minute**: the hosts withheld up to 2.3 of a driver's 4 cores, and 3.3 of a follower's 8.
-The commands are [the usual three](../docs/lab.md#on-many-machines), in the clear, with `GOGC=400` for drivers. The master lost power at
+The commands are [the usual three](../lab/README.md#on-many-machines), in the clear, with `GOGC=400` for drivers. The master lost power at
 15 s and a proxy at 45 s, each for 10 s. Clocks, compared by UDP each second, had drifted up to 101 ms apart in run D and 114 ms in E;
 they were merged with 100 and 130 ms.
 
@@ -216,7 +216,7 @@ proven: **the cell had four voters for the rest of the timed part**. One run doe
 ## On shared connections
 
 **Every figure in this part is from shared connections**: five real replicas, and 67 links of about 15,000 sessions each, as
-[docs/lab.md](../docs/lab.md#a-million-sessions-on-one-machine) describes. The command is `bastion-lab fleet --sessions 1000000`,
+[lab](../lab/README.md#a-million-sessions-on-one-machine) describes. The command is `bastion-lab fleet --sessions 1000000`,
 on 16 cores of a virtual machine (Intel Xeon) that was busy with other work, and not equally so. Other changes to the servers landed
 between runs. So sizes in bytes can be compared from run to run, and times only roughly.
 

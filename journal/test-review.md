@@ -110,7 +110,7 @@ By someone who wrote neither the code nor those changes. The mendings are the re
 | the runbook's "Renew certificates" | **The test was wrong, and is as strict.** A server reads its directory at most once a second and compares contents, so a revocation and a renewal can be one reload, but neither can be lost. All 12 are still demanded. The failure was explained by reading, not reproduced. |
 | drivers: one that is behind draws no more | **Sound**, but it had no test. `TestADriverThatIsBehindOffersEverythingAsItWasDue` is one. |
 | drivers: hits are done by the dispatcher | They are timed from when they were due, and checked, as before. But **`cache_hit_ratio` was too kind**: a miss that waited for one of the 256 places (there were 2,000) counted as a hit if the cache was filled meanwhile, and a peer's never wait. Now it is a miss. Earlier ratios can be too high if a run had a stall or a late cold start; no wait was affected. |
-| drivers and proxies give way to replicas | **Alike for peers**, whose servers never give way. It, and the limit on misses, were not in [lab.md](../docs/lab.md); now they are. |
+| drivers and proxies give way to replicas | **Alike for peers**, whose servers never give way. It, and the limit on misses, were not in [lab](../lab/README.md); now they are. |
 | `overload`, `peak` | **Stricter.** `offered_per_s` was the wish, and is now what was begun on time. `peak`'s judge is untouched. Both have cheaper drivers, so some of a gain over earlier figures is the lab's. |
 | the simulator's oracles, `lab/promises`, `lab/security` | They only gain checks. |
 

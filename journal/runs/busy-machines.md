@@ -15,7 +15,7 @@ None of Bastion's 27 runs had a violation, a lost session or a failed operation.
 
 The machines were AMD EPYC virtual machines of the same sizes as [last time](failover-machines.md#how-the-runs-were-made): five replicas of 8 cores, eight proxies of 6,
 24 client machines of 4, and one of 8 for shard 0. Round trips were about 3 ms, through tunnels that use the machines' own cores. The commands are in
-[docs/lab.md](../../docs/lab.md#on-many-machines). All runs used the same machines, in the order of their numbers, each with a fresh cell. Clocks agreed within 6 to 12 ms, and 22 in run 10.
+[lab](../../lab/README.md#on-many-machines). All runs used the same machines, in the order of their numbers, each with a fresh cell. Clocks agreed within 6 to 12 ms, and 22 in run 10.
 
 **The hosts were shared, and the noise is as large as some of the differences.** *Stolen* is the largest share of its time, in percent, that a host withheld from any
 replica, proxy and client machine. The last watcher waits for the slowest machine, and the clients' hosts were quietest in runs 14 and 15.

@@ -50,7 +50,7 @@ The figures on this page for 270,000 sessions or more were measured when a repli
 
 ## Failover and the master, against the size of the fleet
 
-**These figures are [from shared connections](../../docs/lab.md#a-million-sessions-on-one-machine)**: five real replicas, 15,000 sessions to a link, and 5,000 checked
+**These figures are [from shared connections](../../lab/README.md#a-million-sessions-on-one-machine)**: five real replicas, 15,000 sessions to a link, and 5,000 checked
 writes a second while the master is killed. They are one run of `bastion-lab fleet --svg fleet.svg` at `46ed5e7`, on 16 cores of a busy Xeon.
 
 ![The gap, and the master's CPU, memory and outgoing bytes, from 10,000 sessions to a million](fleet.svg)

@@ -11,7 +11,7 @@ bin/bastion-lab run lab/workloads/no-proxies.yaml --proxies 0
 bin/bastion-lab run lab/workloads/NAME.yaml      # the others
 ```
 
-Figures are the p99 of changes in ms, as [docs/lab.md](../../docs/lab.md#workloads-for-failover) defines them. "Failed" means that over 1% never succeeded.
+Figures are the p99 of changes in ms, as [lab](../../lab/README.md#workloads-for-failover) defines them. "Failed" means that over 1% never succeeded.
 
 | workload | event | first second | worst second during it | reads' worst | in the 5 s after | changes of master |
 |---|---|---|---|---|---|---|

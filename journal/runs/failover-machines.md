@@ -12,7 +12,7 @@ majority stopped the cell. The main job's worst second was 149 to 219 ms, where 
 ## How the runs were made
 
 At `7c29d52`, with the defaults, in the clear, on AMD EPYC virtual machines: five replicas of 8 cores, eight proxies of 6, 24 client machines of 4, and one of 8 for the
-set-up, shard 0 and the merge. Round trips were 1 to 3 ms, through tunnels that use the machines' own cores. The commands are in [docs/lab.md](../../docs/lab.md#on-many-machines), with 25 shards.
+set-up, shard 0 and the merge. Round trips were 1 to 3 ms, through tunnels that use the machines' own cores. The commands are in [lab](../../lab/README.md#on-many-machines), with 25 shards.
 Each run had a fresh cell. Every machine compared its clock with one of them each second, and the runs were merged with the spread that this showed: 10 to 26 ms.
 
 **The hosts were shared, and withheld time from the machines.** Runs 1 to 3 were on one set of machines, which grew steadily worse. We then started 60 others, kept the 38 from which

@@ -78,7 +78,7 @@ func matching(t *testing.T, patterns ...string) (files []string) {
 func testedPages(t *testing.T) []string {
 	return matching(t, "README.md", "docs/*.md",
 		"cmd/*/README.md", "examples/storage/README.md", "fence/README.md", "proto/README.md",
-		"internal/*/README.md", "internal/*/*/README.md", "lab/internal/*/README.md")
+		"internal/*/README.md", "internal/*/*/README.md", "lab/README.md", "lab/internal/*/README.md")
 }
 
 func TestPages(t *testing.T) {

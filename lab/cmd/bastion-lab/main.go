@@ -1,5 +1,5 @@
 // Bastion-lab drives a cell with a workload, strikes it with faults, and checks
-// every answer. docs/lab.md describes it.
+// every answer. lab/README.md describes it.
 package main
 
 import (

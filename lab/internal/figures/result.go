@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
-// A Result is the outcome of a run. FORMAT.md and docs/lab.md define its keys.
+// A Result is the outcome of a run. FORMAT.md and lab/README.md define its keys.
 type Result struct {
 	Workload     string  `json:"workload"`
 	Scale        float64 `json:"scale"`

@@ -47,7 +47,7 @@ events: [{at: %v, do: kill_master}]
 // the new master never renews to be seen as lost.
 const afterFailover = bastion.DefaultSessionLease + time.Second
 
-// A Result is what one size of fleet costs. docs/lab.md defines its keys.
+// A Result is what one size of fleet costs. lab/README.md defines its keys.
 type Result struct {
 	Sessions          int     `json:"sessions"`
 	SharedConnections int     `json:"shared_connections"`
