@@ -429,7 +429,7 @@ var table = []mutant{
 	{"B2", "the log takes no account of its disk", catcher{"consensus", "TestLogKeepsWithinWhatItsDiskCanSpare"},
 		edit("B2-fitDisk", "min(bytes, c.diskBytes/divisor)", "bytes")},
 	{"B2", "the store never rewrites its values", catcher{"storage", "TestOverwritesStayWithinTheStoresShare"},
-		skip("B2-reclaim")},
+		edit("B2-reclaim", "db.reclaimer.rewriting.Store(true)", "if hasOldValues { return madeRoom, nil }")},
 	{"B2", "old values stay if a copy of the store does not fit", catcher{"storage", "TestOldValuesDoNotFillADiskThatHasNoRoomForACopy"},
 		edit("B2-relocate", "if len(chosen) == 0 {", "if len(chosen) >= 0 {")},
 	{"B2", "a partial write starts again from the beginning", catcher{"storage", "TestPartialWriteGoesOnFromWhereItStopped"},

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -137,21 +138,23 @@ func TestReplicaHaltsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		"operation": pb.Encode(&pb.Batch{Commands: []*pb.Command{{Change: unknownOp}}}),
 		"encoding":  {0xff},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c, rs := settledCell(t, 3)
-			first := c.appendToEntries(rs[1], addition)
-			rs[1].paused = true           // so that a save is due in the very step that meets the entry
-			c.run(400 * time.Millisecond) // an audit, and a later entry to say that it is committed
-			rs[1].paused = false
-			c.run(2 * time.Second)
-			rs[1].wantHalted(version.ErrUnsupported)
-			if rs[1].saved >= *first {
-				t.Errorf("its store claims entry %d, though it never applied %d", rs[1].saved, *first)
-			}
-			if !rs[0].serves() {
-				t.Error("the others stopped too")
-			}
-		})
+		for _, cellVersion := range []uint32{3, version.Cell.Newest} { // at 3 a save waits for no confirmation
+			t.Run(fmt.Sprint(name, " at ", cellVersion), func(t *testing.T) {
+				c, rs := newCell(t).atVersion(cellVersion).settle()
+				first := c.appendToEntries(rs[1], addition)
+				rs[1].paused = true           // so that a save is due in the very step that meets the entry
+				c.run(400 * time.Millisecond) // an audit, and a later entry to say that it is committed
+				rs[1].paused = false
+				c.run(2 * time.Second)
+				rs[1].wantHalted(version.ErrUnsupported)
+				if rs[1].saved >= *first {
+					t.Errorf("its store claims entry %d, though it never applied %d", rs[1].saved, *first)
+				}
+				if !rs[0].serves() {
+					t.Error("the others stopped too")
+				}
+			})
+		}
 	}
 }
 
