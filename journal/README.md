@@ -172,6 +172,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-gateways-stamps](runs/testing-gateways-stamps.md) | an attack on the mark in gateways' stamps, with no find |
 | [testing-the-probe-fix](runs/testing-the-probe-fix.md) | an attack on the last fix to probes, and on the last for tooz |
 | [recorded-check-final](runs/recorded-check-final.md) | the recorded check after the last fix |
+| [recorded-check-version-4](runs/recorded-check-version-4.md) | the recorded check with cell version 4: no wrong answer, an altered length, and a follower that has yet to apply |
 | [reproductions-final](runs/reproductions-final.md) | every original reproduction, after the last fix |
 | [last-checks](runs/last-checks.md) | the simulator, torture and the workloads at full size, after the last fix |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
