@@ -108,6 +108,7 @@ type Client struct {
 	options   options
 	connector *connector // belongs to the connection's goroutine until that has stopped
 	driver    *driver
+	recovery  *recovery
 }
 
 // Dial opens a session with the cell that has a replica or proxy at any of the
@@ -131,6 +132,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 // Redial opens a new session in place of this one, which must have ended. It is
 // Dial with the same arguments, and also tries the servers that this client has
 // learned of, since those that it was given may have been replaced long ago.
+// The new client is the caller's own, to close. Most programs want [Client.Recover].
 //
 // The new session is with the same cell, never with another of the same name, whose
 // locks would exclude nobody in this one. If most of the addresses given to Dial now
@@ -165,7 +167,8 @@ func open(ctx context.Context, cell string, o options, connector *connector) (*C
 
 func openOnce(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Client{cell: cell, options: o, connector: connector, driver: newDriver(o, stop)}
+	c := &Client{cell: cell, options: o, connector: connector, driver: newDriver(o, stop), recovery: &recovery{}}
+	c.recovery.latest.Store(c)
 	c.forwarder = c.forward
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -235,8 +238,11 @@ func (c *Client) query(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
 //
 // It may be called more than once, and at the same time. All the calls wait for
 // the one attempt, which the first ctx to end cuts short, and report its outcome.
-// If the session had already Expired there is nothing to do, and it returns nil.
-func (c *Client) Shutdown(ctx context.Context) error {
+// If the session had already Expired it ends the one that [Client.Recover] has
+// opened in its place, if any, and otherwise returns nil. No more are opened.
+func (c *Client) Shutdown(ctx context.Context) error { return c.recovery.stop().endSession(ctx) }
+
+func (c *Client) endSession(ctx context.Context) error {
 	if ctx.Err() == nil {
 		finished := make(chan struct{})
 		c.driver.step(func(now clock.Instant) { c.driver.session.Close(now, func() { close(finished) }) })

@@ -1,5 +1,19 @@
 package bastion
 
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+var NextBackoff = nextBackoff
+
+// Expire has the client give its session up, as after an hour of silence. The cell is not told.
+func (c *Client) Expire() {
+	c.driver.step(func(now clock.Instant) { c.driver.session.Tick(now.Add(time.Hour)) })
+	<-c.Done()
+}
+
 // Freeze stops the client's goroutines and timers from taking any step until thaw is called.
 func (c *Client) Freeze() (thaw func()) {
 	c.driver.mu.Lock()

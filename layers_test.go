@@ -118,6 +118,7 @@ var recipes = map[string][]string{
 	"internal/recipe": {},
 	"election":        {module + "/internal/recipe"},
 	"group":           {module + "/internal/recipe"},
+	"watch":           {module + "/internal/recipe"},
 	"config":          {module + "/internal/recipe"},
 	"cellfs":          {},
 	"fence":           {module + "/internal/pagecache"},

@@ -52,21 +52,34 @@ func JSON[T any](data []byte) (T, error) {
 //
 // If the file is absent or malformed, or the cell out of reach, it returns the
 // last good value that it saw, or the zero value, beside the error. Whether to
-// go on with that is the caller's choice.
+// go on with that is the caller's choice. After an expiry it uses the session
+// of [bastion.Client.Current].
 func (v *Value[T]) Get(ctx context.Context) (T, error) {
-	good, err := v.read(ctx)
+	good, err := v.read(ctx, v.client.Current(ctx), v.path)
 	return good.value, err
 }
 
-// Watch yields what Get returns, now and whenever that changes, until ctx or the
-// session ends. It may merge changes, but never misses the latest.
+// Follow yields what Get returns, now and whenever that changes, until ctx ends, the client
+// is closed or the cell is replaced. It may merge changes, but never misses the latest.
+func (v *Value[T]) Follow(ctx context.Context) iter.Seq2[T, error] {
+	return v.values(v.view().Follow(ctx, v.client))
+}
+
+// Watch is Follow, but ends with the session of the client that New was given.
 func (v *Value[T]) Watch(ctx context.Context) iter.Seq2[T, error] {
-	view := recipe.View[version[T]]{
-		Client: v.client, Path: v.path, Watch: v.client.Watch, Read: v.read,
+	return v.values(v.view().InSession(ctx, v.client))
+}
+
+func (v *Value[T]) view() recipe.View[version[T]] {
+	return recipe.View[version[T]]{
+		Path: v.path, Watch: (*bastion.Client).Watch, Read: v.read,
 		Same: func(a, b version[T]) bool { return a.generation == b.generation },
 	}
+}
+
+func (v *Value[T]) values(versions iter.Seq2[version[T], error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		view.Follow(ctx)(func(good version[T], err error) bool {
+		versions(func(good version[T], err error) bool {
 			if err != nil {
 				good = v.lastGood()
 			}
@@ -81,8 +94,8 @@ func (v *Value[T]) lastGood() version[T] {
 	return v.good
 }
 
-func (v *Value[T]) read(ctx context.Context) (version[T], error) {
-	f, err := v.client.Read(ctx, v.path)
+func (v *Value[T]) read(ctx context.Context, c *bastion.Client, path string) (version[T], error) {
+	f, err := c.Read(ctx, path)
 	if err != nil {
 		return v.lastGood(), err
 	}

@@ -78,3 +78,23 @@ func TestWatchThatBeginsInAnOutageSaysSoAndOutlastsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestValueOutlastsItsSession(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, writer, reader := cell.Context(), cell.Dial(), cell.Dial()
+	expect.That(writer.Write(ctx, "/n", []byte("1"))).OK(t)
+	v := config.New(reader, "/n", config.JSON[int])
+	seen := expect.Pull(t, v.Follow(ctx))
+	expect.Equal(t, seen().OK(t), 1)
+
+	cell.Expire(reader)
+	expect.That(writer.Write(ctx, "/n", []byte("2"))).OK(t)
+	expect.Equal(t, seen().Fails(t, bastion.ErrExpired), 1)
+	expect.Eventually(t, "Get recovers by itself", func() bool {
+		n, err := v.Get(ctx)
+		expect.Equal(t, n == 2, err == nil)
+		return err == nil
+	})
+	expect.Equal(t, seen().OK(t), 2)
+}

@@ -1,5 +1,5 @@
 // Package election chooses one leader among programs, and tells others where it is.
-// A candidate calls Lead, and anyone who wants the leader calls Current or Observe.
+// A candidate calls Lead, and anyone who wants the leader calls Current or Follow.
 //
 // An election is a directory. The leader is whoever holds its exclusive lock,
 // and candidates queue for that. The leader's address is in the ephemeral file

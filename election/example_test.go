@@ -36,7 +36,7 @@ func serve(_ context.Context, s bastion.Sequencer) error {
 	return nil
 }
 
-func ExampleObserve() {
+func ExampleFollow() {
 	ctx := context.Background()
 	c, err := bastion.Dial(ctx, os.Getenv("BASTION_CELL"))
 	if err != nil {
@@ -44,7 +44,7 @@ func ExampleObserve() {
 	}
 	defer c.Close()
 
-	for leader, err := range election.Observe(ctx, c, "/index/primary") {
+	for leader, err := range election.Follow(ctx, c, "/index/primary") {
 		if err != nil {
 			fmt.Println("nobody to ask:", err) // no leader, or we are in jeopardy; either may pass
 			go elect(ctx, c)

@@ -11,7 +11,6 @@ import (
 const (
 	// resignTimeout bounds each of Lead's waits for the cell as it returns.
 	resignTimeout = 5 * time.Second
-	redialPause   = time.Second
 
 	// A write that is refused for a quota is tried again every quotaPause, for quotaTimeout.
 	quotaPause   = 250 * time.Millisecond
@@ -31,29 +30,29 @@ const (
 //   - If the session survives its jeopardy, the lock was never lost, and serve runs
 //     again with the same sequencer. An outage of the cell changes no leader. A fence
 //     admits a late request of the earlier call, so the later one must allow for that.
-//   - If the session expires, Lead opens another with c's options, campaigns again,
+//   - If the session expires, Lead takes the next from c.Recover, campaigns again,
 //     and runs serve with a higher sequencer when it wins. Since c is then of no
 //     more use, serve should take its client from Client.
 //
 // If serve returns while its context is live, Lead resigns and returns its result.
 // If ctx ends, Lead waits for serve, resigns, and returns an error that wraps ctx's.
 // It also fails if the cell refuses the candidate (for a quota, only after 30 s of trying),
-// if another cell has taken its place (see Redial), or if the session in use is closed.
+// if another cell has taken its place (see Redial), or if the client is closed.
 // If the cell cannot confirm a resignation within seconds, Lead returns without that,
 // and the lock moves on when the cell can be reached or the session ends.
 //
 // The one option of use is bastion.LockDelay.
 func Lead(ctx context.Context, c *bastion.Client, dir, address string, serve func(context.Context, bastion.Sequencer) error, opts ...bastion.LockOption) error {
 	k := candidate{dir, address, serve, opts}
-	expired, err := k.runSession(ctx, c)
-	for expired {
-		c, err = redial(ctx, c)
+	for {
+		session, err := c.Recover(ctx)
 		if err != nil {
 			return err
 		}
-		expired, err = k.runSessionAndClose(ctx, c)
+		if expired, err := k.runSession(ctx, session); !expired {
+			return err
+		}
 	}
-	return err
 }
 
 type clientKey struct{}
@@ -116,12 +115,6 @@ func retryOverQuota(ctx context.Context, write func() error) error {
 	}
 }
 
-// runSessionAndClose is runSession on a session that Lead opened.
-func (k candidate) runSessionAndClose(ctx context.Context, c *bastion.Client) (expired bool, err error) {
-	defer cleanUp(ctx, c.Shutdown)
-	return k.runSession(ctx, c)
-}
-
 // run calls serve, unless leadership is in doubt already. It reports whether
 // serve's context had ended by the time that it returned.
 func (k candidate) run(ctx context.Context, term *Term) (interrupted bool, err error) {
@@ -144,22 +137,6 @@ func (t *Term) waitOutJeopardy(ctx context.Context) error {
 		case <-leaseChanged:
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-	}
-}
-
-// redial opens a session in place of one that expired. The cell may still count
-// that one against the principal's quota, so a refusal for that reason can pass.
-func redial(ctx context.Context, expired *bastion.Client) (*bastion.Client, error) {
-	for {
-		c, err := expired.Redial(ctx)
-		if !errors.Is(err, bastion.ErrLimit) {
-			return c, err
-		}
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
-			return nil, errors.Join(ctx.Err(), err)
 		}
 	}
 }

@@ -171,6 +171,8 @@ func TestLeaderThatLosesItsSessionCampaignsOnAnother(t *testing.T) {
 	expect.Equal(t, expect.That(election.Current(ctx, session, dir)).OK(t).Address, "a:1")
 	second.finish <- nil
 	expect.Is(t, <-l.result, nil)
+	expect.That(rival.TryAcquire(ctx, dir)).OK(t)
+	expect.Is(t, c.Close(), nil)
 	expect.Is(t, session.Err(), bastion.ErrClosed)
 }
 

@@ -29,9 +29,13 @@ type Leader struct {
 
 // Current returns the leader of the election at dir: one that held the lock at
 // some moment during the call. It is usually a cache hit, so call it each time
-// rather than keep the answer.
+// rather than keep the answer. After an expiry it uses the session of [bastion.Client.Current].
 func Current(ctx context.Context, c *bastion.Client, dir string) (Leader, error) {
-	f, err := c.Read(ctx, leaderFile(dir))
+	return readLeader(ctx, c.Current(ctx), leaderFile(dir))
+}
+
+func readLeader(ctx context.Context, c *bastion.Client, path string) (Leader, error) {
+	f, err := c.Read(ctx, path)
 	switch {
 	case errors.Is(err, bastion.ErrNotFound), err == nil && !f.Ephemeral: // nothing ties a lasting file to a lock
 		return Leader{}, ErrNoLeader
@@ -41,17 +45,25 @@ func Current(ctx context.Context, c *bastion.Client, dir string) (Leader, error)
 	return Leader{f.Data, f.Instance}, nil
 }
 
-// Observe yields what Current returns, now and whenever that changes, until ctx
-// or the session ends. It may skip a short term, but never the latest.
+// Follow yields what Current returns, now and whenever that changes, until ctx ends, the
+// client is closed or the cell is replaced. It may skip a short term, but never the latest.
 //
-// ErrNoLeader and bastion.ErrJeopardy are states like any other, and pass. So
+// ErrNoLeader, bastion.ErrJeopardy and bastion.ErrExpired are states like any other, and pass. So
 // may bastion.ErrPermission and bastion.ErrLimit.
 // An observer that is cut off from the cell hears of no change, and within a
 // session lease is told that it is in jeopardy.
+func Follow(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[Leader, error] {
+	return viewOf(dir).Follow(ctx, c)
+}
+
+// Observe is Follow, but ends with c's session.
 func Observe(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[Leader, error] {
+	return viewOf(dir).InSession(ctx, c)
+}
+
+func viewOf(dir string) recipe.View[Leader] {
 	return recipe.View[Leader]{
-		Client: c, Path: leaderFile(dir), Watch: c.Watch,
-		Read: func(ctx context.Context) (Leader, error) { return Current(ctx, c, dir) },
+		Path: leaderFile(dir), Watch: (*bastion.Client).Watch, Read: readLeader,
 		Same: func(a, b Leader) bool { return a == b },
-	}.Follow(ctx)
+	}
 }

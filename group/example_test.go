@@ -18,13 +18,13 @@ func Example() {
 	}
 	defer c.Close()
 
-	member, err := group.Join(ctx, c, "/services/index", "10.0.0.7:9000")
+	member, err := group.Register(ctx, c, "/services/index", "10.0.0.7:9000")
 	if err != nil {
 		log.Fatal(err)
 	}
 	defer member.Leave(ctx)
 
-	for addresses, err := range group.Watch(ctx, c, "/services/index") {
+	for addresses, err := range group.Follow(ctx, c, "/services/index") {
 		fmt.Println(addresses, err)
 		break
 	}

@@ -26,13 +26,29 @@ const suffixLen = 10 // of five random bits each
 type Membership struct{ file *recipe.EphemeralFile }
 
 // Join adds an address, such as "10.0.0.7:9000", to the group at dir, which it
-// makes if need be. If it fails, it leaves no member behind.
+// makes if need be. If it fails, it leaves no member behind. The member is lost with
+// the session, as a lock is. Most services should call Register, which joins again.
 func Join(ctx context.Context, c *bastion.Client, dir, address string) (*Membership, error) {
-	if address == "" || strings.Contains(address, "/") {
-		return nil, fmt.Errorf("%w: address %q must not be empty or hold a slash; give HOST:PORT", bastion.ErrInvalid, address)
+	name, err := memberName(address)
+	if err != nil {
+		return nil, err
 	}
-	name := address + recipe.MemberSeparator + rand.Text()[:suffixLen]
-	m := &Membership{recipe.NewEphemeralFile(c, strings.TrimSuffix(dir, "/")+"/"+name)}
+	return join(ctx, c, dir, name)
+}
+
+func memberName(address string) (string, error) {
+	if address == "" || strings.Contains(address, "/") {
+		return "", fmt.Errorf("%w: address %q must not be empty or hold a slash; give HOST:PORT", bastion.ErrInvalid, address)
+	}
+	return address + recipe.MemberSeparator + rand.Text()[:suffixLen], nil
+}
+
+func memberFile(c *bastion.Client, dir, name string) *recipe.EphemeralFile {
+	return recipe.NewEphemeralFile(c, strings.TrimSuffix(dir, "/")+"/"+name)
+}
+
+func join(ctx context.Context, c *bastion.Client, dir, name string) (*Membership, error) {
+	m := &Membership{memberFile(c, dir, name)}
 	if err := m.file.Write(ctx, ""); err != nil {
 		_ = m.Leave(ctx) // which goes on, if ctx is why we failed
 		return nil, err
@@ -46,29 +62,47 @@ func (m *Membership) Leave(ctx context.Context) error { return m.file.Delete(ctx
 
 // Members returns the group's addresses at one moment during the call, sorted
 // and each once. It is usually a cache hit. A group that was never made is empty.
+// After an expiry it uses the session of [bastion.Client.Current].
 func Members(ctx context.Context, c *bastion.Client, dir string) ([]string, error) {
-	listing, err := c.List(ctx, dir)
-	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
+	return members(ctx, c.Current(ctx), dir)
+}
+
+func members(ctx context.Context, c *bastion.Client, dir string) ([]string, error) {
+	listing, err := list(ctx, c, dir)
+	if err != nil {
 		return nil, err
 	}
 	return recipe.MembersIn(listing), nil
 }
 
-// Watch yields what Members returns, now and whenever that changes, until ctx
-// or the session ends. It may merge changes, but never misses the latest.
-// bastion.ErrJeopardy is a state like any other, and passes. So may bastion.ErrPermission
-// and bastion.ErrLimit. Each slice is the caller's own.
-func Watch(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
-	view := recipe.View[[]string]{
-		Client: c, Path: dir, Watch: c.WatchChildren,
-		Read: func(ctx context.Context) ([]string, error) { return Members(ctx, c, dir) },
-		Same: slices.Equal[[]string],
+func list(ctx context.Context, c *bastion.Client, dir string) (bastion.Listing, error) {
+	listing, err := c.List(ctx, dir)
+	if errors.Is(err, bastion.ErrNotFound) {
+		return bastion.Listing{}, nil
 	}
+	return listing, err
+}
+
+// Follow yields what Members returns, now and whenever that changes, until ctx ends, the client
+// is closed or the cell is replaced. It may merge changes, but never misses the latest.
+// bastion.ErrJeopardy and bastion.ErrExpired are states like any other, and pass. So may
+// bastion.ErrPermission and bastion.ErrLimit. Each slice is the caller's own.
+func Follow(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
+	return cloned(viewOf(dir).Follow(ctx, c))
+}
+
+// Watch is Follow, but ends with c's session.
+func Watch(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
+	return cloned(viewOf(dir).InSession(ctx, c))
+}
+
+func viewOf(dir string) recipe.View[[]string] {
+	return recipe.View[[]string]{Path: dir, Watch: (*bastion.Client).WatchChildren, Read: members, Same: slices.Equal[[]string]}
+}
+
+// cloned yields copies, since a view keeps each original to compare with the next.
+func cloned(states iter.Seq2[[]string, error]) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
-		for addresses, err := range view.Follow(ctx) {
-			if !yield(slices.Clone(addresses), err) { // the view keeps the original, to compare with the next
-				return
-			}
-		}
+		states(func(addresses []string, err error) bool { return yield(slices.Clone(addresses), err) })
 	}
 }

@@ -8,7 +8,7 @@
 // is none of the service. To choose, end the target with ?jeopardy=keep or ?jeopardy=fail.
 // Any address may be out of date by the time that a call arrives: a leader must still fence.
 // Without the right to read, the channel's calls fail until that returns.
-// When the session ends they fail for good; make both anew.
+// If the session expires they fail until the client has another, and once it is closed they fail for good.
 //
 // Under TLS a server's certificate must be good for the address that it published,
 // unless the channel names a server itself, by tls.Config.ServerName or grpc.WithAuthority.
@@ -41,14 +41,14 @@ const (
 // With is the option for grpc.NewClient that makes it understand both schemes.
 func With(c *bastion.Client) grpc.DialOption {
 	return grpc.WithResolvers(
-		&builder{scheme: "bastion-group", client: c, watch: group.Watch, inJeopardy: "keep", lastKnown: map[string][]string{}},
+		&builder{scheme: "bastion-group", client: c, watch: group.Follow, inJeopardy: "keep", lastKnown: map[string][]string{}},
 		&builder{scheme: "bastion-leader", client: c, watch: watchLeader, inJeopardy: "fail", lastKnown: map[string][]string{}},
 	)
 }
 
 func watchLeader(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
-		election.Observe(ctx, c, dir)(func(leader election.Leader, err error) bool {
+		election.Follow(ctx, c, dir)(func(leader election.Leader, err error) bool {
 			if errors.Is(err, election.ErrNoLeader) {
 				return yield(nil, nil)
 			}

@@ -190,3 +190,21 @@ func TestCallsToALeaderFailInJeopardy(t *testing.T) {
 	busy.reaches(ctx, address)
 	idle.reaches(ctx, address)
 }
+
+func TestChannelsOutlastTheirSession(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, c, servers, a, b := cell.Context(), cell.Dial(), cell.Dial(), serve(t), serve(t)
+	toGroup, toLeader := open(t, c, "bastion-group:///index"), open(t, c, "bastion-leader:///primary")
+	expect.That(group.Join(ctx, servers, "/index", a)).OK(t)
+	term := expect.That(election.Campaign(ctx, servers, "/primary")).OK(t)
+	expect.Is(t, term.Publish(ctx, a), nil)
+	toGroup.reaches(ctx, a)
+	toLeader.reaches(ctx, a)
+
+	cell.Expire(c)
+	expect.That(group.Join(ctx, servers, "/index", b)).OK(t)
+	expect.Is(t, term.Publish(ctx, b), nil)
+	toGroup.reaches(ctx, a, b)
+	toLeader.reaches(ctx, b)
+}

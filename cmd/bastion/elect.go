@@ -91,7 +91,7 @@ func (g *globals) leader() *cobra.Command {
 		Since   uint64 `json:"since"`
 	}
 	return discovery[election.Leader]{
-		once: election.Current, watch: election.Observe,
+		once: election.Current, watch: election.Follow,
 		show: func(l election.Leader, _ bool) (any, string) { return result(l), l.Address + "\n" },
 	}.command(g, &cobra.Command{
 		Use:   "leader PATH",

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,30 +18,42 @@ func (g *globals) join() *cobra.Command {
 		Short: "Keep an address in a group, until interrupted",
 		Long: `Keep an address in the group at PATH, for 'bastion group' and DNS, until interrupted.
 
-It prints a line once it has joined. If its session expires it exits with 3; run it again.`,
+It prints a line each time that it joins. If its session expires it says so, and joins again when it can.`,
 		Example: `  bastion join /services/index 10.0.0.7:9000 &`,
 		Args:    pathArgs(2, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
 			return g.conn.untilInterrupted(func(ctx context.Context, c *bastion.Client) error {
-				defer withdraw(c, args[0], args[1])
-				if _, err := group.Join(ctx, c, args[0], args[1]); err != nil {
-					return err
-				}
-				if err := g.out.print(map[string]string{"joined": args[0]}, fmt.Sprintf("%s is in %s\n", args[1], args[0])); err != nil {
-					return err
-				}
-				select {
-				case <-c.Done():
-				case <-ctx.Done():
-				}
-				return c.Err()
+				return g.stayInGroup(ctx, c, args[0], args[1])
 			})
 		},
 	}
 }
 
+func (g *globals) stayInGroup(ctx context.Context, c *bastion.Client, dir, address string) error {
+	defer func() { withdraw(c.Current(ctx), dir, address) }()
+	member, err := group.Register(ctx, c, dir, address)
+	if err != nil {
+		return err
+	}
+	for {
+		changed := member.Changed()
+		if why := member.Err(); why != nil {
+			fmt.Fprintf(os.Stderr, "bastion: %s may be missing from %s: %v\n", address, dir, why)
+		} else if err := g.out.print(map[string]string{"joined": dir}, fmt.Sprintf("%s is in %s\n", address, dir)); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-member.Done():
+			return member.Err()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 func (g *globals) group() *cobra.Command {
-	return discovery[[]string]{once: group.Members, watch: group.Watch, show: showMembers}.command(g, &cobra.Command{
+	return discovery[[]string]{once: group.Members, watch: group.Follow, show: showMembers}.command(g, &cobra.Command{
 		Use:   "group PATH",
 		Short: "Print the addresses in a group",
 		Example: `  bastion group /services/index

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 // relistAfter is the pause before a directory that could not be listed is tried again.
@@ -26,7 +27,8 @@ interrupted or nobody reads its output.
 
 The name need not exist. While it is a file each line has its contents, and while it is a
 directory its children. The generation is the one that --if-generation takes. Changes in quick
-succession may be merged, but the last line always comes to show the latest state.`,
+succession may be merged, but the last line always comes to show the latest state.
+If its session expires it says so, and goes on from the present state when it has another.`,
 		Example: `  bastion watch /config/limits
   bastion watch --children --json /services/index/members`,
 		Args: pathArgs(1, 1),
@@ -38,9 +40,19 @@ succession may be merged, but the last line always comes to show the latest stat
 	return cmd
 }
 
-// follow watches both the node and its listing, because the name can change from
-// a file to a directory and back. The watchers end with the session.
 func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wantDir bool) error {
+	follow := func(session *bastion.Client) error {
+		return g.followInSession(ctx, session, path, wantDir && session == c)
+	}
+	return recipe.InEachSession(ctx, c, follow, func(err error) bool {
+		fmt.Fprintf(os.Stderr, "bastion: %v; waiting for another session\n", err)
+		return true
+	})
+}
+
+// followInSession watches both the node and its listing, because the name can change from
+// a file to a directory and back. The watchers end with the session.
+func (g *globals) followInSession(ctx context.Context, c *bastion.Client, path string, wantDir bool) error {
 	nodes, listings, err := g.conn.startWatchers(ctx, c, path)
 	if err != nil {
 		return err

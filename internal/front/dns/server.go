@@ -14,15 +14,13 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
 const (
 	timeout     = time.Second // for the cell; less than a resolver has for us
-	redialPause = time.Second
-	maxQueries  = 2048 // being answered at once, half of them for one network; more get SERVFAIL
+	maxQueries  = 2048        // being answered at once, half of them for one network; more get SERVFAIL
 	maxConns    = 1024
 	maxDatagram = 1232 // which no network fragments
 	portTries   = 10   // to find a port that is free for both UDP and TCP
@@ -97,7 +95,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		server.Handler = dns.HandlerFunc(s.respond)
 		running.Go(func() { fail(server.ActivateAndServe()) })
 	}
-	s.keepSession(life)
+	fail(s.keepSession(life))
 	closePorts()
 	running.Wait()
 	if ctx.Err() != nil {
@@ -106,28 +104,28 @@ func (s *Server) Serve(ctx context.Context) error {
 	return context.Cause(life)
 }
 
-func (s *Server) keepSession(ctx context.Context) {
-	for {
-		c := s.client.Load()
-		select {
-		case <-c.Done():
-		case <-ctx.Done():
-			_ = c.Close() // so that writers need not wait for our cache lease
-			return
-		}
-		s.cfg.Logger.Warn("the session has ended; answering SERVFAIL until there is another")
-		next, err := c.Redial(ctx)
-		if err == nil {
-			s.client.Store(next)
-			continue
-		}
-		if errors.Is(err, bastion.ErrInvalid) {
+func (s *Server) keepSession(ctx context.Context) error {
+	c := s.client.Load()
+	defer c.Close() // so that writers need not wait for our cache lease
+	for ctx.Err() == nil {
+		session, err := c.Recover(ctx)
+		switch {
+		case err == nil:
+			s.client.Store(session)
+			select {
+			case <-session.Done():
+				s.cfg.Logger.Warn("the session has ended; answering SERVFAIL until there is another")
+			case <-ctx.Done():
+			}
+		case errors.Is(err, bastion.ErrClosed):
+			return err
+		case errors.Is(err, bastion.ErrInvalid):
 			s.cfg.Logger.Error("the cell has been replaced, or has gone back in time; restart this server if it should answer for the cell as it now is", "error", err)
-		}
-		if !clock.Sleep(ctx, redialPause) {
-			return
+		case ctx.Err() == nil:
+			s.cfg.Logger.Warn("the cell has refused a new session", "error", err)
 		}
 	}
+	return ctx.Err()
 }
 
 func (s *Server) respond(w dns.ResponseWriter, query *dns.Msg) {

@@ -222,8 +222,8 @@ func TestLeaderIsCurrentOrTheServerFails(t *testing.T) {
 // By the time that its session ends, the address that it was given leads to another cell.
 func TestNextSessionIsWithTheSameCell(t *testing.T) {
 	t.Parallel()
-	ours, other := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Second)), bastiontest.Start(t)
-	ctx, opened := ours.Context(), 0
+	ours, other := bastiontest.Start(t), bastiontest.Start(t)
+	ctx, first, opened := ours.Context(), ours.Dial(), 0
 	expect.That(ours.Dial().Create(ctx, "/ours", nil)).OK(t)
 	s := expect.That(Listen(Config{
 		Listen: "127.0.0.1:0", Zone: "cell.test", Root: "/", Logger: slog.New(slog.DiscardHandler),
@@ -231,7 +231,7 @@ func TestNextSessionIsWithTheSameCell(t *testing.T) {
 			if opened++; opened > 1 {
 				return bastion.Dial(ctx, other.Addrs())
 			}
-			return bastion.Dial(ctx, ours.Addrs())
+			return first, nil
 		},
 	})).OK(t)
 	done := make(chan error)
@@ -239,8 +239,7 @@ func TestNextSessionIsWithTheSameCell(t *testing.T) {
 	t.Cleanup(func() { expect.Is(t, <-done, nil) })
 
 	expect.Eventually(t, "it has a session", func() bool { return s.client.Load() != nil })
-	first := s.client.Load()
-	expect.Is(t, first.Close(), nil)
+	ours.Expire(first)
 	expect.Eventually(t, "it has another", func() bool { return s.client.Load() != first })
 	expect.That(s.client.Load().Fetch(ctx, "/ours")).OK(t)
 }
