@@ -19,6 +19,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [suspension](suspension.md) | restarting without a voter that is long dead |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
 | [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
+| [recovery](recovery.md) | what comes back after an expiry, and in which session |
 | [own-grace](own-grace.md) | a session's own grace period, and why none ends early |
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |

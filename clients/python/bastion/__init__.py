@@ -10,7 +10,7 @@ A cell is one group of Bastion's servers. A client has one session with it, whic
 thread of its own, through the failure of any server. Its locks last as long as the session's lease.
 """
 
-from . import election, op
+from . import election, follow, op
 from ._core.addresses import Placement
 from ._core.lease import State
 from ._core.protocol import MAX_FILE as MAX_FILE_SIZE
@@ -44,7 +44,7 @@ from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequen
 from .watch import Event, Watcher
 
 __all__ = [
-    "connect", "election", "op", "MAX_FILE_SIZE", "Client", "Guard", "Lock", "Placement", "State", "Watcher",
+    "connect", "election", "follow", "op", "MAX_FILE_SIZE", "Client", "Guard", "Lock", "Placement", "State", "Watcher",
     "ACL", "Claimant", "Entry", "Event", "File", "Lease", "Listing", "LockInfo", "Sequencer", "Stat", "Stats",
     "Busy", "Closed", "Conflict", "Error", "Exists", "Expired", "Forked", "Gone", "Invalid", "IsDir", "Jeopardy",
     "LimitExceeded", "NotDir", "NotEmpty", "NotFound", "Overloaded", "PermissionDenied", "Released", "Stale",

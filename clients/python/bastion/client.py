@@ -15,6 +15,7 @@ from ._core.lease import State
 from ._core.protocol import MAX_OPS, MAX_REQUEST, NEVER, SECOND, check_path, listing_name
 from ._driver import Driver, Outcome
 from ._link import Transport
+from ._recovery import Recovery
 from .lock import Lock
 from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats, _node
 from .watch import Watcher
@@ -101,6 +102,7 @@ class Client:
 
     def __init__(self, driver: Driver, options: _Options) -> None:
         self._driver, self._session, self._options = driver, driver.session, options
+        self._recovery = Recovery(self)
 
     # Reading. No answer is ever out of date, whether or not it is from the cache.
 
@@ -345,6 +347,15 @@ class Client:
         remaining = max(status.safe_until - _clock.now(), 0) / SECOND if state is State.SAFE else 0.0
         return Lease(state, remaining, status.granted / SECOND, status.serial)
 
+    def recover(self, *, timeout: float | None = None) -> "Client":
+        """Return this client until its session expires, and then one with a new session, or raise Unavailable after the timeout.
+
+        That has none of the old one's locks, ephemeral files, watchers or cache. All callers share it, and it is replaced
+        in its turn. Do not close it when you are done: closing either client closes both, and this then raises Closed.
+        It keeps to the same cell, and raises Invalid or PermissionDenied, as reopen does. A later call tries again, after a longer pause.
+        """
+        return self._recovery.recover(_clock.deadline(timeout))
+
     def reopen(self, *, timeout: float | None = 10.0) -> "Client":
         """Open a new session in place of this one, which must have ended, or belong to the parent of this process.
 
@@ -362,7 +373,11 @@ class Client:
 
         If the cell does not confirm that within the timeout it raises Unavailable, and they go when the lease does.
         With a timeout of 0 it does not tell the cell at all. It may be called more than once, and from a signal handler.
+        If the session has expired, it ends the one that recover has opened in its place. No more are opened.
         """
+        self._recovery.stop()._end_session(timeout)
+
+    def _end_session(self, timeout: float | None) -> None:
         driver = self._driver
         try:
             if timeout is None or timeout > 0:

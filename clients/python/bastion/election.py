@@ -21,14 +21,13 @@ from . import _clock, _threads, errors, op
 from ._core import messages
 from ._core.calls import Result
 from ._core.lease import State
-from ._core.protocol import check_path
 from ._driver import Outcome
 from .client import Client
+from .follow import _changes, _in_each_session, _reads
 from .lock import EXIT_TIMEOUT, Guard, Lock
 from .values import Sequencer
-from .watch import Watcher
 
-__all__ = ["Candidate", "Leader", "Term", "campaign", "current", "observe"]
+__all__ = ["Candidate", "Leader", "Term", "campaign", "current", "follow", "observe"]
 
 T = TypeVar("T")
 _Done = Callable[[Result], None]
@@ -59,32 +58,27 @@ def current(client: Client, path: str, *, timeout: float | None = None) -> Leade
     return Leader(address, file.stat.instance) if file.stat.ephemeral else None  # nothing ties a lasting file to a lock
 
 
-def observe(client: Client, path: str) -> Iterator[Leader | None]:
+def follow(client: Client, path: str) -> Iterator[Leader | None]:
     """Yield the current leader, now and whenever that changes. It may skip a short term, but never the latest.
 
-    It yields None while there is no leader, and also while this client is in jeopardy and so cannot know.
-    It ends when the client is closed, and raises Expired if the session is lost.
+    It yields None while there is no leader, and also while this client cannot know: in jeopardy, and from
+    an expiry until client.recover has another session. It ends when the client is closed.
     """
-    last: Leader | None = Leader("", 0)  # which no leader is
+    return _leaders(_in_each_session(client, lambda session: _read_leaders(session, path)))
+
+
+def observe(client: Client, path: str) -> Iterator[Leader | None]:
+    """Like follow, but it raises Expired if the session is lost."""
+    return _leaders(_read_leaders(client, path))
+
+
+def _read_leaders(client: Client, path: str) -> Iterator[Leader | None | errors.Error]:
     file = _leader_file(path)
-    check_path(file)
-    try:
-        with Watcher(client._driver, file, file) as watcher:
-            watcher._begin()  # client.watch would wait in silence for an outage to end
-            while True:
-                # An event is only a prompt to read: it may have waited for as long as our caller was busy.
-                try:
-                    leader = current(client, path)
-                except errors.Jeopardy:
-                    leader = None
-                if leader != last:
-                    last = leader
-                    yield leader
-                watcher.get(_POLL)
-    except errors.Forked:
-        raise
-    except errors.Closed:
-        return
+    return _reads(client, file, file, lambda _: current(client, path))
+
+
+def _leaders(states: Iterator[Leader | None | errors.Error]) -> Iterator[Leader | None]:
+    return _changes(state if isinstance(state, Leader) else None for state in states)
 
 
 class Term:
@@ -221,30 +215,24 @@ class Candidate:
         When the guard ends, serve must stop all that it started, and return or raise an Error. Then:
 
         - If the session survives its jeopardy, serve runs again with the same sequencer. An outage changes no leader.
-        - If the session expires, run opens another, campaigns again, and runs serve with a higher sequencer when it wins.
+        - If the session expires, run takes the next from client.recover, campaigns again, and runs serve with a higher sequencer when it wins.
 
         If serve returns or raises while its guard holds, run resigns and does the same. After stop it returns None.
         It also raises if the cell refuses the candidate, if another cell has taken its place, or if the client is closed.
         """
-        client = self._first
-        try:
-            while True:
-                try:
-                    return self._run_session(client, serve)
-                except errors.Error as e:
-                    if self._stopped:
-                        return None
-                    if client.state is not State.EXPIRED or not isinstance(e, (errors.Expired, errors.UnknownOutcome)):
-                        raise
-                client = self._reopen(client)
-        finally:
-            if client is not self._first:
-                _close(client)
+        while client := self._next_session():
+            try:
+                return self._run_session(client, serve)
+            except errors.Error as e:
+                expired = client.state is State.EXPIRED and isinstance(e, (errors.Expired, errors.UnknownOutcome))
+                if not expired and not self._stopped:
+                    raise
+        return None
 
     def stop(self) -> None:
         """End serve's guard or any wait, and have run resign and return. Any thread or signal handler may call it.
 
-        In an outage, run waits 10 s at most for the cell to confirm a resignation, and as long to close a session that it opened.
+        In an outage, run waits 10 s at most for the cell to confirm a resignation.
         """
         self._stopped = True
         lock, guard = self._lock, self._guard
@@ -299,27 +287,23 @@ class Candidate:
             self._lock = None
         return lock
 
-    def _reopen(self, expired: Client) -> Client:
-        """Return a new session, or the expired one after stop."""
+    def _next_session(self) -> Client | None:
+        """Return the session to campaign in, or None after stop."""
         while not self._stopped:
             try:
-                return self._unless_stopped(expired.reopen, undo=_close)
-            except (errors.Unavailable, errors.Released):
+                return self._first.recover(timeout=_POLL)
+            except errors.Unavailable:
                 pass
             except errors.LimitExceeded:
-                time.sleep(1)  # the cell may still count the expired session against the quota
-        return expired
+                time.sleep(_POLL)  # until a thread can be had
+        return None
 
-    def _unless_stopped(self, call: Callable[[], T], undo: Callable[[T], None] = lambda result: None) -> T:
-        """Make a call that may wait for as long as an outage lasts. After stop it is left to finish alone, and then undone."""
+    def _unless_stopped(self, call: Callable[[], T]) -> T:
+        """Make a call that may wait for as long as an outage lasts. After stop it is left to finish alone."""
         self._check_stopped()
         outcome = _in_background(call)
-        try:
-            while not futures.wait([outcome], _POLL).done:
-                self._check_stopped()
-        except BaseException:
-            outcome.add_done_callback(lambda _: outcome.exception() or undo(outcome.result()))
-            raise
+        while not futures.wait([outcome], _POLL).done:
+            self._check_stopped()
         return outcome.result()
 
     def _check_stopped(self) -> None:
@@ -341,11 +325,6 @@ def _in_background(call: Callable[[], T]) -> futures.Future[T]:
     except RuntimeError as e:
         raise errors.LimitExceeded(f"the call needs a thread, and has not been made: {e}") from e
     return outcome
-
-
-def _close(client: Client) -> None:
-    with contextlib.suppress(errors.Unavailable):  # the lease will end the session
-        client.close()
 
 
 def _retry_over_quota(write: Callable[[], T]) -> T:

@@ -14,11 +14,10 @@ with bastion.connect(os.environ.get("BASTION_CELL", "localhost:7400")) as client
     # A compare-and-swap. It raises bastion.Conflict if the file has been written since we read it.
     client.write("/config/mode", "safe", if_generation=file.stat.generation)
 
-    # A watch gives the present state, and then each change.
-    with client.watch("/config/mode") as events:
-        for event in events:
-            print("now", event.file.data if event.file else "absent")
-            break
+    # The present state, and then each change, even after the session has expired. An error says why there is no file to give.
+    for state in bastion.follow.file(client, "/config/mode"):
+        print("now", state.data if isinstance(state, bastion.File) else state)
+        break
 
     # A lock. Its sequencer proves the grant, and the cell refuses a write from a holder that has lost it.
     with client.lock("/jobs/report", create=True) as lock:

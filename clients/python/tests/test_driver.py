@@ -373,12 +373,13 @@ class DriverTest(unittest.TestCase):
         self.patch(self.client, "mkdir", mock.Mock())
         self.check_stop(lambda: eventually(lambda: self.cell.changes.get(timeout=PATIENCE).txn))
 
-    def test_a_candidate_stops_while_it_reopens_and_closes_the_late_session(self):
+    def test_a_candidate_stops_while_it_reopens_and_a_closed_client_closes_the_late_session(self):
         reopening, go_on, late = threading.Event(), threading.Event(), mock.Mock()
         self.addCleanup(go_on.set)
         self.patch(self.client, "reopen", lambda: (reopening.set(), go_on.wait(), late)[-1])
         self.cell.send(ended=True)
         self.check_stop(lambda: reopening.wait(PATIENCE))
+        self.client.close()
         go_on.set()
         eventually(lambda: late.close.called)
 

@@ -1,0 +1,78 @@
+"""What outlasts an expiry, against a real cell."""
+
+import time
+import unittest
+from concurrent import futures
+from unittest import mock
+
+import bastion
+from bastion import _recovery, election, follow
+
+from .cell import PATIENCE, Cell, eventually, needs_cell
+
+
+def give_up(client):
+    """Have a client give its session up, as after a long outage. The cell is not told."""
+    client._driver.post(lambda: client._session._stop(bastion.State.EXPIRED))
+    eventually(lambda: client._driver.stopped)
+
+
+@needs_cell
+class RecoveryTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cell = Cell(cls.addClassCleanup, "--replicas=1", "--cache-lease=500ms")
+
+    def test_followers_say_that_they_cannot_know_and_then_go_on(self):
+        writer, client = self.cell.connect(), self.cell.connect()
+        files, listings, leaders = follow.file(client, "/d/a"), follow.children(client, "/d"), election.follow(client, "/e")
+        self.assertIsInstance(next(files), bastion.NotFound)
+        writer.write("/d/a", "1", parents=True)
+        term = election.campaign(writer, "/e", "a:1")
+        self.assertEqual((next(files).text, len(next(listings).entries), next(leaders).address), ("1", 1, "a:1"))
+
+        writer.write("/d/a", "heard of, but out of date when it is asked for")
+        give_up(client)
+        writer.commit(bastion.op.write("/d/a", "2"), bastion.op.write("/d/b", ""))
+        term.publish("b:1")
+        self.assertIsInstance(next(files), bastion.Expired)
+        self.assertIsInstance(next(listings), bastion.Expired)
+        self.assertIsNone(next(leaders))
+        self.assertEqual((next(files).text, len(next(listings).entries), next(leaders).address), ("2", 2, "b:1"))
+        writer.write("/d/a", "3")
+        self.assertEqual(next(files).text, "3")
+
+        client.close()
+        self.assertEqual([*files, *listings, *leaders], [])
+
+    def test_all_share_one_session_which_has_no_lock_and_ends_with_the_client(self):
+        client = self.cell.connect()
+        self.assertIs(client.recover(), client)
+        lock = client.lock("/lock", create=True)
+        give_up(client)
+        with futures.ThreadPoolExecutor(8) as threads:
+            (new,) = set(threads.map(lambda _: client.recover(timeout=PATIENCE), range(8)))
+        self.assertFalse(lock.held)
+        self.assertNotIn(new.session_id, [holder.session for holder in new.lock_info("/lock").holders])
+        client.close()
+        self.assertIs(new.state, bastion.State.CLOSED)
+        self.assertRaises(bastion.Closed, client.recover)
+
+    def test_a_close_ends_the_wait_and_the_dialling(self):
+        client = self.cell.connect()
+        give_up(client)
+        with mock.patch.object(client, "reopen", side_effect=bastion.Unavailable("an outage")), futures.ThreadPoolExecutor(1) as threads:
+            self.assertRaises(bastion.Unavailable, client.recover, timeout=0)
+            waiting = threads.submit(client.recover, timeout=PATIENCE)
+            client.close()
+            self.assertRaises(bastion.Closed, waiting.result)
+            eventually(lambda: not client._recovery._attempts)
+
+    def test_a_refusal_is_raised_and_each_try_waits_longer(self):
+        client = self.cell.connect()
+        give_up(client)
+        began = time.monotonic()
+        with mock.patch.object(_recovery, "FIRST_BACKOFF", 0.01), mock.patch.object(client, "reopen", side_effect=bastion.Invalid("another cell")):
+            for _ in range(6):
+                self.assertRaises(bastion.Invalid, client.recover)
+        self.assertGreater(time.monotonic() - began, 0.01 * (2**6 - 1) / 4)
