@@ -182,6 +182,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [earlier-figures](runs/earlier-figures.md) | the figures up to `b30bd03c`: one machine, separate machines, the baseline, and each failure of the master |
 | [capacity](runs/capacity.md) | fleets of up to a million sessions, and where a replica's memory goes |
 | [review-of-disks-and-jobs](runs/review-of-disks-and-jobs.md) | an independent review of failed syncs, numbers, jobs and front ends |
+| [old-reproductions](runs/old-reproductions.md) | an independent review: earlier bugs' reproductions, run against cell version 4 |
 | [review-of-membership](runs/review-of-membership.md) | an independent review of former members' disks and of suspension |
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
