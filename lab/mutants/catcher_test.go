@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -74,6 +75,14 @@ func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
 		}
 	}
 	return result, said.String()
+}
+
+var unbrokenRuns sync.Map // by catcher, since many mutants share one
+
+// runUnbroken is run with no mutation, which is done once for each catcher.
+func (c catcher) runUnbroken(t *testing.T) (outcome, string) {
+	once, _ := unbrokenRuns.LoadOrStore(c, sync.OnceValues(func() (outcome, string) { return c.run(t) }))
+	return once.(func() (outcome, string))()
 }
 
 func TestOnlyAFailureIsACatch(t *testing.T) {

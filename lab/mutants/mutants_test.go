@@ -58,7 +58,7 @@ func TestMutantsAreCaught(t *testing.T) {
 	for _, m := range table {
 		t.Run(m.name(), func(t *testing.T) {
 			t.Parallel()
-			if got, said := m.catcher.run(t); got != passed {
+			if got, said := m.catcher.runUnbroken(t); got != passed {
 				t.Fatalf("with nothing broken, %s %s, and so shows nothing:\n%s", m.catcher.test, got, said)
 			}
 			switch got, said := m.catcher.run(t, overlayFlag(t, m.mutation)); got {
