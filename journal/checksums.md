@@ -65,6 +65,7 @@ Each commit beside its parent, at 0.03 of the size for 12 s with no events, ever
 
 The median pair shows 6% more CPU for the sums, and 8% for the rest. That is far more than the costs above add up to, and one build varied by 20%
 between runs, so take them as rough bounds. But five of the six pairs point the same way.
+[At full size on a quiet machine](runs/main-job-at-version-4.md), all of version 4 took 3% more CPU, which is within the noise.
 
 ## What is still unchecked
 

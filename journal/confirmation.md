@@ -21,6 +21,8 @@ One exchange closes both. The master polls a quorum, with no sync. Each answer s
 
 ## What it costs
 
+[In the main job at full size](runs/main-job-at-version-4.md), polls add about 1.4 ms to the median write and 2.2 ms to a check, and no CPU that could be measured. A smaller trial came first.
+
 Five replicas, two proxies and the drivers on four cores: 10,000 sessions, 1,000 writes and 500 checks a second, for 15 s. Four rounds ran the four programs in turn.
 **The machine's load was 78 to 179 on 32 cores, so only the CPU figures mean much.** The first round was the calmest. CPU is the median of the four.
 
