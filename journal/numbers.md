@@ -25,6 +25,10 @@ A proxy has the gaps from the master's heartbeat, and judges itself and its clie
 
 A wrong guess: the gap first included the revision that was skipped to. But a master that has yet to draw another answers at that one.
 
+Another: we took a gap that a master had only planned for proof. In simulated seeds 7101157 and 7101183, a proxy lost its master and then said of a sound cell that it had gone back.
+A master that is deposed before it can skip goes on reporting its gap, and a successor whose clock is earlier draws revisions inside that. A proxy now ignores the planned gap of an
+epoch below the one that it has heard from. One that has heard only the deposed master could still turn away a client of the successor's, until it learns better; no seed has shown that.
+
 ## What it does not catch
 
 - A caller that has restarted, or that saw nothing of the lost past.

@@ -14,7 +14,7 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	if d.Report != nil {
 		r.takeReport(name, d.Report)
 	}
-	r.past.note(d.Revision) // mutant:R2-note
+	r.past.note(d.Epoch, d.Revision) // mutant:R2-note
 	r.deliverLeases(d)
 	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
 	// client could use its id again between the two, and have one read's answer cached as another's.

@@ -14,6 +14,7 @@ import (
 // pastSeen is what a relay knows of its cell's past.
 type pastSeen struct {
 	revision uint64  // the highest that any answer has rested on
+	epoch    uint64  // the highest in which one has
 	gaps     pb.Gaps // of the newest master, if there is one
 	refused  string  // the master that lacks revision, if any
 	skipped  bool    // it has gone on without that revision. Otherwise it may merely not know that it has been replaced.
@@ -21,8 +22,9 @@ type pastSeen struct {
 	turnedAway []ClientID // since the last TakeTurnedAway
 }
 
-func (p *pastSeen) note(revision uint64) {
+func (p *pastSeen) note(epoch, revision uint64) {
 	if !p.skipped {
+		p.epoch = max(p.epoch, epoch)
 		p.revision = max(p.revision, revision)
 	}
 }
@@ -50,7 +52,11 @@ func (r *Relay) vetMaster(master string, epoch uint64) (string, uint64) {
 	// A report is older than the answers that follow it, so only a new master's revision can be compared.
 	isNew := master != r.uplink.master || epoch != r.uplink.epoch
 	isBehind := isNew && history != nil && history.Revision < r.past.revision // mutant:R2-behind
-	r.past.skipped = gaps.Has(r.past.revision)                                // mutant:R2-skipped
+	// A master that is behind has only planned its last gap. If it has been replaced, its successor's revisions may lie there.
+	if isBehind && epoch < r.past.epoch {
+		gaps = nil
+	}
+	r.past.skipped = gaps.Has(r.past.revision) // mutant:R2-skipped
 	if isBehind || r.past.skipped {
 		r.past.refused = master
 		r.past.gaps = gaps

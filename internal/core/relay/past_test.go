@@ -31,6 +31,7 @@ func TestRelayFollowsNoMasterThatLacksWhatItHasSeen(t *testing.T) {
 		"a successor":                       {6, 120, pb.Gaps{}.With(120, 999), true, false},
 		"one whose clock is behind":         {6, 120, nil, true, false},
 		"a deposed one, or of an old image": {4, 110, nil, false, false},
+		"one deposed before it could skip":  {4, 110, pb.Gaps{}.With(110, 999), false, false},
 		"an old image of the same epoch":    {6, 110, pb.Gaps{}.With(110, 999), false, true},
 		"an old image that has gone on":     {9, 5000, pb.Gaps{}.With(119, 999).With(2000, 3000), false, true},
 	} {
