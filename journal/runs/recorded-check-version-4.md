@@ -16,7 +16,7 @@ The review listed the new promises from the documents, and added faults and judg
 | `away`, `away-old-disks` | one or two machines are away for a minute, and the rest reboot, or two are rolled back | R66, no vouch is needed |
 | `laggard` | two followers die as soon as a third, back after 90 s, is ready | the old judgements |
 
-Nobody else has reviewed those additions. They do not cover wall clocks, stopped clocks, failed syncs, a log's expiry after a week, or Python.
+A second review [has read those additions](#after-the-last-fixes). They do not cover wall clocks, stopped clocks, failed syncs, a log's expiry after a week, or Python.
 
 ## An altered length
 
@@ -100,3 +100,28 @@ Forged records made R60, R61 and R62 object. R64 has no control. These runs show
 | 610032 | `replace` | new; the judge is not told that images were destroyed | **R65** |
 | 610005 | `members` | `b30bd03c` | **R65** |
 | 610036 | `laggard` | `b30bd03c` | passed |
+
+## After the last fixes
+
+A second independent review read the additions, and found no judgement of safety weakened. Two things are narrower: the check gives `--images-destroyed`
+whenever it is asked to, so it cannot see a needless refusal; and releases are mixed in the order of an upgrade, no longer at random.
+
+It then ran 47 new seeds, 16 at a time on 32 cores, at loads of 217 to 260. **No data was lost and no answer was wrong. Two runs broke promises of service; neither is fixed, and neither was run again.**
+
+| seeds | themes | program | result |
+|---|---|---|---|
+| 620001, 620002, 620004 to 620010 | their own | `da1f9433` | passed |
+| 620003 | `proxies` | `da1f9433` | **R28** |
+| 620011, 620014, 620015, 620018, 620020, 620028 | `grace`, `strays`, `bytes`, `altered`, `resize`, `upgrade` | `da1f9433` | passed |
+| 620012, 620017, 620021, 620023, 620024 | `zone`, `flip-length`, `away`, `away-old-disks`, `laggard` | `3f2dd1b9` | passed |
+| 620029 to 620031, 620032, 620033 | `upgrade`, `altered`, `resize` | `3f2dd1b9` | passed |
+| 620040, 620041, 620044 to 620046, 620048 | their own | `3f2dd1b9` | passed |
+| 620051 to 620060 | their own | `de8ceb0d` | passed |
+| 620061 to 620064 | `grace`, `strays`, `altered`, `resize` | `de8ceb0d` | passed |
+| 620065 | `upgrade` | `de8ceb0d` | **R27 R41** |
+| 620066, a control besides | `lie` | `de8ceb0d` | failed, as it must: R1 R23 R24 R27 R28 R41 |
+
+- In 620003 a `Sticky` client with a lease of 3 s was cut off from two proxies and three replicas, and 0.2 s later the third proxy from the cell. It could reach the master,
+  but had no renewal for 5.8 s, and lost its session. The cause is not known, nor whether `b30bd03c` does the same.
+- In 620065 a replica was upgraded, rolled back and upgraded again, while two others were cut off. At the last start it found its witness changed, presumably by the earlier release's run,
+  and so was not proven. The cell had no master for 24 s, until the split ended. That test of the witness is new since `b30bd03c`.
