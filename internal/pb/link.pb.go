@@ -929,6 +929,8 @@ type Call struct {
 	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	Request       *Request               `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	CachedVersion uint64                 `protobuf:"varint,4,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"` // for a read: the version whose answer is in the proxy's cache
+	// The read's own packed, again. A proxy that does not know that field passes it on, but would cache changes as a whole listing.
+	Packed        bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +991,13 @@ func (x *Call) GetCachedVersion() uint64 {
 		return x.CachedVersion
 	}
 	return 0
+}
+
+func (x *Call) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
 }
 
 // Replies is one reply for several calls: ids[i] of clients[i].
@@ -1267,12 +1276,13 @@ const file_link_proto_rawDesc = "" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\x8e\x01\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xa6\x01\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
 	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12%\n" +
-	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\"^\n" +
+	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\x12\x16\n" +
+	"\x06packed\x18\f \x01(\bR\x06packed\"^\n" +
 	"\aReplies\x12'\n" +
 	"\x05reply\x18\x01 \x01(\v2\x11.bastion.v1.ReplyR\x05reply\x12\x18\n" +
 	"\aclients\x18\x02 \x03(\x04R\aclients\x12\x10\n" +

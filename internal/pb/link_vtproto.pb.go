@@ -1008,6 +1008,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Packed {
+		i--
+		if m.Packed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.CachedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CachedVersion))
 		i--
@@ -1643,6 +1653,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.CachedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CachedVersion))
+	}
+	if m.Packed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4265,6 +4278,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Packed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -234,7 +234,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18, 0}
+	return file_request_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -854,7 +854,9 @@ type Read struct {
 	AcceptsEdits bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"`
 	// For a listing's later page, with no interest: the version of its first page. The answer has that
 	// version if the master still can give it, and otherwise the present one.
-	AtVersion     uint64 `protobuf:"varint,9,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
+	AtVersion uint64 `protobuf:"varint,9,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
+	// For a listing: the answer may be a PackedListing, which can give just the changes since known or at_version.
+	Packed        bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *Read) GetAtVersion() uint64 {
 	return 0
 }
 
+func (x *Read) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
@@ -965,6 +974,7 @@ type Answer struct {
 	// If there are any, entries is left out. Apply them, in order, to the entries of the known version.
 	Edits         []*ListingEdit `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`
 	Checksum      uint32         `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's, unless the name is absent or unchanged. See proto/README.md.
+	Listing       *PackedListing `protobuf:"bytes,12,opt,name=listing,proto3" json:"listing,omitempty"`     // in place of entries, if the read asked for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1079,83 @@ func (x *Answer) GetChecksum() uint32 {
 	return 0
 }
 
+func (x *Answer) GetListing() *PackedListing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+// A PackedListing is a page of a listing, or what has changed in it, or both. Each string of bytes is entries in order of
+// name: a byte of flags (1 present, 2 directory, 4 ephemeral), a byte of length, and the name.
+type PackedListing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`       // the version that the changes lead from; 0 if there are none, and the listing begins afresh
+	Changes       []byte                 `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`    // each child that has come or gone since then, as it is now
+	Page          []byte                 `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`          // the next children; left out if since is the read's known
+	Children      uint32                 `protobuf:"varint,4,opt,name=children,proto3" json:"children,omitempty"` // how many the directory has in all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedListing) Reset() {
+	*x = PackedListing{}
+	mi := &file_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedListing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedListing) ProtoMessage() {}
+
+func (x *PackedListing) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedListing.ProtoReflect.Descriptor instead.
+func (*PackedListing) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PackedListing) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *PackedListing) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *PackedListing) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *PackedListing) GetChildren() uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return 0
+}
+
 // A ListingEdit removes some consecutive entries of a listing, and puts others in their place. It
 // goes by position, so that it tells nothing of removed names to a caller who never had them.
 type ListingEdit struct {
@@ -1082,7 +1169,7 @@ type ListingEdit struct {
 
 func (x *ListingEdit) Reset() {
 	*x = ListingEdit{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1181,7 @@ func (x *ListingEdit) String() string {
 func (*ListingEdit) ProtoMessage() {}
 
 func (x *ListingEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1194,7 @@ func (x *ListingEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingEdit.ProtoReflect.Descriptor instead.
 func (*ListingEdit) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListingEdit) GetAt() uint32 {
@@ -1141,7 +1228,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1240,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1253,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revalidate) GetEntries() []*Revalidate_Entry {
@@ -1186,7 +1273,7 @@ type Revalidated struct {
 
 func (x *Revalidated) Reset() {
 	*x = Revalidated{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1285,7 @@ func (x *Revalidated) String() string {
 func (*Revalidated) ProtoMessage() {}
 
 func (x *Revalidated) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1298,7 @@ func (x *Revalidated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidated.ProtoReflect.Descriptor instead.
 func (*Revalidated) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Revalidated) GetGood() []bool {
@@ -1233,7 +1320,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1332,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1345,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forget) GetName() string {
@@ -1291,7 +1378,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1390,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1403,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stat) GetDir() bool {
@@ -1388,7 +1475,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1487,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1500,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ACL) GetRead() string {
@@ -1448,7 +1535,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1547,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1560,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DirEntry) GetName() string {
@@ -1520,7 +1607,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1619,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1632,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1614,7 +1701,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1713,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1726,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1667,7 +1754,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1766,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1779,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1779,7 +1866,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1878,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1891,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1860,7 +1947,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1959,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1972,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -1907,7 +1994,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2006,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2019,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -1972,7 +2059,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2071,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2084,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Inspect) GetPath() string {
@@ -2021,7 +2108,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2120,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2133,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -2099,7 +2186,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2198,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2211,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quota) GetPrincipal() string {
@@ -2178,7 +2265,7 @@ type UsageQuery struct {
 
 func (x *UsageQuery) Reset() {
 	*x = UsageQuery{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2277,7 @@ func (x *UsageQuery) String() string {
 func (*UsageQuery) ProtoMessage() {}
 
 func (x *UsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2290,7 @@ func (x *UsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
 func (*UsageQuery) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UsageQuery) GetPrincipal() string {
@@ -2227,7 +2314,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2326,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2339,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -2314,7 +2401,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2413,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2426,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -2418,7 +2505,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2517,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2530,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28}
+	return file_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -2495,7 +2582,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2594,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2607,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{29}
+	return file_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -2626,7 +2713,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2725,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2738,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{30}
+	return file_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Program) GetRelease() string {
@@ -2686,7 +2773,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2785,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2798,7 @@ func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate_Entry.ProtoReflect.Descriptor instead.
 func (*Revalidate_Entry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10, 0}
+	return file_request_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Revalidate_Entry) GetName() string {
@@ -2747,7 +2834,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2846,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2859,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23, 0}
+	return file_request_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -2869,7 +2956,7 @@ const file_request_proto_rawDesc = "" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +
-	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\xed\x01\n" +
+	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\x85\x02\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tstat_only\x18\x02 \x01(\bR\bstatOnly\x12\x14\n" +
@@ -2880,7 +2967,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05first\x18\a \x01(\bR\x05first\x12#\n" +
 	"\raccepts_edits\x18\b \x01(\bR\facceptsEdits\x12\x1d\n" +
 	"\n" +
-	"at_version\x18\t \x01(\x04R\tatVersion\"\xc8\x02\n" +
+	"at_version\x18\t \x01(\x04R\tatVersion\x12\x16\n" +
+	"\x06packed\x18\f \x01(\bR\x06packed\"\xfd\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcacheable\x18\x02 \x01(\bR\tcacheable\x12\x1c\n" +
@@ -2892,7 +2980,13 @@ const file_request_proto_rawDesc = "" +
 	"\anot_dir\x18\b \x01(\bR\x06notDir\x12-\n" +
 	"\x05edits\x18\t \x03(\v2\x17.bastion.v1.ListingEditR\x05edits\x12\x1a\n" +
 	"\bchecksum\x18\n" +
-	" \x01(\aR\bchecksum\"c\n" +
+	" \x01(\aR\bchecksum\x123\n" +
+	"\alisting\x18\f \x01(\v2\x19.bastion.v1.PackedListingR\alisting\"o\n" +
+	"\rPackedListing\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\fR\achanges\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\x12\x1a\n" +
+	"\bchildren\x18\x04 \x01(\rR\bchildren\"c\n" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
@@ -3090,7 +3184,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -3104,82 +3198,84 @@ var file_request_proto_goTypes = []any{
 	(*Leases)(nil),           // 9: bastion.v1.Leases
 	(*Read)(nil),             // 10: bastion.v1.Read
 	(*Answer)(nil),           // 11: bastion.v1.Answer
-	(*ListingEdit)(nil),      // 12: bastion.v1.ListingEdit
-	(*Revalidate)(nil),       // 13: bastion.v1.Revalidate
-	(*Revalidated)(nil),      // 14: bastion.v1.Revalidated
-	(*Forget)(nil),           // 15: bastion.v1.Forget
-	(*Stat)(nil),             // 16: bastion.v1.Stat
-	(*ACL)(nil),              // 17: bastion.v1.ACL
-	(*DirEntry)(nil),         // 18: bastion.v1.DirEntry
-	(*Change)(nil),           // 19: bastion.v1.Change
-	(*Txn)(nil),              // 20: bastion.v1.Txn
-	(*Op)(nil),               // 21: bastion.v1.Op
-	(*Acquire)(nil),          // 22: bastion.v1.Acquire
-	(*Await)(nil),            // 23: bastion.v1.Await
-	(*Sequencer)(nil),        // 24: bastion.v1.Sequencer
-	(*Inspect)(nil),          // 25: bastion.v1.Inspect
-	(*LockInfo)(nil),         // 26: bastion.v1.LockInfo
-	(*Quota)(nil),            // 27: bastion.v1.Quota
-	(*UsageQuery)(nil),       // 28: bastion.v1.UsageQuery
-	(*Usage)(nil),            // 29: bastion.v1.Usage
-	(*CellStatus)(nil),       // 30: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 31: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 32: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 33: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 34: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 35: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 36: bastion.v1.Question
-	(*Diagnostics)(nil),      // 37: bastion.v1.Diagnostics
+	(*PackedListing)(nil),    // 12: bastion.v1.PackedListing
+	(*ListingEdit)(nil),      // 13: bastion.v1.ListingEdit
+	(*Revalidate)(nil),       // 14: bastion.v1.Revalidate
+	(*Revalidated)(nil),      // 15: bastion.v1.Revalidated
+	(*Forget)(nil),           // 16: bastion.v1.Forget
+	(*Stat)(nil),             // 17: bastion.v1.Stat
+	(*ACL)(nil),              // 18: bastion.v1.ACL
+	(*DirEntry)(nil),         // 19: bastion.v1.DirEntry
+	(*Change)(nil),           // 20: bastion.v1.Change
+	(*Txn)(nil),              // 21: bastion.v1.Txn
+	(*Op)(nil),               // 22: bastion.v1.Op
+	(*Acquire)(nil),          // 23: bastion.v1.Acquire
+	(*Await)(nil),            // 24: bastion.v1.Await
+	(*Sequencer)(nil),        // 25: bastion.v1.Sequencer
+	(*Inspect)(nil),          // 26: bastion.v1.Inspect
+	(*LockInfo)(nil),         // 27: bastion.v1.LockInfo
+	(*Quota)(nil),            // 28: bastion.v1.Quota
+	(*UsageQuery)(nil),       // 29: bastion.v1.UsageQuery
+	(*Usage)(nil),            // 30: bastion.v1.Usage
+	(*CellStatus)(nil),       // 31: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 32: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 33: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 34: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 35: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 36: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 37: bastion.v1.Question
+	(*Diagnostics)(nil),      // 38: bastion.v1.Diagnostics
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
 	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	19, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	23, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	24, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	25, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	36, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	28, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
-	13, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
-	15, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
+	20, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	24, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	25, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	26, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	37, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	29, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	14, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
+	16, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	5,  // 10: bastion.v1.Reply.error:type_name -> bastion.v1.Error
 	8,  // 11: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
 	11, // 12: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	24, // 13: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	26, // 14: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	30, // 15: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	37, // 16: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
-	29, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	14, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	16, // 19: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
+	25, // 13: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	27, // 14: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	31, // 15: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	38, // 16: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	30, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	15, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	17, // 19: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
 	0,  // 20: bastion.v1.Error.code:type_name -> bastion.v1.Code
 	1,  // 21: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
 	6,  // 22: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
 	9,  // 23: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	16, // 24: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	18, // 25: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	12, // 26: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
-	18, // 27: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
-	34, // 28: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	17, // 29: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	20, // 30: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	22, // 31: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	27, // 32: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	21, // 33: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 34: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	24, // 35: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	17, // 36: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	35, // 37: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	35, // 38: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	27, // 39: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	32, // 40: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	31, // 41: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	33, // 42: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	17, // 24: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	19, // 25: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	13, // 26: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	12, // 27: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
+	19, // 28: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	35, // 29: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	18, // 30: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	21, // 31: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	23, // 32: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	28, // 33: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	22, // 34: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 35: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	25, // 36: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	18, // 37: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	36, // 38: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	36, // 39: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	28, // 40: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	33, // 41: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	32, // 42: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	34, // 43: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -3188,14 +3284,14 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
-	file_request_proto_msgTypes[18].OneofWrappers = []any{}
+	file_request_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
