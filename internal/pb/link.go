@@ -168,6 +168,9 @@ func (d *Downlink) Shed(backlog, share int) {
 
 // summarized returns the renewal with one summary in place of its invalidations, which are in order of id.
 func (r *Renewal) summarized() *Renewal {
+	if len(r.Unacknowledged) == 0 {
+		return r // what was large is the session's interests, which the proxy will ask for again
+	}
 	newest := r.Unacknowledged[len(r.Unacknowledged)-1]
 	summary := &Invalidation{Epoch: newest.Epoch, Id: SummaryBit | newest.Id, All: true}
 	return &Renewal{KeepAlive: r.KeepAlive, Leases: r.Leases, Unacknowledged: []*Invalidation{summary}}

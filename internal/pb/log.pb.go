@@ -84,7 +84,8 @@ type Batch struct {
 	Waiting          []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
 	// For each of those, from the first, the nanoseconds until all copies will have expired. Where that
 	// is zero or missing, it is a whole cache lease. A negative number withdraws the wait. From cell version 3; the state ignores it too.
-	WaitingLeft []int64 `protobuf:"varint,17,rep,packed,name=waiting_left,json=waitingLeft,proto3" json:"waiting_left,omitempty"`
+	WaitingLeft []int64      `protobuf:"varint,17,rep,packed,name=waiting_left,json=waitingLeft,proto3" json:"waiting_left,omitempty"`
+	Roster      *ProxyRoster `protobuf:"bytes,24,opt,name=roster,proto3" json:"roster,omitempty"` // from cell version 4; the state ignores it
 	// The cell version under which this entry and all later ones are applied (V1).
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
@@ -174,6 +175,13 @@ func (x *Batch) GetWaiting() []string {
 func (x *Batch) GetWaitingLeft() []int64 {
 	if x != nil {
 		return x.WaitingLeft
+	}
+	return nil
+}
+
+func (x *Batch) GetRoster() *ProxyRoster {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -1384,6 +1392,59 @@ func (x *ClaimRecord) GetPayer() uint64 {
 	return 0
 }
 
+// A ProxyRoster says through which proxies caches may be in use, until the next roster or the next epoch (F6).
+type ProxyRoster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Complete      bool                   `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"` // if not, they may be in use through any
+	Proxies       []uint64               `protobuf:"fixed64,2,rep,packed,name=proxies,proto3" json:"proxies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxyRoster) Reset() {
+	*x = ProxyRoster{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxyRoster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxyRoster) ProtoMessage() {}
+
+func (x *ProxyRoster) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxyRoster.ProtoReflect.Descriptor instead.
+func (*ProxyRoster) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ProxyRoster) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *ProxyRoster) GetProxies() []uint64 {
+	if x != nil {
+		return x.Proxies
+	}
+	return nil
+}
+
 // The last failover's grace period (F2). Each session has its lease besides.
 type HandoverState_Failover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1396,7 +1457,7 @@ type HandoverState_Failover struct {
 
 func (x *HandoverState_Failover) Reset() {
 	*x = HandoverState_Failover{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1469,7 @@ func (x *HandoverState_Failover) String() string {
 func (*HandoverState_Failover) ProtoMessage() {}
 
 func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1518,7 @@ type HandoverState_Proxy struct {
 
 func (x *HandoverState_Proxy) Reset() {
 	*x = HandoverState_Proxy{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1530,7 @@ func (x *HandoverState_Proxy) String() string {
 func (*HandoverState_Proxy) ProtoMessage() {}
 
 func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1582,7 @@ type HandoverState_Session struct {
 
 func (x *HandoverState_Session) Reset() {
 	*x = HandoverState_Session{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1594,7 @@ func (x *HandoverState_Session) String() string {
 func (*HandoverState_Session) ProtoMessage() {}
 
 func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1655,7 @@ type HandoverState_Delay struct {
 
 func (x *HandoverState_Delay) Reset() {
 	*x = HandoverState_Delay{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1667,7 @@ func (x *HandoverState_Delay) String() string {
 func (*HandoverState_Delay) ProtoMessage() {}
 
 func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1703,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\x94\x04\n" +
+	"link.proto\x1a\rrequest.proto\"\xc5\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1650,7 +1711,8 @@ const file_log_proto_rawDesc = "" +
 	"\x11removed_interests\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x10removedInterests\x12'\n" +
 	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\x12\x18\n" +
 	"\awaiting\x18\x06 \x03(\tR\awaiting\x12!\n" +
-	"\fwaiting_left\x18\x11 \x03(\x03R\vwaitingLeft\x12\x18\n" +
+	"\fwaiting_left\x18\x11 \x03(\x03R\vwaitingLeft\x12/\n" +
+	"\x06roster\x18\x18 \x01(\v2\x17.bastion.v1.ProxyRosterR\x06roster\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
 	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
@@ -1790,7 +1852,10 @@ const file_log_proto_rawDesc = "" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\a \x01(\x06R\x03tag\x12\x18\n" +
 	"\adelayed\x18\b \x01(\bR\adelayed\x12\x14\n" +
-	"\x05payer\x18\t \x01(\x06R\x05payerB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x05payer\x18\t \x01(\x06R\x05payer\"C\n" +
+	"\vProxyRoster\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x18\n" +
+	"\aproxies\x18\x02 \x03(\x06R\aproxiesB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -1805,7 +1870,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0),      // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),                  // 1: bastion.v1.Batch
@@ -1822,52 +1887,54 @@ var file_log_proto_goTypes = []any{
 	(*NodeRecord)(nil),             // 12: bastion.v1.NodeRecord
 	(*LockRecord)(nil),             // 13: bastion.v1.LockRecord
 	(*ClaimRecord)(nil),            // 14: bastion.v1.ClaimRecord
-	(*HandoverState_Failover)(nil), // 15: bastion.v1.HandoverState.Failover
-	(*HandoverState_Proxy)(nil),    // 16: bastion.v1.HandoverState.Proxy
-	(*HandoverState_Session)(nil),  // 17: bastion.v1.HandoverState.Session
-	(*HandoverState_Delay)(nil),    // 18: bastion.v1.HandoverState.Delay
-	(*Interest)(nil),               // 19: bastion.v1.Interest
-	(*Error)(nil),                  // 20: bastion.v1.Error
-	(*Change)(nil),                 // 21: bastion.v1.Change
-	(*Open)(nil),                   // 22: bastion.v1.Open
-	(*Sequencer)(nil),              // 23: bastion.v1.Sequencer
-	(*Leases)(nil),                 // 24: bastion.v1.Leases
-	(*Reply)(nil),                  // 25: bastion.v1.Reply
-	(*Principal)(nil),              // 26: bastion.v1.Principal
-	(*ACL)(nil),                    // 27: bastion.v1.ACL
+	(*ProxyRoster)(nil),            // 15: bastion.v1.ProxyRoster
+	(*HandoverState_Failover)(nil), // 16: bastion.v1.HandoverState.Failover
+	(*HandoverState_Proxy)(nil),    // 17: bastion.v1.HandoverState.Proxy
+	(*HandoverState_Session)(nil),  // 18: bastion.v1.HandoverState.Session
+	(*HandoverState_Delay)(nil),    // 19: bastion.v1.HandoverState.Delay
+	(*Interest)(nil),               // 20: bastion.v1.Interest
+	(*Error)(nil),                  // 21: bastion.v1.Error
+	(*Change)(nil),                 // 22: bastion.v1.Change
+	(*Open)(nil),                   // 23: bastion.v1.Open
+	(*Sequencer)(nil),              // 24: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 25: bastion.v1.Leases
+	(*Reply)(nil),                  // 26: bastion.v1.Reply
+	(*Principal)(nil),              // 27: bastion.v1.Principal
+	(*ACL)(nil),                    // 28: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	19, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
-	19, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
+	20, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
+	20, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
 	5,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	4,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
-	3,  // 5: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
-	2,  // 6: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
-	15, // 7: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
-	16, // 8: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
-	17, // 9: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
-	18, // 10: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
-	20, // 11: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	21, // 12: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	22, // 13: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	23, // 14: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	24, // 15: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	24, // 16: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	4,  // 17: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
-	3,  // 18: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
-	25, // 19: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	26, // 20: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 21: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	27, // 22: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	13, // 23: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	14, // 24: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	14, // 25: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 4: bastion.v1.Batch.roster:type_name -> bastion.v1.ProxyRoster
+	4,  // 5: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
+	3,  // 6: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
+	2,  // 7: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
+	16, // 8: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
+	17, // 9: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
+	18, // 10: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
+	19, // 11: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
+	21, // 12: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	22, // 13: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	23, // 14: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	24, // 15: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	25, // 16: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	25, // 17: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	4,  // 18: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	3,  // 19: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
+	26, // 20: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	27, // 21: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 22: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	28, // 23: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	13, // 24: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	14, // 25: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	14, // 26: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1883,7 +1950,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

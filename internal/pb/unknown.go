@@ -53,6 +53,9 @@ func (u *unknownSearch) batch(b *Batch) {
 	if b.Audit != nil {
 		u.visit(&b.Audit.unknownFields)
 	}
+	if b.Roster != nil {
+		u.visit(&b.Roster.unknownFields)
+	}
 	if b.Cap != nil {
 		u.visit(&b.Cap.unknownFields)
 	}

@@ -128,6 +128,9 @@ func (g *generator) batch() *pb.Batch {
 		if g.version >= 3 {
 			b.WaitingLeft = []int64{1}
 		}
+		if g.version >= 4 {
+			b.Roster = &pb.ProxyRoster{Complete: true, Proxies: []uint64{1}}
+		}
 	}
 	return b
 }
