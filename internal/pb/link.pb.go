@@ -31,18 +31,23 @@ type Uplink struct {
 	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that it is meant for
 	KeepAlives *KeepAlives            `protobuf:"bytes,2,opt,name=keep_alives,json=keepAlives,proto3" json:"keep_alives,omitempty"`
 	Acks       []*Acks                `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
-	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"` // asks any replica for a Report
+	WideAcks   []uint64               `protobuf:"varint,27,rep,packed,name=wide_acks,json=wideAcks,proto3" json:"wide_acks,omitempty"` // the ids of wide invalidations that wait for none of this proxy's clients
+	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`                               // asks any replica for a Report
 	Calls      []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
 	Proxy      *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
 	Locations  []*SessionLocation     `protobuf:"bytes,8,rep,name=locations,proto3" json:"locations,omitempty"`
 	Reads      bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
 	// As in its LinkClaim. It comes with keep_alives and with echo.
-	ProxyId uint64     `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
-	Echo    bool       `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"`      // the answer to a Report from the master: the two can reach each other both ways
-	Ping    bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`      // any replica answers at once; it travels alone
-	Claim   *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`     // it travels alone
-	Padding []byte     `protobuf:"bytes,42,opt,name=padding,proto3" json:"padding,omitempty"` // makes a ping as large as a call; the pong is padded likewise
+	ProxyId uint64 `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	Echo    bool   `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"` // the answer to a Report from the master: the two can reach each other both ways
+	// The proxy's id again, on every batch for the master, if it tracks what its clients may cache and so takes wide invalidations (C10).
+	Tracker  uint64     `protobuf:"fixed64,24,opt,name=tracker,proto3" json:"tracker,omitempty"`
+	LastWide uint64     `protobuf:"varint,25,opt,name=last_wide,json=lastWide,proto3" json:"last_wide,omitempty"` // with tracker: the id of the newest wide invalidation that it has had in this epoch
+	Tracked  bool       `protobuf:"varint,26,opt,name=tracked,proto3" json:"tracked,omitempty"`                   // it knows all that the sessions in keep_alives may cache; if not, see SessionRenewal.interests
+	Ping     bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`                         // any replica answers at once; it travels alone
+	Claim    *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`                        // it travels alone
+	Padding  []byte     `protobuf:"bytes,42,opt,name=padding,proto3" json:"padding,omitempty"`                    // makes a ping as large as a call; the pong is padded likewise
 	// A piece of another, encoded Uplink. It travels alone, and only to a replica that takes_fragments.
 	// A large batch of calls goes in this way, so that urgent ones can go between the pieces.
 	Fragment      []byte `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`
@@ -102,6 +107,13 @@ func (x *Uplink) GetAcks() []*Acks {
 	return nil
 }
 
+func (x *Uplink) GetWideAcks() []uint64 {
+	if x != nil {
+		return x.WideAcks
+	}
+	return nil
+}
+
 func (x *Uplink) GetProbe() uint64 {
 	if x != nil {
 		return x.Probe
@@ -154,6 +166,27 @@ func (x *Uplink) GetProxyId() uint64 {
 func (x *Uplink) GetEcho() bool {
 	if x != nil {
 		return x.Echo
+	}
+	return false
+}
+
+func (x *Uplink) GetTracker() uint64 {
+	if x != nil {
+		return x.Tracker
+	}
+	return 0
+}
+
+func (x *Uplink) GetLastWide() uint64 {
+	if x != nil {
+		return x.LastWide
+	}
+	return 0
+}
+
+func (x *Uplink) GetTracked() bool {
+	if x != nil {
+		return x.Tracked
 	}
 	return false
 }
@@ -771,6 +804,7 @@ type SessionRenewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	Renewal       *Renewal               `protobuf:"bytes,2,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Interests     *InterestKeys          `protobuf:"bytes,3,opt,name=interests,proto3" json:"interests,omitempty"` // for a tracker that does not yet track the session, unless the master is short of time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,17 +853,70 @@ func (x *SessionRenewal) GetRenewal() *Renewal {
 	return nil
 }
 
+func (x *SessionRenewal) GetInterests() *InterestKeys {
+	if x != nil {
+		return x.Interests
+	}
+	return nil
+}
+
+// InterestKeys has a key for every name in which a session has an interest: see internal/pb/interestkey.go.
+type InterestKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []uint64               `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InterestKeys) Reset() {
+	*x = InterestKeys{}
+	mi := &file_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InterestKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InterestKeys) ProtoMessage() {}
+
+func (x *InterestKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InterestKeys.ProtoReflect.Descriptor instead.
+func (*InterestKeys) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *InterestKeys) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Fanout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Invalidation  *Invalidation          `protobuf:"bytes,1,opt,name=invalidation,proto3" json:"invalidation,omitempty"`
 	Sessions      []uint64               `protobuf:"fixed64,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Wide          *Wide                  `protobuf:"bytes,3,opt,name=wide,proto3" json:"wide,omitempty"` // in place of sessions
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +928,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +941,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -871,6 +958,66 @@ func (x *Fanout) GetSessions() []uint64 {
 	return nil
 }
 
+func (x *Fanout) GetWide() *Wide {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
+// A wide invalidation names no session. The proxy finds its own cachers, and acknowledges once for them all (C10).
+type Wide struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CacheLease    int64                  `protobuf:"varint,1,opt,name=cache_lease,json=cacheLease,proto3" json:"cache_lease,omitempty"` // in nanoseconds; none that is running is longer
+	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`                      // with Invalidation.all: whose sessions it is for, or "*"
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wide) Reset() {
+	*x = Wide{}
+	mi := &file_link_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wide) ProtoMessage() {}
+
+func (x *Wide) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wide.ProtoReflect.Descriptor instead.
+func (*Wide) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Wide) GetCacheLease() int64 {
+	if x != nil {
+		return x.CacheLease
+	}
+	return 0
+}
+
+func (x *Wide) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
 type Acks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ack           *Ack                   `protobuf:"bytes,1,opt,name=ack,proto3" json:"ack,omitempty"`
@@ -881,7 +1028,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1040,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1053,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -925,7 +1072,8 @@ func (x *Acks) GetSessions() []uint64 {
 
 type Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"` // the proxy's number for the connection
+	Client        uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`  // the proxy's number for the connection
+	Others        uint32                 `protobuf:"varint,24,opt,name=others,proto3" json:"others,omitempty"` // for a read: its answer will also go to so many other sessions (C11)
 	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	Request       *Request               `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	CachedVersion uint64                 `protobuf:"varint,4,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"` // for a read: the version whose answer is in the proxy's cache
@@ -937,7 +1085,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1097,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,12 +1110,19 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetClient() uint64 {
 	if x != nil {
 		return x.Client
+	}
+	return 0
+}
+
+func (x *Call) GetOthers() uint32 {
+	if x != nil {
+		return x.Others
 	}
 	return 0
 }
@@ -1012,7 +1167,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1179,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1192,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -1075,7 +1230,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1242,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1255,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Versions) GetClients() []uint64 {
@@ -1142,7 +1297,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1309,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1322,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -1197,12 +1352,13 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xb6\x04\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa4\x05\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
 	"keepAlives\x12$\n" +
-	"\x04acks\x18\x03 \x03(\v2\x10.bastion.v1.AcksR\x04acks\x12\x14\n" +
+	"\x04acks\x18\x03 \x03(\v2\x10.bastion.v1.AcksR\x04acks\x12\x1b\n" +
+	"\twide_acks\x18\x1b \x03(\x04R\bwideAcks\x12\x14\n" +
 	"\x05probe\x18\x04 \x01(\x04R\x05probe\x12&\n" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
@@ -1210,7 +1366,10 @@ const file_link_proto_rawDesc = "" +
 	"\tlocations\x18\b \x03(\v2\x1b.bastion.v1.SessionLocationR\tlocations\x12\x14\n" +
 	"\x05reads\x18\t \x01(\bR\x05reads\x12\x19\n" +
 	"\bproxy_id\x18\x16 \x01(\x06R\aproxyId\x12\x12\n" +
-	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x12\n" +
+	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x18\n" +
+	"\atracker\x18\x18 \x01(\x06R\atracker\x12\x1b\n" +
+	"\tlast_wide\x18\x19 \x01(\x04R\blastWide\x12\x18\n" +
+	"\atracked\x18\x1a \x01(\bR\atracked\x12\x12\n" +
 	"\x04ping\x18( \x01(\bR\x04ping\x12+\n" +
 	"\x05claim\x18) \x01(\v2\x15.bastion.v1.LinkClaimR\x05claim\x12\x18\n" +
 	"\apadding\x18* \x01(\fR\apadding\x12\x1a\n" +
@@ -1267,18 +1426,27 @@ const file_link_proto_rawDesc = "" +
 	"\x0fSessionLocation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\fR\aaddress\"Y\n" +
+	"\aaddress\x18\x03 \x01(\fR\aaddress\"\x91\x01\n" +
 	"\x0eSessionRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12-\n" +
-	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\"b\n" +
+	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x126\n" +
+	"\tinterests\x18\x03 \x01(\v2\x18.bastion.v1.InterestKeysR\tinterests\"\"\n" +
+	"\fInterestKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys\"\x88\x01\n" +
 	"\x06Fanout\x12<\n" +
 	"\finvalidation\x18\x01 \x01(\v2\x18.bastion.v1.InvalidationR\finvalidation\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"E\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12$\n" +
+	"\x04wide\x18\x03 \x01(\v2\x10.bastion.v1.WideR\x04wide\"E\n" +
+	"\x04Wide\x12\x1f\n" +
+	"\vcache_lease\x18\x01 \x01(\x03R\n" +
+	"cacheLease\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xa6\x01\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xbe\x01\n" +
 	"\x04Call\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x18\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x16\n" +
+	"\x06others\x18\x18 \x01(\rR\x06others\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
 	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12%\n" +
 	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\x12\x16\n" +
@@ -1309,7 +1477,7 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),          // 0: bastion.v1.Uplink
 	(*LinkClaim)(nil),       // 1: bastion.v1.LinkClaim
@@ -1320,52 +1488,56 @@ var file_link_proto_goTypes = []any{
 	(*KeepAlives)(nil),      // 6: bastion.v1.KeepAlives
 	(*SessionLocation)(nil), // 7: bastion.v1.SessionLocation
 	(*SessionRenewal)(nil),  // 8: bastion.v1.SessionRenewal
-	(*Fanout)(nil),          // 9: bastion.v1.Fanout
-	(*Acks)(nil),            // 10: bastion.v1.Acks
-	(*Call)(nil),            // 11: bastion.v1.Call
-	(*Replies)(nil),         // 12: bastion.v1.Replies
-	(*Versions)(nil),        // 13: bastion.v1.Versions
-	(*Interest)(nil),        // 14: bastion.v1.Interest
-	(*ProxyStatus)(nil),     // 15: bastion.v1.ProxyStatus
-	(*Leases)(nil),          // 16: bastion.v1.Leases
-	(*ReplicaStatus)(nil),   // 17: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 18: bastion.v1.Address
-	(*Renewal)(nil),         // 19: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 20: bastion.v1.Invalidation
-	(*Ack)(nil),             // 21: bastion.v1.Ack
-	(*Request)(nil),         // 22: bastion.v1.Request
-	(*Reply)(nil),           // 23: bastion.v1.Reply
+	(*InterestKeys)(nil),    // 9: bastion.v1.InterestKeys
+	(*Fanout)(nil),          // 10: bastion.v1.Fanout
+	(*Wide)(nil),            // 11: bastion.v1.Wide
+	(*Acks)(nil),            // 12: bastion.v1.Acks
+	(*Call)(nil),            // 13: bastion.v1.Call
+	(*Replies)(nil),         // 14: bastion.v1.Replies
+	(*Versions)(nil),        // 15: bastion.v1.Versions
+	(*Interest)(nil),        // 16: bastion.v1.Interest
+	(*ProxyStatus)(nil),     // 17: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 18: bastion.v1.Leases
+	(*ReplicaStatus)(nil),   // 19: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 20: bastion.v1.Address
+	(*Renewal)(nil),         // 21: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 22: bastion.v1.Invalidation
+	(*Ack)(nil),             // 23: bastion.v1.Ack
+	(*Request)(nil),         // 24: bastion.v1.Request
+	(*Reply)(nil),           // 25: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
 	6,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	10, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	11, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	14, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	15, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	12, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	13, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	16, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	17, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
 	7,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
 	1,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
 	3,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	16, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	18, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
 	6,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
 	8,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	9,  // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	12, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	13, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
-	17, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	18, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	10, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	14, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	15, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
+	19, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	20, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
 	5,  // 16: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
 	4,  // 17: bastion.v1.Report.history:type_name -> bastion.v1.History
-	15, // 18: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
-	19, // 19: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	20, // 20: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	21, // 21: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	22, // 22: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	23, // 23: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 18: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	21, // 19: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	9,  // 20: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
+	22, // 21: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	11, // 22: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
+	23, // 23: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	24, // 24: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	25, // 25: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1381,7 +1553,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
