@@ -288,6 +288,10 @@ type PeerMessage struct {
 	Poll uint64 `protobuf:"varint,110,opt,name=poll,proto3" json:"poll,omitempty"`
 	// On POLL_REPLY: the sender's, unless it may be wrong. On HEARTBEAT: the latest that a majority has confirmed.
 	Sum *StateSum `protobuf:"bytes,111,opt,name=sum,proto3" json:"sum,omitempty"`
+	// On HEARTBEAT: the members for which the master keeps old entries. The receiver keeps them too, since it may be the next.
+	Laggards []*PeerLaggard `protobuf:"bytes,150,rep,name=laggards,proto3" json:"laggards,omitempty"`
+	// On APPEND_REPLY and HEARTBEAT_REPLY: the sender has so many committed entries to apply that it cannot answer a poll soon.
+	Applying bool `protobuf:"varint,151,opt,name=applying,proto3" json:"applying,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -641,6 +645,20 @@ func (x *PeerMessage) GetSum() *StateSum {
 	return nil
 }
 
+func (x *PeerMessage) GetLaggards() []*PeerLaggard {
+	if x != nil {
+		return x.Laggards
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetApplying() bool {
+	if x != nil {
+		return x.Applying
+	}
+	return false
+}
+
 func (x *PeerMessage) GetDigest() *PeerDigest {
 	if x != nil {
 		return x.Digest
@@ -653,6 +671,59 @@ func (x *PeerMessage) GetAddresses() []*Address {
 		return x.Addresses
 	}
 	return nil
+}
+
+// A member that is away or catching up, and needs the log after an index.
+type PeerLaggard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerLaggard) Reset() {
+	*x = PeerLaggard{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerLaggard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerLaggard) ProtoMessage() {}
+
+func (x *PeerLaggard) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerLaggard.ProtoReflect.Descriptor instead.
+func (*PeerLaggard) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerLaggard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PeerLaggard) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // A PeerDigest is the hash that the sender got from the audit at a log index.
@@ -674,7 +745,7 @@ type PeerDigest struct {
 
 func (x *PeerDigest) Reset() {
 	*x = PeerDigest{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +757,7 @@ func (x *PeerDigest) String() string {
 func (*PeerDigest) ProtoMessage() {}
 
 func (x *PeerDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +770,7 @@ func (x *PeerDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerDigest.ProtoReflect.Descriptor instead.
 func (*PeerDigest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerDigest) GetIndex() uint64 {
@@ -774,7 +845,7 @@ type PeerSpace struct {
 
 func (x *PeerSpace) Reset() {
 	*x = PeerSpace{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +857,7 @@ func (x *PeerSpace) String() string {
 func (*PeerSpace) ProtoMessage() {}
 
 func (x *PeerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +870,7 @@ func (x *PeerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSpace.ProtoReflect.Descriptor instead.
 func (*PeerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerSpace) GetDiskCap() uint64 {
@@ -843,7 +914,7 @@ type PeerEntry struct {
 
 func (x *PeerEntry) Reset() {
 	*x = PeerEntry{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +926,7 @@ func (x *PeerEntry) String() string {
 func (*PeerEntry) ProtoMessage() {}
 
 func (x *PeerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +939,7 @@ func (x *PeerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEntry.ProtoReflect.Descriptor instead.
 func (*PeerEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerEntry) GetTerm() uint64 {
@@ -905,7 +976,7 @@ type PeerMember struct {
 
 func (x *PeerMember) Reset() {
 	*x = PeerMember{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +988,7 @@ func (x *PeerMember) String() string {
 func (*PeerMember) ProtoMessage() {}
 
 func (x *PeerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1001,7 @@ func (x *PeerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMember.ProtoReflect.Descriptor instead.
 func (*PeerMember) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerMember) GetName() string {
@@ -976,7 +1047,7 @@ type PeerFounding struct {
 
 func (x *PeerFounding) Reset() {
 	*x = PeerFounding{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1059,7 @@ func (x *PeerFounding) String() string {
 func (*PeerFounding) ProtoMessage() {}
 
 func (x *PeerFounding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1072,7 @@ func (x *PeerFounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFounding.ProtoReflect.Descriptor instead.
 func (*PeerFounding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerFounding) GetConfigHash() uint64 {
@@ -1041,7 +1112,7 @@ type PeerAdmission struct {
 
 func (x *PeerAdmission) Reset() {
 	*x = PeerAdmission{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1124,7 @@ func (x *PeerAdmission) String() string {
 func (*PeerAdmission) ProtoMessage() {}
 
 func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1137,7 @@ func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAdmission.ProtoReflect.Descriptor instead.
 func (*PeerAdmission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerAdmission) GetMember() uint64 {
@@ -1120,7 +1191,7 @@ type PeerIdentity struct {
 
 func (x *PeerIdentity) Reset() {
 	*x = PeerIdentity{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1203,7 @@ func (x *PeerIdentity) String() string {
 func (*PeerIdentity) ProtoMessage() {}
 
 func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1216,7 @@ func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIdentity.ProtoReflect.Descriptor instead.
 func (*PeerIdentity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerIdentity) GetCell() uint64 {
@@ -1193,7 +1264,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1276,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1289,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerMembership) GetMembers() []*PeerMember {
@@ -1242,7 +1313,7 @@ type PeerLease struct {
 
 func (x *PeerLease) Reset() {
 	*x = PeerLease{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1325,7 @@ func (x *PeerLease) String() string {
 func (*PeerLease) ProtoMessage() {}
 
 func (x *PeerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1338,7 @@ func (x *PeerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLease.ProtoReflect.Descriptor instead.
 func (*PeerLease) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerLease) GetNanos() int64 {
@@ -1308,7 +1379,7 @@ type PeerStamp struct {
 
 func (x *PeerStamp) Reset() {
 	*x = PeerStamp{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1391,7 @@ func (x *PeerStamp) String() string {
 func (*PeerStamp) ProtoMessage() {}
 
 func (x *PeerStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1404,7 @@ func (x *PeerStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStamp.ProtoReflect.Descriptor instead.
 func (*PeerStamp) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerStamp) GetUnixNanos() int64 {
@@ -1377,7 +1448,7 @@ type PeerHistory struct {
 
 func (x *PeerHistory) Reset() {
 	*x = PeerHistory{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1460,7 @@ func (x *PeerHistory) String() string {
 func (*PeerHistory) ProtoMessage() {}
 
 func (x *PeerHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1473,7 @@ func (x *PeerHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHistory.ProtoReflect.Descriptor instead.
 func (*PeerHistory) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerHistory) GetBegun() bool {
@@ -1444,7 +1515,7 @@ type PeerPast struct {
 
 func (x *PeerPast) Reset() {
 	*x = PeerPast{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1527,7 @@ func (x *PeerPast) String() string {
 func (*PeerPast) ProtoMessage() {}
 
 func (x *PeerPast) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1540,7 @@ func (x *PeerPast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPast.ProtoReflect.Descriptor instead.
 func (*PeerPast) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerPast) GetVoters() []uint64 {
@@ -1506,7 +1577,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1589,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1602,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -1610,7 +1681,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xd6\x0e\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xa9\x0f\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1666,7 +1737,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x06master\x18B \x01(\tR\x06master\x12'\n" +
 	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12\x12\n" +
 	"\x04poll\x18n \x01(\x04R\x04poll\x12&\n" +
-	"\x03sum\x18o \x01(\v2\x14.bastion.v1.StateSumR\x03sum\x12.\n" +
+	"\x03sum\x18o \x01(\v2\x14.bastion.v1.StateSumR\x03sum\x124\n" +
+	"\blaggards\x18\x96\x01 \x03(\v2\x17.bastion.v1.PeerLaggardR\blaggards\x12\x1b\n" +
+	"\bapplying\x18\x97\x01 \x01(\bR\bapplying\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
@@ -1704,7 +1777,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
 	"\aVOUCHED\x10\x03\x12\f\n" +
-	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\x89\x02\n" +
+	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"7\n" +
+	"\vPeerLaggard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x89\x02\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1802,51 +1878,53 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),        // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_RejoinState)(0), // 1: bastion.v1.PeerMessage.RejoinState
 	(*PeerMessage)(nil),          // 2: bastion.v1.PeerMessage
-	(*PeerDigest)(nil),           // 3: bastion.v1.PeerDigest
-	(*PeerSpace)(nil),            // 4: bastion.v1.PeerSpace
-	(*PeerEntry)(nil),            // 5: bastion.v1.PeerEntry
-	(*PeerMember)(nil),           // 6: bastion.v1.PeerMember
-	(*PeerFounding)(nil),         // 7: bastion.v1.PeerFounding
-	(*PeerAdmission)(nil),        // 8: bastion.v1.PeerAdmission
-	(*PeerIdentity)(nil),         // 9: bastion.v1.PeerIdentity
-	(*PeerMembership)(nil),       // 10: bastion.v1.PeerMembership
-	(*PeerLease)(nil),            // 11: bastion.v1.PeerLease
-	(*PeerStamp)(nil),            // 12: bastion.v1.PeerStamp
-	(*PeerHistory)(nil),          // 13: bastion.v1.PeerHistory
-	(*PeerPast)(nil),             // 14: bastion.v1.PeerPast
-	(*PeerPosition)(nil),         // 15: bastion.v1.PeerPosition
-	(*StateSum)(nil),             // 16: bastion.v1.StateSum
-	(*Address)(nil),              // 17: bastion.v1.Address
-	(*Program)(nil),              // 18: bastion.v1.Program
+	(*PeerLaggard)(nil),          // 3: bastion.v1.PeerLaggard
+	(*PeerDigest)(nil),           // 4: bastion.v1.PeerDigest
+	(*PeerSpace)(nil),            // 5: bastion.v1.PeerSpace
+	(*PeerEntry)(nil),            // 6: bastion.v1.PeerEntry
+	(*PeerMember)(nil),           // 7: bastion.v1.PeerMember
+	(*PeerFounding)(nil),         // 8: bastion.v1.PeerFounding
+	(*PeerAdmission)(nil),        // 9: bastion.v1.PeerAdmission
+	(*PeerIdentity)(nil),         // 10: bastion.v1.PeerIdentity
+	(*PeerMembership)(nil),       // 11: bastion.v1.PeerMembership
+	(*PeerLease)(nil),            // 12: bastion.v1.PeerLease
+	(*PeerStamp)(nil),            // 13: bastion.v1.PeerStamp
+	(*PeerHistory)(nil),          // 14: bastion.v1.PeerHistory
+	(*PeerPast)(nil),             // 15: bastion.v1.PeerPast
+	(*PeerPosition)(nil),         // 16: bastion.v1.PeerPosition
+	(*StateSum)(nil),             // 17: bastion.v1.StateSum
+	(*Address)(nil),              // 18: bastion.v1.Address
+	(*Program)(nil),              // 19: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.rejoin_state:type_name -> bastion.v1.PeerMessage.RejoinState
-	5,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
-	7,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
-	16, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
-	3,  // 5: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	17, // 6: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	18, // 7: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	4,  // 8: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	7,  // 9: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	6,  // 10: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	14, // 11: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
-	10, // 12: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	11, // 13: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	7,  // 14: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	8,  // 15: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	13, // 16: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
+	8,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
+	17, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
+	3,  // 5: bastion.v1.PeerMessage.laggards:type_name -> bastion.v1.PeerLaggard
+	4,  // 6: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	18, // 7: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	19, // 8: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	5,  // 9: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	8,  // 10: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	7,  // 11: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	15, // 12: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	11, // 13: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	12, // 14: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	8,  // 15: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	9,  // 16: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	14, // 17: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1863,7 +1941,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
