@@ -39,6 +39,7 @@ type options struct {
 	principal   *pb.Principal
 	credentials *trust.Credentials
 	placement   Placement
+	zone        string
 	idlePing    bool
 	lease       time.Duration
 	grace       time.Duration
@@ -59,6 +60,11 @@ func WithPrincipal(name string, admin bool) Option {
 	}
 	return func(o *options) { o.principal = p }
 }
+
+// WithZone names the zone that the client is in, such as "eu-west-1a". It then prefers the proxies
+// of that zone, uses others while those are full or gone, and comes back when they have room.
+// Case does not matter. Dial fails with ErrInvalid if a zone cannot have that name.
+func WithZone(zone string) Option { return func(o *options) { o.zone = zone } }
 
 // WithCacheSize bounds the cache, watched names aside. The default is 64 MiB.
 func WithCacheSize(bytes int) Option { return func(o *options) { o.cacheBytes = bytes } }

@@ -28,6 +28,7 @@ type connector struct {
 	timeout  time.Duration // of reaching the cell, and of each operation
 	lease    time.Duration // zero for the cell's own
 	grace    time.Duration // likewise
+	zone     string        // this machine's; empty if it names none
 
 	cellID uint64 // of the cell that a question or an operator's task has found; every later step keeps to it (P13)
 }
@@ -47,7 +48,7 @@ func (conn *connector) addresses() (string, error) {
 // dialOptions returns where the cell is, and how a client gets in.
 func (conn *connector) dialOptions() (string, []bastion.Option, error) {
 	cell, err := conn.addresses()
-	opts := []bastion.Option{bastion.WithLease(conn.lease), bastion.WithGrace(conn.grace)}
+	opts := []bastion.Option{bastion.WithLease(conn.lease), bastion.WithGrace(conn.grace), bastion.WithZone(conn.zone)}
 	if conn.pin {
 		opts = append(opts, bastion.WithPlacement(bastion.Pinned))
 	}

@@ -17,7 +17,9 @@ func (g *globals) dns() *cobra.Command {
 
 A name is a path backwards: primary.storage.bastion is /storage/primary. Only paths in lower
 case can be found. Answers come from this process's cache and are never stale; when it cannot
-confirm its lease it says SERVFAIL. Whoever can reach the port can ask about all of --root.`,
+confirm its lease it says SERVFAIL. Whoever can reach the port can ask about all of --root.
+
+Here --zone is a domain. The zone that this machine is in comes from BASTION_ZONE or --config.`,
 		Example: `  bastion dns --listen 127.0.0.1:8053 &
   dig @127.0.0.1 -p 8053 +short primary.storage.bastion SRV
   bastion dns --listen :53 --zone cell.example.net --root /services --ttl 5s`,

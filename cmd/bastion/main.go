@@ -70,6 +70,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	flags.Var((*duration)(&g.conn.timeout), "timeout", "limit on reaching the cell, and on each operation")
 	flags.Var((*duration)(&g.conn.lease), "lease", "the session lease to ask for: how long locks outlast this command if it dies (default the cell's)")
 	flags.Var((*duration)(&g.conn.grace), "grace", "the grace period to ask for: how much longer they do if the master dies too, and this command waits out an outage (default the cell's)")
+	flags.Var((*zoneName)(&g.conn.zone), "zone", "the zone that this machine is in; clients prefer a proxy in their own")
 	flags.BoolVar(&g.out.json, "json", false, "print results, and a server's log, as JSON")
 
 	addGroup(root, "Files", g.get(), g.put(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch())

@@ -48,3 +48,15 @@ func (a *listenAddress) Set(text string) (err error) {
 
 func (a *listenAddress) String() string { return string(*a) }
 func (*listenAddress) Type() string     { return "HOST:PORT" }
+
+// A zoneName is a flag that names a zone.
+type zoneName string
+
+func (z *zoneName) Set(text string) error {
+	zone, err := address.ParseZone(text)
+	*z = zoneName(zone)
+	return err
+}
+
+func (z *zoneName) String() string { return string(*z) }
+func (*zoneName) Type() string     { return "NAME" }

@@ -161,7 +161,7 @@ func (g *globals) proxy() *cobra.Command {
 			return err
 		}
 		return host.run("proxy "+listen, listen, tuning.Proxy, func(func(error)) (server, error) {
-			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: cell, Credentials: host.creds, Logger: g.out.logger()})
+			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: cell, Zone: g.conn.zone, Credentials: host.creds, Logger: g.out.logger()})
 		})
 	}
 	return cmd

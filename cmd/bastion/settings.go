@@ -50,10 +50,14 @@ func settingFlags(root *cobra.Command) map[string]*pflag.Flag {
 // unset returns the flag that a setting would fill, if the command has it and it was not given.
 func unset(cmd *cobra.Command, name string) *pflag.Flag {
 	runsServer := slices.Contains([]string{"init", "restore", "serve", "proxy"}, cmd.Name()) && cmd.Parent() == cmd.Root()
-	if f := cmd.Flags().Lookup(name); f != nil && !f.Changed && (runsServer || cmd.Root().PersistentFlags().Lookup(name) == f) {
-		return f
+	f := cmd.Root().PersistentFlags().Lookup(name) // even if the command has its own of that name, as 'dns --zone' does
+	if runsServer {
+		f = cmd.Flags().Lookup(name)
 	}
-	return nil
+	if f == nil || f.Changed {
+		return nil
+	}
+	return f
 }
 
 func variableFor(name string) string {

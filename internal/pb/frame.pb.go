@@ -100,6 +100,7 @@ type Hello struct {
 	TakesFragments  bool       `protobuf:"varint,41,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"`      // with PROXY: see Downlink.fragment
 	Seen            uint64     `protobuf:"varint,50,opt,name=seen,proto3" json:"seen,omitempty"`                                                // with CLIENT: the highest revision that the caller has seen of the cell with cell_id
 	WantsAllProxies bool       `protobuf:"varint,60,opt,name=wants_all_proxies,json=wantsAllProxies,proto3" json:"wants_all_proxies,omitempty"` // see Welcome.live_proxies
+	Zone            string     `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                                                 // with CLIENT: the caller's, in lower case, if it names one
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -218,6 +219,13 @@ func (x *Hello) GetWantsAllProxies() bool {
 	return false
 }
 
+func (x *Hello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Error    *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -239,6 +247,8 @@ type Welcome struct {
 	// are running, and those that this server has known to be. Either may be cut short, which costs only more greetings.
 	LiveProxies   []string `protobuf:"bytes,61,rep,name=live_proxies,json=liveProxies,proto3" json:"live_proxies,omitempty"`
 	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
+	Zone          string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
+	ProxyZones    []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +384,20 @@ func (x *Welcome) GetLiveProxies() []string {
 func (x *Welcome) GetFormerProxies() []string {
 	if x != nil {
 		return x.FormerProxies
+	}
+	return nil
+}
+
+func (x *Welcome) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Welcome) GetProxyZones() []string {
+	if x != nil {
+		return x.ProxyZones
 	}
 	return nil
 }
@@ -986,7 +1010,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xde\x03\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xf2\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -1000,7 +1024,8 @@ const file_frame_proto_rawDesc = "" +
 	"\ttunnel_to\x18( \x01(\tR\btunnelTo\x12'\n" +
 	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\x12\x12\n" +
 	"\x04seen\x182 \x01(\x04R\x04seen\x12*\n" +
-	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\"L\n" +
+	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\"L\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
@@ -1009,7 +1034,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\xe1\x03\n" +
+	"\x06TUNNEL\x10\x05\"\x96\x04\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1026,7 +1051,10 @@ const file_frame_proto_rawDesc = "" +
 	"\twent_back\x18Z \x01(\bR\bwentBack\x12\x1c\n" +
 	"\tancestors\x18< \x03(\x06R\tancestors\x12!\n" +
 	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
-	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\"2\n" +
+	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\x12\x1f\n" +
+	"\vproxy_zones\x18G \x03(\tR\n" +
+	"proxyZones\"2\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +

@@ -2498,7 +2498,8 @@ type ProxyStatus struct {
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, hidden, adrift (it has no master) or draining; clients are sent only to the first
 	Clients       uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
-	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"` // the follower through which it reaches the master, if it cannot do so directly
+	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"` // empty if it names none
+	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"`   // the follower through which it reaches the master, if it cannot do so directly
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2552,6 +2553,13 @@ func (x *ProxyStatus) GetClients() uint32 {
 		return x.Clients
 	}
 	return 0
+}
+
+func (x *ProxyStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *ProxyStatus) GetVia() string {
@@ -3116,11 +3124,12 @@ const file_request_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
 	"succession\x182 \x01(\tR\n" +
-	"succession\"c\n" +
+	"succession\"w\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\x12\x10\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\x12\x10\n" +
 	"\x03via\x18( \x01(\tR\x03via\"\xe9\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

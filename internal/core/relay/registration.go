@@ -8,6 +8,7 @@ import (
 // A Registration is how a proxy that stands alone appears in the cell's list of proxies.
 type Registration struct {
 	Addr       string
+	Zone       string
 	Hidden     bool // no client is to be sent to it, or away from it
 	MaxClients int
 }
@@ -45,7 +46,7 @@ func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaste
 	if g.isEmbedded() || now < g.announceAt && state == g.announced.GetState() {
 		return nil
 	}
-	g.announced = &pb.ProxyStatus{Addr: g.Addr, State: state, Clients: uint32(clients), Via: via}
+	g.announced = &pb.ProxyStatus{Addr: g.Addr, Zone: g.Zone, State: state, Clients: uint32(clients), Via: via}
 	g.announceAt = now.Add(pb.AnnounceEvery)
 	return g.announced
 }

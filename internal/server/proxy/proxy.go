@@ -31,6 +31,8 @@ type Config struct {
 	Cell   string // [NAME@|ID@]ADDR,ADDR, of any of the cell's replicas or proxies
 	// Advertise is where clients are told to find it, or Hidden. By default it is where it listens.
 	Advertise string
+	// Zone is the one that it is in, or empty. Clients of that zone prefer it.
+	Zone string
 	// Credentials put every connection in TLS. Without them it runs in the clear.
 	Credentials *trust.Credentials
 	// MemoryBytes is the memory that the proxy may count on. By default the system is asked.
@@ -47,6 +49,7 @@ type Proxy struct {
 	poller *wire.Poller
 	gate   *wire.Gate
 
+	zone       string
 	standalone bool // it is not inside a replica, so it only presumes its cell's name until it has joined
 
 	refusals sync.Map // by replica, the text of the last that was logged
@@ -76,7 +79,8 @@ func Start(cfg Config) (*Proxy, error) {
 		return nil, err
 	}
 	advertise, err := parseAdvertised(cfg.Advertise)
-	if err := errors.Join(err, cfg.Credentials.CheckProxy()); err != nil {
+	zone, zoneErr := address.ParseZone(cfg.Zone)
+	if err := errors.Join(err, zoneErr, cfg.Credentials.CheckProxy()); err != nil {
 		return nil, err
 	}
 	l, err := wire.Listen(cfg.Listen)
@@ -88,6 +92,7 @@ func Start(cfg Config) (*Proxy, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	p.standalone = true
+	p.zone = zone
 	p.running.Go(func() {
 		p.discover(cell, advertise)
 		p.rediscover(cell.Addrs)
