@@ -44,6 +44,9 @@
 #ifndef SUMMARIES
 #define SUMMARIES 0   /* with 1, any renewal may carry a summary in place of what its session owes (C5) */
 #endif
+#ifndef RECORDS
+#define RECORDS 0     /* with 1, a renewal names what a lapsed session has missed; with 0 it is that of a master before cell version 4 (C6) */
+#endif
 #ifndef BREAK
 #define BREAK Nothing
 #endif
@@ -63,6 +66,9 @@ mtype = {
 	SummaryVoidsNothing,/* C5: a client acknowledges a summary and keeps its cache */
 	SummaryCoversLater, /* C5: that acknowledgement counts for an invalidation that began after the summary was made */
 	NoVoidAfterLapse,   /* C6 */
+	KeepAcrossEpochs,   /* C6: a late renewal keeps the cache, though the one before it was another master's */
+	LapsedNotRecorded,  /* C6: a session that had lapsed when an invalidation began is never told of it */
+	TimeoutNotRecorded, /* C6: nor is one whose lease ran out before it acknowledged */
 	AnyEpoch,           /* C7 */
 	GoodUncacheable,    /* C8: an entry is good if it is unchanged */
 	GoodChanged,        /* C8: an entry is good if it is cacheable */
@@ -108,6 +114,7 @@ mtype = {
 byte answer[CLIENTS];     /* the version in its entry */
 bool valid[CLIENTS];
 byte leaseLeft[CLIENTS];
+byte renewedBy[CLIENTS];  /* the epoch of its last renewal: the present one, the last (OLD), or none that a message still has */
 bool watching;
 byte told;                /* the version that the watch was last given */
 bool polled;              /* the poll was made after the watch began */
@@ -136,6 +143,7 @@ Call call[CALLS];
 typedef Renewal {
 	bit sent;
 	unsigned carries : 2;
+	unsigned epoch : 2;
 	bit summary
 };
 Renewal renewals[CLIENTS * LEASE];
@@ -153,9 +161,11 @@ byte changes;             /* on their way */
 bool busy, inherited;
 byte rest = LEASE;        /* of the inherited wait, if the present invalidation is that one */
 byte awaited[CLIENTS];    /* how much longer the invalidation waits for each */
+bool unacknowledged[CLIENTS]; /* the newest invalidation, awaited or not. To name older ones too can only void more. */
 
 byte i, j, got;           /* zero between steps */
 
+#define owes(c) (awaited[c] > 0 || unacknowledged[c])
 #define open (awaited[READER] > 0 || awaited[WATCHER] > 0)
 /* pendingWrite.blocksCaching */
 #define keptOut (changes > 0 || busy || inherited)
@@ -205,7 +215,7 @@ inline invalidate(c, which) {
 	:: !REVOCATION && broken(NoPollWhenVoided) -> void(c)
 	:: else -> void(c); pollIfNeeded(c)
 	fi;
-	ack[c] = (which == CURRENT && awaited[c] > 0 && RENEWALS > 0 -> CURRENT : ack[c])
+	ack[c] = (which == CURRENT && owes(c) && RENEWALS > 0 -> CURRENT : ack[c])
 }
 
 /* Session.invalidate, for a summary. Its number tells the master which invalidations had begun when it was made. */
@@ -214,15 +224,16 @@ inline summarize(c, which) {
 	:: !broken(SummaryVoidsNothing) -> invalidateAll(c)
 	:: else
 	fi;
-	ack[c] = (broken(SummaryCoversLater) -> OLD : (which == CURRENT && awaited[c] > 0 -> CURRENT : ack[c]))
+	ack[c] = (broken(SummaryCoversLater) -> OLD : (which == CURRENT && owes(c) -> CURRENT : ack[c]))
 }
 
 /* Session.renew */
-inline renew(c, left, which, isSummary) {
+inline renew(c, left, which, isSummary, by) {
 	if
-	:: leaseLeft[c] == 0 && !broken(NoVoidAfterLapse) -> invalidateAll(c)
+	:: leaseLeft[c] == 0 && !broken(NoVoidAfterLapse) && (by == NONE || by != renewedBy[c] && !broken(KeepAcrossEpochs)) -> invalidateAll(c)
 	:: else
 	fi;
+	renewedBy[c] = by;
 	leaseLeft[c] = max(leaseLeft[c], left);
 	if
 	:: which != NONE && isSummary -> summarize(c, which)
@@ -284,7 +295,8 @@ inline forgetInvalidation(c) {
 inline start(expiredIn) {
 	for (i : 0 .. CLIENTS - 1) {
 		forgetInvalidation(i);
-		awaited[i] = (interest[i] != NONE -> min(granted[i], expiredIn) : 0)
+		awaited[i] = (interest[i] != NONE -> min(granted[i], expiredIn) : 0);
+		unacknowledged[i] = RECORDS && interest[i] != NONE && !broken((awaited[i] > 0 -> TimeoutNotRecorded : LapsedNotRecorded))
 	};
 	i = 0
 }
@@ -340,6 +352,10 @@ inline failOver(knowsWaits) {
 	for (i : 0 .. CLIENTS - 1) {
 		ack[i] = (ack[i] != NONE && broken(AnyEpoch) -> OLD : NONE);
 		forgetInvalidation(i);
+		unacknowledged[i] = false;
+		renewedBy[i] = less(renewedBy[i]);
+		for (j : 1 .. LEASE) { renewal(i, j).epoch = less(renewal(i, j).epoch) };
+		j = 0;
 		granted[i] = (broken(NoInheritedLease) -> 0 : LEASE)
 	};
 	i = 0;
@@ -356,9 +372,9 @@ inline tick() {
 		leaseLeft[i] = less(leaseLeft[i]); granted[i] = less(granted[i]); awaited[i] = less(awaited[i]);
 		for (j : 1 .. LEASE - 1) {
 			renewal(i, j).sent = renewal(i, j + 1).sent; renewal(i, j).carries = renewal(i, j + 1).carries;
-			renewal(i, j).summary = renewal(i, j + 1).summary
+			renewal(i, j).summary = renewal(i, j + 1).summary; renewal(i, j).epoch = renewal(i, j + 1).epoch
 		};
-		renewal(i, LEASE).sent = false; renewal(i, LEASE).carries = NONE; renewal(i, LEASE).summary = false
+		renewal(i, LEASE).sent = false; renewal(i, LEASE).carries = NONE; renewal(i, LEASE).summary = false; renewal(i, LEASE).epoch = NONE
 	};
 	i = 0; j = 0;
 	declaredLeft = less(declaredLeft); rest = (inherited -> less(rest) : rest)
@@ -407,12 +423,14 @@ active [CALLS] proctype calls() {
 }
 
 /* Each client, and its leases and invalidations. */
-#define owed(c) (awaited[c] > 0 && !broken(BareRenewal) -> CURRENT : NONE)
+#define thisEpoch (RECORDS -> CURRENT : NONE)
+#define owed(c) (owes(c) && !broken(BareRenewal) -> CURRENT : NONE)
 #define idle(c) (!underWay(READ) && !underWay(revalidation(c)) && !(c == WATCHER && (watching || queued)))
 #define renewalsOnWay(c) (renewal(c, 1).sent + renewal(c, 2).sent + (LEASE > 2 && renewal(c, LEASE).sent))
 #define arrives(c, left) \
 	got = renewal(c, left).carries; renewal(c, left).sent = false; renewal(c, left).carries = NONE; \
-	renew(c, left, got, renewal(c, left).summary); renewal(c, left).summary = false; got = 0
+	renew(c, left, got, renewal(c, left).summary, renewal(c, left).epoch); \
+	renewal(c, left).summary = false; renewal(c, left).epoch = NONE; got = 0
 active [CLIENTS] proctype client() {
 	byte c = _pid - 1 - CALLS;
 	do
@@ -436,14 +454,20 @@ active [CLIENTS] proctype client() {
 	:: d_step { invalidate(c, OLD) } /* it is late, a second copy, or was offered to every proxy */
 	:: d_step { REVALIDATE -> invalidateAll(c) } /* for another revocation, or a renewal that has run out on its way */
 	:: d_step { granted[c] = LEASE } /* Master.keepAlive, whose renewal is lost */
+#if RECORDS
+	:: d_step { renew(c, 0, NONE, false, CURRENT) } /* a renewal that has run out on its way */
+	:: d_step { renew(c, 0, NONE, false, OLD) }
+#endif
 #if RENEWALS > 0
 	:: d_step { awaited[c] > 0 -> invalidate(c, CURRENT) }
-	:: d_step { ack[c] != NONE -> ack[c] = NONE; awaited[c] = 0 }
+	:: d_step { ack[c] != NONE -> ack[c] = NONE; awaited[c] = 0; unacknowledged[c] = false }
 	:: d_step { renewal(c, LEASE).sent || renewalsOnWay(c) < RENEWALS ->
-		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = owed(c); renewal(c, LEASE).summary = false
+		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = owed(c); renewal(c, LEASE).summary = false;
+		renewal(c, LEASE).epoch = thisEpoch
 	}
-	:: d_step { SUMMARIES && awaited[c] > 0 && (renewal(c, LEASE).sent || renewalsOnWay(c) < RENEWALS) ->
-		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = CURRENT; renewal(c, LEASE).summary = true
+	:: d_step { SUMMARIES && owes(c) && (renewal(c, LEASE).sent || renewalsOnWay(c) < RENEWALS) ->
+		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = CURRENT; renewal(c, LEASE).summary = true;
+		renewal(c, LEASE).epoch = thisEpoch
 	}
 	:: d_step { renewal(c, 1).sent -> arrives(c, 1) }
 	:: d_step { renewal(c, 2).sent -> arrives(c, 2) }
@@ -451,8 +475,8 @@ active [CLIENTS] proctype client() {
 	:: d_step { renewal(c, 3).sent -> arrives(c, 3) }
 #endif
 #else
-	:: d_step { awaited[c] > 0 -> invalidate(c, CURRENT); awaited[c] = 0 }
-	:: d_step { granted[c] = LEASE; renew(c, LEASE, owed(c), false) }
+	:: d_step { owes(c) -> invalidate(c, CURRENT); awaited[c] = 0; unacknowledged[c] = false }
+	:: d_step { granted[c] = LEASE; renew(c, LEASE, owed(c), false, thisEpoch) }
 #endif
 	od
 }
