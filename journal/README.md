@@ -208,3 +208,4 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [separate-machines](separate-machines.md) | the main job over a network |
 | [region-lab](region-lab.md) | what the lab costs at the size of a region, and what gives way first |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
+| [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |

@@ -154,6 +154,14 @@ var table = []mutant{
 
 	{"C6", "a late renewal keeps the cache", script("cache_lapse"),
 		never("C6-renew")},
+	{"C6", "a late renewal from another master keeps the cache", script("cache_lapse"),
+		edit("C6-leavesGap", " && r.Epoch == l.epoch", "")},
+	{"C6", "a session that had lapsed is not told what it missed", script("cache_lapse"),
+		skip("C6-waitFor")},
+	{"C6", "nor is one that lapsed while a write waited", script("cache_lapse"),
+		skip("C6-advance")},
+	{"C6", "what the record has no room for is forgotten", script("cache_lapse"),
+		skip("C6-noteMissed")},
 
 	{"C7", "acknowledgements count in any epoch", script("cache_old_acknowledgement"),
 		never("C7-acknowledge")},

@@ -54,12 +54,12 @@ class SessionTest(unittest.TestCase):
     def answer(self, request, version, cacheable=True, **fields):
         self.reply(request, answer=m.Answer(version=version, cacheable=cacheable, **fields))
 
-    def renew(self, delay=0, unacknowledged=()):
+    def renew(self, delay=0, unacknowledged=(), epoch=0):
         """Have a KeepAlive sent now, on a new connection, and answer it after a delay."""
         self.step(self.session.connected)
         sent_at = self.now
         self.now += int(delay * SECOND)
-        self.receive(renewal=m.Renewal(sent_at, LEASES, list(unacknowledged)))
+        self.receive(renewal=m.Renewal(sent_at, LEASES, list(unacknowledged), epoch))
 
     def invalidate(self, name):
         self.receive(invalidations=[m.Invalidation(epoch=3, id=7, name=name)])
@@ -233,6 +233,18 @@ class Cache(SessionTest):
         self.renew(delay=1)  # sent in time, and answered too late
         self.answer(read, 1)
         self.assertEqual((self.cached("/f"), self.cached("/g")), (None, None))
+
+    def test_only_the_same_master_can_say_what_a_lapse_missed(self):
+        self.renew(epoch=3)
+        self.fill("/same", 1)
+        self.fill("/changed", 1)
+        self.wait(5)
+        self.renew(epoch=3, unacknowledged=[m.Invalidation(epoch=3, id=7, name="/changed")])
+        self.assertIsNotNone(self.cached("/same"))
+        self.assertIsNone(self.cached("/changed"))
+        self.wait(5)
+        self.renew(epoch=4)
+        self.assertIsNone(self.cached("/same"))
 
     def lapse(self, *names):
         """Cache the names, void them all, and return the request that a read of the first then makes."""

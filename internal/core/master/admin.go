@@ -20,7 +20,7 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	if l == nil || up.Epoch != m.epoch {
 		return
 	}
-	m.prefetch.uplink(m.now, up)
+	m.prefetch.uplink(up)
 	isAdmin := func(token uint64) bool {
 		sess := m.state.Session(token)
 		return sess != nil && sess.Admin()
@@ -43,7 +43,7 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	}
 	renewing := up.KeepAlives.GetSessions()
 	for i, token := range renewing {
-		m.prefetch.keepAlives(m.now, renewing, i)
+		m.prefetch.keepAlives(renewing, i)
 		if isAdmin(token) {
 			renewing[i] = 0 // no session has this token, and the stamps keep their places
 		}

@@ -12,8 +12,8 @@ import (
 //
 // It ends when each cacher has acknowledged, or the cache lease that it held
 // at the start has lapsed (C2). Renewals do not prolong the wait, for each
-// carries the invalidation with it (C5). A session whose lease has lapsed need
-// not be told at all: its next renewal voids its whole cache (C6).
+// carries the invalidation with it (C5). A session whose lease has lapsed is
+// told only by its next renewal (missed.go).
 type invalidation struct {
 	message *pb.Invalidation
 	// cachers is cut short as those at its end are done with, so the invalidation
@@ -56,9 +56,9 @@ func (inv *invalidation) size() int {
 
 func (a pendingAck) compare(id uint64) int { return cmp.Compare(a.invalidation.message.Id, id) }
 
-// awaited reports whether the invalidation still waits for the session.
-func (a pendingAck) awaited(now clock.Instant) bool {
-	return a.at < len(a.invalidation.cachers) && now < a.invalidation.cachers[a.at].until
+// settled reports whether the session has acknowledged the invalidation, or is noted to have missed it.
+func (a pendingAck) settled() bool {
+	return a.at >= len(a.invalidation.cachers) || a.invalidation.cachers[a.at].until == 0
 }
 
 // start starts an invalidation, or returns nil if no cache can hold the name. It
@@ -71,15 +71,16 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 		return iv.startScan(now, name, expiredBy, most)
 	}
 	var cachers []cacher
+	message := iv.newMessage(name)
 	for sess := range iv.state.Interests.Cachers(name) {
-		if c, ok := iv.waitFor(now, sess, expiredBy); ok {
+		if c, ok := iv.waitFor(now, message, sess, expiredBy); ok {
 			cachers = append(cachers, c)
 		}
 	}
 	if len(cachers) == 0 {
 		return nil
 	}
-	inv := iv.newInvalidation(now, name, cachers)
+	inv := iv.newInvalidation(now, message, cachers)
 	iv.stats.CachersInvalidated += uint64(len(cachers))
 	for i, c := range cachers {
 		lease := iv.sessions.of(c.session)
@@ -89,16 +90,24 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	return inv
 }
 
-// waitFor returns when the session's cached copy is certain to have expired. It
-// reports false if that time has passed, so that the write need not wait for it.
-func (iv *invalidator) waitFor(now clock.Instant, sess *state.Session, expiredBy clock.Instant) (cacher, bool) {
+// waitFor returns when the session's cached copy is certain to have expired. If that
+// time has passed the write need not wait: it notes that the session has missed it, and reports false.
+func (iv *invalidator) waitFor(now clock.Instant, message *pb.Invalidation, sess *state.Session, expiredBy clock.Instant) (cacher, bool) {
 	until := min(iv.sessions.cacheUntil(sess), expiredBy)
+	if now >= until {
+		iv.sessions.of(sess).noteMissed(sess, message.Id) // mutant:C6-waitFor
+	}
 	return cacher{sess, until}, now < until
 }
 
-func (iv *invalidator) newInvalidation(now clock.Instant, name string, cachers []cacher) *invalidation {
+func (iv *invalidator) newMessage(name string) *pb.Invalidation {
 	iv.lastID++
 	message := &pb.Invalidation{Epoch: iv.epoch, Id: iv.lastID, Name: name, All: state.IsRevocation(name)}
+	iv.recent.add(message)
+	return message
+}
+
+func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidation, cachers []cacher) *invalidation {
 	inv := &invalidation{message: message, cachers: cachers, began: now}
 	iv.active = append(iv.active, inv)
 	return inv
@@ -137,7 +146,7 @@ func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sen
 
 // resolve stops waiting for one cacher.
 func (iv *invalidator) resolve(now clock.Instant, a pendingAck) {
-	if !a.awaited(now) {
+	if a.settled() {
 		return
 	}
 	inv := a.invalidation
@@ -156,6 +165,9 @@ func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
 	}
 	last := inv.cachers[len(inv.cachers)-1]
 	for len(inv.cachers) > 0 && now >= inv.cachers[len(inv.cachers)-1].until {
+		if c := inv.cachers[len(inv.cachers)-1]; c.until != 0 {
+			iv.sessions.of(c.session).noteMissed(c.session, inv.message.Id) // mutant:C6-advance
+		}
 		inv.cachers = inv.cachers[:len(inv.cachers)-1]
 	}
 	if inv.open() {

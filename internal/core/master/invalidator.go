@@ -44,6 +44,7 @@ type invalidator struct {
 	fanouts fanoutQueue
 	budget  fanoutBudget
 	naming  namingBudget
+	recent  recentInvalidations
 
 	ready ready // made so by the present call
 }
@@ -161,6 +162,7 @@ func (iv *invalidator) acknowledge(now clock.Instant, acks *pb.Acks) *ready {
 			iv.resolveSummary(now, lease, acks.Ack.Id)
 			continue
 		}
+		lease.settleMissed(acks.Ack.Id, acks.Ack.Id)
 		// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
 		if i, ok := slices.BinarySearchFunc(lease.pendingAcks, acks.Ack.Id, pendingAck.compare); ok {
 			iv.resolve(now, lease.pendingAcks[i])

@@ -75,7 +75,8 @@ type sessionLease struct {
 	route *link // where it was last heard
 	stamp int64 // of its newest KeepAlive
 
-	pendingAcks []pendingAck // the invalidator's, oldest first; some may no longer be awaited
+	pendingAcks []pendingAck         // the invalidator's, oldest first; some may be settled
+	missed      *missedInvalidations // nil if there are none
 }
 
 // reachable reports whether route is an open link, having first brought it up to date.

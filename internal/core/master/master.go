@@ -145,13 +145,13 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 		return // the proxy sends it again when it hears of us
 	}
 	via := m.sessions.expiry.streaks.receive(now, l, up)
-	m.prefetch.uplink(now, up)
+	m.prefetch.uplink(up)
 	for _, acks := range up.Acks {
 		m.proceed(m.invalidator.acknowledge(now, acks))
 	}
 	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
 		for i, token := range ka.GetSessions() {
-			m.prefetch.keepAlives(now, ka.Sessions, i)
+			m.prefetch.keepAlives(ka.Sessions, i)
 			m.keepAlive(l, via, token, ka.Stamps[i])
 		}
 	}

@@ -1,7 +1,6 @@
 package master
 
 import (
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -18,7 +17,7 @@ type prefetcher struct {
 }
 
 // uplink prefetches for all of a batch but its KeepAlives.
-func (p *prefetcher) uplink(now clock.Instant, up *pb.Uplink) {
+func (p *prefetcher) uplink(up *pb.Uplink) {
 	for _, acks := range up.Acks {
 		p.lookups.Sessions(acks.Sessions...)
 	}
@@ -34,22 +33,22 @@ func (p *prefetcher) uplink(now clock.Instant, up *pb.Uplink) {
 			p.lookups.Names(r.Name)
 		}
 	}
-	p.load(now)
+	p.load()
 	p.writes.Prefetch(p.state)
 }
 
 // keepAlives is called for each of a batch's in turn. They may be a whole
 // proxy's, which is more than the caches hold, so it goes a part at a time.
-func (p *prefetcher) keepAlives(now clock.Instant, tokens []uint64, next int) {
+func (p *prefetcher) keepAlives(tokens []uint64, next int) {
 	const part = state.PrefetchBatch
 	if next%part == 0 {
 		p.lookups.Sessions(tokens[next:min(next+part, len(tokens))]...)
-		p.load(now)
+		p.load()
 	}
 }
 
 // load touches what has been noted.
-func (p *prefetcher) load(now clock.Instant) {
+func (p *prefetcher) load() {
 	leases := &p.sessions.leases
 	slots := p.lookups.Prefetch(p.state)
 	for _, slot := range slots {
@@ -61,7 +60,7 @@ func (p *prefetcher) load(now clock.Instant) {
 		}
 	}
 	for _, slot := range slots {
-		if acks := leases.at(int(slot)).pendingAcks; len(acks) > 0 && acks[0].awaited(now) {
+		if acks := leases.at(int(slot)).pendingAcks; len(acks) > 0 && !acks[0].settled() {
 			p.touched++
 		}
 	}

@@ -60,27 +60,30 @@ func (b *namingBudget) admit(now clock.Instant, principal string, size int) bool
 
 // unacknowledged returns what a session's renewal must carry (C5).
 func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, lease *sessionLease) []*pb.Invalidation {
-	if len(lease.pendingAcks) == 0 {
+	if len(lease.pendingAcks) == 0 && lease.missed == nil {
 		return nil
 	}
 	// Most are settled in order, so this is enough to keep a long list from being scanned at each KeepAlive.
-	for len(lease.pendingAcks) > 0 && !lease.pendingAcks[0].awaited(now) {
+	for len(lease.pendingAcks) > 0 && lease.pendingAcks[0].settled() {
 		lease.dropPendingAcks(1)
 	}
-	if n := len(lease.pendingAcks); n > maxCarried || !iv.naming.admit(now, sess.Principal(), n*scanBytes) {
+	if n := len(lease.pendingAcks) + lease.missed.count(); n > maxCarried || !iv.naming.admit(now, sess.Principal(), n*scanBytes) {
 		return iv.summary()
 	}
-	lease.pendingAcks = slices.DeleteFunc(lease.pendingAcks, func(a pendingAck) bool { return !a.awaited(now) })
-	size := 0
+	lease.pendingAcks = slices.DeleteFunc(lease.pendingAcks, pendingAck.settled)
+	named, complete := lease.missed.messages(&iv.recent)
+	if !complete {
+		return iv.summary()
+	}
 	for _, a := range lease.pendingAcks {
-		size += a.invalidation.message.SizeVT()
+		named = append(named, a.invalidation.message)
+	}
+	size := 0
+	for _, message := range named {
+		size += message.SizeVT()
 	}
 	if !iv.naming.admit(now, sess.Principal(), size) {
 		return iv.summary()
-	}
-	var named []*pb.Invalidation
-	for _, a := range lease.pendingAcks {
-		named = append(named, a.invalidation.message)
 	}
 	return named
 }
@@ -96,6 +99,7 @@ func (iv *invalidator) resolveSummary(now clock.Instant, lease *sessionLease, id
 		iv.resolve(now, a)
 	}
 	lease.dropPendingAcks(covered)
+	lease.settleMissed(0, id&^summaryBit)
 }
 
 // dropPendingAcks drops the oldest n.

@@ -59,7 +59,7 @@ type cacherScan struct {
 
 // startScan is start for up to so many cachers, who are too many to take at once.
 func (iv *invalidator) startScan(now clock.Instant, name string, expiredBy clock.Instant, most int) *invalidation {
-	inv := iv.newInvalidation(now, name, nil)
+	inv := iv.newInvalidation(now, iv.newMessage(name), nil)
 	inv.scan = &cacherScan{iv.state.Interests.ScanCachers(name), expiredBy, most} // mutant:F5-startScan
 	iv.scans.running = append(iv.scans.running, inv)
 	allowance := max(iv.scans.step-iv.scans.registered, 0)
@@ -78,7 +78,7 @@ func (iv *invalidator) registerSome(now clock.Instant, inv *invalidation, allowa
 }
 
 func (iv *invalidator) register(now clock.Instant, inv *invalidation, sess *state.Session) {
-	c, ok := iv.waitFor(now, sess, inv.scan.expiredBy)
+	c, ok := iv.waitFor(now, inv.message, sess, inv.scan.expiredBy)
 	if !ok {
 		return
 	}

@@ -31,7 +31,7 @@ func (m *Master) open(from caller, o *pb.Open) {
 
 func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 	granted := m.sessions.add(m.now, sess, by.link)
-	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted}})
+	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted, Epoch: m.epoch}})
 }
 
 // keepAlive renews a session, whatever it owes, unless the cell has decided to end it (L4).
@@ -56,12 +56,13 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 	m.sessions.expiry.noteContact(m.now, sess, lease, via)
 	granted := m.sessions.extend(m.now, sess, lease, via)
 	if len(owed) > 0 || granted != m.sessions.granted { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
-		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed}
+		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed, Epoch: m.epoch}
 		from.renew(&pb.SessionRenewal{Session: token, Renewal: renewal})
 		return
 	}
 	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
 		out.Leases = granted
+		out.RenewedEpoch = m.epoch
 	}
 	out.Renewed.Sessions = append(out.Renewed.Sessions, token)
 	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)

@@ -45,7 +45,7 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 	}
 	busy := r.busy.isBusy(r.now)
 	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
-		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}, Busy: busy})
+		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases, Epoch: d.RenewedEpoch}, Busy: busy})
 	}
 	for _, sr := range d.Renewals {
 		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal, Busy: busy})

@@ -22,6 +22,9 @@ type lease struct {
 	grace               time.Duration // likewise
 	renewAt             clock.Instant // of the next KeepAlive
 	lastKeepAlive       clock.Instant
+
+	epoch  uint64 // of the latest renewal
+	inTime bool   // some of the cache lease was left when that came
 }
 
 // isOpen reports whether the session has been opened, and has not ended.
@@ -69,6 +72,16 @@ func (l *lease) accepts(r *pb.Renewal) bool {
 	return clock.Instant(r.KeepAlive) <= l.lastKeepAlive && r.Leases.GetCache() > 0 && r.Leases.Session > 0
 }
 
+// leavesGap reports whether there may have been changes that neither a renewal nor any before it accounts for (C6).
+// While the cache lease had lapsed a master was free to write without telling us, and only that master knows what.
+func (l *lease) leavesGap(r *pb.Renewal) bool {
+	sameMaster := r.Epoch != 0 && r.Epoch == l.epoch // mutant:C6-leavesGap
+	return !l.coversCache(l.now) && !sameMaster
+}
+
+// expectsCacheBack reports whether the cache lease has lapsed, and the next renewal is likely to restore it.
+func (l *lease) expectsCacheBack() bool { return l.state == Safe && l.inTime && !l.coversCache(l.now) }
+
 // extend applies a renewal that it accepts.
 func (l *lease) extend(r *pb.Renewal) {
 	// Count from the send: we cannot know how long the answer travelled (L2).
@@ -78,6 +91,8 @@ func (l *lease) extend(r *pb.Renewal) {
 	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))       // mutant:L3-extend
 	l.granted, l.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval(l.now.Sub(sentAt))
 	l.grace = time.Duration(r.Leases.Grace)
+	l.epoch = r.Epoch
+	l.inTime = l.coversCache(l.now)
 	// A deadline in the past would be taken for a late timer.
 	l.renewAt = min(l.renewAt, max(l.lastKeepAlive.Add(l.renewEvery), l.now))
 }

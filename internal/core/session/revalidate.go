@@ -1,6 +1,6 @@
 package session
 
-// When a cell restarts or is overloaded every cache lease lapses, and every
+// When a cell restarts or is slow to change its master, every cache lease lapses and every
 // cache is voided (C6), though hardly anything in them has changed. A call for
 // each entry, or each read, would keep the cell overloaded. So an entry that is
 // not known to have changed is not read again. It joins a queue, with the reads
@@ -33,7 +33,7 @@ type revalidation struct {
 // A revalidationQueue has the entries that wait for a batch, each at most once.
 type revalidationQueue struct {
 	queued   []*revalidation
-	inFlight bool // between steps a batch is, unless the queue is empty
+	inFlight bool // between steps a batch is, unless the queue is empty or waits for a renewal
 }
 
 // add queues an entry, unless it is queued. The entry is not idle until endRevalidation.
@@ -54,10 +54,11 @@ func (q *revalidationQueue) pop() *revalidation {
 	return v
 }
 
-// revalidate sends the next batch, unless one is in flight.
+// revalidate sends the next batch, unless one is in flight. During a lapse it waits for the renewal, which
+// would overtake it anyway, and may make it needless. So a cell that is late is not sent more for being late.
 func (r *reader) revalidate() {
 	q := &r.revalidations
-	if q.inFlight || len(q.queued) == 0 {
+	if q.inFlight || len(q.queued) == 0 || r.lease.expectsCacheBack() {
 		return
 	}
 	q.inFlight = true

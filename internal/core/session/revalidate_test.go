@@ -6,12 +6,27 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func (c *client) lapse() { c.now = c.now.Add(cacheLease) }
 
+// lapseOnSlowLink has a renewal of the first epoch take a whole cache lease to arrive.
+func (c *client) lapseOnSlowLink() {
+	c.Connected(c.now)
+	sentAt := c.now
+	c.lapse()
+	c.renewInFirstEpoch(sentAt)
+}
+
+func (c *client) renewInFirstEpoch(sentAt clock.Instant, missed ...*pb.Invalidation) {
+	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease)}
+	c.Receive(c.now, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: int64(sentAt), Leases: leases, Epoch: 1, Unacknowledged: missed}})
+}
+
+// renew is a renewal that cannot say what was missed.
 func (c *client) renew() {
 	c.Connected(c.now)
 	c.Receive(c.now, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: int64(c.now), Leases: &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease)}}})
@@ -47,7 +62,7 @@ func TestALapseCostsCallsForBatchesNotForReads(t *testing.T) {
 	for i := range watched {
 		c.Watch(c.now, name(wanted+i), func(*session.Answer, error) {})
 	}
-	c.lapse()
+	c.lapseOnSlowLink()
 	var seen []uint64
 	for i := range 3 * wanted {
 		c.read(name(i%wanted), &seen)
@@ -69,7 +84,7 @@ func TestALapseCostsCallsForBatchesNotForReads(t *testing.T) {
 func TestRevalidationAnswersNoLaterRead(t *testing.T) {
 	c := open(1 << 20)
 	c.fill("/f")
-	c.lapse()
+	c.lapseOnSlowLink()
 	var seen []uint64
 	c.read("/f", &seen)
 	asked := c.asks(t, 1)
@@ -113,7 +128,7 @@ func TestWatchHearsWhatAReadFoundWhileItWaitedForRevalidation(t *testing.T) {
 	c.fill("/f")
 	var told uint64
 	c.Watch(c.now, "/f", func(a *session.Answer, _ error) { told = a.Version })
-	c.lapse()
+	c.lapseOnSlowLink()
 	c.Read(c.now, "/f", false, func(*session.Answer, error) {})
 	first := c.asks(t, 1)
 	c.renew()
@@ -156,7 +171,7 @@ func TestJeopardyFailsTheReadsThatWaitForRevalidation(t *testing.T) {
 func TestRevalidatedEntryCanStillBeDropped(t *testing.T) {
 	c := open(1 << 20)
 	c.fill("/f")
-	c.lapse()
+	c.lapseOnSlowLink()
 	c.read("/f", new([]uint64))
 	c.answerRevalidation(c.asks(t, 1), true)
 	for range 4 { // until it has long been void and unread
@@ -165,5 +180,35 @@ func TestRevalidatedEntryCanStillBeDropped(t *testing.T) {
 	}
 	if _, forgets := c.sent(); len(forgets) != 1 {
 		t.Errorf("it gave up %v", forgets)
+	}
+}
+
+func TestReadsDuringALapseAskOnlyForWhatWasMissed(t *testing.T) {
+	c := open(1 << 20)
+	c.fill("/same")
+	c.fill("/changed")
+	c.lapse()
+	var seen []uint64
+	c.read("/same", &seen)
+	c.read("/changed", &seen)
+	if asked, _ := c.sent(); len(asked)+len(seen) > 0 {
+		t.Fatalf("before the renewal it asked %v and saw %v", asked, seen)
+	}
+	c.Connected(c.now)
+	c.renewInFirstEpoch(c.now, &pb.Invalidation{Name: "/changed"})
+	if asked, _ := c.sent(); len(asked) != 1 || asked[0].Read.GetName() != "/changed" || len(seen) != 1 {
+		t.Errorf("after it, it asked %v and saw %v", asked, seen)
+	}
+}
+
+func TestClosingFailsTheReadsThatWaitForARenewal(t *testing.T) {
+	c := open(1 << 20)
+	c.fill("/f")
+	c.lapse()
+	var got error
+	c.Read(c.now, "/f", false, func(_ *session.Answer, err error) { got = err })
+	c.Close(c.now, func() {})
+	if !errors.Is(got, session.ErrClosed) {
+		t.Errorf("the read got %v", got)
 	}
 }

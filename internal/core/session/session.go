@@ -106,7 +106,7 @@ func New(now clock.Instant, cfg Config) *Session {
 func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
 	s.secret, s.id = o.Secret, o.Id
 	s.lease.opened(askedAt, time.Duration(o.Leases.GetGrace()))
-	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases})
+	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases, Epoch: o.Epoch})
 	// A fleet that starts all at once should not renew all at once.
 	s.lease.renewAt = max(askedAt.Add(jitter(s.rand, s.lease.renewEvery)), s.lease.now)
 }
@@ -157,6 +157,7 @@ func (s *Session) advance(now clock.Instant) {
 	if l.state == Safe && l.now >= l.sessionUntil { // mutant:L3-advance
 		s.enter(Jeopardy)
 		s.calls.cancelReads(ErrJeopardy)
+		s.reader.revalidate() // which fails the reads that waited for a renewal
 	}
 	if (l.state == Jeopardy || s.closing) && l.now >= l.graceUntil {
 		s.stop(Expired)
@@ -220,6 +221,7 @@ func (s *Session) stop(state State) {
 	if s.lease.state < Expired {
 		s.enter(state)
 	}
+	s.reader.revalidate() // which fails the reads that waited for a renewal
 	s.reader.stop(s.lease.err())
 	s.calls.cancelAll(s.lease.err())
 }

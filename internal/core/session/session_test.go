@@ -34,7 +34,7 @@ func open(cacheBytes int) *client {
 	c := &client{session.New(askedAt, cfg), askedAt.Add(time.Second)}
 	c.Connected(askedAt)
 	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease), Grace: int64(time.Minute)}
-	c.answer(&pb.Reply{Opened: &pb.Opened{Secret: 1, Leases: leases}})
+	c.answer(&pb.Reply{Opened: &pb.Opened{Epoch: 1, Secret: 1, Leases: leases}})
 	return c
 }
 

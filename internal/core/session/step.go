@@ -81,12 +81,11 @@ func (s *Session) renew(r *pb.Renewal) {
 	if !l.accepts(r) {
 		return
 	}
-	// While our lease had lapsed the master was free to write without telling us (C6).
-	lapsed := !l.coversCache(l.now)
+	untold := l.leavesGap(r)
 	l.extend(r)
 	s.monitor.renewed(l.now, clock.Instant(r.KeepAlive), time.Duration(r.Leases.Session))
 
-	if lapsed { // mutant:C6-renew
+	if untold { // mutant:C6-renew
 		s.reader.invalidateAll()
 	}
 	for _, inv := range r.Unacknowledged { // mutant:C5-renew

@@ -48,3 +48,6 @@ func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
 	slices.Sort(d.Interests)
 	return d
 }
+
+// InterestCount returns how many names the session may cache.
+func (sess *Session) InterestCount() int { return len(sess.interests) }

@@ -48,6 +48,7 @@ class Leases:
     def __init__(self, now: int) -> None:
         self.now = now  # of the step being taken; it never goes back
         self.state = State.OPENING  # as of now
+        self.epoch = 0  # of the latest renewal
         # Each is counted from when a KeepAlive was sent (L2), and never goes back.
         self.cache_until = self.session_until = self.grace_until = 0
         self.granted = self.grace = self.renew_every = 0  # as of the latest renewal

@@ -40,6 +40,7 @@ class Opened:
     secret: int = scalar(1, "fixed64")
     id: int = scalar(2, "uint")
     leases: Leases | None = optional(3, Leases)
+    epoch: int = scalar(4, "uint")
 
 
 @dataclass(slots=True)
@@ -284,6 +285,7 @@ class Renewal:
     keep_alive: int = scalar(1, "uint")
     leases: Leases | None = optional(2, Leases)
     unacknowledged: list[Invalidation] = repeated(3, Invalidation)
+    epoch: int = scalar(4, "uint")
 
 
 @dataclass(slots=True)

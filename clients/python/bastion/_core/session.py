@@ -62,7 +62,7 @@ class Session:
         if isinstance(result, messages.Reply) and result.opened and result.opened.leases:
             self.secret, self.id = result.opened.secret, result.opened.id
             self.leases.opened(asked_at, result.opened.leases.grace)
-            self._renew(messages.Renewal(asked_at, result.opened.leases))
+            self._renew(messages.Renewal(asked_at, result.opened.leases, epoch=result.opened.epoch))
             # A fleet that starts all at once should not renew all at once.
             self.leases.renew_at = asked_at + jitter(self._rand, self.leases.renew_every)
         elif not self.leases.state.final:
@@ -197,9 +197,11 @@ class Session:
         leases = self.leases
         if renewal.leases is None or not leases.accepts(renewal.keep_alive, renewal.leases):
             return
-        # While our lease had lapsed the master was free to write without telling us (C6).
-        if not leases.covers_cache(leases.now):
+        # While our lease had lapsed a master was free to write without telling us, and only it knows what (C6).
+        same_master = renewal.epoch != 0 and renewal.epoch == leases.epoch
+        if not leases.covers_cache(leases.now) and not same_master:
             self.reader.invalidate_all()
+        leases.epoch = renewal.epoch
         for invalidation in renewal.unacknowledged:
             self._invalidate(invalidation)  # before anything can be read under the new lease (C5)
         leases.extend(renewal.keep_alive, renewal.leases)
