@@ -64,12 +64,16 @@ func runScript(t *testing.T, script string) (output string, err error) {
 
 // runAlone runs a script in a directory that has nothing but bin/.
 func runAlone(t *testing.T, script string) (output string, err error) {
+	return runAloneWithin(t, waitLimit, script)
+}
+
+func runAloneWithin(t *testing.T, limit time.Duration, script string) (output string, err error) {
 	needTools(t, script)
 	dir := t.TempDir()
 	if err := os.Symlink(bin, filepath.Join(dir, "bin")); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, testcell.Tool(t, "bash"), "-c", prologue+movePorts(t, script))
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
@@ -77,6 +81,9 @@ func runAlone(t *testing.T, script string) (output string, err error) {
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = waitLimit
 	out, err := cmd.CombinedOutput()
+	if ctx.Err() != nil {
+		out = fmt.Appendf(out, "\nThe script was ended here, after %v.", limit)
+	}
 	return string(out), err
 }
 

@@ -129,7 +129,8 @@ func TestRunbook(t *testing.T) {
 		t.Fatal("a section has been renamed; rename its scene too")
 	}
 	loopback := fmt.Sprintf("127.%d.", 128+rand.N(64))
-	if output, err := runAlone(t, strings.ReplaceAll(strings.Join(script, "\n"), "10.0.", loopback)); err != nil {
+	const limit = 3 * waitLimit // the sections together take over a minute on an idle machine
+	if output, err := runAloneWithin(t, limit, strings.ReplaceAll(strings.Join(script, "\n"), "10.0.", loopback)); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }
