@@ -829,8 +829,11 @@ type Renewal struct {
 	KeepAlive      int64                  `protobuf:"varint,1,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	Leases         *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
 	Unacknowledged []*Invalidation        `protobuf:"bytes,3,rep,name=unacknowledged,json=owed,proto3" json:"unacknowledged,omitempty"` // to apply before the renewal counts
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is zero, unacknowledged has all that the session has missed in this epoch. So a client whose
+	// last renewal had the same epoch may keep the rest of its cache, though its cache lease has lapsed since.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Renewal) Reset() {
@@ -882,6 +885,13 @@ func (x *Renewal) GetUnacknowledged() []*Invalidation {
 		return x.Unacknowledged
 	}
 	return nil
+}
+
+func (x *Renewal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Invalidation struct {
@@ -1093,12 +1103,13 @@ const file_frame_proto_rawDesc = "" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
 	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x1a\n" +
-	"\brevision\x18\x0f \x01(\x04R\brevision\"\x8c\x01\n" +
+	"\brevision\x18\x0f \x01(\x04R\brevision\"\xa2\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x126\n" +
-	"\x0eunacknowledged\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"]\n" +
+	"\x0eunacknowledged\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"]\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
 	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x12\n" +

@@ -306,8 +306,9 @@ type Downlink struct {
 	Receiving     bool      `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
 	Fragment      []byte    `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
 	LastFragment  bool      `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
-	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`     // several principals are calling on the master, through this proxy or others
-	Revision      uint64    `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"` // of the master's state when it made the rest
+	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                 // several principals are calling on the master, through this proxy or others
+	Revision      uint64    `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                             // of the master's state when it made the rest
+	RenewedEpoch  uint64    `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"` // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +465,13 @@ func (x *Downlink) GetShared() bool {
 func (x *Downlink) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Downlink) GetRenewedEpoch() uint64 {
+	if x != nil {
+		return x.RenewedEpoch
 	}
 	return 0
 }
@@ -1378,7 +1386,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xf2\x04\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x97\x05\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1398,7 +1406,8 @@ const file_link_proto_rawDesc = "" +
 	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
 	"\x06shared\x18< \x01(\bR\x06shared\x12\x1a\n" +
-	"\brevision\x18Z \x01(\x04R\brevision\"\xf9\x02\n" +
+	"\brevision\x18Z \x01(\x04R\brevision\x12#\n" +
+	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\"\xf9\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +

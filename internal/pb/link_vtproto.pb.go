@@ -344,6 +344,13 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewedEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1635,6 +1642,9 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.RenewedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3239,6 +3249,25 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedEpoch", wireType)
+			}
+			m.RenewedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

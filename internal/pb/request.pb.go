@@ -719,6 +719,7 @@ type Opened struct {
 	Secret        uint64                 `protobuf:"fixed64,1,opt,name=secret,proto3" json:"secret,omitempty"` // resumes the session, for the principal that opened it
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`          // public
 	Leases        *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`   // counted from when Open was first sent
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`    // as in a Renewal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +773,13 @@ func (x *Opened) GetLeases() *Leases {
 		return x.Leases
 	}
 	return nil
+}
+
+func (x *Opened) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Leases are in nanoseconds.
@@ -2956,11 +2964,12 @@ const file_request_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12\x14\n" +
-	"\x05grace\x18\x04 \x01(\x03R\x05grace\"\\\n" +
+	"\x05grace\x18\x04 \x01(\x03R\x05grace\"r\n" +
 	"\x06Opened\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
-	"\x06leases\x18\x03 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\"N\n" +
+	"\x06leases\x18\x03 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"N\n" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +
