@@ -3,16 +3,12 @@ package bastion
 import (
 	"context"
 	"iter"
-	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/listing"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
-
-// listAttempts is how often List starts again when the master
-// no longer has the version of its first page.
-const listAttempts = 8
 
 // An Entry is one child of a directory.
 type Entry struct {
@@ -21,49 +17,64 @@ type Entry struct {
 	Ephemeral bool
 }
 
-// A Listing is a directory's children at one moment, in order of name.
+// A Listing is a directory's children at one moment, in order of name. It never changes, and is cheap to keep:
+// the listings of one directory that a client returns share what they have in common.
 type Listing struct {
 	// Version is the revision at which a child last came or went, or the ACL was set.
-	Version uint64
-	entries []*pb.DirEntry
+	Version  uint64
+	children listing.Tree
 }
 
 // Len returns the number of children.
-func (l Listing) Len() int { return len(l.entries) }
+func (l Listing) Len() int { return l.children.Len() }
 
 // At returns the i'th child.
-func (l Listing) At(i int) Entry { return entry(l.entries[i]) }
+func (l Listing) At(i int) Entry { return entry(l.children.At(i)) }
 
 // All yields the children.
-func (l Listing) All() iter.Seq[Entry] {
+func (l Listing) All() iter.Seq[Entry] { return l.From("") }
+
+// From yields the children whose names do not sort before the given one.
+func (l Listing) From(name string) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for _, e := range l.entries {
-			if !yield(entry(e)) {
-				return
-			}
-		}
+		l.children.From(name)(func(e listing.Entry) bool { return yield(entry(e)) })
 	}
 }
 
 // Names returns the children's names.
 func (l Listing) Names() []string {
-	names := make([]string, len(l.entries))
-	for i, e := range l.entries {
-		names[i] = e.Name
+	names := make([]string, 0, l.Len())
+	for e := range l.All() {
+		names = append(names, e.Name)
 	}
 	return names
 }
 
-func entry(e *pb.DirEntry) Entry { return Entry{e.Name, e.Dir, e.Ephemeral} }
+// ChangesSince yields, in order of name, each child that is not the same in an earlier listing, and whether it is
+// present now. If the client had the earlier one in its cache, that takes time in proportion to the changes.
+func (l Listing) ChangesSince(earlier Listing) iter.Seq2[Entry, bool] {
+	return func(yield func(Entry, bool) bool) {
+		l.children.Since(earlier.children)(func(e listing.Entry) bool { return yield(entry(e), !e.Gone) })
+	}
+}
 
-// List returns a directory's children, from the cache if they are there.
+func entry(e listing.Entry) Entry { return Entry{e.Name, e.Dir, e.Ephemeral} }
+
+// List returns a directory's children, from the cache if they are there. If an
+// earlier listing is there, only the children that have come or gone since are sent.
 //
-// Past some 10,000 children a listing comes in pages, of which only the first
-// is cached. The master keeps that version for the later pages, until some
-// thousands of nodes have come or gone in the cell. If that happens again and
-// again before the directory has been read whole, List fails with ErrConflict.
+// A long listing comes in pages, and starts again if some 10,000 children come or go
+// between one page and the next. If that happens again and again, List fails with ErrConflict.
 func (c *Client) List(ctx context.Context, dir string) (Listing, error) {
-	return c.list(ctx, dir, func() (*session.Answer, error) { return c.firstPage(ctx, dir) })
+	if dir != "" { // whose listing would go by the root's name
+		if a := c.cached(name.Listing(dir), false); a != nil {
+			return listingOf(a, a.Err)
+		}
+	}
+	if err := pb.CheckPath(dir); err != nil {
+		return Listing{}, err
+	}
+	return listingOf(c.fill(ctx, name.Listing(dir), false))
 }
 
 // Entries yields what List returns, but without the cache, or else List's
@@ -71,12 +82,7 @@ func (c *Client) List(ctx context.Context, dir string) (Listing, error) {
 // are one moment's view however long the loop takes.
 func (c *Client) Entries(ctx context.Context, dir string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		l, err := c.list(ctx, dir, func() (*session.Answer, error) {
-			if err := pb.CheckPath(dir); err != nil {
-				return nil, err
-			}
-			return c.fetch(ctx, &pb.Read{Name: name.Listing(dir)})
-		})
+		l, err := c.fetchListing(ctx, dir)
 		if err != nil {
 			yield(Entry{}, err)
 			return
@@ -89,35 +95,16 @@ func (c *Client) Entries(ctx context.Context, dir string) iter.Seq2[Entry, error
 	}
 }
 
-func (c *Client) list(ctx context.Context, dir string, firstPage func() (*session.Answer, error)) (Listing, error) {
-	for range listAttempts {
-		page, err := firstPage()
-		if err != nil {
-			return Listing{}, err
-		}
-		l := Listing{page.Version, slices.Clip(page.Entries)}
-		for page.More && page.Version == l.Version {
-			page, err = c.fetch(ctx, pb.NextPage(name.Listing(dir), page.Answer))
-			if err != nil {
-				return Listing{}, err
-			}
-			l.entries = append(l.entries, page.Entries...)
-		}
-		if page.Version == l.Version {
-			return l, nil
-		}
+func (c *Client) fetchListing(ctx context.Context, dir string) (Listing, error) {
+	if err := pb.CheckPath(dir); err != nil {
+		return Listing{}, err
 	}
-	return Listing{}, pb.ListingLost(dir)
+	return listingOf(c.fetch(ctx, &pb.Read{Name: name.Listing(dir)}))
 }
 
-func (c *Client) firstPage(ctx context.Context, dir string) (*session.Answer, error) {
-	if dir != "" { // whose listing would go by the root's name
-		if a := c.cached(name.Listing(dir), false); a != nil {
-			return a, a.Err
-		}
+func listingOf(a *session.Answer, err error) (Listing, error) {
+	if err != nil {
+		return Listing{}, err
 	}
-	if err := pb.CheckPath(dir); err != nil {
-		return nil, err
-	}
-	return c.fill(ctx, name.Listing(dir), false)
+	return Listing{a.Version, a.Children.Tree}, nil
 }

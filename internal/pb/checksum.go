@@ -60,6 +60,9 @@ func (r *Request) ComputeChecksum() uint32 {
 		in.texts(read.Name, read.After)
 		in.numbers(read.Known, read.Interest, read.AtVersion)
 		in.flags(read.StatOnly)
+		if read.Packed {
+			in.flags(true)
+		}
 	}
 	return in.end()
 }
@@ -70,7 +73,7 @@ func (r *Request) IsAltered() bool {
 	return r.GetChecksum() != 0 && r.ComputeChecksum() != r.Checksum && (r.Change == nil || !r.Change.hasUnknown())
 }
 
-// ComputeChecksum covers what an answer says of a name, with that name. It takes a listing's entries, and not edits.
+// ComputeChecksum covers what an answer says of a name, with that name.
 func (a *Answer) ComputeChecksum(name string) uint32 {
 	in := checksumInputs.Get().(*checksumInput)
 	in.texts(name)
@@ -84,6 +87,10 @@ func (a *Answer) ComputeChecksum(name string) uint32 {
 	for _, e := range a.Entries {
 		in.texts(e.Name)
 		in.flags(e.Dir, e.Ephemeral)
+	}
+	if l := a.Listing; l != nil {
+		in.numbers(l.Since, uint64(l.Children), uint64(len(l.Changes)))
+		return crc32.Update(crc32.Update(in.end(), crc32.IEEETable, l.Changes), crc32.IEEETable, l.Page)
 	}
 	return crc32.Update(in.end(), crc32.IEEETable, a.Contents)
 }

@@ -1,60 +1,15 @@
 package pb
 
-import "slices"
-
-// MaxListingEdits is the most edits in one answer. Each may move all the entries after it.
-const MaxListingEdits = 64
-
-// DiffListings returns the edits that turn one listing into another. Both must be in
-// order of name. There is always at least one edit, though it may change nothing.
-func DiffListings(from, to []*DirEntry) []*ListingEdit {
-	var edits []*ListingEdit
-	var open *ListingEdit // the edit that the next difference belongs to, if it follows at once
-	for i, j := 0, 0; i < len(from) || j < len(to); {
-		if i < len(from) && j < len(to) && sameEntry(from[i], to[j]) {
-			i, j, open = i+1, j+1, nil
-			continue
-		}
-		if open == nil {
-			open = &ListingEdit{At: uint32(j)}
-			edits = append(edits, open)
-		}
-		if j == len(to) || i < len(from) && from[i].Name <= to[j].Name {
-			open.Remove++
-			i++
-		} else {
-			open.Insert = append(open.Insert, to[j])
-			j++
-		}
+// ListedVersion returns the version of a listing from which the answer to a read should go on, or 0.
+// Packed says whether that answer will be.
+func (r *Read) ListedVersion(packed bool) uint64 {
+	switch {
+	case packed && r.After == "":
+		return r.Known
+	case packed, r.After != "" && r.Interest == 0: // a plain page is of that version, and only the present one may be cached
+		return r.AtVersion
 	}
-	if edits == nil {
-		return []*ListingEdit{{}}
-	}
-	return edits
-}
-
-func sameEntry(a, b *DirEntry) bool {
-	return a.Name == b.Name && a.Dir == b.Dir && a.Ephemeral == b.Ephemeral // mutant:edits-sameEntry
-}
-
-// EditListing returns a copy of a listing with the edits applied. It reports false if they do not fit the listing.
-func EditListing(from []*DirEntry, edits []*ListingEdit) ([]*DirEntry, bool) {
-	if len(edits) > MaxListingEdits {
-		return nil, false
-	}
-	room := len(from)
-	for _, e := range edits {
-		room += len(e.Insert)
-	}
-	entries := append(make([]*DirEntry, 0, room), from...) // mutant:edits-EditListing
-	for _, e := range edits {
-		end := uint64(e.At) + uint64(e.Remove)
-		if end > uint64(len(entries)) {
-			return nil, false
-		}
-		entries = slices.Replace(entries, int(e.At), int(end), e.Insert...)
-	}
-	return entries, true
+	return 0
 }
 
 // NextPage returns the read of a listing's page that follows prev, at the same version.
@@ -65,4 +20,9 @@ func NextPage(name string, prev *Answer) *Read {
 // ListingLost is the error for a directory whose pages came at different versions.
 func ListingLost(dir string) *Error {
 	return Errorf(Code_CONFLICT, "%s changed while it was being listed, and the master no longer has it as it was; list it again", dir)
+}
+
+// MayPack reports whether both the client and its proxy can take a packed listing.
+func (c *Call) MayPack() bool {
+	return c.Packed && c.Request.Read.Packed // mutant:changes-MayPack
 }

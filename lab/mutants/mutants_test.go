@@ -22,7 +22,7 @@ var (
 )
 
 // rules must each have a mutant.
-var rules = strings.Fields("L1 L2 L3 L4 L5 C1 C2 C3 C4 C5 C6 C7 C8 C9 edits F1 F2 F3 F4 F5 A1 A2 A3 A4 Q1 Q2 S1 S2 R1 V1 V2 V3 V4 rejoin limit witness identity revocation")
+var rules = strings.Fields("L1 L2 L3 L4 L5 C1 C2 C3 C4 C5 C6 C7 C8 C9 changes F1 F2 F3 F4 F5 A1 A2 A3 A4 Q1 Q2 S1 S2 R1 V1 V2 V3 V4 rejoin limit witness identity revocation")
 
 // unsimulated rules are kept by code that the simulator does not run.
 var unsimulated = []string{"S2", "S3", "R1", "R2", "V1", "V2", "V3", "revocation"}

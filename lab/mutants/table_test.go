@@ -210,21 +210,6 @@ var table = []mutant{
 	{"C9", "it takes the place of one that is cached", catcher{"session", "TestLateAnswerThatMayNotBeCachedDoesNotReplaceOneThatMay"},
 		edit("C9-remember", "if c.valid(e) {\n\t\treturn\n\t}\n\te.maybeChanged = true", "e.maybeChanged = true")},
 
-	{"edits", "they begin at another version than the client knows", catcher{"relay", "TestListingTravelsWholeWhenEditsWillNotDo"},
-		edit("edits-between", "s.from == from", "s.from <= from")},
-	{"edits", "they lead past the version that the master gave", catcher{"relay", "TestListingTravelsInProportionToTheChange"},
-		edit("edits-between-2", "step.to == to.Version", "step.to == h.steps[len(h.steps)-1].to")},
-	{"edits", "they are sent to a client that does not know of them", catcher{"relay", "TestListingTravelsWholeWhenEditsWillNotDo"},
-		edit("edits-shorten", " || !r.AcceptsEdits", "")},
-	{"edits", "those of the first page are sent for a later one", catcher{"relay", "TestListingTravelsWholeWhenEditsWillNotDo"},
-		edit("edits-isWholeRead", " && r.After == \"\"", "")},
-	{"edits", "they name entries of versions that the client may not read", catcher{"relay", "TestEditsNameOnlyEntriesOfTheListingThatTheyLeadTo"},
-		edit("edits-between-3", "withoutRemoved(e, to.Entries))", "e)")},
-	{"edits", "they miss an entry that has only changed its kind", catcher{"pb", "TestEditsInARowGiveTheLastListing"},
-		edit("edits-sameEntry", " && a.Dir == b.Dir && a.Ephemeral == b.Ephemeral", "")},
-	{"edits", "they change the listing that an earlier caller was given", catcher{"pb", "TestEditsInARowGiveTheLastListing"},
-		edit("edits-EditListing", "append(make([]*DirEntry, 0, room), from...)", "from")},
-
 	{"F1", "a new master assumes no cache leases", script("failover"),
 		edit("F1-cacheUntil", "sess.ID <= t.expiry.inheritedID && ", "false && ")},
 

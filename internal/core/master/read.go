@@ -21,25 +21,22 @@ type reader struct {
 	admission   *admission
 	batcher     *batcher
 
-	parked    int                      // reads, wherever they are
-	listings  map[answerKey]*pb.Answer // made in this turn; they are expensive to make
-	snapshots listingSnapshots
-	fetches   fetchQueue
-	prefetch  state.Prefetcher
+	parked   int                      // reads, wherever they are
+	listings map[answerKey]*pb.Answer // made in this turn; they are expensive to make
+	fetches  fetchQueue
+	prefetch state.Prefetcher
 }
 
 func newReader(st *state.State, iv *invalidator, a *admission, b *batcher) *reader {
 	return &reader{
 		state: st, invalidator: iv, admission: a, batcher: b,
-		listings:  map[answerKey]*pb.Answer{},
-		snapshots: newListingSnapshots(st),
-		fetches:   fetchQueue{waiting: map[string][]read{}},
+		listings: map[answerKey]*pb.Answer{},
+		fetches:  fetchQueue{waiting: map[string][]read{}},
 	}
 }
 
 func (rd *reader) endTurn() {
 	clear(rd.listings)
-	rd.snapshots.dropOld()
 }
 
 // A read is a Read that may have to wait: for its interest to be committed,
@@ -51,19 +48,20 @@ type read struct {
 	atProxy  uint64       // the version that the proxy has
 	charge   share.Charge // while it waits
 	growth   share.Charge // what its interest will weigh, while that is on its way
+	packed   bool         // a listing may be given so
 	held     bool         // it is a watcher's, and has been parked with the invalidator
 	proposed bool         // its interest has been through the log
 }
 
 func newRead(from caller, call *pb.Call) read {
-	return read{Read: call.Request.Read, caller: from, session: call.Session, atProxy: call.CachedVersion}
+	return read{Read: call.Request.Read, caller: from, session: call.Session, atProxy: call.CachedVersion, packed: call.MayPack()}
 }
 
 // An answerKey tells apart all answers that can differ.
 type answerKey struct {
-	name, after         string
-	version             uint64
-	statOnly, cacheable bool
+	name, after                 string
+	version, since              uint64
+	statOnly, cacheable, packed bool
 }
 
 // isFirst reports whether a read, which may be nil, says that its interest is new.
@@ -185,22 +183,19 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 	if r.caller.gone() {
 		return
 	}
-	version, readFrom := found.Version(), rd.state.Read
-	if snapshot := rd.snapshots.find(r.Read, found); snapshot != nil {
-		version, readFrom = r.AtVersion, snapshot.Read
-	} else {
-		rd.snapshots.keep(r.Name, found)
-	}
+	version := found.Version()
 	if r.Interest != 0 {
 		rd.invalidator.noteAnswer(now, r.Name, cacheable)
 	}
-	if version == 0 || version == r.Known || version == r.atProxy {
+	if version == 0 || version == r.Known || version == r.atProxy && !r.packed {
 		r.caller.replyVersion(version, cacheable)
 		return
 	}
 	key := answerKey{name: r.Name, version: version, statOnly: r.StatOnly, cacheable: cacheable}
 	if found.IsListing() { // of a file it means nothing, and must not get a caller a copy of its own
 		key.after = r.After
+		key.since = r.ListedVersion(r.packed)
+		key.packed = r.packed
 	}
 	if same := r.caller.link.answers[key]; same != nil {
 		r.caller.join(same)
@@ -216,13 +211,16 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 			r.caller.fail(errOverloaded)
 			return
 		}
-		a = readFrom(r.Read)
-		rd.admission.cpu.charge(now, sess.Principal(), listedCost*len(a.Entries))
+		if found.IsDirListing() {
+			var work int
+			a, work = rd.state.List(found, r.Read, r.packed)
+			rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
+			rd.listings[key] = a
+		} else {
+			a = rd.state.Read(r.Read)
+		}
 		a.Cacheable = key.cacheable
 		a.Checksum = a.ComputeChecksum(r.Name) // mutant:S4-answer
-		if len(a.Entries) > 0 {
-			rd.listings[key] = a
-		}
 	}
 	r.caller.link.answers[key] = r.caller.reply(&pb.Reply{Answer: a})
 }

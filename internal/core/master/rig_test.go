@@ -83,6 +83,11 @@ func (r *rig) failover() {
 			r.t.Fatal(err)
 		}
 	}
+	r.takeOver()
+}
+
+// takeOver starts a master on the state as it is, like a follower's that has applied every entry.
+func (r *rig) takeOver() {
 	r.term++
 	cfg := master.Config{Leases: &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}}
 	r.timed("takeover", func() { r.master = master.New(r.now, r.state.Epoch(r.term), r.state, cfg, nil, &master.WaitHistory{}) })

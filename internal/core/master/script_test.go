@@ -229,7 +229,7 @@ func show(a *session.Answer, err error) string {
 		return string(a.Contents)
 	}
 	var names []string
-	for _, e := range a.Entries {
+	for e := range a.Children.From("") {
 		names = append(names, e.Name)
 	}
 	return "[" + strings.Join(names, " ") + "]"

@@ -23,13 +23,12 @@ type contentCache struct {
 
 // A content is what a contentCache has of one name.
 type content struct {
-	answer  *pb.Answer
-	history listingHistory
-	size    int
+	answer *pb.Answer
+	size   int
 }
 
 // isWholeRead reports whether a read, which may be nil, asks for all that a name has.
-func isWholeRead(r *pb.Read) bool { return r != nil && !r.StatOnly && r.After == "" } // mutant:edits-isWholeRead
+func isWholeRead(r *pb.Read) bool { return r != nil && !r.StatOnly && r.After == "" }
 
 // get returns the last answer that would do for a read, or nil.
 func (s *contentCache) get(r *pb.Read) *pb.Answer {
@@ -66,6 +65,9 @@ func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
 	if !isWholeRead(r) || r.Interest == 0 || a.Version == 0 {
 		return
 	}
+	if a.Listing != nil { // mutant:changes-put
+		return // what it holds depends on what its caller had
+	}
 	c := s.find(r.Name)
 	if c == nil {
 		c = &content{}
@@ -73,9 +75,8 @@ func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
 		return
 	}
 	s.bytes -= c.size
-	c.history.extend(c.answer, a)
 	c.answer = a
-	c.size = len(r.Name) + a.SizeVT() + answerOverhead + len(a.Entries)*answerOverhead/4 + c.history.size()
+	c.size = len(r.Name) + a.SizeVT() + answerOverhead + len(a.Entries)*answerOverhead/4
 	s.add(r.Name, c)
 }
 
@@ -103,24 +104,6 @@ func (c *cacheCheck) passes(k *call, version uint64) bool {
 		c.sound[k.cached] = true
 	}
 	return true
-}
-
-// shorten returns a reply in which a listing is given as edits of the version that the
-// client knows, if the read accepts that and they are at hand. Otherwise it returns the reply as it is.
-func (s *contentCache) shorten(r *pb.Read, reply *pb.Reply) *pb.Reply {
-	a := reply.GetAnswer()
-	if len(a.GetEntries()) == 0 || !isWholeRead(r) || !r.AcceptsEdits { // mutant:edits-shorten
-		return reply
-	}
-	c := s.find(r.Name)
-	if c == nil {
-		return reply
-	}
-	edits := c.history.between(r.Known, a)
-	if edits == nil {
-		return reply
-	}
-	return &pb.Reply{Answer: &pb.Answer{Version: a.Version, Cacheable: a.Cacheable, More: a.More, Edits: edits, Checksum: a.Checksum}}
 }
 
 // answerAt returns the answer to a read, given the version that the master says is current. It returns nil if

@@ -113,7 +113,7 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 		r.clients.noteOpened(r.now, c, reply.Opened)
 		r.uplink.queueLocation(c)
 	}
-	r.sendReply(c, id, r.contents.shorten(k.Read, reply))
+	r.sendReply(c, id, reply)
 }
 
 // sendReply gives a client a reply that others may share.

@@ -292,7 +292,7 @@ func (u *uplink) takeCalls(now clock.Instant, b *callBatch, contents *contentCac
 				k.cached = contents.get(k.Read)
 			}
 			k.sent, w.queuedAt = true, k.queuedAt
-			b.calls = append(b.calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion()})
+			b.calls = append(b.calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion(), Packed: k.Read.GetPacked()})
 			size += k.size
 			return k.size
 		})

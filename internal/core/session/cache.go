@@ -33,6 +33,7 @@ type entry struct {
 
 	// The rest belongs to the reader. The cache only asks whether the entry is idle.
 	interestSent bool          // a read has carried it
+	isRead       bool          // by the application, and not only by watches
 	pendingReads int           // calls and revalidations that have not finished
 	sharedRead   *Call         // the application's read that later ones wait for, if there is one
 	waiters      []*Call       // the reads that wait to see if its answer is kept
@@ -120,7 +121,7 @@ func (c *cache) remember(e *entry, a *Answer, lastID uint64) {
 func (c *cache) store(e *entry, a *Answer, lastID uint64) {
 	if e.answer != a {
 		e.answer = a
-		c.resize(e, a.SizeVT()+64*len(a.Entries))
+		c.resize(e, a.SizeVT()+a.Children.size())
 	}
 	c.evict(lastID)
 }

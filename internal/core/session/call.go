@@ -43,6 +43,7 @@ type Call struct {
 	mayBlock   bool                   // it may rightly go unanswered for long
 	generation uint64                 // for a read: its entry's, from before it was sent (C4)
 	known      *Answer                // for a read: the answer that it says it has, if any
+	listing    *listingRead           // for the read of a listing
 
 	phase      phase
 	place      *list.Element // while queued
@@ -226,6 +227,8 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 	case code == pb.Code_OVERLOADED:
 		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
 		t.retryLater(c)
+	case c.listing != nil && r.Answer != nil:
+		t.takeListing(c, r.Answer)
 	default:
 		if c.backoff > 0 && c.request.Change != nil {
 			t.retryNextChange()

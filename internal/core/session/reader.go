@@ -30,10 +30,11 @@ func newReader(l *lease, calls *callTable, c cache) reader {
 func (r *reader) cached(now clock.Instant, name string, statOnly bool) *Answer {
 	e := r.cache.byName[name]
 	a := r.current(now, e, statOnly)
-	if a != nil {
-		e.lastUsed = now
-		r.stats.Hits++
+	if a == nil || a.isPartial() { // mutant:changes-cached
+		return nil
 	}
+	e.lastUsed = now
+	r.stats.Hits++
 	return a
 }
 
@@ -59,8 +60,9 @@ func (r *reader) entry(name string) *entry {
 func (r *reader) read(name string, statOnly bool, done func(*Answer, error)) *Call {
 	r.stats.Misses++
 	e := r.entry(name)
+	e.isRead = true
 	switch {
-	case e.canRevalidate(statOnly):
+	case e.canRevalidate(statOnly) && !e.answer.isPartial():
 		c := r.join(e, &r.revalidations.add(e).reads, statOnly, done)
 		r.revalidate()
 		return c
@@ -75,15 +77,19 @@ func (r *reader) newRead(e *entry, read *pb.Read, known *Answer, w *window, done
 	read.Name, read.Interest = e.name, e.interest
 	read.First, e.interestSent = !e.interestSent, true
 	if known != nil {
-		read.Known, read.AcceptsEdits = known.Version, len(known.Entries) > 0
+		read.Known = known.Version
 	}
 	e.pendingReads++
 	c := &Call{request: &pb.Request{Read: read}, window: w, mayBlock: read.Wait, generation: r.cache.generation(e), known: known}
+	c.askPacked(w != &r.calls.reads)
 	c.done = func(reply *pb.Reply, err error) {
 		e.pendingReads--
-		a, err := newAnswer(read, known, reply, err)
+		e.dropUnlisted(c)
+		a, err := c.answer(reply, err)
 		switch {
 		case err != nil:
+		case a.Children != nil:
+			r.storeListing(e, c, a, reply.Answer.Cacheable)
 		case reply.Answer.Cacheable:
 			r.cache.keep(e, a, c.generation, r.calls.lastID) // mutant:C4-newRead
 		default:
@@ -124,13 +130,20 @@ func (r *reader) resume(e *entry, reads []*Call) {
 		if c.phase != joined {
 			continue // cancelled, or answered
 		}
-		if a := r.current(r.lease.now, r.cache.byName[e.name], c.request.Read.StatOnly); a != nil {
-			r.calls.finish(c, &pb.Reply{Answer: a.Answer}, nil)
+		if a := r.current(r.lease.now, r.cache.byName[e.name], c.request.Read.StatOnly); a != nil && !a.isPartial() {
+			r.finishFromCache(c, a)
 		} else {
 			c.generation = r.cache.generation(e)
+			c.knowListing(e.lastAnswer(c.request.Read.StatOnly))
 			r.calls.submit(c)
 		}
 	}
+}
+
+// finishFromCache gives a read that was never sent an answer that the cache has.
+func (r *reader) finishFromCache(c *Call, a *Answer) {
+	c.knowListing(a)
+	r.calls.finish(c, &pb.Reply{Answer: a.Answer}, nil)
 }
 
 // invalidate applies an invalidation from the master, after which it may be acknowledged.

@@ -49,9 +49,11 @@ func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(
 
 // Fetch asks the master, and leaves the cache out of it.
 func (s *Session) Fetch(now clock.Instant, r *pb.Read, done func(*Answer, error)) *Call {
-	return s.Query(now, &pb.Request{Read: r}, func(reply *pb.Reply, err error) {
-		done(newAnswer(r, nil, reply, err))
-	})
+	s.advance(now)
+	c := &Call{request: &pb.Request{Read: r}, window: &s.calls.reads}
+	c.done = func(reply *pb.Reply, err error) { done(c.answer(reply, err)) }
+	c.askPacked(false)
+	return s.calls.submit(c)
 }
 
 // Watch tells of the present answer under a name, then of each later one that

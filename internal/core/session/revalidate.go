@@ -113,8 +113,8 @@ func (r *reader) revalidated(v *revalidation, good bool) {
 	}
 	r.cache.keep(e, v.answer, v.generation, r.calls.lastID) // mutant:C8-revalidated
 	for _, c := range v.reads {                             // mutant:C8-revalidated-2
-		if c.request.Read.StatOnly || !v.answer.statOnly {
-			r.calls.finish(c, &pb.Reply{Answer: v.answer.Answer}, nil)
+		if (c.request.Read.StatOnly || !v.answer.statOnly) && !v.answer.isPartial() {
+			r.finishFromCache(c, v.answer)
 		}
 	}
 }

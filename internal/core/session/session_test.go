@@ -211,33 +211,6 @@ func TestLateAnswerThatMayNotBeCachedDoesNotReplaceOneThatMay(t *testing.T) {
 	}
 }
 
-func TestListingIsRebuiltFromEdits(t *testing.T) {
-	c := open(1 << 20)
-	a, b := &pb.DirEntry{Name: "a"}, &pb.DirEntry{Name: "b"}
-	list := func(answer *pb.Answer) (entries []*pb.DirEntry, failure error) {
-		c.Receive(c.now, &pb.ServerFrame{Invalidations: []*pb.Invalidation{{Name: "/d/"}}})
-		c.Read(c.now, "/d/", false, func(got *session.Answer, err error) {
-			if failure = err; err == nil {
-				entries = got.Entries
-			}
-		})
-		c.answer(&pb.Reply{Answer: answer})
-		return entries, failure
-	}
-	insert := []*pb.ListingEdit{{At: 1, Insert: []*pb.DirEntry{b}}}
-	if _, err := list(&pb.Answer{Version: 1, Edits: insert}); err == nil {
-		t.Error("edits of nothing were accepted")
-	}
-	first, _ := list(&pb.Answer{Version: 1, Cacheable: true, Entries: []*pb.DirEntry{a}})
-	second, _ := list(&pb.Answer{Version: 2, Cacheable: true, Edits: insert})
-	if !slices.Equal(second, []*pb.DirEntry{a, b}) || len(first) != 1 || len(c.Cached(c.now, "/d/", false).Entries) != 2 {
-		t.Errorf("the listings are %v and %v", first, second)
-	}
-	if _, err := list(&pb.Answer{Version: 3, Edits: []*pb.ListingEdit{{At: 2, Remove: 1}}}); err == nil {
-		t.Error("edits that do not fit were accepted")
-	}
-}
-
 func TestNoFrameHasMoreRequestsThanAProxyTakes(t *testing.T) {
 	c := open(0)
 	for range 2 * pb.MaxFrameRequests {

@@ -110,6 +110,10 @@ func (r *reader) endWatch(w *Watch, cause error) {
 // poll asks for a newer answer, or else for leave to cache again, for all of an entry's watches.
 func (r *reader) poll(e *entry) {
 	known, long := e.watchers.beginPoll()
+	if !known.isWholeListing() && e.answer.isWholeListing() { // so that the cache's stays whole
+		long = long && known.Version == e.answer.Version
+		known = e.answer
+	}
 	window := &r.calls.polls
 	if long {
 		window = &r.calls.longPolls

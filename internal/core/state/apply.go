@@ -137,6 +137,7 @@ func (s *State) commit(d *draft) {
 		return
 	}
 	s.meta.nextRevision()
+	s.recent.record(d)
 	for e := range d.edits.made {
 		if n := e.next; n != nil && !n.dir && n.generation == d.revision {
 			n.checksum = xxhash.Sum64String(n.contents) // only now, or the master would work it out twice

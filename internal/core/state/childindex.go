@@ -6,18 +6,13 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"strings"
 
 	"github.com/google/btree"
 
+	"github.com/tallowmere/bastion/internal/listing"
 	"github.com/tallowmere/bastion/internal/name"
-	"github.com/tallowmere/bastion/internal/pb"
-)
-
-const (
-	// pageBytes bounds one page of a listing. It takes some 10,000 short names.
-	pageBytes     = 256 << 10
-	entryOverhead = 10
 )
 
 // A child is a node's place in its parent's listing. It is small because the index may have room for two for each node.
@@ -60,19 +55,11 @@ type childIndex struct {
 	corruption *corruption
 
 	children *btree.BTreeG[child]
-	last     seal   // of the last child; zero if there is none, as is the first one's previous
-	changes  uint64 // counted from when this process loaded the tree
+	last     seal // of the last child; zero if there is none, as is the first one's previous
 }
 
 func newChildIndex(found *corruption) childIndex {
 	return childIndex{corruption: found, children: btree.NewG(32, isBefore)}
-}
-
-// clone takes constant time.
-func (x *childIndex) clone() childIndex {
-	same := *x
-	same.children = x.children.Clone()
-	return same
 }
 
 // insert takes a node whose path is absent.
@@ -162,24 +149,16 @@ func (x *childIndex) walk(from string, visit func(path string) (more bool)) (nex
 	return next
 }
 
-// page returns the first entries of a directory that sort after a string, which need not be a name.
-func (x *childIndex) page(dir, after string) (entries []*pb.DirEntry, more bool) {
+// after yields the children of a directory that sort after a string, which need not be a name.
+func (x *childIndex) after(dir, after string) iter.Seq[listing.Entry] {
 	after = after[:min(len(after), name.MaxComponent)] // no name sorts between the two
 	first := child{path: strings.TrimSuffix(dir, "/") + "/" + after, baseLen: uint8(len(after))}
-	room := pageBytes
-	x.ascend(first, func(c child) bool {
-		if c.parent() != dir {
-			return false
-		}
-		if c.base() == after {
-			return true
-		}
-		room -= len(c.base()) + entryOverhead
-		more = room < 0
-		if !more {
-			entries = append(entries, &pb.DirEntry{Name: c.base(), Dir: c.kind&dirChild != 0, Ephemeral: c.kind&ephemeralChild != 0})
-		}
-		return !more
-	})
-	return entries, more
+	return func(yield func(listing.Entry) bool) {
+		x.ascend(first, func(c child) bool {
+			if c.parent() != dir {
+				return false
+			}
+			return c.base() == after || yield(listing.Entry{Name: c.base(), Dir: c.kind&dirChild != 0, Ephemeral: c.kind&ephemeralChild != 0})
+		})
+	}
 }

@@ -1,52 +1,142 @@
 package state
 
+// A long listing is read in pages, and a busy directory never holds still for that long. Either of two ways
+// makes the pages one moment's view (P4), and both rest on the record of recent changes:
+//
+//   - A packed page is of the present version, and comes with the changes since the page before it.
+//     So the record need only reach back one round trip, however long the whole takes.
+//   - A plain page is of the first page's version, for which the changes since then are undone.
+//
+// Nothing here writes to the state.
+
 import (
-	"github.com/tallowmere/bastion/internal/name"
+	"iter"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/listing"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A ListingSnapshot is a directory's listing at one version, from which pages can be read after the directory has changed.
-// It is made in constant time, by sharing the tree's index, and holds memory only for the parts of that which change afterwards.
-type ListingSnapshot struct {
-	index   childIndex
-	access  listingAccess
-	version uint64
-}
+const (
+	// entryOverhead is what a child takes in a plain page, beside its name.
+	entryOverhead = 10
+	// So many children are packed in the time that it takes to make one plain entry, or to look at one change.
+	packedPerEntry = 6
+)
 
-// A listingAccess changes whenever somebody may have gained the right to list a path.
-type listingAccess struct{ instance, aclGeneration, readersVersion uint64 }
+// IsDirListing reports whether the name is the listing of a directory that exists.
+func (l Lookup) IsDirListing() bool { return l.listing && l.node != nil && l.node.dir }
 
-func (t *tree) listingAccess(dir *node) listingAccess {
-	if dir == nil {
-		return listingAccess{}
+// List answers the read of a name for which IsDirListing is true. It also returns its work, counted in plain entries.
+func (s *State) List(l Lookup, r *pb.Read, packed bool) (a *pb.Answer, work int) {
+	since := r.ListedVersion(packed)
+	changes, walked, ok := s.changesSince(l, since)
+	if !ok {
+		since = 0
+		changes = nil
 	}
-	return listingAccess{dir.instance, dir.aclGeneration, t.nodes[listPath(dir.acl.GetRead())].version()}
+	if packed {
+		a, work = s.packedPage(l, r.After, since, changes)
+	} else {
+		a = s.plainPage(l, r.After, since, changes)
+		work = len(a.Entries)
+	}
+	return a, work + walked
 }
 
-// MayHavePages reports whether the name is that of a listing that may be too long for one answer.
-func (l Lookup) MayHavePages() bool {
-	return l.listing && l.node != nil && l.node.dir && int(l.node.count)*(name.MaxComponent+entryOverhead) > pageBytes
+// changesSince is recentChanges.between, for a caller who may read the listing now. That caller may
+// name any version. So it fails unless the right to read has stood since that version was current (A1).
+func (s *State) changesSince(l Lookup, version uint64) (changes []childChange, walked int, ok bool) {
+	if version == 0 {
+		return nil, 0, false
+	}
+	readers := s.tree.nodes[listPath(l.node.acl.GetRead())]
+	rightSince := max(l.node.aclGeneration, readers.version())
+	return s.recent.between(l.path, version, l.node.listing, rightSince, &s.corruption)
 }
 
-// SnapshotListing returns the present version of a listing.
-func (s *State) SnapshotListing(of Lookup) *ListingSnapshot {
-	return &ListingSnapshot{s.tree.index.clone(), s.tree.listingAccess(of.node), of.Version()}
+// packedPage gives the changes since a version unless that is zero, and a page unless the caller has the listing already.
+func (s *State) packedPage(l Lookup, after string, since uint64, changes []childChange) (a *pb.Answer, work int) {
+	p := &pb.PackedListing{Since: since, Children: l.node.count}
+	a = &pb.Answer{Version: l.node.listing, Listing: p}
+	for _, c := range changes {
+		p.Changes = listing.WithFlags(c.name, c.after).Append(p.Changes)
+		if len(p.Changes) > listing.PageBytes {
+			p.Since = 0
+			p.Changes = nil
+			break
+		}
+	}
+	if p.Since == 0 {
+		after = ""
+	} else if after == "" {
+		return a, 0
+	}
+	const usualSize = 32
+	p.Page = make([]byte, 0, min(int(l.node.count)*usualSize, listing.PageBytes))
+	listed := 0
+	for e := range s.tree.index.after(l.path, after) {
+		if a.More = len(p.Page)+e.Size() > listing.PageBytes; a.More {
+			break
+		}
+		p.Page = e.Append(p.Page)
+		listed++
+	}
+	if after == "" && !a.More {
+		s.verifyCount(l, listed)
+	}
+	return a, listed / packedPerEntry
 }
 
-// ChangesSince returns how many nodes have been made or deleted since a snapshot, anywhere. Its memory grows with that.
-func (s *State) ChangesSince(snapshot *ListingSnapshot) uint64 {
-	return s.tree.index.changes - snapshot.index.changes
-}
-
-// SameReaders reports whether all who may read a listing now could also have read a snapshot of it when that was made (A1).
-func (s *State) SameReaders(snapshot *ListingSnapshot, now Lookup) bool {
-	return snapshot.access == s.tree.listingAccess(now.node)
-}
-
-// Read answers a read of the listing.
-func (ls *ListingSnapshot) Read(r *pb.Read) *pb.Answer {
-	path, _ := name.Parse(r.Name)
-	a := &pb.Answer{Version: ls.version}
-	a.Entries, a.More = ls.index.page(path, r.After)
+// plainPage gives a page as it was at a version, or as it is if that is zero.
+func (s *State) plainPage(l Lookup, after string, version uint64, changes []childChange) *pb.Answer {
+	a, room := &pb.Answer{Version: version}, listing.PageBytes
+	if version == 0 {
+		a.Version = l.node.listing
+	}
+	for len(changes) > 0 && changes[0].name <= after {
+		changes = changes[1:]
+	}
+	for e := range undone(s.tree.index.after(l.path, after), changes) {
+		room -= len(e.Name) + entryOverhead
+		if a.More = room < 0; a.More {
+			break
+		}
+		a.Entries = append(a.Entries, &pb.DirEntry{Name: strings.Clone(e.Name), Dir: e.Dir, Ephemeral: e.Ephemeral})
+	}
+	if after == "" && !a.More {
+		s.verifyCount(l, len(a.Entries))
+	}
 	return a
+}
+
+func (s *State) verifyCount(l Lookup, listed int) {
+	if listed != int(l.node.count) {
+		s.corruption.report("%q lists %d of its %d children", l.path, listed, l.node.count)
+	}
+}
+
+// undone yields children as they were before some changes. Both are in order of name.
+func undone(children iter.Seq[listing.Entry], changes []childChange) iter.Seq[listing.Entry] {
+	return func(yield func(listing.Entry) bool) {
+		undoNext := func() (more bool) {
+			old := listing.WithFlags(changes[0].name, changes[0].before)
+			changes = changes[1:]
+			return old.Gone || yield(old)
+		}
+		for e := range children {
+			isChanged := false
+			for len(changes) > 0 && changes[0].name <= e.Name {
+				isChanged = changes[0].name == e.Name
+				if !undoNext() {
+					return
+				}
+			}
+			if !isChanged && !yield(e) {
+				return
+			}
+		}
+		for len(changes) > 0 && undoNext() {
+		}
+	}
 }

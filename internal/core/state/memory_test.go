@@ -196,6 +196,12 @@ func (f *filler) storedForSessions() (bytes int) {
 }
 
 // The weights are all that keeps sessions from filling the disks.
+// Saved also empties the record of recent changes, which has a bound of its own and is in no weight or footprint.
+func (f *filler) Saved() {
+	f.State.Saved()
+	f.recent = recentChanges{}
+}
+
 func TestWeightsCoverWhatIsStored(t *testing.T) {
 	for kind, fill := range kindsOfSessionState {
 		for _, version := range []uint32{1, New().VersionToPropose()} {

@@ -70,8 +70,7 @@ func TestTreeKeepsItsListingAndSizeInStep(t *testing.T) {
 	check := func(bytes int, want ...string) {
 		t.Helper()
 		var got []string
-		entries, _ := tr.index.page(name.Root, "")
-		for _, e := range entries {
+		for e := range tr.index.after(name.Root, "") {
 			got = append(got, fmt.Sprint(e.Name, " ", e.Dir))
 		}
 		if !slices.Equal(got, want) || tr.bytes != bytes {

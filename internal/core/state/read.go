@@ -65,10 +65,7 @@ func (s *State) Read(r *pb.Read) *pb.Answer {
 	case l.listing && !n.dir:
 		a.NotDir = true
 	case l.listing:
-		a.Entries, a.More = s.tree.index.page(l.path, r.After)
-		if isWhole := r.After == "" && !a.More; isWhole && len(a.Entries) != int(n.count) {
-			s.corruption.report("%q lists %d of its %d children", l.path, len(a.Entries), n.count)
-		}
+		a, _ = s.List(l, r, false)
 	case n.spilled() && !r.StatOnly:
 		panic("state: read of contents that are not in memory")
 	default:

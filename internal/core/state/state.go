@@ -25,6 +25,7 @@ type State struct {
 	changes    changeSet
 	meta       cellMeta
 	tree       tree
+	recent     recentChanges
 
 	Contents  ContentStore
 	Access    AccessControl

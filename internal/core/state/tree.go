@@ -122,7 +122,6 @@ func (t *tree) replace(path string, old, n *node) {
 	if old.sameInstance(n) || path == name.Root {
 		return
 	}
-	t.index.changes++
 	if old != nil {
 		t.index.remove(path)
 	}

@@ -238,9 +238,13 @@ func TestEveryPageOfAListingShowsAMissingEntry(t *testing.T) {
 		t.Fatalf("the second page begins with %s: %v", got, s.Damage())
 	}
 	last := &pb.Read{Name: "//", After: fmt.Sprintf("%0255d", 2990)}
+	readPacked := func(r *pb.Read) *pb.Answer {
+		a, _ := s.List(s.Lookup("//"), &pb.Read{After: r.After, AtVersion: first.Version}, true)
+		return a
+	}
 	for i, read := range map[int]*pb.Read{0: {Name: "//"}, perPage: second, perPage + 500: second, 2*perPage - 1: second, 2999: last} {
 		dropped, _ := s.tree.index.children.Delete(childAt(fmt.Sprintf("/%0255d", i)))
-		for _, readFrom := range []func(*pb.Read) *pb.Answer{s.Read, s.SnapshotListing(s.Lookup("//")).Read} {
+		for _, readFrom := range []func(*pb.Read) *pb.Answer{s.Read, readPacked} {
 			if readFrom(read); s.Damage() == nil {
 				t.Errorf("a page is served without entry %d", i)
 			}

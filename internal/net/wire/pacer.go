@@ -75,6 +75,8 @@ func bodyOf(m pb.Message) any {
 			return &a.Contents[0]
 		case len(a.GetEntries()) > 0:
 			return &a.Entries[0]
+		case a.GetListing() != nil:
+			return a.Listing
 		}
 	}
 	return m

@@ -6,19 +6,19 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/listing"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A proxy sends a listing as edits only if it is long. So some seeds have one more directory,
-// the group, whose members keep coming and going. Its listing is held to the model like any
-// other answer, after the client has applied the edits.
+// Some seeds have one more directory, the group, whose members keep coming and going. Its
+// listing is held to the model like any other answer, after the client has made the changes.
 
 const (
 	groupChance = 0.35
 	groupDir    = "/g"
 
-	// The group has founders that stay, so that it is long enough, and others that come and go among them.
+	// The group has founders that stay, and others that come and go among them.
 	groupFounders = 8
 	groupVisitors = 4
 )
@@ -48,21 +48,32 @@ func (c *client) changeGroup(now clock.Instant) {
 	c.commit(now, txn)
 }
 
-// checkEdits sees that edits tell a client of no entry but those in the version that it was allowed to read (A1).
-func (c *client) checkEdits(a *pb.Answer) {
-	c.reach(ListingEdited)
-	history := c.ledger.history[name.Listing(groupDir)]
-	at := slices.IndexFunc(history, func(p period) bool { return p.version == a.Version })
-	if at < 0 {
-		c.fail("P4", "%s is sent edits to version %d of the group, which it never had", c.name, a.Version)
+// checkChanges sees that changes to the group name only entries of the two versions that the client was allowed to read (A1).
+func (c *client) checkChanges(a *pb.Answer) {
+	c.reach(ListingChanged)
+	group := name.Listing(groupDir)
+	if a.IsAltered(group) {
+		return // it is of another name
 	}
-	for _, edit := range a.Edits {
-		for _, e := range edit.Insert {
-			if e.Name == "" {
-				c.reach(EditBlanked)
-			} else if !strings.Contains(history[at].body, entryText(e.Name, e.Dir, e.Ephemeral)) {
-				c.fail("A1", "%s is told of %v, which is not in version %d of the group", c.name, e, a.Version)
-			}
+	readable := func(version uint64) []string {
+		history := c.ledger.history[group]
+		at := slices.IndexFunc(history, func(p period) bool { return p.version == version && !c.isDenied(p.view) })
+		if at < 0 {
+			c.fail("A1", "%s is sent changes to or from version %d of the group, which it could never read", c.name, version)
+		}
+		return strings.Fields(history[at].body)
+	}
+	before, after := readable(a.Listing.Since), readable(a.Version)
+	changes, _ := listing.Parse(a.Listing.Changes)
+	for e := range changes.All() {
+		text := strings.TrimSpace(entryText(e.Name, e.Dir, e.Ephemeral))
+		isKnown := slices.Contains(after, text)
+		if e.Gone {
+			c.reach(ChildGone)
+			isKnown = slices.ContainsFunc(before, func(old string) bool { return strings.TrimRight(old, "/*") == e.Name })
+		}
+		if !isKnown {
+			c.fail("A1", "%s is told of %v between versions %d and %d of the group", c.name, e, a.Listing.Since, a.Version)
 		}
 	}
 }

@@ -45,8 +45,8 @@ func (c *client) observeFrame(f *pb.ServerFrame) {
 			c.ledger.owners[c.token()] = c
 		case r.Error.GetCode() == pb.Code_OVERLOADED:
 			c.reach(Refused)
-		case len(r.Answer.GetEdits()) > 0:
-			c.checkEdits(r.Answer)
+		case r.Answer.GetListing().GetSince() != 0:
+			c.checkChanges(r.Answer)
 		case r.Answer.GetUnchanged():
 			c.reach(Revalidated)
 		case slices.Contains(r.Revalidated.GetGood(), false):

@@ -83,8 +83,8 @@ const (
 	CalmedByQuiet  Path = "busy name cached again once quiet"
 	WatcherDelayed Path = "watcher put off for the budget of fan-outs"
 	Invalidated    Path = "cacher invalidated"
-	ListingEdited  Path = "listing sent as edits"
-	EditBlanked    Path = "edits hid an entry that had come and gone"
+	ListingChanged Path = "listing sent as its changes"
+	ChildGone      Path = "changes told of a child that had gone"
 
 	ResentAfterEffect Path = "change sent again after it took effect"
 	DuplicateInLog    Path = "repeated or superseded change reached the log"

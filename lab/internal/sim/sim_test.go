@@ -21,7 +21,7 @@ var everyPath = []Path{
 	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
 	WaitDeclared, WaitInherited,
-	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingEdited, EditBlanked,
+	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingChanged, ChildGone,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	OwnLease, OwnGrace, ProxyGraceRanOut, ExpiredThroughHandovers,

@@ -52,6 +52,11 @@ func viewOf(a *session.Answer, statOnly bool) view {
 	for _, e := range a.Entries {
 		v.body += entryText(e.Name, e.Dir, e.Ephemeral)
 	}
+	if a.Children != nil {
+		for e := range a.Children.From("") {
+			v.body += entryText(e.Name, e.Dir, e.Ephemeral)
+		}
+	}
 	return v
 }
 

@@ -1,0 +1,170 @@
+package listing
+
+import (
+	"iter"
+	"slices"
+	"sort"
+)
+
+const (
+	leafBytes = 1024 // a leaf has one entry more than this at most
+	fanout    = 32
+)
+
+// A Tree is a listing that never changes: a B-tree whose leaves are packed. Each version shares with the
+// last all that its changes did not touch. So to make it, or to find how two versions differ, costs in
+// proportion to the changes. The zero Tree is empty.
+type Tree struct{ root *node }
+
+// A node is a leaf, or else has children that are all of one height. It is never empty.
+type node struct {
+	leaf     Packed
+	children []*node
+
+	first        string // the lowest name below it
+	count, bytes int    // of the entries below it
+}
+
+// Len returns the number of entries.
+func (t Tree) Len() int {
+	if t.root == nil {
+		return 0
+	}
+	return t.root.count
+}
+
+// Bytes returns the size of the entries, packed.
+func (t Tree) Bytes() int {
+	if t.root == nil {
+		return 0
+	}
+	return t.root.bytes
+}
+
+// At returns the i'th entry.
+func (t Tree) At(i int) Entry {
+	if i < 0 || i >= t.Len() {
+		panic("listing: index out of range")
+	}
+	n := t.root
+	for n.children != nil {
+		for _, n = range n.children {
+			if i < n.count {
+				break
+			}
+			i -= n.count
+		}
+	}
+	p := n.leaf
+	for range i {
+		p = p.rest()
+	}
+	return p.first()
+}
+
+// From yields the entries that do not sort before a name.
+func (t Tree) From(name string) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if t.root != nil {
+			t.root.each(name, yield)
+		}
+	}
+}
+
+func (n *node) each(from string, yield func(Entry) bool) (more bool) {
+	if n.children == nil {
+		_, rest := n.leaf.cut(from)
+		return rest.each(yield)
+	}
+	for _, child := range n.children[place(n.children, from):] {
+		if !child.each(from, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// place returns which of some siblings a name belongs in.
+func place(siblings []*node, name string) int {
+	return sort.Search(len(siblings)-1, func(i int) bool { return siblings[i+1].first > name })
+}
+
+// With returns the tree with each of the changes in place of any entry of its name.
+func (t Tree) With(changes Packed) Tree {
+	if changes == "" {
+		return t
+	}
+	root := t.root
+	if root == nil {
+		root = &node{}
+	}
+	level := root.appendChanged(nil, changes)
+	for len(level) > 1 {
+		level = appendParents(nil, level)
+	}
+	if len(level) == 0 {
+		return Tree{}
+	}
+	root = level[0]
+	for len(root.children) == 1 {
+		root = root.children[0]
+	}
+	return Tree{root}
+}
+
+// appendChanged appends the nodes that take this one's place: none, one or several.
+func (n *node) appendChanged(to []*node, changes Packed) []*node {
+	if n.children == nil {
+		var room [2 * leafBytes]byte
+		return appendLeaves(to, n.leaf.appendChanged(slices.Grow(room[:0], len(n.leaf)+len(changes)), changes))
+	}
+	rest := n.children
+	children := make([]*node, 0, len(rest)+1)
+	for changes != "" {
+		i := place(rest, changes.firstName())
+		own, later := changes, Packed("")
+		if i+1 < len(rest) {
+			own, later = changes.cut(rest[i+1].first)
+		}
+		children = rest[i].appendChanged(append(children, rest[:i]...), own)
+		rest = rest[i+1:]
+		changes = later
+	}
+	return appendParents(to, append(children, rest...))
+}
+
+// evenPart returns the size of each part, when a total is split evenly into as few as a limit allows.
+func evenPart(total, limit int) int {
+	parts := max((total+limit-1)/limit, 1)
+	return max((total+parts-1)/parts, 1)
+}
+
+func appendLeaves(to []*node, packed []byte) []*node {
+	for size := evenPart(len(packed), leafBytes); len(packed) > 0; {
+		n := &node{}
+		for n.bytes < min(size, len(packed)) {
+			n.bytes += headerBytes + int(packed[n.bytes+1])
+			n.count++
+		}
+		n.leaf = Packed(packed[:n.bytes])
+		n.first = n.leaf.firstName()
+		to = append(to, n)
+		packed = packed[n.bytes:]
+	}
+	return to
+}
+
+func appendParents(to, children []*node) []*node {
+	for some := range slices.Chunk(children, evenPart(len(children), fanout)) {
+		if len(some) < len(children) {
+			some = slices.Clone(some) // or it would keep its siblings' old children in memory
+		}
+		n := &node{children: some, first: some[0].first}
+		for _, child := range some {
+			n.count += child.count
+			n.bytes += child.bytes
+		}
+		to = append(to, n)
+	}
+	return to
+}
