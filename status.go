@@ -23,6 +23,7 @@ type Status struct {
 	Version  int // the cell's, which an operator raises after an upgrade; 0 if no replica knows it yet
 	Replicas []ReplicaStatus
 	Proxies  []ProxyStatus // those that stand alone, by address
+	Zones    []ZoneStatus  // those that any replica or proxy names, by name
 	// Refusals tells of replicas that are not who they claim to be, such as one
 	// that was removed, and what to do about each.
 	Refusals []string
@@ -37,6 +38,7 @@ type ProxyStatus struct {
 	State   string // ready, full, hidden, adrift (it has no master) or draining
 	Clients int
 	Via     string // the follower through which it reaches the master, if it cannot do so directly
+	Zone    string // empty if it names none
 }
 
 // ReplicaStatus is one replica's part of a Status.
@@ -45,6 +47,7 @@ type ReplicaStatus struct {
 	State      string // master, follower, candidate, behind, unproven, refused, halted, full, unreachable or unverified
 	Applied    uint64 // the index of the last log entry that it has applied
 	Detail     string // what it is waiting for, or why it has halted
+	Zone       string // empty if it names none, or is unreachable
 
 	// What it runs, and the cell versions which that supports. They are zero if it is unreachable or unverified.
 	Release                      string
@@ -152,12 +155,13 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 	}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{
-			Name: r.Name, Addr: r.Addr, State: r.State, Applied: r.Applied, Detail: r.Detail, Release: r.Program.GetRelease(),
+			Name: r.Name, Addr: r.Addr, State: r.State, Applied: r.Applied, Detail: r.Detail, Zone: r.Zone, Release: r.Program.GetRelease(),
 			OldestVersion: int(r.Program.GetOldestVersion()), NewestVersion: int(r.Program.GetNewestVersion()),
 		})
 	}
 	for _, p := range s.Proxies {
-		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients), p.Via})
+		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients), p.Via, p.Zone})
 	}
+	status.Zones = zonesOf(s)
 	return status, nil
 }

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} stops if one more replica fails."
 
+      - alert: BastionZoneIsCritical
+        expr: max by (job, zone_lost) (bastion_zone_loss_survivable) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} would not survive the loss of zone {{ $labels.zone_lost }}."
+
       - alert: BastionReplicaOut
         expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven|behind|refused"})
         for: 10m

@@ -322,3 +322,15 @@ tests:
             exp_annotations: {summary: "The sessions of c hold half of the memory that they may."}
           - exp_labels: {job: small, severity: ticket}
             exp_annotations: {summary: "The sessions of small hold half of the memory that they may."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_zone_loss_survivable{job="c", instance="a", zone_lost="east"}', values: 1x20 0x39}
+      - {series: 'bastion_zone_loss_survivable{job="c", instance="a", zone_lost="west"}', values: 1x60}
+    alert_rule_test:
+      - {alertname: BastionZoneIsCritical, eval_time: 25m}
+      - alertname: BastionZoneIsCritical
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, zone_lost: east, severity: ticket}
+            exp_annotations: {summary: "c would not survive the loss of zone east."}

@@ -18,6 +18,6 @@ rm -r "$tree/lab"
 cp -r lab "$tree"
 
 tags=against
-grep -qs '^func WithGrace' "$tree"/*.go || tags+=,nograce
+grep -qs '^func WithZone' "$tree"/*.go || tags+=,noterms
 go build -C "$tree" -buildvcs=false -o "$out/bastion" ./cmd/bastion
 go build -C "$tree/lab" -buildvcs=false -mod=mod -tags "$tags" -o "$out/bastion-lab" ./cmd/bastion-lab

@@ -123,6 +123,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cfg.Logger, cfg.ContentsBytes = g.out.logger(), max(int(*contentsMiB)<<20, 1) // 0 would be the default
+		cfg.Zone = g.conn.zone
 		return host.run("replica "+cfg.Name, cfg.ListenAddr(), tuning.Replica, func(fail func(error)) (server, error) {
 			cfg.Credentials = host.creds
 			r, err := replica.Start(cfg)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,6 +30,15 @@ type cellStatus struct {
 
 	Succession string `json:"succession,omitempty"`
 	Address    string `json:"address,omitempty"` // for --cell: it means this cell and no other
+
+	Zones []zoneStatus `json:"zones,omitempty"`
+}
+
+type zoneStatus struct {
+	Name       string   `json:"name"`
+	Replicas   []string `json:"replicas,omitempty"`
+	Proxies    int      `json:"proxies"`
+	Survivable bool     `json:"survivable"`
 }
 
 type proxyStatus struct {
@@ -36,6 +46,7 @@ type proxyStatus struct {
 	State   string `json:"state"`
 	Clients int    `json:"clients"`
 	Via     string `json:"via,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 }
 
 type replicaStatus struct {
@@ -44,6 +55,7 @@ type replicaStatus struct {
 	State   string `json:"state"`
 	Applied uint64 `json:"applied"`
 	Detail  string `json:"detail,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 
 	Release       string `json:"release,omitempty"`
 	OldestVersion int    `json:"oldest_version,omitempty"`
@@ -51,12 +63,15 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s)}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil}
 	for _, r := range s.Replicas {
-		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Release, r.OldestVersion, r.NewestVersion})
+		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Zone, r.Release, r.OldestVersion, r.NewestVersion})
 	}
 	for _, p := range s.Proxies {
 		out.Proxies = append(out.Proxies, proxyStatus(p))
+	}
+	for _, z := range s.Zones {
+		out.Zones = append(out.Zones, zoneStatus(z))
 	}
 	return out
 }
@@ -90,7 +105,28 @@ func (s cellStatus) String() string {
 	for _, r := range s.Replicas {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", r.Name, r.Addr, r.State, r.Applied, r.supports(), r.Detail))
 	}
-	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(s.Proxies) + s.refusalLines()
+	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(s.Proxies) + s.zoneTable() + s.refusalLines()
+}
+
+func (s cellStatus) zoneTable() string {
+	if len(s.Zones) == 0 {
+		return ""
+	}
+	rows := []string{"ZONE\tREPLICAS\tPROXIES\tIF IT IS LOST"}
+	for _, z := range s.Zones {
+		verdict := "the cell would not survive"
+		if z.Survivable {
+			verdict = "the cell would survive"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", z.Name, cmp.Or(strings.Join(z.Replicas, ","), "-"), z.Proxies, verdict))
+	}
+	text := "\n" + table(rows...)
+	for _, r := range s.Replicas {
+		if r.Zone == "" && r.State != "unreachable" {
+			text += r.Name + " names no zone, so it counts as lost with each: start it with --zone\n"
+		}
+	}
+	return text
 }
 
 func (s cellStatus) refusalLines() (text string) {

@@ -2399,10 +2399,11 @@ type CellStatus struct {
 	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`           // the master's; 0 if there is none
-	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`     // those of all the replicas
-	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`      // the highest cell version that a replica reports
-	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"` // the master's
+	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`                          // the master's; 0 if there is none
+	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                    // those of all the replicas
+	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                     // the highest cell version that a replica reports
+	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                // the master's
+	FitVoters     []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // the master's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2500,6 +2501,13 @@ func (x *CellStatus) GetSuccession() string {
 	return ""
 }
 
+func (x *CellStatus) GetFitVoters() []string {
+	if x != nil {
+		return x.FitVoters
+	}
+	return nil
+}
+
 // ProxyStatus is what a proxy that stands alone says of itself.
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2591,7 +2599,9 @@ type ReplicaStatus struct {
 	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                 // why it has lately refused other replicas, or been refused by them
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                  // the cell version as of the last entry that it applied
 	Program       *Program               `protobuf:"bytes,31,opt,name=program,proto3" json:"program,omitempty"`
-	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"` // while it is master: when and why it took over from another
+	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                // while it is master: when and why it took over from another
+	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                            // empty if it names none
+	FitVoters     []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // while it is master: those that spare counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2715,6 +2725,20 @@ func (x *ReplicaStatus) GetSuccession() string {
 		return x.Succession
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetFitVoters() []string {
+	if x != nil {
+		return x.FitVoters
+	}
+	return nil
 }
 
 // A Program is what a replica runs: a release, and the cell versions that it supports.
@@ -3120,7 +3144,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xac\x02\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xcb\x02\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -3133,13 +3157,15 @@ const file_request_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
 	"succession\x182 \x01(\tR\n" +
-	"succession\"w\n" +
+	"succession\x12\x1d\n" +
+	"\n" +
+	"fit_voters\x18G \x03(\tR\tfitVoters\"w\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x10\n" +
-	"\x03via\x18( \x01(\tR\x03via\"\xe9\x02\n" +
+	"\x03via\x18( \x01(\tR\x03via\"\x9c\x03\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -3155,7 +3181,10 @@ const file_request_proto_rawDesc = "" +
 	"\aprogram\x18\x1f \x01(\v2\x13.bastion.v1.ProgramR\aprogram\x12\x1e\n" +
 	"\n" +
 	"succession\x182 \x01(\tR\n" +
-	"succession\"q\n" +
+	"succession\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"fit_voters\x18G \x03(\tR\tfitVoters\"q\n" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +

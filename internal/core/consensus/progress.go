@@ -280,16 +280,20 @@ func (t *progressTracker) supportedUntil(now clock.Instant, timeout time.Duratio
 // spare returns how many more of some members' voters could fail before commits stop. It
 // is negative if too few keep up as it is.
 func (t *progressTracker) spare(now clock.Instant, members membership) int {
-	count := 0
+	return len(t.fitVoters(now, members)) - members.majority()
+}
+
+// fitVoters returns those of some members' voters that keep up.
+func (t *progressTracker) fitVoters(now clock.Instant, members membership) (names []string) {
 	if members.isVoter(t.cfg.Name) && !t.self.diskFull && t.synced >= t.due {
-		count++
+		names = append(names, t.cfg.Name)
 	}
 	for _, f := range t.sorted() {
 		if members.isVoter(f.name) && t.takesEntries(now, f) {
-			count++
+			names = append(names, f.name)
 		}
 	}
-	return count - members.majority()
+	return names
 }
 
 // majoritySays reports whether something holds of a majority of the voters, all of them proven followers that answer.

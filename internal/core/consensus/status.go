@@ -48,6 +48,8 @@ type Status struct {
 	// Spare is how many more voters can fail before commits stop. Only a master
 	// can tell, and it counts no follower that is silent, unproven, behind or stuck. It is zero beside a voter in doubt.
 	Spare int
+	// FitVoters are those that Spare counts.
+	FitVoters []string
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession
 }
@@ -67,6 +69,7 @@ func (n *Node) Status(now clock.Instant) Status {
 	switch {
 	case n.leader != nil:
 		s.Detail, s.Succession = n.leader.describe(now), n.leader.succession()
+		s.FitVoters = n.leader.tracker.fitVoters(now, n.log.position.members)
 		if !n.leader.tracker.hearsDoubt(now) {
 			s.Spare = max(n.leader.tracker.spare(now, n.log.position.members), 0)
 		}

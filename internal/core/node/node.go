@@ -26,6 +26,7 @@ type Config struct {
 	Leases      *pb.Leases
 	LeaseBounds master.LeaseBounds
 	Seeds       []*pb.Address // the replicas, until the log says who they are
+	Zone        string        // that the replica is in, or empty
 	Release     string        // names the program; see version.Release
 	RaiseAfter  time.Duration // for how long it holds a newer cell version back; zero for the default
 	Budget      budget.Server // for the master's pools and the log

@@ -17,7 +17,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	status := &pb.ReplicaStatus{
 		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
 		Sessions: uint64(n.state.Sessions.Len()), LogBytes: uint64(cs.LogBytes), Refusals: cs.Refusals,
-		Version: n.state.Version(), Program: n.audits.program,
+		Version: n.state.Version(), Program: n.audits.program, Zone: n.cfg.Zone,
 	}
 	if n.halted != nil {
 		status.State, status.Detail = StateHalted, n.halted.Error()
@@ -26,6 +26,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(cs.Spare)
+		status.FitVoters = cs.FitVoters
 	}
 	if s := cs.Succession; s.Predecessor != "" {
 		status.Succession = fmt.Sprintf("%s took over %v ago: %s", status.Name, now.Sub(s.At).Round(time.Second), s.Reason)

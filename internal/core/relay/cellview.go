@@ -115,11 +115,13 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 		default:
 			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
 			rs.Version, rs.Program = report.Status.Version, report.Status.Program
+			rs.Zone = report.Status.Zone
 			status.Version = max(status.Version, rs.Version)
 			status.Refusals = append(status.Refusals, report.Status.Refusals...)
 			if a.Name == master {
 				status.Master, status.Epoch, status.Sessions = a.Name, epoch, report.Status.Sessions
 				status.Spare, status.Succession = report.Status.Spare, report.Status.Succession
+				status.FitVoters = report.Status.FitVoters
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)

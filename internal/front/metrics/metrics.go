@@ -97,6 +97,17 @@ func (out scrape) cell(s bastion.Status) {
 		gauge(out, "sessions", "Open sessions in the cell.", s.Sessions)
 		gauge(out, "spare_replicas", "How many more replicas can fail before the cell stops.", s.Spare)
 		gauge(out, "proxies", "Proxies that stand alone, and that the master hears from.", len(s.Proxies))
+		out.zones(s.Zones)
+	}
+}
+
+func (out scrape) zones(zones []bastion.ZoneStatus) {
+	for _, z := range zones {
+		survivable := 0
+		if z.Survivable {
+			survivable = 1
+		}
+		gauge(out, "zone_loss_survivable", "1 if the cell would go on serving without a zone.", survivable, "zone_lost", z.Name)
 	}
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 	// LeaseBounds limit the session lease that a session may choose in place of SessionLease.
 	LeaseBounds master.LeaseBounds
 
+	// Zone is the one that it is in, in lower case, or empty.
+	Zone string
 	// RaiseAfter is for how long after its start it keeps the cell from raising its version unasked: see node.RaiseNever.
 	RaiseAfter time.Duration
 

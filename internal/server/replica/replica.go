@@ -130,6 +130,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Budget:      r.cfg.budget(),
 			TimeOfDay:   time.Now,
 			Release:     release(),
+			Zone:        r.cfg.Zone,
 			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,
 		}, found, st, effects{r})

@@ -55,22 +55,17 @@ func (sh *Shard) shuffleSlots(n int, o workload.Occurrence) (drawn []draw) {
 		}
 		r := sh.w.Rand("victims", n)
 		slots := r.Perm(g.Sessions)
-		if o.Do == workload.LoseZone && g.Elect != nil {
-			spreadOverLocks(slots, sh.w.Locksets[g.Elect.On].Count)
+		if o.Do == workload.LoseZone {
+			sh.lostZoneFirst(g, slots)
 		}
 		drawn = append(drawn, draw{g, slots, r})
 	}
 	return drawn
 }
 
-// spreadOverLocks puts one candidate of every lock before the second of any, since a service keeps its candidates in different zones.
-func spreadOverLocks(slots []int, locks int) {
-	rank, ahead := make([]int, len(slots)), make([]int, locks)
-	for _, slot := range slots {
-		rank[slot] = ahead[slot%locks]
-		ahead[slot%locks]++
-	}
-	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(rank[a], rank[b]) })
+// lostZoneFirst puts the slots of the zone that is lost before the others.
+func (sh *Shard) lostZoneFirst(g *group, slots []int) {
+	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(sh.w.ZoneOfSession(g.Group, a), sh.w.ZoneOfSession(g.Group, b)) })
 }
 
 // victims takes those of a draw's victims that are this shard's.

@@ -52,7 +52,7 @@ type session struct {
 func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, error) {
 	s := &session{shard: sh, group: g, slot: slot, turn: turn, gate: newGate(sh.network.dial)}
 	var err error
-	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd}); err != nil {
+	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd, Zone: sh.w.ZoneOfSession(g.Group, slot)}); err != nil {
 		return nil, err
 	}
 	sh.cache.add(s.conn)

@@ -95,10 +95,7 @@ func (r *run) victims(n int, e *workload.Event, master *cell.Server) []*cell.Ser
 		return r.cell.Servers()
 	case e.Do == workload.LoseZone:
 		zone := append(r.victims(n, &workload.Event{Do: workload.KillReplica, Count: 1}, master), master)
-		if proxies := workload.InOneZone(len(r.cell.Proxies)); proxies > 0 {
-			zone = append(zone, r.victims(n, &workload.Event{Do: workload.KillProxy, Count: proxies}, master)...)
-		}
-		return zone
+		return append(zone, r.cell.Proxies[:workload.InOneZone(len(r.cell.Proxies))]...)
 	case e.Do == workload.KillCell || e.Do.SlowsCell():
 		return r.cell.Replicas
 	case e.Do.StrikesMaster() && e.Do != workload.CutLink:

@@ -108,6 +108,7 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	if r.Profiles != "" {
 		r.System = system.Profiled{System: r.System}
 	}
+	r.nameZones()
 	parts, servers, err := r.withCell(ctx)
 	if err != nil {
 		return nil, err
@@ -288,3 +289,15 @@ func sleepUntil(ctx context.Context, t time.Time) bool {
 }
 
 func seconds(d time.Duration) string { return fmt.Sprintf("%+.1fs", d.Seconds()) }
+
+// nameZones has the proxies say which zones they are in, if one is to be lost.
+func (r *run) nameZones() {
+	if !r.w.Has(workload.LoseZone) || r.Proxies == 0 {
+		return
+	}
+	zoneOf := map[string]string{}
+	for i := range r.Proxies {
+		zoneOf[fmt.Sprint("p", i+1)] = r.w.ZoneOfProxy(i, r.Proxies)
+	}
+	r.System = system.Zoned{System: r.System, ZoneOf: zoneOf}
+}

@@ -55,6 +55,7 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 // Terms are what a session asks for. Zero is the system's default.
 type Terms struct {
 	Lease, Grace time.Duration
+	Zone         string
 	// Herd asks to be the principal that herds are, if the system has principals.
 	Herd bool
 }

@@ -1,0 +1,31 @@
+package workload
+
+// zoneNames are those over which a fleet is spread. lose_zone takes the first.
+var zoneNames = [zones]string{"a", "b", "c"}
+
+// LostZone is the one that lose_zone takes.
+const LostZone = "a"
+
+// ZoneOfProxy returns the zone of the ith of n proxies, or "" if the workload loses none.
+func (w *Workload) ZoneOfProxy(i, n int) string {
+	switch {
+	case !w.Has(LoseZone):
+		return ""
+	case i < InOneZone(n):
+		return LostZone
+	}
+	return zoneNames[1+i%(zones-1)]
+}
+
+// ZoneOfSession returns the zone of one of a group's slots, or "" if the workload loses none.
+// A service keeps its candidates in different zones.
+func (w *Workload) ZoneOfSession(g *Group, slot int) string {
+	if !w.Has(LoseZone) {
+		return ""
+	}
+	if g.Elect != nil {
+		locks := w.Locksets[g.Elect.On].Count
+		slot = slot/locks + slot%locks
+	}
+	return zoneNames[slot%zones]
+}
