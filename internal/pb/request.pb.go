@@ -857,11 +857,10 @@ type Read struct {
 	// List only the entries that sort after this one.
 	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// No earlier read had this interest. It is a hint, and only saves the master work.
-	First bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
-	// For a listing: the answer may be given as edits of the known version.
-	AcceptsEdits bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"`
-	// For a listing's later page, with no interest: the version of its first page. The answer has that
-	// version if the master still can give it, and otherwise the present one.
+	First        bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	AcceptsEdits bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"` // ignored: only older proxies send edits
+	// For a listing's later page, with no interest: the version of the page before. If the master can, it gives a
+	// packed page with the changes since then, or a plain page of that version. Otherwise it gives the present one.
 	AtVersion uint64 `protobuf:"varint,9,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
 	// For a listing: the answer may be a PackedListing, which can give just the changes since known or at_version.
 	Packed        bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
@@ -970,19 +969,18 @@ func (x *Read) GetPacked() bool {
 }
 
 type Answer struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
-	Cacheable bool                   `protobuf:"varint,2,opt,name=cacheable,proto3" json:"cacheable,omitempty"`
-	Unchanged bool                   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // it is the known version, and the rest is left out
-	Stat      *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents  []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
-	Entries   []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	More      bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                   // further pages follow
-	NotDir    bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
-	// If there are any, entries is left out. Apply them, in order, to the entries of the known version.
-	Edits         []*ListingEdit `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`
-	Checksum      uint32         `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's, unless the name is absent or unchanged. See proto/README.md.
-	Listing       *PackedListing `protobuf:"bytes,12,opt,name=listing,proto3" json:"listing,omitempty"`     // in place of entries, if the read asked for it
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
+	Cacheable     bool                   `protobuf:"varint,2,opt,name=cacheable,proto3" json:"cacheable,omitempty"`
+	Unchanged     bool                   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // it is the known version, and the rest is left out
+	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
+	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
+	Entries       []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	More          bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                   // further pages follow
+	NotDir        bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
+	Edits         []*ListingEdit         `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`                  // only from an older proxy, to a read that accepts them
+	Checksum      uint32                 `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"`         // the master's, unless the name is absent or unchanged. See proto/README.md.
+	Listing       *PackedListing         `protobuf:"bytes,12,opt,name=listing,proto3" json:"listing,omitempty"`             // in place of entries, if the read asked for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
