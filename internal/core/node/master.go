@@ -83,7 +83,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 	n.spaces.takeOffice(n.consensus, n.state, n.master)
 	n.electionsWon++
 	n.electedAt = now
-	n.proxies.reportAt = now // which announces it (F3)
+	n.electedWith = n.sums.indexOf(n.sum())
 	for _, p := range n.proxies.links {
 		n.master.LinkUp(now, p.link)
 	}
@@ -99,6 +99,7 @@ func (n *Node) dropMasterIfDeposed(now clock.Instant) {
 func (n *Node) dropMaster(now clock.Instant) {
 	n.master, n.outbox, n.proxies.reportAt = nil, outbox{}, now
 	n.polls = poller{}
+	n.isAnnounced = false
 }
 
 // Busy says that the process has used much of the CPU that it can, for a period: see consensus.Busy.

@@ -88,6 +88,8 @@ type Node struct {
 	masterStats  master.Stats // of all its terms as master
 	electionsWon uint64
 	electedAt    clock.Instant // when it last became master
+	electedWith  uint64        // the index of the sum that its state had then
+	isAnnounced  bool          // to the proxies, as master
 
 	commits commitHistory
 	sums    sumHistory
@@ -200,6 +202,7 @@ func (n *Node) Process(now clock.Instant) (more bool) {
 	n.propose(now) // what the entries just applied have made room for
 	n.report(now)
 	more = n.sendAnswers(now) || more
+	n.announceIfConfirmed(now)
 	if n.master != nil {
 		more = n.handleReady(now) || more
 	}

@@ -95,6 +95,20 @@ func (n *Node) isBacklogged(now clock.Instant) bool {
 	return n.serving(now) && max(n.outbox.wait(now), n.master.FullFor()) >= backloggedAfter
 }
 
+// announceIfConfirmed has a new master announce itself once a majority has the state that it began with (V4).
+// From a wrong one it could tell the proxies that the cell had gone back in time (R2).
+func (n *Node) announceIfConfirmed(now clock.Instant) {
+	if n.master == nil || n.isAnnounced {
+		return
+	}
+	if n.usesPolls() && !n.sums.isConfirmed(n.electedWith) {
+		return
+	}
+	n.isAnnounced = true
+	n.proxies.reportAt = now
+	n.report(now)
+}
+
 // report tells the proxies how this replica is. That is also how a new master
 // announces itself (F3).
 func (n *Node) report(now clock.Instant) {
@@ -107,8 +121,10 @@ func (n *Node) report(now clock.Instant) {
 	backlogged := n.isBacklogged(now)
 	awaitsVouch := n.master == nil && n.halted == nil && n.consensus.Status(now).AwaitsVouch
 	var history *pb.History
-	if n.master != nil {
+	if n.isAnnounced {
 		history = n.master.History()
+	} else {
+		status.Epoch = 0
 	}
 	for _, p := range n.proxies.links {
 		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed, Backlogged: backlogged}
