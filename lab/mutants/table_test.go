@@ -420,7 +420,7 @@ var table = []mutant{
 	{"B2", "changes that need no room have no rate", catcher{"master", "TestChangesThatNeedNoRoomCannotFloodTheLog"},
 		edit("B2-holdsBack-2", "return !s.others.admit(now, sess.Principal(), size)", "return false")},
 	{"B2", "the log takes no account of its disk", catcher{"consensus", "TestLogKeepsWithinWhatItsDiskCanSpare"},
-		edit("B2-fitDisk", "min(bytes, c.diskBytes/divisor)", "bytes")},
+		edit("B2-fitDisk", "min(bytes, c.diskBytes/4*quarters)", "bytes")},
 	{"B2", "the store never rewrites its values", catcher{"storage", "TestOverwritesStayWithinTheStoresShare"},
 		edit("B2-reclaim", "db.reclaimer.rewriting.Store(true)", "if hasOldValues { return madeRoom, nil }")},
 	{"B2", "old values stay if a copy of the store does not fit", catcher{"storage", "TestOldValuesDoNotFillADiskThatHasNoRoomForACopy"},
@@ -559,6 +559,8 @@ var table = []mutant{
 		edit("rejoin-handleVoteRequest", "case msg.Term <= n.self.term:", "case msg.Term < n.self.term:")},
 	{"rejoin", "a heartbeat meant for an earlier run commits", catcher{"consensus", "TestHeartbeatDoesNotCommitARolledBackLog"},
 		edit("rejoin-handleAppend", "msg.ToRun != n.self.run || msg.Commit", "msg.Commit")},
+	{"rejoin", "an earlier master's snapshot is taken though the present one has not committed it", catcher{"consensus", "TestEarlierMastersSnapshotIsRefusedPastThePresentOnesCommit"},
+		edit("rejoin-masterCouldHaveSent", " && at.Index <= f.master.commit", "")},
 
 	{"witness", "no proof is inherited", catcher{"consensus", "TestRestartedProcessesServeWithABareMajority"},
 		always("witness-inherit")},

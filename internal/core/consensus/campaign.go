@@ -31,6 +31,9 @@ func (n *Node) campaign(now clock.Instant, urgent bool) {
 	if n.log.installing != nil || n.log.diskIsBehind() || n.log.awaitsStore() {
 		return
 	}
+	if n.log.isApplying() && !urgent {
+		return // it could not serve yet, and needs no master in order to finish
+	}
 	n.drain(now) // so that the tail is the whole log
 	n.election = newElection(n.self, n.log, n.out, n.self.term+1, pb.PeerMessage_PRE_VOTE_REPLY)
 	n.election.urgent = urgent

@@ -51,8 +51,8 @@ type Config struct {
 	// Lease is the shortest master lease. It is longer where commits are slow.
 	Lease time.Duration
 
-	// LogBytes is the most of the log that is kept for followers that are away, or up to three times as much
-	// in a cell with very many sessions. Up to eight times LogBytes is kept for one that is catching up.
+	// LogBytes is the most of the log that is kept while no member needs more. Up to eight times as much is kept for one
+	// that is catching up. For that one, or one that is away, the state's own size may be kept, up to sixteen times LogBytes.
 	LogBytes int
 
 	// SuspendAfter is how long a voter may be silent before the master suspends it.

@@ -37,11 +37,13 @@ type follower struct {
 
 // A masterContact is what a follower knows of its master.
 type masterContact struct {
-	name  string
-	run   uint64
-	term  uint64
-	round uint64 // the highest seen in term
-	heard clock.Instant
+	name   string
+	id     uint64
+	run    uint64
+	term   uint64
+	round  uint64 // the highest seen in term
+	commit uint64 // likewise
+	heard  clock.Instant
 
 	receivingUntil clock.Instant // until then, a message from it is taken to be on its way in
 
@@ -74,7 +76,7 @@ type candidacy struct{ run, term uint64 }
 // heardFromMaster takes note of a message from the master of this term or a later one, and restarts the election timer.
 func (f *follower) heardFromMaster(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Term != f.master.term {
-		f.master = masterContact{name: msg.From, run: msg.FromRun, term: msg.Term, heard: now}
+		f.master = masterContact{name: msg.From, id: msg.FromId, run: msg.FromRun, term: msg.Term, heard: now}
 	}
 	if msg.Term == f.votedFor.term {
 		f.votedFor = candidacy{} // mutant:suspension-heardFromMaster

@@ -78,6 +78,7 @@ func (ld *leader) meetRun(f *progress, msg *pb.PeerMessage) {
 		ld.raft.configure()
 	}
 	ld.tracker.round++
+	f.presumed = f.needsAfter()
 	f.runInfo, f.metInRound, f.echo, f.match, f.retryAt = runInfoOf(msg), ld.tracker.round, 0, 0, 0
 	f.membersFlushed = 0
 }

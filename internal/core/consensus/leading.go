@@ -47,6 +47,7 @@ func (n *Node) Propose(now clock.Instant, data []byte) bool {
 func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	if now >= n.leader.heartbeatAt {
 		n.leader.heartbeatAt = now.Add(n.cfg.heartbeatInterval())
+		n.leader.listLaggards(now)
 		n.raft.Tick()
 	}
 	n.leader.renewLease(now)
@@ -101,6 +102,9 @@ func (n *Node) handleAppendReply(now clock.Instant, msg *pb.PeerMessage) {
 		n.leader.meetRun(f, msg)
 	}
 	f.update(now, msg)
+	if f.match >= n.log.tail.base {
+		f.presumed = 0 // now we know
+	}
 	// An empty disk answers even an append as it does a heartbeat, so raft would send that append again without a pause.
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY || !n.leader.tracker.awaitsAdmission(f) {
 		n.step(now, toRaft(msg))

@@ -18,6 +18,7 @@ type raftLog struct {
 
 	tail       tail
 	limits     logLimits
+	laggards   laggards
 	commit     uint64          // raft's, as of the last call to Node.observe
 	position   Position        // of the last entry handed out
 	electorate electorate      // follows from position and tail; see updateElectorate
@@ -175,6 +176,9 @@ func (l *raftLog) membersFlushed() uint64 {
 	}
 	return max(l.position.Index, 1)
 }
+
+// isApplying reports whether so many committed entries are yet to be applied that this replica could not soon answer a poll, or serve.
+func (l *raftLog) isApplying() bool { return l.commit > l.position.Index+maxUnapplied }
 
 // backlogged reports whether the disk or the store is so far behind that we
 // must take on no more entries.

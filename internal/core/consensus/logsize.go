@@ -15,55 +15,52 @@ const (
 	trimStepBytes    = 16 << 20  // the least that is dropped at once, since the rest is copied
 )
 
-// A replica takes longer to start the more sessions it must load, and so is away for longer. The log
-// is kept as long again for each sessionBytesPerScale of them, up to maxScale times its usual length.
-const (
-	sessionBytesPerScale = 256 << 20
-	maxScale             = 3
-)
+// maxAwayScale bounds the log that is kept for a laggard, in multiples of Config.LogBytes. By default that is
+// 4 GiB, or two minutes of 50,000 small writes a second.
+const maxAwayScale = 16
 
 // logLimits gives the log's sizes. Its bounds are smaller on a machine that cannot spare the usual ones.
 type logLimits struct {
-	logBytes  int // Config.LogBytes
-	diskBytes int // the most that the disk and the memory can spare for the log; zero until LimitLog is called
-
-	fileBytes, sessionBytes int // see SetStateSize
+	logBytes   int // Config.LogBytes
+	diskBytes  int // the most that the disk and the memory can spare for the log; zero until LimitLog is called
+	stateBytes int // see SetStateSize
 }
 
-func (c logLimits) scale() int { return min(1+c.sessionBytes/sessionBytesPerScale, maxScale) }
-
-// retainedBytes is how much of the log is kept when nothing needs more: no follower that answers, nor the store.
+// retainedBytes is how much of the log is kept when nothing needs more: no laggard, nor the store.
 func (c logLimits) retainedBytes() int {
-	return c.scale() * min(max(c.fileBytes+c.sessionBytes, minRetainedBytes), maxRetainedBytes)
+	return min(max(c.stateBytes, minRetainedBytes), maxRetainedBytes)
 }
+
+// awayBytes is the most that is kept for a member that does not answer. Past the state's own size a snapshot is quicker.
+func (c logLimits) awayBytes() int { return c.fitDisk(min(c.stateBytes, maxAwayScale*c.logBytes), 3) }
 
 // keptBytes is the size above which the log is compacted even if that takes a flush of the store.
-func (c logLimits) keptBytes() int { return c.fitDisk(c.scale()*c.logBytes, 4) }
+func (c logLimits) keptBytes() int { return c.fitDisk(c.logBytes, 1) }
 
 // catchUpBytes is the size above which it is compacted even though a follower needs it.
-func (c logLimits) catchUpBytes() int { return c.fitDisk(8*c.logBytes, 2) }
+func (c logLimits) catchUpBytes() int { return max(c.fitDisk(8*c.logBytes, 2), c.awayBytes()) }
 
 // maxLogBytes is the size at which it takes no more entries, until the store has caught up.
-func (c logLimits) maxLogBytes() int { return c.fitDisk(8*c.logBytes+maxBacklogBytes, 1) }
+func (c logLimits) maxLogBytes() int {
+	return c.fitDisk(max(8*c.logBytes, c.awayBytes())+maxBacklogBytes, 4)
+}
 
 // unflushedBytes is how much of it the store may lack before clients' writes wait.
 func (c logLimits) unflushedBytes() int { return (c.catchUpBytes() + c.maxLogBytes()) / 2 }
 
-func (c logLimits) fitDisk(bytes, divisor int) int {
+// fitDisk limits bytes to so many quarters of what the machine can spare.
+func (c logLimits) fitDisk(bytes, quarters int) int {
 	if c.diskBytes == 0 {
 		return bytes
 	}
-	return min(bytes, c.diskBytes/divisor) // mutant:B2-fitDisk
+	return min(bytes, c.diskBytes/4*quarters) // mutant:B2-fitDisk
 }
 
 // LimitLog says how many bytes the disk and the memory can spare for the log. It may be called at any time.
 func (n *Node) LimitLog(bytes int) { n.log.limits.diskBytes = max(bytes, minDiskBytes) }
 
-// SetStateSize says about how many bytes of a snapshot would be files, and how many
-// would be sessions with their interests. It may be called at any time.
-func (n *Node) SetStateSize(fileBytes, sessionBytes int) {
-	n.log.limits.fileBytes, n.log.limits.sessionBytes = fileBytes, sessionBytes
-}
+// SetStateSize says about how many bytes a snapshot would have. It may be called at any time.
+func (n *Node) SetStateSize(bytes int) { n.log.limits.stateBytes = bytes }
 
 // SetStoreAwaitsEntries says whether the flush that would shorten the log must wait for
 // something in the next few entries. A follower then takes those, or stands for election, though its log is at its bound.

@@ -29,18 +29,17 @@ func grow(l *raftLog, entries int, storeLag, followerLag uint64) (fewest, most i
 
 func TestLogKeepsAsMuchAsCanSpareASnapshot(t *testing.T) {
 	for name, c := range map[string]struct {
-		fileMiB, sessionMiB   int
+		fileMiB               int
 		storeLag, followerLag uint64
 		fewest                int
 	}{
 		"a large state":                  {fileMiB: 2000, fewest: 192},
-		"a million sessions":             {fileMiB: 2000, sessionMiB: 900, fewest: 576},
 		"a state of middling size":       {fileMiB: 100, fewest: 100},
 		"a small state":                  {fileMiB: 1, fewest: 64},
 		"a store that is seldom flushed": {fileMiB: 1, storeLag: 110, fewest: 110},
 		"a follower that is catching up": {fileMiB: 1, followerLag: 150, fewest: 150},
 	} {
-		l := &raftLog{out: &output{}, limits: logLimits{logBytes: DefaultLogBytes, fileBytes: c.fileMiB * mib, sessionBytes: c.sessionMiB * mib}}
+		l := &raftLog{out: &output{}, limits: logLimits{logBytes: DefaultLogBytes, stateBytes: c.fileMiB * mib}}
 		fewest, most := grow(l, 2000, c.storeLag, c.followerLag)
 		if fewest != c.fewest || most >= c.fewest+trimStepBytes/mib || l.out.Flush {
 			t.Errorf("with %s the log had %d to %d MiB, want %d and a little more; asked for a flush: %v", name, fewest, most, c.fewest, l.out.Flush)

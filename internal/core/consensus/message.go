@@ -95,6 +95,9 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	case msg.Term == n.follower.master.term:
 		msg.Round = n.follower.master.round
 	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY || msg.Kind == pb.PeerMessage_APPEND_REPLY {
+		msg.Applying = n.log.isApplying()
+	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		n.reportHealth(n.ticks.last, msg)
 		msg.MembersFlushed = n.log.membersFlushed()

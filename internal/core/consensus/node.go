@@ -172,6 +172,10 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Term >= n.self.term {
 		n.follower.heardFromMaster(now, msg)
 		n.follower.master.round = max(n.follower.master.round, msg.Round)
+		n.follower.master.commit = max(n.follower.master.commit, msg.Commit)
+		if msg.Kind == pb.PeerMessage_HEARTBEAT {
+			n.log.laggards = msg.Laggards
+		}
 		if len(msg.Entries) > 0 {
 			n.follower.received = now
 		}

@@ -66,17 +66,23 @@ func (n *Node) Poll(now clock.Instant, everyone bool) (requests []*pb.PeerMessag
 	return requests
 }
 
-// quickestToAnswer returns the followers whose answers count. First come those that
-// hold the most of what is committed, and of those the first to answer the latest poll.
+// quickestToAnswer returns the followers whose answers count. Those with much to apply come last. First come
+// those that hold the most of what is committed, and of those the first to answer the latest poll.
 func (t *progressTracker) quickestToAnswer() []*progress {
 	newest := t.log.electorate.memberships[len(t.log.electorate.memberships)-1]
 	followers := slices.DeleteFunc(t.sorted(), func(f *progress) bool {
 		votes := t.log.position.members.isVoter(f.name) || newest.isVoter(f.name)
 		return !votes || !t.counts(f)
 	})
+	canConfirm := func(f *progress) uint64 {
+		if f.applying {
+			return 0
+		}
+		return min(f.match, t.log.commit)
+	}
 	slices.SortStableFunc(followers, func(a, b *progress) int {
 		return cmp.Or(
-			cmp.Compare(min(b.match, t.log.commit), min(a.match, t.log.commit)),
+			cmp.Compare(canConfirm(b), canConfirm(a)),
 			cmp.Compare(b.polled.number, a.polled.number),
 			cmp.Compare(a.polled.at, b.polled.at),
 		)

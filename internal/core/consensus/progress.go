@@ -25,8 +25,12 @@ type progress struct {
 
 	polled pollAnswer // the latest poll that this run has answered
 
-	pinned  uint64        // the last snapshot asked for was at or past this index
-	retryAt clock.Instant // no snapshot is sent before this
+	// presumed is an entry that it probably holds, or will once it has installed the last snapshot asked for.
+	// It decides only how much of the log is kept.
+	presumed uint64
+	retryAt  clock.Instant // no snapshot is sent before this
+	via      string        // the follower that was asked to send the last snapshot, until that has arrived
+	applying bool          // as of its last reply: see raftLog.isApplying
 
 	// These are as of its last reply to a heartbeat: see pb.PeerMessage.
 	complains, backlogged, wasSick, idle bool
@@ -41,6 +45,9 @@ type progress struct {
 // isFit reports whether f has said that it is neither in doubt nor backlogged.
 func (f *progress) isFit() bool { return f.reported && !f.inDoubt && !f.backlogged }
 
+// needsAfter returns the index after which f is expected to need the log.
+func (f *progress) needsAfter() uint64 { return max(f.match, f.presumed) }
+
 func (f *progress) peer() peer { return peer{f.name, f.id, f.run} }
 
 // isFromEarlierRun reports whether a reply may come from a run before the latest that we
@@ -53,6 +60,7 @@ func (f *progress) isFromEarlierRun(msg *pb.PeerMessage) bool {
 // update takes in a reply from the latest run.
 func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	f.heard = now
+	f.applying = msg.Applying
 	if msg.Round >= f.echo {
 		f.runInfo, f.echo = runInfoOf(msg), msg.Round
 	}
@@ -109,7 +117,8 @@ func (t *progressTracker) trackMembers(now clock.Instant) {
 	maps.DeleteFunc(followers, func(name string, f *progress) bool { return !members.has(name, f.id) })
 	for _, m := range members {
 		if followers[m.Name] == nil && m.Name != t.cfg.Name {
-			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now, reportedAt: now}
+			presumed := max(t.log.laggards.indexOf(m.Name), t.log.tail.base)
+			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now, reportedAt: now, presumed: presumed}
 		}
 	}
 }
@@ -144,6 +153,9 @@ func (t *progressTracker) address(msg *pb.PeerMessage) {
 	if f := t.followers[msg.To]; f != nil {
 		msg.Round, msg.ToRun = t.round, t.addressee(f).run
 		msg.Narrow = f.narrow && msg.Kind == pb.PeerMessage_HEARTBEAT
+	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT {
+		msg.Laggards = t.log.laggards
 	}
 }
 
@@ -289,7 +301,7 @@ func (t *progressTracker) fitVoters(now clock.Instant, members membership) (name
 		names = append(names, t.cfg.Name)
 	}
 	for _, f := range t.sorted() {
-		if members.isVoter(f.name) && t.takesEntries(now, f) {
+		if members.isVoter(f.name) && t.takesEntries(now, f) && !f.applying {
 			names = append(names, f.name)
 		}
 	}
@@ -314,6 +326,9 @@ func (t *progressTracker) isBetterPlaced(f, other *progress) bool {
 	if f.inDoubt != other.inDoubt {
 		return other.inDoubt // whatever its place, it could not serve
 	}
+	if f.applying != other.applying {
+		return other.applying // nor could this one, yet
+	}
 	merits := func(f *progress) [4]bool {
 		return [...]bool{!f.wasSick, len(f.reaches)+1 >= t.log.position.members.majority(), f.hasRoom, f.complains}
 	}
@@ -330,7 +345,8 @@ func (t *progressTracker) successor(now clock.Instant, name string) *progress {
 	var best *progress
 	for _, f := range t.sorted() {
 		fit := t.log.position.members.isVoter(f.name) && t.takesEntries(now, f)
-		if fit && (name == "" || name == f.name) && (best == nil || t.isBetterPlaced(f, best)) {
+		wanted := name == "" || name == f.name && !f.applying
+		if fit && wanted && (best == nil || t.isBetterPlaced(f, best)) {
 			best = f
 		}
 	}

@@ -69,11 +69,7 @@ func (n *Node) Ready(now clock.Instant) Ready {
 		n.apply(now)
 		n.drain(now)
 	}
-	neededAfter := n.log.position.Index
-	if n.leader != nil {
-		neededAfter = n.leader.neededAfter(now)
-	}
-	n.log.shorten(neededAfter)
+	n.log.shorten(n.neededAfter(now))
 
 	rd := n.out.Ready
 	rd.More = len(n.log.unapplied) > 0

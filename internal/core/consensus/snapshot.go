@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -15,7 +17,11 @@ import (
 // Header along with it. There is at most one stream to each follower at a time.
 type SnapshotRequest struct {
 	// Header says who sends the snapshot, to whom, and as master of which term.
+	// Its Index is the oldest position from which the master's log can go on.
 	Header *pb.PeerMessage
+	// Via, unless empty, names a follower that the caller should ask to send its own store, under the same Header.
+	// That spares the master the work, and the stream outlives it.
+	Via string
 }
 
 // snapshotStreams holds the names of those to whom the caller is sending snapshots.
@@ -29,21 +35,33 @@ func (ld *leader) requestSnapshots(now clock.Instant) {
 			return
 		}
 		if f := ld.tracker.followers[ld.log.position.members.withRaftID(id).Name]; f != nil && !ld.streams[f.name] && now >= f.retryAt && ld.tracker.answers(now, f) {
-			ld.streams[f.name], f.pinned = true, ld.log.tail.base
-			ld.out.Snapshots = append(ld.out.Snapshots, SnapshotRequest{Header: ld.self.message(pb.PeerMessage_APPEND, ld.tracker.addressee(f), ld.self.term)})
+			ld.requestSnapshot(now, f)
 		}
 	})
 }
 
-// neededAfter returns the index after which a live follower still needs the log.
-func (ld *leader) neededAfter(now clock.Instant) uint64 {
-	index := ld.log.position.Index
-	for _, f := range ld.tracker.followers {
-		if has := max(f.match, f.pinned); has >= ld.log.tail.base && (ld.streams[f.name] || ld.tracker.answers(now, f)) {
-			index = min(index, has)
+func (ld *leader) requestSnapshot(now clock.Instant, f *progress) {
+	ld.streams[f.name] = true
+	f.presumed = ld.log.tail.base
+	f.via = ld.snapshotSource(now, f)
+	header := ld.self.message(pb.PeerMessage_APPEND, ld.tracker.addressee(f), ld.self.term)
+	header.Index = ld.log.tail.base
+	ld.out.Snapshots = append(ld.out.Snapshots, SnapshotRequest{Header: header, Via: f.via})
+}
+
+// snapshotSource returns the follower that should send the next snapshot to another: the fit one on which polls rely least.
+// It returns "" if the master should, as when the state is small, or a follower has just failed to.
+func (ld *leader) snapshotSource(now clock.Instant, to *progress) string {
+	if to.via != "" || ld.log.limits.stateBytes <= 2*ld.cfg.LogBytes {
+		return ""
+	}
+	for _, f := range slices.Backward(ld.tracker.quickestToAnswer()) {
+		isCurrent := ld.tracker.keepsUp(now, f) && !f.applying
+		if f != to && f.isFit() && isCurrent {
+			return f.name
 		}
 	}
-	return index
+	return ""
 }
 
 // SnapshotSent ends the stream to peer. It must be called once for each
@@ -59,6 +77,7 @@ func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 	if ok {
 		// Until it has installed this one, it may seem to need another.
 		status, pause = raft.SnapshotFinish, 10*pause
+		f.via = ""
 	} else if f.backlogged {
 		// Most likely its disk has no room for a snapshot, and that does not pass in a moment.
 		pause *= 10
@@ -78,13 +97,22 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 		return false
 	}
 	n.drain(now)
-	from, term := header.From, header.Term
-	stale := term < n.self.term || term == n.self.term && n.leader != nil
-	malformed := at.founding.cell() != n.self.identity.cell || at.Term > term
-	if stale || malformed || n.log.installing != nil || n.log.diskIsBehind() {
+	malformed := at.founding.cell() != n.self.identity.cell || at.Term > header.Term
+	if malformed || n.log.installing != nil || n.log.diskIsBehind() {
 		return false
 	}
-	n.follower.heardFromMaster(now, header)
+	switch {
+	case header.Term <= n.self.term && n.leader != nil:
+		return false
+	case header.Term >= n.self.term:
+		n.follower.heardFromMaster(now, header)
+	case n.follower.masterCouldHaveSent(at):
+		m := n.follower.master
+		header = &pb.PeerMessage{From: m.name, FromId: m.id, FromRun: m.run, Term: m.term}
+	default:
+		return false
+	}
+	from, term := header.From, header.Term
 	n.follower.received = now
 
 	needed := at.Index > n.log.commit && !n.log.tail.holds(at.Index, at.Term)
@@ -98,6 +126,13 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: n.raft.confState(at.members)}},
 	})
 	return needed
+}
+
+// masterCouldHaveSent reports whether this term's master has said that it has committed as far as a snapshot's position.
+// A snapshot holds only committed entries, so that master's own would have been the same. A transfer
+// that an earlier master began can then be taken as the present one's, and need not start again.
+func (f *follower) masterCouldHaveSent(at Position) bool {
+	return f.master.term == f.self.term && at.Index <= f.master.commit // mutant:rejoin-masterCouldHaveSent
 }
 
 func (n *Node) finishInstall(now clock.Instant, installed *raftpb.Message) {

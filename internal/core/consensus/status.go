@@ -85,7 +85,7 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Role, s.Detail = Refused, refusal
 	case !n.rejoin.isProven():
 		s.Role = Unproven
-	case n.rejoin.catchUp.pending, n.log.commit > n.log.position.Index+maxUnapplied:
+	case n.rejoin.catchUp.pending, n.log.isApplying():
 		s.Role = Behind
 	case n.election != nil:
 		s.Role = Candidate
@@ -158,7 +158,7 @@ func (ld *leader) describe(now clock.Instant) string {
 			parts = append(parts, f.name+" does not answer, and is suspended")
 		} else if !ld.tracker.answers(now, f) {
 			parts = append(parts, f.name+" does not answer")
-		} else if !ld.tracker.keepsUp(now, f) {
+		} else if !ld.tracker.keepsUp(now, f) || f.applying {
 			parts = append(parts, f.name+" is catching up")
 		} else if slow := ld.peers.paths.describeIfSlow(now, ld.log.position.members, f.name, ld.cfg.slowMargin()); slow != "" {
 			parts = append(parts, slow)

@@ -1,10 +1,9 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // withLaggard returns a cell of three in which a follower has just been proven, and has most of the log yet to apply.
@@ -30,14 +29,30 @@ func TestRebootedReplicaIsBehindUntilItHasAppliedTheLog(t *testing.T) {
 	c.await("it is a follower", func() bool { return laggard.status().Role == Follower })
 }
 
-// The master goes by what a follower has synced. But its answers wait until a majority has applied the log.
-func TestKnownIssueFollowerThatHasYetToApplyCountsAsSpare(t *testing.T) {
+// A master's answers wait until a majority has applied the log, and not only synced it.
+func TestFollowerThatHasYetToApplyIsNotSpare(t *testing.T) {
 	c, master, laggard := withLaggard(t)
 	c.await("it counts", func() bool { return master.status().Spare > 0 })
-	knownbug.Expect(t, func() error {
-		if laggard.status().Role == Behind {
-			return errors.New("the master could not answer without the other follower")
+	if laggard.status().Role == Behind {
+		c.fail("the master could not answer without the other follower")
+	}
+}
+
+func TestFollowerThatHasYetToApplyIsNeitherPolledNorMadeMaster(t *testing.T) {
+	c, master, laggard := withLaggard(t)
+	tracker := &master.node.leader.tracker
+	f := tracker.followers[laggard.name]
+	c.await("it has synced the log", func() bool { return tracker.keepsUp(master.clock(), f) && f.match >= master.node.log.commit })
+	if polls := master.node.Poll(master.clock(), false); len(polls) != 1 || polls[0].To == laggard.name {
+		c.fail("the master sends %v", polls)
+	}
+	if master.node.HandOver(master.clock(), laggard.name, nil) == nil {
+		c.fail("the master hands over to it")
+	}
+	laggard.node.campaign(laggard.clock(), false)
+	for _, msg := range laggard.node.out.Messages {
+		if msg.Kind == pb.PeerMessage_PRE_VOTE {
+			c.fail("it campaigns")
 		}
-		return nil
-	})
+	}
 }

@@ -50,7 +50,7 @@ func (n *Node) Saved() {
 // reportStateSize tells consensus what a snapshot would cost, by which it decides how much log to keep.
 func reportStateSize(c *consensus.Node, st *state.State) {
 	size := st.Size()
-	c.SetStateSize(size.Footprint.Disk, size.SessionMemory)
+	c.SetStateSize(size.Footprint.Disk + size.SessionMemory)
 }
 
 // Durable reports how far the store would reach after a power cut.
@@ -84,6 +84,9 @@ func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {
 	if n.CheckStore() != nil { // mutant:V4-sendSnapshot
 		n.consensus.SnapshotSent(now, s.Header.To, false)
 		return
+	}
+	if n.state.Version() < state.SumVersion {
+		s.Via = "" // that follower's release may not know how, and no majority has confirmed its store
 	}
 	n.out.SendSnapshot(s)
 }

@@ -48,7 +48,7 @@ func (r *Replica) SendBackup(conn net.Conn) error { return r.sendBackup(conn, 1)
 
 // StreamSnapshot is what a master does once its node has allowed a snapshot to begin.
 func (r *Replica) StreamSnapshot(to *pb.Address) error {
-	return r.streamSnapshot(to, &pb.PeerMessage{From: r.cfg.Name, Cell: r.cell.Load()})
+	return r.streamSnapshot(to, &pb.PeerMessage{From: r.cfg.Name, To: to.Name, Cell: r.cell.Load()})
 }
 
 // StartStandby starts a replica as if its disk were full.
@@ -73,4 +73,9 @@ func OnDisk(cfg Config, fs vfs.FS) Config {
 func (r *Replica) Detail() (detail string) {
 	r.inputs.ask(func(now clock.Instant) { detail = r.node.Status(now).Detail })
 	return detail
+}
+
+// DelegateSnapshot is what a master does once its node has chosen a follower to send a snapshot that reaches an index.
+func (r *Replica) DelegateSnapshot(via, to string, index uint64) error {
+	return r.delegateSnapshot(r.memberAddress(via), &pb.PeerMessage{From: r.cfg.Name, To: to, Cell: r.cell.Load(), Index: index})
 }

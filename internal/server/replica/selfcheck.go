@@ -13,9 +13,6 @@ import (
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
-// snapshotCorrupt is the byte with which a receiver says that a snapshot's records do not add up.
-const snapshotCorrupt = 0
-
 func isCorrupt(err error) bool {
 	return errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrBadContents)
 }

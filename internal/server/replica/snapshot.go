@@ -21,21 +21,32 @@ import (
 )
 
 // A snapshot has a connection of its own, so that it delays no other message.
-// The master sends a header and then its store; one byte back says that the
-// snapshot is on the follower's disk and has been offered to its node, or that it is corrupt (selfcheck.go).
+// The sender writes a header and then its store, and one of these bytes comes back.
+const (
+	snapshotCorrupt = 0 // its records do not add up: see selfcheck.go
+	snapshotOffered = 1 // it is on the receiver's disk, and has been offered to its node
+	snapshotGoesOn  = 2 // and another byte will follow: see delegate.go
+)
+
 const snapshotRate = 256 << 20 // bytes a second
 
 func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
 	err := errors.New("it is no longer a member")
-	if to := pb.FindAddress(replicas, req.Header.To); to != nil {
+	if via := pb.FindAddress(replicas, req.Via); via != nil {
+		err = r.delegateSnapshot(via, req.Header)
+	} else if to := pb.FindAddress(replicas, req.Header.To); to != nil {
 		err = r.streamSnapshot(to, req.Header)
 	}
-	if err == nil {
-		r.unsent.forget(req.Header.To)
-	} else if errors.Is(err, storage.ErrDamaged) || r.unsent.isNews(clock.Now(), req.Header.To) {
-		r.snapshotFailed("could not send a snapshot", req.Header.To, err)
-	}
+	r.noteSnapshotSent(req.Header.To, err)
 	r.inputs.postUrgent(func(now clock.Instant) { r.node.SnapshotSent(now, req.Header.To, err == nil) })
+}
+
+func (r *Replica) noteSnapshotSent(to string, err error) {
+	if err == nil {
+		r.unsent.forget(to)
+	} else if errors.Is(err, storage.ErrDamaged) || r.unsent.isNews(clock.Now(), to) {
+		r.snapshotFailed("could not send a snapshot", to, err)
+	}
 }
 
 // snapshotFailures keeps a follower that refuses every snapshot from filling the master's log. It is safe for concurrent use.
@@ -73,6 +84,9 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 		return err
 	}
 	defer view.Close()
+	if view.Index < header.Index {
+		return fmt.Errorf("this replica's store ends at index %d, but the master's log begins after %d", view.Index, header.Index)
+	}
 	defer r.streams.add(nc)()
 
 	conn := wire.WithIdleTimeout(nc)
@@ -97,46 +111,37 @@ func (r *Replica) checkState() error {
 	return err
 }
 
-// A snapshotGate lets in one snapshot at a time.
-type snapshotGate struct {
-	mu   sync.Mutex
-	conn net.Conn // nil while none is coming
-	term uint64
-}
-
-// admit refuses a second sender, who tries again. If that is a later master it
-// also hangs up on the first, which may be cut off and would keep us waiting.
-func (g *snapshotGate) admit(conn net.Conn, term uint64) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.conn == nil {
-		g.conn, g.term = conn, term
-	} else if term > g.term {
-		_ = g.conn.Close() // its reader reports that
-	}
-	return g.conn == conn
-}
-
-func (g *snapshotGate) end() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.conn = nil
-}
-
 func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 	conn := wire.WithIdleTimeout(nc)
 	header := &pb.PeerMessage{}
-	if wire.ReadMessage(conn, header) != nil || header.From != from {
+	if wire.ReadMessage(conn, header) != nil {
 		return
 	}
 	if cell := r.cell.Load(); cell != 0 && header.Cell != cell {
 		return // the node would refuse it too, but only after it had been read
 	}
-	if r.watch.refusesSnapshot() || !r.snapshots.admit(nc, header.Term) {
+	isFromMaster := header.From == from
+	switch {
+	case header.To != r.cfg.Name:
+		if isFromMaster && r.cell.Load() != 0 {
+			r.sendDelegatedSnapshot(conn, header)
+		}
+	case isFromMaster, r.memberAddress(from) != nil:
+		r.takeSnapshot(&incomingSnapshot{Conn: conn, term: header.Term, fromFollower: !isFromMaster}, header, from)
+	}
+}
+
+func (r *Replica) takeSnapshot(conn *incomingSnapshot, header *pb.PeerMessage, from string) {
+	if r.watch.refusesSnapshot() || !r.snapshots.admit(clock.Now(), conn) {
 		return
 	}
-	defer r.snapshots.end()
-	switch err := r.stageSnapshot(conn, header); {
+	accepted, err := r.stageSnapshot(conn, header)
+	next := clock.Now()
+	if accepted { // a new master goes on offering its own until it hears of this one
+		next = next.Add(5 * r.cfg.ElectionTimeout)
+	}
+	defer r.snapshots.end(next)
+	switch {
 	case errors.Is(err, version.ErrUnsupported), errors.Is(err, storage.ErrNewerFormat):
 		r.inputs.postUrgent(func(now clock.Instant) {
 			r.node.Halt(now, fmt.Errorf("cannot read the snapshot from %s: %w", from, err))
@@ -149,19 +154,18 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 	}
 }
 
-func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) error {
+func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (accepted bool, _ error) {
 	before := r.watch.latest.Load()
 	staged, st, err := r.disk.stage(bufio.NewReader(conn))
 	r.watch.noteSnapshot(before, err)
 	if err != nil {
-		return err
+		return false, err
 	}
 	at, err := consensus.ParsePosition(staged.Data)
 	if err := errors.Join(err, st.Restored(), r.disk.dir.RaiseVersion(st.Version())); err != nil { // mutant:S5-receiver
 		staged.Discard()
-		return err
+		return false, err
 	}
-	accepted := false
 	r.inputs.ask(func(now clock.Instant) {
 		if accepted = r.node.OfferSnapshot(now, header, at, st); accepted {
 			r.writer.staged <- staged // for the Write that installs it
@@ -170,8 +174,8 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) erro
 	if !accepted {
 		staged.Discard()
 	}
-	_, err = conn.Write([]byte{1})
-	return err
+	_, err = conn.Write([]byte{snapshotOffered})
+	return accepted, err
 }
 
 // stage writes a snapshot beside the store, and builds the state that it holds.

@@ -10,19 +10,43 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
-func TestLaterMastersSnapshotDisplacesOneThatHasStalled(t *testing.T) {
-	var in snapshotGate
-	stalled, _ := net.Pipe()
-	next, _ := net.Pipe()
-	closed := func() bool { return errors.Is(stalled.SetDeadline(time.Time{}), io.ErrClosedPipe) }
-	if !in.admit(stalled, 5) || in.admit(next, 5) || closed() {
-		t.Fatal("a second snapshot of the same term did not simply wait its turn")
-	}
-	if in.admit(next, 6) || !closed() {
-		t.Fatal("a later master's snapshot did not hang up on the first, and wait for it to end")
-	}
-	if in.end(); !in.admit(next, 6) {
-		t.Fatal("it was refused when it came again")
+func TestLaterMastersSnapshotDisplacesOnlyOneThatIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytesPerSecond int // of the first, for ten seconds
+		thenWaits      bool
+		laterTerm      uint64
+		displaced      bool
+	}{
+		"quick":                    {bytesPerSecond: 2 * slowSnapshotRate, laterTerm: 6},
+		"stalled":                  {bytesPerSecond: 2 * slowSnapshotRate, thenWaits: true, laterTerm: 6, displaced: true},
+		"trickling":                {bytesPerSecond: slowSnapshotRate / 2, laterTerm: 6, displaced: true},
+		"beside an earlier master": {bytesPerSecond: slowSnapshotRate / 2, laterTerm: 4},
+	} {
+		var gate snapshotGate
+		conn, _ := net.Pipe()
+		first, next := &incomingSnapshot{Conn: conn, term: 5}, &incomingSnapshot{term: c.laterTerm}
+		now := clock.Now()
+		if !gate.admit(now, first) {
+			t.Fatalf("%s: the first was refused", name)
+		}
+		for range 10 {
+			first.beginRead(now)
+			now = now.Add(time.Second)
+			first.endRead(now, c.bytesPerSecond)
+		}
+		if c.thenWaits {
+			first.beginRead(now)
+		}
+		now = now.Add(2 * slowSnapshotAfter) // if it is not waiting, the receiver is busy
+		if gate.admit(now, next) {
+			t.Errorf("%s: the second did not wait for the first to end", name)
+		}
+		if closed := errors.Is(conn.SetDeadline(time.Time{}), io.ErrClosedPipe); closed != c.displaced {
+			t.Errorf("%s: hung up on the first: %v", name, closed)
+		}
+		if gate.end(now + 1); gate.admit(now, next) || !gate.admit(now+1, next) {
+			t.Errorf("%s: the second was not let in at the time given", name)
+		}
 	}
 }
 

@@ -13,12 +13,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	snapshotTimeout = 3 * time.Second
-	// On probeLink the simulator asks a master something in every step, to learn
-	// whether it would answer. Clients alone would leave long gaps.
-	probeLink = master.LinkID(0)
-)
+// On probeLink the simulator asks a master something in every step, to learn
+// whether it would answer. Clients alone would leave long gaps.
+const probeLink = master.LinkID(0)
 
 // A replica is a data directory on a machine of its own. While it is in use it
 // drives a node, and is its node.Effects. Several may go by one member's name.
@@ -365,26 +362,3 @@ func (r *replica) Notice(text string) { r.note("%s: %s", r.name, text) }
 func (r *replica) Warn(text string) { r.note("%s warns: %s", r.name, text) }
 
 func (r *replica) Halted(err error) { r.fail("P12", "%s: %v", r.name, err) }
-
-func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
-	to, view, boot, ended := r.peerConn(req.Header.To), r.disk.saved, r.boot, false
-	end := func(ok bool) {
-		if !ended && r.boot == boot {
-			ended = true
-			r.post(func(now clock.Instant) { r.node.SnapshotSent(now, req.Header.To, ok) })
-		}
-	}
-	r.later(snapshotTimeout, func() { end(false) })
-	r.after(r.upTo(50*r.settings.latency)+r.net.lateness(), func() {
-		if to == nil || !to.up || !r.net.reachable(r.machine, to.machine) {
-			end(false)
-			return
-		}
-		to.post(func(now clock.Instant) {
-			if st := view.load(r.settings); to.hears(r) && to.node.OfferSnapshot(now, req.Header, view.at, st) {
-				to.disk.staged, to.incoming = view, st
-			}
-			to.later(r.net.delay(), func() { end(true) })
-		})
-	})
-}

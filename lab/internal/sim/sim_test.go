@@ -12,6 +12,7 @@ var seeds = flag.Uint64("seeds", 360, "how many seeds TestSeeds runs")
 var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
+	SnapshotFromFollower,
 	WrongReplicaOutvoted, WrongEntryVoid, WokeWithOldClock,
 	ProofInherited, WitnessMetBadDisk, RestartedMajorityServed,
 	HeartbeatRepeated, PeerHungUp, AlarmRang, ServedThroughGrayFailure, UnhealthyMasterReplaced,
