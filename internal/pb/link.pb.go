@@ -299,16 +299,17 @@ type Downlink struct {
 	Replies  []*Replies             `protobuf:"bytes,8,rep,name=replies,proto3" json:"replies,omitempty"`
 	Taken    uint32                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"` // Uplinks of calls dealt with: the proxy may send as many more
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
-	Bulk          bool      `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
-	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
-	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
-	Padding       []byte    `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
-	Receiving     bool      `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
-	Fragment      []byte    `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
-	LastFragment  bool      `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
-	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                 // several principals are calling on the master, through this proxy or others
-	Revision      uint64    `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                             // of the master's state when it made the rest
-	RenewedEpoch  uint64    `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"` // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
+	Bulk          bool       `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Versions      *Versions  `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	Pong          bool       `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
+	Padding       []byte     `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
+	Receiving     bool       `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
+	Fragment      []byte     `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
+	LastFragment  bool       `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
+	Shared        bool       `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                 // several principals are calling on the master, through this proxy or others
+	Throttled     *Throttled `protobuf:"bytes,65,opt,name=throttled,proto3" json:"throttled,omitempty"`                            // repeated every few milliseconds while it names any, and sent once more when it does not
+	Revision      uint64     `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                             // of the master's state when it made the rest
+	RenewedEpoch  uint64     `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"` // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +463,13 @@ func (x *Downlink) GetShared() bool {
 	return false
 }
 
+func (x *Downlink) GetThrottled() *Throttled {
+	if x != nil {
+		return x.Throttled
+	}
+	return nil
+}
+
 func (x *Downlink) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
@@ -474,6 +482,52 @@ func (x *Downlink) GetRenewedEpoch() uint64 {
 		return x.RenewedEpoch
 	}
 	return 0
+}
+
+// Throttled names the principals whose changes a proxy should keep for now, since the master has enough of them waiting.
+// Credit cannot say so, because it is for whole batches, which all principals share.
+type Throttled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Principals    []string               `protobuf:"bytes,1,rep,name=principals,proto3" json:"principals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Throttled) Reset() {
+	*x = Throttled{}
+	mi := &file_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Throttled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Throttled) ProtoMessage() {}
+
+func (x *Throttled) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
+func (*Throttled) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Throttled) GetPrincipals() []string {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
 }
 
 // A Report is a replica's heartbeat, and how a new master announces itself.
@@ -497,7 +551,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +563,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +576,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetStatus() *ReplicaStatus {
@@ -607,7 +661,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +673,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +686,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetRevision() uint64 {
@@ -659,7 +713,7 @@ type ProxyList struct {
 
 func (x *ProxyList) Reset() {
 	*x = ProxyList{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +725,7 @@ func (x *ProxyList) String() string {
 func (*ProxyList) ProtoMessage() {}
 
 func (x *ProxyList) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +738,7 @@ func (x *ProxyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyList.ProtoReflect.Descriptor instead.
 func (*ProxyList) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProxyList) GetProxies() []*ProxyStatus {
@@ -705,7 +759,7 @@ type KeepAlives struct {
 
 func (x *KeepAlives) Reset() {
 	*x = KeepAlives{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +771,7 @@ func (x *KeepAlives) String() string {
 func (*KeepAlives) ProtoMessage() {}
 
 func (x *KeepAlives) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +784,7 @@ func (x *KeepAlives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlives.ProtoReflect.Descriptor instead.
 func (*KeepAlives) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepAlives) GetSessions() []uint64 {
@@ -759,7 +813,7 @@ type SessionLocation struct {
 
 func (x *SessionLocation) Reset() {
 	*x = SessionLocation{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +825,7 @@ func (x *SessionLocation) String() string {
 func (*SessionLocation) ProtoMessage() {}
 
 func (x *SessionLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +838,7 @@ func (x *SessionLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLocation.ProtoReflect.Descriptor instead.
 func (*SessionLocation) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionLocation) GetSession() uint64 {
@@ -819,7 +873,7 @@ type SessionRenewal struct {
 
 func (x *SessionRenewal) Reset() {
 	*x = SessionRenewal{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +885,7 @@ func (x *SessionRenewal) String() string {
 func (*SessionRenewal) ProtoMessage() {}
 
 func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +898,7 @@ func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
 func (*SessionRenewal) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SessionRenewal) GetSession() uint64 {
@@ -878,7 +932,7 @@ type InterestKeys struct {
 
 func (x *InterestKeys) Reset() {
 	*x = InterestKeys{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +944,7 @@ func (x *InterestKeys) String() string {
 func (*InterestKeys) ProtoMessage() {}
 
 func (x *InterestKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +957,7 @@ func (x *InterestKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestKeys.ProtoReflect.Descriptor instead.
 func (*InterestKeys) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InterestKeys) GetKeys() []uint64 {
@@ -924,7 +978,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +990,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1003,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -984,7 +1038,7 @@ type Wide struct {
 
 func (x *Wide) Reset() {
 	*x = Wide{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1050,7 @@ func (x *Wide) String() string {
 func (*Wide) ProtoMessage() {}
 
 func (x *Wide) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1063,7 @@ func (x *Wide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wide.ProtoReflect.Descriptor instead.
 func (*Wide) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Wide) GetCacheLease() int64 {
@@ -1036,7 +1090,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1102,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1115,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -1093,7 +1147,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1159,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1172,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -1175,7 +1229,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1241,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1254,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -1238,7 +1292,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1304,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1317,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Versions) GetClients() []uint64 {
@@ -1305,7 +1359,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1371,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1384,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -1386,7 +1440,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x97\x05\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xcc\x05\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1405,9 +1459,14 @@ const file_link_proto_rawDesc = "" +
 	"\treceiving\x18* \x01(\bR\treceiving\x12\x1a\n" +
 	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
-	"\x06shared\x18< \x01(\bR\x06shared\x12\x1a\n" +
+	"\x06shared\x18< \x01(\bR\x06shared\x123\n" +
+	"\tthrottled\x18A \x01(\v2\x15.bastion.v1.ThrottledR\tthrottled\x12\x1a\n" +
 	"\brevision\x18Z \x01(\x04R\brevision\x12#\n" +
-	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\"\xf9\x02\n" +
+	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\"+\n" +
+	"\tThrottled\x12\x1e\n" +
+	"\n" +
+	"principals\x18\x01 \x03(\tR\n" +
+	"principals\"\xf9\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -1486,67 +1545,69 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),          // 0: bastion.v1.Uplink
 	(*LinkClaim)(nil),       // 1: bastion.v1.LinkClaim
 	(*Downlink)(nil),        // 2: bastion.v1.Downlink
-	(*Report)(nil),          // 3: bastion.v1.Report
-	(*History)(nil),         // 4: bastion.v1.History
-	(*ProxyList)(nil),       // 5: bastion.v1.ProxyList
-	(*KeepAlives)(nil),      // 6: bastion.v1.KeepAlives
-	(*SessionLocation)(nil), // 7: bastion.v1.SessionLocation
-	(*SessionRenewal)(nil),  // 8: bastion.v1.SessionRenewal
-	(*InterestKeys)(nil),    // 9: bastion.v1.InterestKeys
-	(*Fanout)(nil),          // 10: bastion.v1.Fanout
-	(*Wide)(nil),            // 11: bastion.v1.Wide
-	(*Acks)(nil),            // 12: bastion.v1.Acks
-	(*Call)(nil),            // 13: bastion.v1.Call
-	(*Replies)(nil),         // 14: bastion.v1.Replies
-	(*Versions)(nil),        // 15: bastion.v1.Versions
-	(*Interest)(nil),        // 16: bastion.v1.Interest
-	(*ProxyStatus)(nil),     // 17: bastion.v1.ProxyStatus
-	(*Leases)(nil),          // 18: bastion.v1.Leases
-	(*ReplicaStatus)(nil),   // 19: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 20: bastion.v1.Address
-	(*Renewal)(nil),         // 21: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 22: bastion.v1.Invalidation
-	(*Ack)(nil),             // 23: bastion.v1.Ack
-	(*Request)(nil),         // 24: bastion.v1.Request
-	(*Reply)(nil),           // 25: bastion.v1.Reply
+	(*Throttled)(nil),       // 3: bastion.v1.Throttled
+	(*Report)(nil),          // 4: bastion.v1.Report
+	(*History)(nil),         // 5: bastion.v1.History
+	(*ProxyList)(nil),       // 6: bastion.v1.ProxyList
+	(*KeepAlives)(nil),      // 7: bastion.v1.KeepAlives
+	(*SessionLocation)(nil), // 8: bastion.v1.SessionLocation
+	(*SessionRenewal)(nil),  // 9: bastion.v1.SessionRenewal
+	(*InterestKeys)(nil),    // 10: bastion.v1.InterestKeys
+	(*Fanout)(nil),          // 11: bastion.v1.Fanout
+	(*Wide)(nil),            // 12: bastion.v1.Wide
+	(*Acks)(nil),            // 13: bastion.v1.Acks
+	(*Call)(nil),            // 14: bastion.v1.Call
+	(*Replies)(nil),         // 15: bastion.v1.Replies
+	(*Versions)(nil),        // 16: bastion.v1.Versions
+	(*Interest)(nil),        // 17: bastion.v1.Interest
+	(*ProxyStatus)(nil),     // 18: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 19: bastion.v1.Leases
+	(*ReplicaStatus)(nil),   // 20: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 21: bastion.v1.Address
+	(*Renewal)(nil),         // 22: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 23: bastion.v1.Invalidation
+	(*Ack)(nil),             // 24: bastion.v1.Ack
+	(*Request)(nil),         // 25: bastion.v1.Request
+	(*Reply)(nil),           // 26: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
-	6,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	12, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	13, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	16, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	17, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
-	7,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
+	7,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
+	13, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	14, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	17, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	18, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	8,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
 	1,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
-	3,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	18, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
-	6,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
-	8,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	10, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	14, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	15, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
-	19, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	20, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	5,  // 16: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
-	4,  // 17: bastion.v1.Report.history:type_name -> bastion.v1.History
-	17, // 18: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
-	21, // 19: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	9,  // 20: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
-	22, // 21: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	11, // 22: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
-	23, // 23: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	24, // 24: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	25, // 25: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
+	19, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	7,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
+	9,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
+	11, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	15, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	16, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
+	3,  // 14: bastion.v1.Downlink.throttled:type_name -> bastion.v1.Throttled
+	20, // 15: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	21, // 16: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	6,  // 17: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
+	5,  // 18: bastion.v1.Report.history:type_name -> bastion.v1.History
+	18, // 19: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	22, // 20: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	10, // 21: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
+	23, // 22: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	12, // 23: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
+	24, // 24: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	25, // 25: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	26, // 26: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1562,7 +1623,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

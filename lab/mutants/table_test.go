@@ -431,7 +431,11 @@ var table = []mutant{
 	{"B3", "a flood at one proxy is not held back for a caller at another", catcher{"relay", "TestLittleOfAFloodIsSentAheadOfAPrincipalAtAnotherProxy"},
 		edit("B3-shared", "now < u.sharedUntil || ", "")},
 	{"B3", "one principal's listings take all of the master's time", catcher{"master", "TestExpensiveWorkIsPacedOnlyWhileOthersAreCalling"},
-		edit("B3-allows", " && b.paidAt[principal] <= now.Add(maxTimeOwed)", "")},
+		edit("B3-allows", " && b.time.Debt(now, principal) <= maxTimeOwed", "")},
+	{"B3", "a heavy writer never waits for the log", catcher{"master", "TestATenantWithManySessionsLeavesTheLogClearForOthers"},
+		never("B3-throttle")},
+	{"B3", "the proxies are not told to keep a throttled principal's changes", catcher{"master", "TestAHerdWaitsAtTheProxyAndNothingIsDoneForThoseWhoGaveUp"},
+		always("B3-takeThrottled")},
 
 	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},
 		never("S1-loadState")},

@@ -58,7 +58,7 @@ func BenchmarkBystander(b *testing.B) {
 	for _, f := range floods {
 		b.Run(f.name, func(b *testing.B) {
 			proxy, path := servers[1], "/"+rand.Text()
-			admin := holder("admin").client(b, proxy)
+			admin := holder("admin").client(b, servers[0])
 			must(admin.Mkdir(b.Context(), path))
 			must(admin.SetACL(b.Context(), path, bastion.ACL{Read: "*", Write: "*"}))
 			bystander := newHolder("client", "bystander").client(b, proxy)

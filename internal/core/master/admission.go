@@ -16,13 +16,14 @@ import (
 //
 //	client   session/shed.go     does not send what a proxy would only shed
 //	proxy    relay/admission.go  sheds what is over its bounds, or has no hope of its deadline
+//	         relay/turns.go      gives turns to principals, to kinds of call and to clients
 //	         Relay.HoldReads     passes on none of a principal's reads while its answers cannot leave
 //	link     batcher.hasRoom     gives proxies no more credit while entries wait for the log
 //	arrival  admit               refuses a change past the turn's budget (budget.go),
 //	                             its principal's rate (rate.go) or its share of the pools below,
 //	                             and a write while the disks are behind (space.go)
-//	log      window.go           lets a session have only so much in the log at once
-//	         throttle.go         and a principal only so much of the log's time
+//	log      scheduler.go        lets a session, and a principal, have only so much of the log's time,
+//	                             and has proxies keep the changes of a principal that has enough waiting
 //
 // The master's OVERLOADED promises nothing, and the library asks again. Only
 // a proxy's refusal is a certain no (P8).
@@ -83,31 +84,28 @@ type admission struct {
 	memory *sessionMemory
 	rates  rateLimits
 	space  diskSpace
+
+	admitted map[uint64]int // how many changes each session has on their way, if any
 }
 
 func newAdmission(st *state.State, b budget.Server, sessionMemory int) *admission {
 	return &admission{
 		state: st, pools: newPools(b), cpu: newCPUBudget(), memory: newSessionMemory(sessionMemory),
-		rates: rateLimits{byPrincipal: map[string]*principalRates{}},
+		admitted: map[uint64]int{},
 	}
-}
-
-// changesAhead says which changes are already on their way when another asks to be admitted.
-type changesAhead struct {
-	ofSession bool // one of the same session
-	toDeleted bool // one to a name that this one deletes
 }
 
 // admit charges for a session's change and returns the names that it touches, or else
 // returns why it must be sent again. It may replace the change with its refusal (Q2).
+// ToDeleted says that a change to a name that this one deletes is already on its way.
 // The caller calls release when the change is finished.
-func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ahead changesAhead) (touches []string, retry *pb.Error) {
+func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, toDeleted bool) (touches []string, retry *pb.Error) {
 	c, pool := ch.command, a.pools.changes
 	ch.principal, ch.size = sess.Principal(), commandWeight(c)
 	if a.space.mayMisjudge(a.state, c.Change) || a.space.holdsBack(now, sess, c.Change) {
 		return nil, errDisksBehind
 	}
-	contended := ahead.ofSession && a.pools.isContended(ch.principal)
+	contended := a.admitted[sess.Token] > 0 && a.pools.isContended(ch.principal)
 	if contended || !pool.Fits(ch.principal, ch.size) {
 		pool = a.pools.reserve
 	}
@@ -119,7 +117,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 		return nil, errOverloaded
 	}
 	touches, failure := a.state.Preview(c)
-	frees := c.Change.Frees() && !freesNothing(sess, c.Change, touches, ahead)
+	frees := c.Change.Frees() && !freesNothing(sess, c.Change, touches, toDeleted)
 	refusal, retry := a.checkLimits(now, sess, c, preview{touches, failure, frees})
 	if retry != nil {
 		return nil, retry
@@ -133,6 +131,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 		touches, ch.size = nil, commandWeight(c)
 	}
 	a.space.spent += ch.size
+	a.admitted[sess.Token]++
 	ch.charge, ch.growth = pool.Force(ch.principal, ch.size), a.memory.expectChange(sess, c)
 	return touches, nil
 }
@@ -141,6 +140,11 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 func (a *admission) release(ch *change) {
 	ch.charge.Release()
 	a.memory.arrived(ch.command.Session, &ch.growth)
+	if session := ch.command.Session; ch.size > 0 && ch.command.Open == nil {
+		if a.admitted[session]--; a.admitted[session] == 0 {
+			delete(a.admitted, session)
+		}
+	}
 }
 
 // chargeTo moves a change's charge to another pool, before its invalidation has added to it.

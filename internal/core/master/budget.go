@@ -11,7 +11,6 @@ package master
 // such a turn. So while others are calling, each has only a quarter of the time for this work.
 
 import (
-	"maps"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -37,30 +36,27 @@ const (
 // The cpuBudget accounts for each principal's expensive work, in units of cost.
 type cpuBudget struct {
 	turn    *share.Pool
-	callers share.Recent
-	paidAt  map[string]clock.Instant // by principal, for those that owed something at the last Flush or have since
+	callers share.Recent[string]
+	time    share.Limiter[string] // by principal
 }
 
 func newCPUBudget() cpuBudget {
-	return cpuBudget{turn: share.NewPool(maxTurnCost), paidAt: map[string]clock.Instant{}}
+	return cpuBudget{turn: share.NewPool(maxTurnCost)}
 }
 
 // allows reports whether a principal may do so much now.
 func (b *cpuBudget) allows(now clock.Instant, principal string, n int) bool {
-	return b.turn.Fits(principal, n) && b.paidAt[principal] <= now.Add(maxTimeOwed) // mutant:B3-allows
+	return b.turn.Fits(principal, n) && b.time.Debt(now, principal) <= maxTimeOwed // mutant:B3-allows
 }
 
 func (b *cpuBudget) charge(now clock.Instant, principal string, n int) {
 	b.turn.Force(principal, n)
 	if n > 0 && b.callers.Besides(now, principal) {
-		b.paidAt[principal] = max(b.paidAt[principal], now).Add(time.Duration(n) * timePerCost)
+		b.time.Charge(now, principal, time.Duration(n)*timePerCost)
 	}
 }
 
-func (b *cpuBudget) endTurn(now clock.Instant) {
-	b.turn.Reset()
-	maps.DeleteFunc(b.paidAt, func(_ string, at clock.Instant) bool { return at <= now })
-}
+func (b *cpuBudget) endTurn() { b.turn.Reset() }
 
 // noteCall counts a principal as calling.
 func (b *cpuBudget) noteCall(now clock.Instant, principal string) {

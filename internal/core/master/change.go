@@ -37,9 +37,8 @@ type change struct {
 	blockedBy int // open invalidations that it waits for
 
 	// The scheduler's.
-	window *sessionWindow  // nil unless it is a session's
-	queue  *principalQueue // once it has passed the window
-	light  bool            // it is in the log, and counted in the queue's light
+	bySession   *writer[uint64] // nil unless it is a session's
+	byPrincipal *writer[string] // nil for the master's own
 
 	paced       bool // the stepPacer started it
 	wasDeferred bool // by the batcher: see claims.go
@@ -66,15 +65,13 @@ func (m *Master) change(from caller, sess *state.Session, r *pb.Request) {
 		from.fail(errOverloaded)
 		return
 	}
-	ahead := changesAhead{ofSession: m.scheduler.hasChanges(c.Session), toDeleted: m.invalidator.deletesPendingName(c.Change)}
-	touches, retry := m.admission.admit(m.now, sess, ch, ahead)
+	touches, retry := m.admission.admit(m.now, sess, ch, m.invalidator.deletesPendingName(c.Change))
 	if retry != nil {
 		m.diag.stats.countRetry(retry)
 		from.fail(retry)
 		return
 	}
 	m.changes[id] = ch
-	m.scheduler.track(ch)
 	m.invalidate(ch, touches)
 }
 
@@ -158,7 +155,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	m.invalidator.noteWithdrawals(&p.batch)
 	m.batcher.add(p.deferred)
 	for i, ch := range p.changes {
-		m.batcher.add(m.scheduler.applied(now, ch))
+		m.scheduler.applied(now, ch)
 		if out := &outcomes[i]; out.Redo { // it would have touched a name that was not invalidated for it (C2)
 			m.invalidate(ch, out.Touches)
 		} else {
@@ -174,7 +171,6 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 func (m *Master) finish(ch *change, out *state.Outcome) {
 	c := ch.command
 	m.admission.release(ch)
-	m.scheduler.untrack(ch)
 	delete(m.changes, requestID{c.Session, c.Request})
 	if c.Expire && !ch.paced {
 		m.sessions.expiring--

@@ -107,7 +107,7 @@ func (d *lockDelays) addUntil(until clock.Instant, owner stepOwner, end *pb.Comm
 }
 
 // queueEnded moves the commands of delays that are over to the queue.
-func (d *lockDelays) queueEnded(now clock.Instant, queue *stepQueue) {
+func (d *lockDelays) queueEnded(now clock.Instant, queue *stepPacer) {
 	for range delaysAtOnce {
 		first, ok := d.running.Min()
 		if !ok || now < first.until {

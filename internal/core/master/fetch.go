@@ -15,8 +15,8 @@ const fetchCost = 4 << 10
 
 // A fetchQueue is the reads that wait for contents.
 type fetchQueue struct {
-	waiting map[string][]read   // by path
-	wanted  share.Queue[string] // paths that have yet to be asked for
+	waiting map[string][]read           // by path
+	wanted  share.Queue[uint64, string] // paths that have yet to be asked for, by session
 }
 
 func (rd *reader) awaitContents(sess *state.Session, r read) {
@@ -29,7 +29,7 @@ func (rd *reader) awaitContents(sess *state.Session, r read) {
 		return
 	}
 	if f.waiting[r.Name] == nil {
-		f.wanted.Push(sess.Principal(), r.Name)
+		f.wanted.Push(sess.Principal(), sess.Token, r.Name)
 	}
 	f.waiting[r.Name] = append(f.waiting[r.Name], r)
 }

@@ -229,7 +229,7 @@ func (m *Master) Tick(now clock.Instant) {
 	m.now = now
 	m.proceed(m.invalidator.tick(now))
 	m.delays.inherit(now, m.state)
-	m.delays.queueEnded(now, &m.steps.queue)
+	m.delays.queueEnded(now, &m.steps)
 	m.expireSessions()
 	for _, held := range m.restore.releaseEphemeral(now) {
 		held.chargeTo(m.admission.pools.changes)
@@ -239,8 +239,11 @@ func (m *Master) Tick(now clock.Instant) {
 		m.accept(ch)
 	}
 	m.commitLeases(m.sessions.shorterLengths(now))
-	m.admission.rates.prune(now)
-	m.scheduler.throttle.prune(now)
+	if throttled := m.scheduler.takeThrottled(); throttled != nil {
+		for _, l := range m.links.open {
+			l.urgentBatch().Throttled = throttled
+		}
+	}
 	if m.auditor.isDue(now) {
 		m.batcher.addAudit(m.auditor.next(now))
 	}
@@ -253,7 +256,7 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	watchers, more := m.invalidator.endTurn(m.now)
 	m.reader.resume(m.now, watchers)
 	m.reader.endTurn()
-	m.admission.cpu.endTurn(m.now)
+	m.admission.cpu.endTurn()
 	m.diag.endTurn()
 	reads, calls := m.batcher.hasRoom()
 	if calls {

@@ -142,16 +142,15 @@ func TestRouteFollowsAReplacedLink(t *testing.T) {
 func TestSchedulerKeepsASessionWithinItsWindow(t *testing.T) {
 	s := newScheduler()
 	tracked := func(session uint64, size int) *change {
-		ch := &change{command: &pb.Command{Session: session}, principal: "p", size: size}
-		s.track(ch)
-		return ch
+		return &change{command: &pb.Command{Session: session}, principal: "p", size: size}
 	}
-	large, behind, another, own := tracked(1, windowBytes), tracked(1, 1), tracked(2, 1), &change{command: &pb.Command{}}
+	large, behind, another, own := tracked(1, sessionLimits.window), tracked(1, 1), tracked(2, 1), &change{command: &pb.Command{}}
 	expectChanges(t, "into an empty window", s.add(start, large), large)
 	expectChanges(t, "into a full one", s.add(start, behind))
 	expectChanges(t, "another session's", s.add(start, another), another)
 	expectChanges(t, "the master's own", s.add(start, own), own)
-	expectChanges(t, "once the window is empty", s.applied(start, large), behind)
+	s.applied(start, large)
+	expectChanges(t, "once the window is empty", s.release(start), behind)
 }
 
 func TestBatcherGrowsTheNextEntryWhileOthersAreInFlight(t *testing.T) {
@@ -180,12 +179,12 @@ func TestAdmissionChargesOnlyForWhatItAdmits(t *testing.T) {
 	write := &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, 64<<10)}}}}
 	ch := &change{command: &pb.Command{Session: sess.Token, Request: 1, Change: write}}
 
-	a.setSpace(start, Space{Limited: true})
-	if _, retry := a.admit(start, sess, ch, changesAhead{}); retry != errDisksBehind || a.pools.changes.Used() != 0 {
+	a.setSpace(Space{Limited: true})
+	if _, retry := a.admit(start, sess, ch, false); retry != errDisksBehind || a.pools.changes.Used() != 0 {
 		t.Errorf("with no room on the disks: %v, and %d bytes charged", retry, a.pools.changes.Used())
 	}
-	a.setSpace(start, Space{})
-	touches, retry := a.admit(start, sess, ch, changesAhead{})
+	a.setSpace(Space{})
+	touches, retry := a.admit(start, sess, ch, false)
 	if retry != nil || !slices.Contains(touches, "/f") || a.pools.changes.Used() != commandWeight(ch.command) {
 		t.Errorf("with room: %v, %q, and %d bytes charged", retry, touches, a.pools.changes.Used())
 	}

@@ -1,10 +1,10 @@
 package master
 
 import (
-	"maps"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -37,42 +37,11 @@ var (
 )
 
 // rateLimits is what this master has let each limited principal do of late.
-type rateLimits struct {
-	byPrincipal map[string]*principalRates
-	sweepAt     clock.Instant
-}
-
-type principalRates struct{ writes, refusals, noOpRemovals, noOpBytes limiter }
-
-func (rs *rateLimits) of(principal string) *principalRates {
-	r := rs.byPrincipal[principal]
-	if r == nil {
-		r = &principalRates{}
-		rs.byPrincipal[principal] = r
-	}
-	return r
-}
+type rateLimits struct{ writes, refusals, noOpRemovals, noOpBytes share.Limiter[string] }
 
 // admitsNoOpRemoval counts a request that would remove nothing. Those have a rate only under a quota of writes.
 func (rs *rateLimits) admitsNoOpRemoval(now clock.Instant, principal string, q *pb.Quota) bool {
-	return q.GetWrites() == 0 || rs.of(principal).noOpRemovals.admits(now, refusalsPerSecond)
-}
-
-// A limiter is a token bucket, kept as the time by which all that it has admitted will have been paid for.
-type limiter struct{ paidAt clock.Instant }
-
-func (l *limiter) admits(now clock.Instant, perSecond uint64) bool {
-	return l.spend(now, time.Duration(uint64(time.Second)/perSecond), burst)
-}
-
-// spend admits something that takes so long to pay for, unless more than most would then be owed.
-func (l *limiter) spend(now clock.Instant, cost, most time.Duration) bool {
-	next := max(l.paidAt, now).Add(cost)
-	if next > now.Add(most) {
-		return false
-	}
-	l.paidAt = next
-	return true
+	return q.GetWrites() == 0 || rs.noOpRemovals.Take(now, principal, time.Second/refusalsPerSecond, burst)
 }
 
 // A preview is what a change would do if it were applied now.
@@ -92,8 +61,8 @@ func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Co
 	forbidden := refusal.GetCode() == pb.Code_LIMIT || p.failure.GetCode() == pb.Code_PERMISSION
 	if refusal == nil && len(p.touches) == 0 && c.SizeVT() > largestFailure {
 		refusal = p.failure // mutant:Q2-checkLimits
-		cost := time.Duration(c.Change.SizeVT()) * time.Second / noOpBytesPerSecond
-		if p.failure == nil && !a.rates.of(principal).noOpBytes.spend(now, cost, burst) {
+		cost := share.Cost(c.Change.SizeVT(), noOpBytesPerSecond)
+		if p.failure == nil && !a.rates.noOpBytes.Take(now, principal, cost, burst) {
 			return nil, errNoOpBytesRate
 		}
 	}
@@ -102,29 +71,19 @@ func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Co
 		if !p.frees && !a.rates.admitsNoOpRemoval(now, principal, quota) {
 			return nil, errNoOpRemovalRate
 		}
-	case limit != 0 && !a.rates.of(principal).writes.admits(now, limit):
+	case limit != 0 && !a.rates.writes.Take(now, principal, time.Duration(uint64(time.Second)/limit), burst):
 		refusal, forbidden = state.OverQuota(principal, limit, "writes a second"), true
 	}
-	if forbidden && !a.rates.of(principal).refusals.admits(now, refusalsPerSecond) {
+	if forbidden && !a.rates.refusals.Take(now, principal, time.Second/refusalsPerSecond, burst) {
 		return nil, errRefusalRate
 	}
 	return refusal, nil
 }
 
 // freesNothing reports whether a change that only frees is likely to have no effect.
-func freesNothing(sess *state.Session, c *pb.Change, touches []string, ahead changesAhead) bool {
+func freesNothing(sess *state.Session, c *pb.Change, touches []string, toDeleted bool) bool {
 	if c.Txn == nil {
 		return !c.Close && sess.Claim(c.Release) == nil
 	}
-	return len(touches) == 0 || ahead.toDeleted
-}
-
-// prune drops the principals that owe nothing.
-func (rs *rateLimits) prune(now clock.Instant) {
-	if now >= rs.sweepAt {
-		rs.sweepAt = now.Add(10 * burst)
-		maps.DeleteFunc(rs.byPrincipal, func(_ string, r *principalRates) bool {
-			return max(r.writes.paidAt, r.refusals.paidAt, r.noOpRemovals.paidAt, r.noOpBytes.paidAt) <= now
-		})
-	}
+	return len(touches) == 0 || toDeleted
 }

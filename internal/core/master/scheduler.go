@@ -1,80 +1,92 @@
 package master
 
-import "github.com/tallowmere/bastion/internal/clock"
+import (
+	"math"
+	"time"
 
-// The scheduler decides when a change that waits for no cacher may enter the log, so that
-// no flood stands in front of everybody else. A change passes its session's window
-// (window.go), and then its principal's queue in the throttle (throttle.go).
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var (
+	// One client's flood must not stand in front of the rest of its fleet.
+	sessionLimits = throttleLimits{
+		light: 64 << 10, window: 64 << 10, windowAlone: 64 << 10,
+		lightFor: 100 * time.Millisecond, restFactor: 4, maxRest: 50 * time.Millisecond,
+	}
+	// Only a rest as long as the burst leaves each side half. Were it longer, a hostile
+	// tenant could cut a busy one to less by keeping a single change in flight (P11).
+	principalLimits = throttleLimits{
+		light: 4 * changeOverhead, window: 2 << 20, windowAlone: math.MaxInt,
+		lightFor: 10 * time.Millisecond, restFactor: 1, maxRest: 200 * time.Millisecond,
+	}
+)
+
+// The scheduler decides when a change that waits for no cacher may enter the log, so that no flood
+// stands in front of everybody else. A change passes the throttle of sessions, and then that of principals.
 //
-// Each method returns the changes that may enter the log now, in order. That
-// slice is good until the next call.
+// add and release return the changes that may enter the log now, in order. That slice is good until the next call.
 type scheduler struct {
-	windows  sessionWindows
-	throttle throttle
-	ready    []*change
+	sessions   throttle[uint64]
+	principals throttle[string]
+	ready      []*change
+
+	wasBacklogged bool // the proxies were last told of some principal
 }
 
 func newScheduler() *scheduler {
-	return &scheduler{
-		windows:  sessionWindows{bySession: map[uint64]*sessionWindow{}},
-		throttle: throttle{byName: map[string]*principalQueue{}},
-	}
+	return &scheduler{sessions: newThrottle[uint64](sessionLimits), principals: newThrottle[string](principalLimits)}
 }
-
-// track notes a session's change as soon as it is admitted. Call untrack when it is finished.
-func (s *scheduler) track(ch *change) { ch.window = s.windows.charge(ch.command.Session, ch.size) }
-
-// untrack takes any change, tracked or not.
-func (s *scheduler) untrack(ch *change) {
-	if ch.window != nil {
-		s.windows.refund(ch.window, ch.size)
-	}
-}
-
-// hasChanges reports whether a session has changes on their way, or is pausing after some.
-func (s *scheduler) hasChanges(session uint64) bool { return s.windows.bySession[session] != nil }
 
 // add takes a change that is ready for the log. The master's own never wait.
 func (s *scheduler) add(now clock.Instant, ch *change) []*change {
 	s.reset()
 	switch {
-	case ch.window != nil:
-		ch.window.waiting = append(ch.window.waiting, ch)
-		s.drain(now, ch.window)
-	case ch.command.Open == nil || s.throttle.add(now, ch):
+	case ch.size == 0:
 		s.ready = append(s.ready, ch)
+	case ch.command.Open != nil:
+		s.addToPrincipal(now, ch)
+	default:
+		var passed bool
+		ch.bySession, passed = s.sessions.add(now, ch.command.Session, ch)
+		if passed {
+			s.addToPrincipal(now, ch)
+		}
 	}
 	return s.ready
 }
 
-// release ends the pauses that are over.
+func (s *scheduler) addToPrincipal(now clock.Instant, ch *change) {
+	var passed bool
+	ch.byPrincipal, passed = s.principals.add(now, ch.principal, ch)
+	if passed {
+		s.ready = append(s.ready, ch)
+	}
+}
+
+// release returns the waiting changes whose time has come.
 func (s *scheduler) release(now clock.Instant) []*change {
 	s.reset()
-	for _, w := range s.windows.endPauses(now) {
-		s.drain(now, w)
-	}
-	s.ready = s.throttle.release(now, s.ready)
+	s.sessions.release(now, func(ch *change) { s.addToPrincipal(now, ch) })
+	s.principals.release(now, func(ch *change) { s.ready = append(s.ready, ch) })
 	return s.ready
 }
 
 // applied notes that a change has been through the log.
-func (s *scheduler) applied(now clock.Instant, ch *change) []*change {
-	s.reset()
-	s.throttle.applied(now, ch)
-	if ch.window != nil {
-		s.windows.applied(now, ch.window, ch.size)
-		s.drain(now, ch.window)
-	}
-	return s.ready
+func (s *scheduler) applied(now clock.Instant, ch *change) {
+	s.sessions.applied(now, ch.bySession, ch.size)
+	s.principals.applied(now, ch.byPrincipal, ch.size)
 }
 
-// drain passes to the throttle the changes for which a window has room.
-func (s *scheduler) drain(now clock.Instant, w *sessionWindow) {
-	for ch := w.next(now); ch != nil; ch = w.next(now) {
-		if s.throttle.add(now, ch) {
-			s.ready = append(s.ready, ch)
-		}
+// takeThrottled returns what the proxies must be told at this Tick, or nil. They keep the changes of
+// a principal that has enough waiting here. There they can still be shed, and keep no name out of the caches.
+func (s *scheduler) takeThrottled() *pb.Throttled {
+	principals := s.principals.backlogged()
+	if len(principals) == 0 && !s.wasBacklogged { // mutant:B3-takeThrottled
+		return nil
 	}
+	s.wasBacklogged = len(principals) > 0
+	return &pb.Throttled{Principals: principals}
 }
 
 func (s *scheduler) reset() {

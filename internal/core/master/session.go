@@ -104,7 +104,7 @@ func (m *Master) Evict(now clock.Instant, id uint64) (certain bool) {
 func (m *Master) expireSessions() {
 	for _, e := range m.sessions.sweep(m.now) {
 		if e.expensive {
-			m.steps.queue.push(stepOwner{principal: e.principal}, &change{command: e.command})
+			m.steps.push(stepOwner{principal: e.principal}, &change{command: e.command})
 		} else {
 			m.accept(&change{command: e.command})
 		}
@@ -120,7 +120,7 @@ func (m *Master) continueEnd(sess *state.Session, last *change) {
 	if c.Change != nil {
 		m.changes[requestID{c.Session, c.Request}] = next
 	}
-	m.steps.queue.push(stepOwner{principal: sess.Principal()}, next)
+	m.steps.push(stepOwner{principal: sess.Principal()}, next)
 }
 
 // ended tells a client of its session's end, now that the log has it (L4).

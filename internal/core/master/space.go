@@ -10,10 +10,8 @@ package master
 // the last part of the log, so they are then held to a rate that it can bear for a while.
 
 import (
-	"maps"
-	"time"
-
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -54,19 +52,16 @@ type diskSpace struct {
 
 // SetSpace tells the master how much room there is. Call it after each audit.
 func (m *Master) SetSpace(s Space) {
-	m.admission.setSpace(m.now, s)
+	m.admission.setSpace(s)
 	m.batcher.setCap(s.Cap)
 }
 
 // SetMemberCaps tells the master what each member last reported, to be saved for later masters.
 func (m *Master) SetMemberCaps(caps state.MemberCaps) { m.batcher.memberCaps = caps }
 
-func (a *admission) setSpace(now clock.Instant, s Space) {
+func (a *admission) setSpace(s Space) {
 	// The followers' figures are one audit old, so the last allowance may have been spent since.
 	a.space.Space, a.space.allowance, a.space.spent = s, s.Writable/2, a.pools.changes.Used()
-	a.space.repairs.prune(now)
-	a.space.others.prune(now)
-	a.space.interests.prune(now)
 	a.memory.fit(s.Cap) // mutant:B1-setSpace
 }
 
@@ -115,26 +110,18 @@ func (s *diskSpace) admitsInterest(now clock.Instant, principal, name string) bo
 
 // A lowSpaceLimiter lets changes through at a low rate, of which no principal can take more than a quarter.
 type lowSpaceLimiter struct {
-	all         limiter
-	byPrincipal map[string]limiter // only those that owe something, as of the last prune
+	all         share.Bucket
+	byPrincipal share.Limiter[string]
 }
 
 func (t *lowSpaceLimiter) admit(now clock.Instant, principal string, size int) bool {
 	const least = 128
-	cost := time.Duration(max(size, least)) * time.Second / lowSpaceBytesPerSecond
-	own := t.byPrincipal[principal]
-	if !own.spend(now, 4*cost, burst) || !t.all.spend(now, cost, burst) {
+	cost := share.Cost(max(size, least), lowSpaceBytesPerSecond)
+	if t.all.Debt(now)+cost > burst || !t.byPrincipal.Take(now, principal, 4*cost, burst) {
 		return false
 	}
-	if t.byPrincipal == nil {
-		t.byPrincipal = map[string]limiter{}
-	}
-	t.byPrincipal[principal] = own
+	t.all.Charge(now, cost)
 	return true
-}
-
-func (t *lowSpaceLimiter) prune(now clock.Instant) {
-	maps.DeleteFunc(t.byPrincipal, func(_ string, p limiter) bool { return p.paidAt <= now })
 }
 
 // refusal returns what to log in place of a change that it would not help to hold back (Q2), or nil.

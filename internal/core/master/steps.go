@@ -7,6 +7,7 @@ package master
 // Those whom the work is for take turns, so a great deal of it for one delays no other.
 
 import (
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -23,7 +24,7 @@ const (
 
 // The stepPacer holds the master's own work until it is time to start it.
 type stepPacer struct {
-	queue    stepQueue
+	queue    share.Queue[uint64, *change]
 	lastLock string // the path of the last Promote
 }
 
@@ -33,39 +34,19 @@ type stepOwner struct {
 	session   uint64
 }
 
-// A stepQueue gives out one step of each owner in turn. The zero value is empty.
-type stepQueue struct {
-	byOwner map[stepOwner][]*change // none is empty
-	turns   []stepOwner             // the keys of byOwner
+func (s *stepPacer) push(owner stepOwner, ch *change) {
+	s.queue.Push(owner.principal, owner.session, ch)
 }
 
-func (q *stepQueue) push(owner stepOwner, ch *change) {
-	if q.byOwner == nil {
-		q.byOwner = map[stepOwner][]*change{}
+// nextQueued returns the next step from the queue, or nil.
+func (s *stepPacer) nextQueued(st *state.State) (step *change) {
+	if s.queue.Len() > 0 {
+		s.queue.Pop(func(ch *change) int {
+			step = ch
+			return itemOverhead * (1 + st.Work(ch.command))
+		})
 	}
-	if len(q.byOwner[owner]) == 0 {
-		q.turns = append(q.turns, owner)
-	}
-	q.byOwner[owner] = append(q.byOwner[owner], ch)
-}
-
-// pop returns the next step, or nil.
-func (q *stepQueue) pop() *change {
-	if len(q.turns) == 0 {
-		return nil
-	}
-	owner := q.turns[0]
-	q.turns = q.turns[1:]
-	waiting := q.byOwner[owner]
-	ch := waiting[0]
-	waiting[0] = nil
-	if len(waiting) == 1 {
-		delete(q.byOwner, owner)
-	} else {
-		q.byOwner[owner] = waiting[1:]
-		q.turns = append(q.turns, owner)
-	}
-	return ch
+	return step
 }
 
 // nextPromotion returns a step for the next lock that has waiters to let in. After the
@@ -87,10 +68,9 @@ func (s *stepPacer) start(st *state.State, logged int) (steps []*change) {
 	if st.Locks.NextGrantable(s.lastLock) == "" {
 		s.lastLock = ""
 	}
-	promotions := func() *change { return s.nextPromotion(st) }
-	for _, next := range []func() *change{promotions, s.queue.pop} {
+	for _, next := range []func(*state.State) *change{s.nextPromotion, s.nextQueued} {
 		for work := 0; work < stepWork; {
-			ch := next()
+			ch := next(st)
 			if ch == nil {
 				break
 			}

@@ -1,17 +1,14 @@
 package master
 
 // The log is one queue, and a change that finds it busy waits for the syncs ahead of it.
-// So a principal that keeps it busy makes every other's changes several times slower,
-// however few those are. The throttle lets a principal have in the log at once:
+// So a writer that keeps it busy makes every other's changes several times slower, however
+// few those are, and turns alone do not help: the log must be idle for part of the time.
 //
-//   - any amount, if no other principal is making changes;
-//   - sharedBytes, if others are;
-//   - lightBytes, while another that keeps within lightBytes is using the log. What
-//     it has beyond that goes in bursts, and after each it pauses for as long as the
-//     log took over the burst. So the log is clear of it half of the time, at any speed.
+// A throttle lets each writer have a window of changes in the log at once. While another writer
+// that has only a few is using the log, a heavy one goes in bursts, and rests after each
+// for at least as long as the log took over it. So the log is clear of it half of the time, at any speed.
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -20,144 +17,159 @@ import (
 )
 
 const (
-	// These are bytes as changes are weighed, so lightBytes is four small changes.
-	lightBytes  = 4 * changeOverhead
-	sharedBytes = 2 << 20
-
-	// A burst has up to burstBytes, and guaranteedPerSecond for the time since the last. That
-	// is about twice the main job's rate, which therefore gets through even a slow log.
-	burstBytes          = 256 << 10
-	guaranteedPerSecond = 16 << 20
-
-	// A pause is as long as its burst, so that each side has half of the time. After a large
-	// burst it is longer, since the stores and the garbage collector have yet to deal with that.
-	largeBurst       = 128 << 10
-	largePauseFactor = 3
-	maxPause         = 200 * time.Millisecond
-
-	// How long after a change its principal counts as making changes, and as using the log.
-	activeFor = time.Second
-	lightFor  = 10 * time.Millisecond
+	// burstBulk is the most of large files' contents that a burst has, at most one change over.
+	burstBulk = 512 << 10
+	// After a burst that is mostly those, the rest is at least so many times as long
+	// as the burst, since the stores and the garbage collector have yet to deal with them.
+	bulkRestFactor = 3
+	// writingFor is how long after a change its writer counts as making changes.
+	writingFor = time.Second
 )
 
-// A throttle divides the log's time among principals.
-type throttle struct {
-	queues []*principalQueue          // the active ones, oldest first
-	byName map[string]*principalQueue // the same
+// throttleLimits are in bytes as changes are weighed, by commandWeight.
+type throttleLimits struct {
+	light       int // a writer with more than this on its way is heavy, until it has none
+	window      int // what a writer may have in the log, at most one change over
+	windowAlone int // the same, while no other is making changes
 
-	light         int          // the sum of the queues'
-	recentlyLight share.Recent // those whose light change was applied within lightFor
+	lightFor   time.Duration // how long after its last change a light writer counts as using the log
+	restFactor time.Duration
+	maxRest    time.Duration
 }
 
-// A principalQueue is the changes of a principal that is making some.
-type principalQueue struct {
-	name        string
-	activeUntil clock.Instant
-	waiting     []*change // ready for the log, oldest first
-	logged      int       // bytes in proposals
-	light       int       // changes in proposals that left logged within lightBytes
+// A throttle divides the log's time among writers, which are named by a K.
+type throttle[K comparable] struct {
+	limits throttleLimits
 
-	burst      int // bytes of the burst that is in the log; 0 again once logged is
-	burstBegan clock.Instant
-	pauseUntil clock.Instant
+	writers map[K]*writer[K] // those that have changes here or in the log, or are resting
+	heavy   []*writer[K]     // of those, oldest first
+
+	writing, recentlyLight share.Recent[K]
 }
 
-// add reports whether a change may enter the log now. If not, it keeps the change for release.
-func (th *throttle) add(now clock.Instant, ch *change) bool {
-	q := th.byName[ch.principal]
-	if q == nil {
-		q = &principalQueue{name: ch.principal}
-		th.byName[q.name], th.queues = q, append(th.queues, q)
+// A writer is a session or a principal.
+type writer[K comparable] struct {
+	key     K
+	isHeavy bool
+	logged  int // bytes that have been let through, and not yet applied
+
+	// Only a heavy one has these.
+	waiting      []*change // oldest first
+	waitingBytes int
+	burstBegan   clock.Instant // zero unless a burst is in the log
+	restFactor   time.Duration // for after that burst
+	restUntil    clock.Instant
+}
+
+func newThrottle[K comparable](limits throttleLimits) throttle[K] {
+	return throttle[K]{limits: limits, writers: map[K]*writer[K]{}}
+}
+
+// add returns a change's writer, and whether the change may go on now. If not, it is kept for release.
+func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], passed bool) {
+	th.writing.Note(key, now.Add(writingFor))
+	w = th.writers[key]
+	if w == nil {
+		w = &writer[K]{key: key}
+		th.writers[key] = w
 	}
-	q.activeUntil, ch.queue = now.Add(activeFor), q
-	if len(q.waiting) > 0 || q.logged+ch.size > th.allowance(now, q) {
-		q.waiting = append(q.waiting, ch)
-		return false
+	if !w.isHeavy && w.logged+ch.size > th.limits.light {
+		w.isHeavy = true
+		th.heavy = append(th.heavy, w)
 	}
-	q.logged += ch.size
-	ch.light = q.logged <= lightBytes
-	if ch.light {
-		q.light++
-		th.light++
+	if w.isHeavy {
+		isFull := len(w.waiting) > 0 || w.logged >= th.window(now)
+		if isFull || th.yields(now, w) { // mutant:B3-throttle
+			w.waiting = append(w.waiting, ch)
+			w.waitingBytes += ch.size
+			return w, false
+		}
 	}
-	return true
+	w.logged += ch.size
+	return w, true
 }
 
-// yields reports whether a principal must leave the log to another.
-func (th *throttle) yields(now clock.Instant, q *principalQueue) bool {
-	return th.light > q.light || th.recentlyLight.Besides(now, q.name)
-}
-
-// allowance returns how much a principal may have in the log, but for a burst.
-func (th *throttle) allowance(now clock.Instant, q *principalQueue) int {
-	switch {
-	case len(th.queues) == 1:
-		return math.MaxInt
-	case !th.yields(now, q):
-		return sharedBytes
-	case q.burst > 0 || now < q.pauseUntil:
-		return 0
+func (th *throttle[K]) window(now clock.Instant) int {
+	if th.writing.Several(now) {
+		return th.limits.window
 	}
-	return lightBytes
+	return th.limits.windowAlone
 }
 
-// release appends to ready the waiting changes whose time has come.
-func (th *throttle) release(now clock.Instant, ready []*change) []*change {
-	for _, q := range th.queues {
+// yields reports whether a heavy writer must leave time in the log for a light one.
+func (th *throttle[K]) yields(now clock.Instant, w *writer[K]) bool {
+	return len(th.writers) > len(th.heavy) || th.recentlyLight.Besides(now, w.key)
+}
+
+// release passes on the waiting changes whose time has come.
+func (th *throttle[K]) release(now clock.Instant, pass func(*change)) {
+	for _, w := range th.heavy {
 		switch {
-		case len(q.waiting) == 0:
-		case !th.yields(now, q):
-			q.burst = 0
-			ready = q.release(th.allowance(now, q), ready)
-		case q.logged == 0 && now >= q.pauseUntil:
-			guaranteed := min(now.Sub(q.burstBegan), maxPause) * guaranteedPerSecond / time.Second
-			ready = q.release(burstBytes+max(int(guaranteed), 0), ready)
-			q.burst, q.burstBegan = q.logged, now
+		case !th.yields(now, w):
+			w.burstBegan = 0
+			for len(w.waiting) > 0 && w.logged < th.window(now) {
+				pass(w.next())
+			}
+		case len(w.waiting) > 0 && w.logged == 0 && now >= w.restUntil:
+			th.releaseBurst(now, w, pass)
 		}
 	}
-	return ready
-}
-
-// release appends waiting changes to ready until the principal has so much in the log, at most one change over.
-func (q *principalQueue) release(most int, ready []*change) []*change {
-	for len(q.waiting) > 0 && q.logged < most {
-		ch := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		q.logged += ch.size
-		ready = append(ready, ch)
-	}
-	return ready
-}
-
-// applied notes that a change has been through the log.
-func (th *throttle) applied(now clock.Instant, ch *change) {
-	q := ch.queue
-	if q == nil {
-		return // it is the master's own
-	}
-	q.logged -= ch.size
-	if ch.light {
-		ch.light = false
-		q.light--
-		th.light--
-		th.recentlyLight.Note(q.name, now.Add(lightFor))
-	}
-	if q.burst > 0 && q.logged == 0 {
-		pause := now.Sub(q.burstBegan)
-		if q.burst >= largeBurst {
-			pause *= largePauseFactor
+	th.heavy = slices.DeleteFunc(th.heavy, func(w *writer[K]) bool {
+		isIdle := len(w.waiting) == 0 && w.logged == 0 && now >= w.restUntil
+		if isIdle {
+			delete(th.writers, w.key)
 		}
-		q.burst, q.pauseUntil = 0, now.Add(min(pause, maxPause))
-	}
-}
-
-// prune forgets the principals that have stopped making changes.
-func (th *throttle) prune(now clock.Instant) {
-	th.queues = slices.DeleteFunc(th.queues, func(q *principalQueue) bool {
-		idle := now >= q.activeUntil && len(q.waiting) == 0 && q.logged == 0
-		if idle {
-			delete(th.byName, q.name)
-		}
-		return idle
+		return isIdle
 	})
+}
+
+func (th *throttle[K]) releaseBurst(now clock.Instant, w *writer[K], pass func(*change)) {
+	bulk := 0
+	for len(w.waiting) > 0 && w.logged < th.limits.window && bulk < burstBulk {
+		ch := w.next()
+		bulk += ch.size - changeOverhead
+		pass(ch)
+	}
+	w.burstBegan = now
+	w.restFactor = th.limits.restFactor
+	if bulk > w.logged/2 {
+		w.restFactor = max(w.restFactor, bulkRestFactor)
+	}
+}
+
+// next lets the oldest waiting change through.
+func (w *writer[K]) next() *change {
+	ch := w.waiting[0]
+	w.waiting[0] = nil
+	w.waiting = w.waiting[1:]
+	w.waitingBytes -= ch.size
+	w.logged += ch.size
+	return ch
+}
+
+// applied notes that so much of a writer's has been through the log. The writer may be nil.
+func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
+	if w == nil {
+		return
+	}
+	w.logged -= size
+	switch {
+	case w.logged > 0:
+	case !w.isHeavy:
+		th.recentlyLight.Note(w.key, now.Add(th.limits.lightFor))
+		delete(th.writers, w.key)
+	case w.burstBegan != 0:
+		w.restUntil = now.Add(min(w.restFactor*now.Sub(w.burstBegan), th.limits.maxRest))
+		w.burstBegan = 0
+	}
+}
+
+// backlogged returns the writers that have a whole window waiting, and so gain nothing by sending more.
+func (th *throttle[K]) backlogged() (keys []K) {
+	for _, w := range th.heavy {
+		if w.waitingBytes >= th.limits.window {
+			keys = append(keys, w.key)
+		}
+	}
+	return keys
 }

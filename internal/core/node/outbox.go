@@ -47,7 +47,8 @@ type heldBatch struct {
 // isEmpty reports whether a batch of the master's says nothing.
 func isEmpty(batch *pb.Downlink) bool {
 	items := len(batch.Renewed.GetSessions()) + len(batch.Renewals) + len(batch.Fanouts) + len(batch.Ended) + len(batch.Replies)
-	return items == 0 && batch.Taken == 0 && !batch.Bulk
+	paces := batch.Taken > 0 || batch.Throttled != nil
+	return items == 0 && !paces && !batch.Bulk
 }
 
 func (o *outbox) put(needs evidence, to master.LinkID, batch *pb.Downlink) {

@@ -75,12 +75,13 @@ func (a admission) usedBytes() int { return a.calls.Used() + a.reserve.Used() }
 // The size is that on the wire, and creditAt is when the master last took a batch.
 func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size int, creditAt clock.Instant) (*call, *pb.Reply) {
 	size += overhead(request)
+	k := &call{Request: request, size: size, queuedAt: now}
 	switch q := request.Question; {
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
 		return nil, errNotAdmin
 	case len(c.calls) >= maxClientCalls, c.callBytes+size > maxClientBytes:
 		return nil, errClientFull
-	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[classOf(request)]):
+	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[k.class()]):
 		return nil, errOverloaded
 	}
 	charge, ok := a.calls.Take(c.principal.GetName(), size)
@@ -90,7 +91,8 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 	if !ok {
 		return nil, a.errPoolFull
 	}
-	return &call{Request: request, size: size, charge: charge, queuedAt: now}, nil
+	k.charge = charge
+	return k, nil
 }
 
 func mayUseReserve(request *pb.Request) bool {

@@ -60,7 +60,6 @@ type call struct {
 	size     int
 	charge   share.Charge // for that size
 	queuedAt clock.Instant
-	paced    bool       // it has waited for its principal's pace of large changes, and been charged
 	sent     bool       // to any master
 	cached   *pb.Answer // what the master has been told that the contentCache has
 }

@@ -73,7 +73,6 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
 	r.sendKeepAlives()
 	r.toMaster(r.uplink.takeLocations())
-	r.uplink.releaseLargeChanges(now)
 	r.answerStatus()
 	if probe := r.statusQueries.nextProbe(); probe != 0 {
 		r.toReplicas(&pb.Uplink{Probe: probe})

@@ -104,15 +104,15 @@ func TestAnUncachedReadDoesNotWaitForAFleetToFillItsCaches(t *testing.T) {
 	for id := range ClientID(fleet) {
 		w.ask(id, &pb.Request{Id: 1, Read: &pb.Read{Name: "/", Interest: 1}})
 	}
-	if sent := w.callers(); len(sent) != cellReads/proxies {
-		t.Errorf("one of %d proxies sent %d reads, want %d", proxies, len(sent), cellReads/proxies)
+	if sent := w.callers(); len(sent) != cellCalls/proxies {
+		t.Errorf("one of %d proxies sent %d reads, want %d", proxies, len(sent), cellCalls/proxies)
 	}
 	for id := range uint64(fleet) {
 		w.ask(fleet, &pb.Request{Id: id, Read: &pb.Read{Name: "/"}})
 	}
 	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Bulk: true, Taken: 1})
-	if sent := w.callers(); sent[0] != fleet || sent[len(sent)-1] == fleet {
-		t.Errorf("the next batch has the reads of clients %v; want %d first, and others too", sent, fleet)
+	if sent := w.callers(); !slices.Contains(sent[:8], fleet) || slices.Min(sent[len(sent)-8:]) == fleet {
+		t.Errorf("the next batch has the reads of clients %v; want %d among the first, and others too", sent, fleet)
 	}
 }
 

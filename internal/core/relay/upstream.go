@@ -98,10 +98,10 @@ func (r *Relay) Flush() {
 	for _, batch := range r.uplink.takeAcks() {
 		r.toMaster(batch)
 	}
+	r.uplink.pause(r.now, r.holdsReads)
 	for r.uplink.canSendPriority(r.now) {
-		r.sendCalls(r.uplink.takePriority(r.now))
+		r.sendCalls(r.uplink.takePriority(r.now, len(r.cell.proxies)))
 	}
-	r.uplink.pauseReads(r.holdsReads)
 	for r.uplink.canSendReads(r.now) {
 		r.sendCalls(r.uplink.takeReads(r.now, &r.contents, len(r.cell.proxies)))
 	}

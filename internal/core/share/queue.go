@@ -2,44 +2,63 @@ package share
 
 import "slices"
 
-// quantum is what a principal may spend in one turn, in the units of Pop's
-// costs. Those are bytes, so it is a few small requests.
+// quantum is what may be spent in one turn, in the units of Pop's costs. Those are
+// bytes, or as many as would be the same work, so it is a few small requests.
 const quantum = 1 << 10
 
-// A Queue holds items for principals, and serves the principals in turn so that
-// each gets an equal part of the cost, however many items it has (deficit round
-// robin). One principal's items are served in order. The zero Queue is empty.
-type Queue[T any] struct {
-	turns       []*flow[T]          // the first is being served
-	byPrincipal map[string]*flow[T] // those and the paused
-	paused      []*flow[T]
-	len         int // of the items in turns
+// A Queue holds items for principals, each of which may divide its own into flows, named by an F.
+// Principals take turns, so that each gets an equal part of the cost, however many items or flows it has.
+// A principal's flows share its part in the same way (deficit round robin). One flow's items are served in order.
+//
+// The zero Queue is empty.
+type Queue[F comparable, T any] struct {
+	turns      rotation[*tenant[F, T]]
+	principals map[string]*tenant[F, T] // the same
+	flows      map[flowKey[F]]*flow[F, T]
+	len        int // of the items in flows that are not paused
+
+	paused   []*flow[F, T]
+	mustWait func(next T) bool // see Pause
 }
 
-// A flow is one principal's items. It is never empty.
-type flow[T any] struct {
+// A tenant is a principal that has flows which are not paused.
+type tenant[F comparable, T any] struct {
+	turns rotation[*flow[F, T]]
+}
+
+type flowKey[F comparable] struct {
 	principal string
-	items     []T
-	spent     int // its turn is over when this reaches the quantum
-	paused    bool
+	name      F
 }
 
-// Len returns how many items are queued, but for those of principals that are paused.
-func (q *Queue[T]) Len() int { return q.len }
+// A flow is empty only while its last item is being served.
+type flow[F comparable, T any] struct {
+	key    flowKey[F]
+	items  []T
+	paused bool
+}
 
-// Principals returns how many have items queued, and are not paused.
-func (q *Queue[T]) Principals() int { return len(q.turns) }
+// Len returns how many items are queued, but for those in flows that are paused.
+func (q *Queue[F, T]) Len() int { return q.len }
 
-// Push adds an item behind the principal's others.
-func (q *Queue[T]) Push(principal string, item T) {
-	f := q.byPrincipal[principal]
+// Principals returns how many have such items.
+func (q *Queue[F, T]) Principals() int { return len(q.turns) }
+
+// IsEmpty reports whether it has no items at all, paused or not.
+func (q *Queue[F, T]) IsEmpty() bool { return len(q.flows) == 0 }
+
+// Push adds an item behind the others of its flow.
+func (q *Queue[F, T]) Push(principal string, name F, item T) {
+	key := flowKey[F]{principal, name}
+	f := q.flows[key]
 	if f == nil {
-		if q.byPrincipal == nil {
-			q.byPrincipal = map[string]*flow[T]{}
+		if q.flows == nil {
+			q.flows = map[flowKey[F]]*flow[F, T]{}
+			q.principals = map[string]*tenant[F, T]{}
 		}
-		f = &flow[T]{principal: principal}
-		q.byPrincipal[principal] = f
-		q.turns = append(q.turns, f)
+		f = &flow[F, T]{key: key}
+		q.flows[key] = f
+		q.activate(f)
 	}
 	f.items = append(f.items, item)
 	if !f.paused {
@@ -47,48 +66,99 @@ func (q *Queue[T]) Push(principal string, item T) {
 	}
 }
 
-// Pause gives no turns to the principals that now have items and for which isPaused is true, until a later
-// call says otherwise. Nil pauses nobody. It takes time for each principal, and none for their items.
-func (q *Queue[T]) Pause(isPaused func(principal string) bool) {
-	if isPaused == nil && len(q.paused) == 0 {
+// Pop removes the next item and passes it to serve, which returns its cost and may call Push. Len must not be zero.
+func (q *Queue[F, T]) Pop(serve func(T) (cost int)) {
+	t := q.turns.next()
+	f := t.turns.next()
+	item := f.items[0]
+	clear(f.items[:1])
+	f.items = f.items[1:]
+	q.len--
+
+	cost := serve(item)
+	q.turns[0].spent += cost
+	t.turns[0].spent += cost
+
+	if len(f.items) == 0 {
+		delete(q.flows, f.key)
+	} else if !q.pauseIfDue(f) {
 		return
 	}
-	all := slices.Concat(q.turns, q.paused)
-	q.turns, q.paused, q.len = nil, nil, 0
-	for _, f := range all {
-		f.paused = isPaused != nil && isPaused(f.principal)
-		if f.paused {
-			q.paused = append(q.paused, f)
-		} else {
-			q.turns = append(q.turns, f)
-			q.len += len(f.items)
+	t.turns.dropFirst()
+	if len(t.turns) == 0 {
+		delete(q.principals, f.key.principal)
+		q.turns.dropFirst()
+	}
+}
+
+// Pause gives no turns to the flows whose next item must wait, until a later call finds otherwise. Pop asks again
+// of the flow that it has served, but a new flow is not asked about: so call Pause between Push and Pop.
+// It takes time for each flow, and none for their items.
+func (q *Queue[F, T]) Pause(mustWait func(next T) bool) {
+	q.mustWait = mustWait
+	q.paused = slices.DeleteFunc(q.paused, func(f *flow[F, T]) bool {
+		if f.paused = mustWait(f.items[0]); !f.paused {
+			q.activate(f)
 		}
-	}
+		return !f.paused
+	})
+	q.turns = slices.DeleteFunc(q.turns, func(p place[*tenant[F, T]]) bool {
+		t := p.holder
+		principal := t.turns[0].holder.key.principal
+		t.turns = slices.DeleteFunc(t.turns, func(p place[*flow[F, T]]) bool { return q.pauseIfDue(p.holder) })
+		if len(t.turns) == 0 {
+			delete(q.principals, principal)
+		}
+		return len(t.turns) == 0
+	})
 }
 
-// Pop removes the next item and passes it to serve, which returns its cost and
-// may call Push. The queue must not be empty.
-func (q *Queue[T]) Pop(serve func(T) (cost int)) {
-	f := q.next()
-	var none T
-	item := f.items[0]
-	f.items[0], f.items = none, f.items[1:]
-	q.len--
-	f.spent += serve(item)
-	if len(f.items) == 0 {
-		delete(q.byPrincipal, f.principal)
-		q.turns[0], q.turns = nil, q.turns[1:]
+// activate gives a flow turns.
+func (q *Queue[F, T]) activate(f *flow[F, T]) {
+	t := q.principals[f.key.principal]
+	if t == nil {
+		t = &tenant[F, T]{}
+		q.principals[f.key.principal] = t
+		q.turns.add(t)
 	}
+	t.turns.add(f)
+	q.len += len(f.items)
 }
 
-// next returns the flow whose turn it is. One that has overspent misses turns until it has paid.
-func (q *Queue[T]) next() *flow[T] {
-	if len(q.turns) == 1 {
-		q.turns[0].spent = 0 // it has kept nobody waiting
+// pauseIfDue reports whether it has paused a flow, which the caller must then take out of its rotation.
+func (q *Queue[F, T]) pauseIfDue(f *flow[F, T]) bool {
+	f.paused = q.mustWait != nil && q.mustWait(f.items[0])
+	if f.paused {
+		q.paused = append(q.paused, f)
+		q.len -= len(f.items)
 	}
-	for f := q.turns[0]; f.spent >= quantum; f = q.turns[0] {
-		f.spent -= quantum
-		q.turns = append(q.turns[1:], f)
+	return f.paused
+}
+
+// A rotation is those who take turns. The first is being served.
+type rotation[H any] []place[H]
+
+type place[H any] struct {
+	holder H
+	spent  int // its turn is over when this reaches the quantum
+}
+
+func (r *rotation[H]) add(holder H) { *r = append(*r, place[H]{holder: holder}) }
+
+func (r *rotation[H]) dropFirst() {
+	clear((*r)[:1])
+	*r = (*r)[1:]
+}
+
+// next returns the one whose turn it is. One that has overspent misses turns until it has paid.
+func (r *rotation[H]) next() H {
+	if len(*r) == 1 {
+		(*r)[0].spent = 0 // it has kept nobody waiting
 	}
-	return q.turns[0]
+	for first := (*r)[0]; first.spent >= quantum; first = (*r)[0] {
+		first.spent -= quantum
+		r.dropFirst()
+		*r = append(*r, first)
+	}
+	return (*r)[0].holder
 }

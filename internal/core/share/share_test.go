@@ -37,20 +37,20 @@ func TestGreedyPrincipalsLeaveRoomForTheNext(t *testing.T) {
 
 func TestQueueDividesCostEquallyWhateverTheItems(t *testing.T) {
 	type item struct {
-		principal string
-		cost      int
+		principal  string
+		flow, cost int
 	}
-	var q Queue[item]
-	for range 10_000 {
-		q.Push("many", item{"many", 300})
+	var q Queue[int, item]
+	for i := range 10_000 {
+		q.Push("many", i%100, item{"many", i % 100, 300})
 	}
-	q.Push("large", item{"large", 100_000})
-	q.Push("one", item{"one", 300})
+	q.Push("large", 0, item{"large", 0, 100_000})
+	q.Push("one", 0, item{"one", 0, 300})
 	served := map[string]int{}
 	for served["many"] < 10_000_000 {
 		q.Pop(func(it item) int {
 			served[it.principal] += it.cost
-			q.Push(it.principal, it)
+			q.Push(it.principal, it.flow, it)
 			return it.cost
 		})
 	}
@@ -62,7 +62,7 @@ func TestQueueDividesCostEquallyWhateverTheItems(t *testing.T) {
 	for q.Len() > 0 {
 		q.Pop(func(it item) int { return it.cost })
 	}
-	if len(q.turns)+len(q.byPrincipal) > 0 {
+	if len(q.turns)+len(q.principals)+len(q.flows) > 0 {
 		t.Error("an empty queue remembers principals")
 	}
 }

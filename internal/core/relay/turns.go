@@ -1,0 +1,281 @@
+package relay
+
+// Calls wait here until the master has room for them, and so this is where overload piles up.
+//
+// Principals take turns. Within a principal the kinds of call take turns, because a fleet is often
+// one principal, and a herd is many of its clients making the same kind of call at once: those that
+// log in, or lock, or list, must not hold up those that do something else. Within a kind, clients take turns.
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// Many proxies send smaller batches, so that the master's queues have about cellCalls
+	// reads in all, and as many other calls. There they wait in order, and none can overtake.
+	cellCalls     = 16 << 10
+	minBatchCalls = 32
+
+	// From largeChange on, a change costs more to carry than to decide. It delays all behind it on the link, even if it
+	// is then refused. So a principal's are paced while other principals are calling, and whenever the master refuses them.
+	largeChange    = 4 << 10
+	largePerSecond = 16 << 20
+	largeBurst     = 250 * time.Millisecond
+	// A change that was refused counts so many times, since it did nobody any good.
+	refusalFactor = 4
+)
+
+// A client's calls of one class are sent in order.
+type class uint8
+
+const (
+	classCall        class = iota
+	classLargeChange       // so that releases and small changes pass those that are paced
+	// Reads have batches of their own. A fleet with cold caches has a million
+	// of them, and their answers are large: no change should queue behind that.
+	classCacheFill
+	classUncachedRead // nor should this, for it is often the first half of a change
+	classes
+)
+
+func (k *call) class() class {
+	switch {
+	case k.Change != nil && k.size >= largeChange && !k.Change.Frees():
+		return classLargeChange
+	case k.Revalidate != nil, len(k.Forgets) > 0: // a Forget stays behind the read that showed its interest
+		return classCacheFill
+	case k.Read == nil:
+		return classCall
+	case k.Read.Interest == 0:
+		return classUncachedRead
+	}
+	return classCacheFill
+}
+
+// A kind of call has its own turns within its principal's.
+type kind uint8
+
+const (
+	kindQuery kind = iota
+	kindOpen
+	kindClaim
+	kindRemoval
+	kindJoin // it makes an ephemeral file
+	kindWrite
+	kindLargeChange
+
+	kindUncachedRead
+	kindListing
+	kindFirstRead
+	kindRefresh // of what has been cached before, as by a watcher
+)
+
+func (k *call) kind() kind {
+	switch class := k.class(); {
+	case class == classLargeChange:
+		return kindLargeChange
+	case k.Change != nil:
+		return kindOfChange(k.Change)
+	case k.Open != nil:
+		return kindOpen
+	case k.Read == nil:
+		return kindQuery
+	case class == classUncachedRead:
+		return kindUncachedRead
+	case strings.HasSuffix(k.Read.Name, "/"):
+		return kindListing
+	case k.Read.First:
+		return kindFirstRead
+	}
+	return kindRefresh
+}
+
+func kindOfChange(c *pb.Change) kind {
+	switch {
+	case c.Acquire != nil:
+		return kindClaim
+	case c.Frees():
+		return kindRemoval
+	case slices.ContainsFunc(c.Txn.GetOps(), (*pb.Op).GetEphemeral):
+		return kindJoin
+	}
+	return kindWrite
+}
+
+// A turn is a client's place in a queue, for its oldest unsent call of a class.
+type turn struct {
+	client *client
+	class  class
+}
+
+// call returns nil if the client has left.
+func (t turn) call() *call {
+	if calls := t.client.unsent.calls[t.class]; len(calls) > 0 {
+		return calls[0]
+	}
+	return nil
+}
+
+// A callQueue has the reads that have yet to be sent, or the other calls.
+type callQueue struct {
+	batchWindow
+	turns share.Queue[kind, turn]
+}
+
+// push gives a client a turn, if it has a call for one.
+func (q *callQueue) push(t turn) {
+	if k := t.call(); k != nil {
+		q.turns.Push(t.client.principal.GetName(), k.kind(), t)
+	}
+}
+
+// shared reports whether several principals are calling. Those at other proxies count, since they wait in the same queue at the master.
+func (u *uplink) shared(now clock.Instant) bool {
+	return now < u.sharedUntil || u.callers.Several(now) // mutant:B3-shared
+}
+
+func (u *uplink) noteCaller(now clock.Instant, c *client) {
+	u.callers.Note(c.principal.GetName(), now.Add(callingFor))
+}
+
+// noteRefused slows a principal's large changes, if the master has refused one for overload.
+func (u *uplink) noteRefused(now clock.Instant, c *client, k *call) {
+	if k.class() == classLargeChange {
+		u.largeChanges.Charge(now, c.principal.GetName(), share.Cost(refusalFactor*k.size, largePerSecond))
+	}
+}
+
+// credit notes what the master says of its queues: the batches that it has taken, whether they are shared, and by whom they are filled.
+func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
+	if d.Taken > 0 {
+		u.creditAt = now
+	}
+	if d.Bulk {
+		u.reads.taken(int(d.Taken))
+	} else {
+		u.priority.taken(int(d.Taken))
+	}
+	if d.Shared {
+		u.sharedUntil = now.Add(callingFor)
+	}
+	if d.Throttled != nil {
+		u.creditAt = now // it is busy, and not stalled
+		u.throttled = d.Throttled.Principals
+		u.throttledUntil = now.Add(stalledAfter)
+	}
+}
+
+func (u *uplink) queueCall(now clock.Instant, c *client, k *call) {
+	if u.master == "" {
+		return // the next is given it
+	}
+	u.noteCaller(now, c)
+	class := k.class()
+	c.unsent.calls[class] = append(c.unsent.calls[class], k)
+	switch {
+	case len(c.unsent.calls[class]) > 1:
+	case class >= classCacheFill:
+		u.reads.push(turn{c, class})
+	default:
+		u.priority.push(turn{c, class})
+	}
+}
+
+// pause keeps back the calls that must wait, until the next call. HoldsReads may be nil.
+func (u *uplink) pause(now clock.Instant, holdsReads func(principal string) bool) {
+	if !u.priority.turns.IsEmpty() {
+		u.priority.turns.Pause(func(t turn) bool { return u.mustWait(now, t) })
+	}
+	if !u.reads.turns.IsEmpty() {
+		u.reads.turns.Pause(func(t turn) bool { return holdsReads != nil && holdsReads(t.client.principal.GetName()) })
+	}
+}
+
+// mustWait reports whether a call other than a read is over its principal's pace.
+func (u *uplink) mustWait(now clock.Instant, t turn) bool {
+	k, principal := t.call(), t.client.principal.GetName()
+	switch {
+	case k == nil, k.tooLate(now): // it only goes on to be shed, at no cost to those behind it
+		return false
+	case k.Change == nil && k.Open == nil:
+		return false
+	case now < u.throttledUntil && slices.Contains(u.throttled, principal):
+		return true
+	}
+	return t.class == classLargeChange && u.largeChanges.Debt(now, principal) > largeBurst
+}
+
+// canSendPriority reports whether calls other than reads are waiting, and the window has room for them.
+func (u *uplink) canSendPriority(now clock.Instant) bool {
+	q := &u.priority
+	return q.turns.Len() > 0 && q.open(now, u.shared(now), q.turns.Principals())
+}
+
+// canSendReads is canSendPriority for reads and Forgets.
+func (u *uplink) canSendReads(now clock.Instant) bool {
+	q := &u.reads
+	return q.turns.Len()+len(u.forgets) > 0 && q.open(now, u.shared(now), q.turns.Principals())
+}
+
+// takePriority returns a batch, and the calls that have waited too long for it, which the caller must refuse.
+// Proxies is how many the cell has.
+func (u *uplink) takePriority(now clock.Instant, proxies int) (batch *pb.Uplink, shed []callRef) {
+	calls, shed := u.takeCalls(now, &u.priority, nil, proxies)
+	return u.seal(now, &pb.Uplink{Calls: calls}, &u.priority), shed
+}
+
+// takeReads is takePriority for reads and Forgets.
+func (u *uplink) takeReads(now clock.Instant, contents *contentCache, proxies int) (batch *pb.Uplink, shed []callRef) {
+	calls, shed := u.takeCalls(now, &u.reads, contents, proxies)
+	batch = &pb.Uplink{Reads: true, Calls: calls, Forgets: u.forgets}
+	u.forgets = nil
+	return u.seal(now, batch, &u.reads), shed
+}
+
+// seal counts a batch against its window, or returns nil if it is empty.
+func (u *uplink) seal(now clock.Instant, batch *pb.Uplink, q *callQueue) *pb.Uplink {
+	if !batch.IsBulk() {
+		return nil
+	}
+	batch.Epoch = u.epoch
+	q.sent(now)
+	return batch
+}
+
+// takeCalls takes a batch's worth from a queue. Only reads need the contents.
+func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCache, proxies int) (calls []*pb.Call, shed []callRef) {
+	shared := u.shared(now)
+	most := min(max(cellCalls/maxInflight/max(proxies, 1), minBatchCalls), maxBatchCalls)
+	limit := q.limit(now, shared, q.turns.Principals())
+	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
+		q.turns.Pop(func(t turn) (cost int) {
+			c, k := t.client, t.call()
+			if k == nil {
+				return 0
+			}
+			c.unsent.calls[t.class][0] = nil
+			c.unsent.calls[t.class] = c.unsent.calls[t.class][1:]
+			q.push(t)
+			switch {
+			case k.tooLate(now):
+				shed = append(shed, callRef{c, k.Id})
+				return 0
+			case k.Read != nil:
+				k.cached = contents.get(k.Read)
+			case shared && t.class == classLargeChange:
+				u.largeChanges.Charge(now, c.principal.GetName(), share.Cost(k.size, largePerSecond))
+			}
+			k.sent, q.queuedAt = true, k.queuedAt
+			calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion(), Packed: k.Read.GetPacked()})
+			size += k.size
+			return k.size
+		})
+	}
+	return calls, shed
+}

@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestAHerdDoesNotHoldUpItsPrincipalsOtherKindsOfCall(t *testing.T) {
+	const herd = 3000
+	txn := func(op *pb.Op) *pb.Change { return &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}} }
+	requests := map[string]*pb.Request{
+		"check":      {Check: &pb.Sequencer{Path: "/f"}},
+		"lock":       {Change: &pb.Change{Acquire: &pb.Acquire{Path: "/f"}}},
+		"release":    {Change: &pb.Change{Release: 1}},
+		"join":       {Change: txn(&pb.Op{Kind: pb.Op_CREATE, Path: "/f", Ephemeral: true})},
+		"write":      {Change: txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/f"})},
+		"list":       {Read: &pb.Read{Name: "/d/", Interest: 1}},
+		"first read": {Read: &pb.Read{Name: "/f", Interest: 1, First: true}},
+		"watch":      {Read: &pb.Read{Name: "/f", Interest: 1, Wait: true}},
+	}
+	for ofHerd, flood := range requests {
+		w := newRecorder(herd + len(requests))
+		w.announce("r1", 1)
+		for _, c := range w.clients.byID {
+			c.leaseUntil = clock.Never // or no read counts as a first
+		}
+		for id := range ClientID(herd) {
+			w.ask(id, flood)
+		}
+		w.callers()
+		others := map[uint64]string{}
+		for name, request := range requests {
+			if id := uint64(herd + len(others)); name != ofHerd {
+				others[id] = name
+				w.ask(ClientID(id), request)
+			}
+		}
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Bulk: flood.Read != nil})
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Bulk: flood.Read == nil})
+		sent := w.callers()
+		for id, name := range others {
+			if !slices.Contains(sent, id) {
+				t.Errorf("a %s waits for a herd's calls of %s", name, ofHerd)
+			}
+		}
+	}
+}
+
+func TestOnlyAThrottledPrincipalsChangesWait(t *testing.T) {
+	for ending, end := range map[string]func(w *recorder){
+		"the master's word": func(w *recorder) { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Throttled: &pb.Throttled{}}) },
+		"its silence":       func(w *recorder) { w.Tick(clock.Instant(stalledAfter)) },
+	} {
+		w := newTenants(2)
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Throttled: &pb.Throttled{Principals: []string{"mallory"}}})
+		w.ask(0, writeOf(1, nil))
+		w.ask(1, &pb.Request{Id: 1, Check: &pb.Sequencer{Path: "/f"}})
+		w.ask(bystander, writeOf(1, nil))
+		if sent := w.callers(); !slices.Equal(sent, []uint64{1, uint64(bystander)}) {
+			t.Errorf("sent the calls of clients %v", sent)
+		}
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight})
+		end(w)
+		if sent := w.callers(); !slices.Equal(sent, []uint64{0}) {
+			t.Errorf("after %s, sent the calls of clients %v", ending, sent)
+		}
+	}
+}
+
+func TestManyProxiesTogetherSendOnlySoManyChanges(t *testing.T) {
+	const fleet, proxies = 5000, 64
+	w := newRecorder(fleet)
+	proxyList := &pb.ProxyList{Proxies: slices.Repeat([]*pb.ProxyStatus{{}}, proxies)}
+	w.FromReplica("r1", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: 1}, ProxyList: proxyList}})
+	for id := range ClientID(fleet) {
+		w.ask(id, writeOf(1, nil))
+	}
+	if sent := len(w.callers()); sent != cellCalls/proxies {
+		t.Errorf("one of %d proxies sent %d changes, want %d", proxies, sent, cellCalls/proxies)
+	}
+}
