@@ -50,5 +50,3 @@ func IfACLGeneration(n uint64) WriteOption {
 	}
 	return WriteOption{apply: func(op *pb.Op) { op.IfAclGeneration = n }}
 }
-
-func aclOf(a *pb.ACL) ACL { return ACL{a.GetRead(), a.GetWrite(), a.GetChange()} }

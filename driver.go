@@ -15,6 +15,10 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// postponeEvery is how often the alarm may be put off. An idle session is thus not woken
+// for an answer that has come, and a busy one does not set its alarm twice for each call.
+const postponeEvery = 50 * time.Millisecond
+
 // A driver runs a session's logic against a real clock and one connection at a time.
 // Calls, frames and the timer each take a step: they change the session under the
 // mutex, and then do what it asks. The Client puts the public API on top.
@@ -28,22 +32,23 @@ type driver struct {
 
 	turn sync.Mutex // see stepInTurn
 
-	mu         sync.Mutex
-	session    *session.Session
-	conn       *wire.Conn // nil between connections
-	searcher   *searcher  // likewise
-	reconnects uint64
-	timer      *time.Timer
-	timerAt    clock.Instant
-	changed    chan struct{} // nil until somebody asks
-	contexts   lockContexts
+	mu          sync.Mutex
+	session     *session.Session
+	conn        *wire.Conn // nil between connections
+	searcher    *searcher  // likewise
+	reconnects  uint64
+	alarm       clock.Alarm
+	alarmAt     clock.Instant // never after the session's deadline
+	postponedAt clock.Instant // when alarmAt was last made later
+	changed     chan struct{} // nil until somebody asks
+	contexts    lockContexts
 }
 
 // newDriver makes a session, which opens once stayConnected runs. It calls stop when the session is finished.
 func newDriver(o options, stop context.CancelFunc) *driver {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	d := &driver{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never}
+	d := &driver{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), alarmAt: clock.Never}
 	d.session = session.New(clock.Now(), session.Config{
 		CacheBytes: o.cacheBytes,
 		Lease:      o.lease,
@@ -53,7 +58,7 @@ func newDriver(o options, stop context.CancelFunc) *driver {
 		Notify:     d.notify,
 		Unread:     func() bool { return d.conn.Unread() },
 	})
-	d.timer = time.AfterFunc(time.Hour, d.tick)
+	d.alarm.Ring = d.ring
 	return d
 }
 
@@ -69,19 +74,36 @@ func (d *driver) step(f func(now clock.Instant)) {
 func (d *driver) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.stepLocked(out, f)
+}
+
+func (d *driver) stepLocked(out *wire.Outbox, f func(now clock.Instant)) {
 	now := clock.Now()
 	f(now)
 	d.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(d.conn, f, urgent) })
 	if d.searcher != nil {
 		d.searcher.do(d.session.TakeSearch(), d.session.Secret())
 	}
+	d.session.AlignKeepAlive()
 	at := min(d.watchLease(now), d.session.Deadline())
 	if d.session.Finished() {
-		d.timer.Stop()
+		d.alarm.Stop()
 		d.stop()
-	} else if at < d.timerAt {
-		d.timerAt = at
-		d.timer.Reset(at.Sub(now))
+	} else {
+		d.setAlarm(now, at)
+	}
+}
+
+// setAlarm has the session ticked no later than at.
+func (d *driver) setAlarm(now, at clock.Instant) {
+	if at > d.alarmAt && now.Sub(d.postponedAt) >= postponeEvery {
+		d.postponedAt = now
+		d.alarmAt = clock.Never
+		d.alarm.Stop()
+	}
+	if at < d.alarmAt {
+		d.alarmAt = at
+		d.alarm.Set(at.Sub(now))
 	}
 }
 
@@ -95,13 +117,23 @@ func (d *driver) stepInTurn(f func(now clock.Instant)) {
 	d.stepInto(&out, f)
 }
 
-func (d *driver) tick() {
-	d.step(func(now clock.Instant) {
-		d.timerAt = clock.Never
-		if d.session.Tick(now) {
-			d.conn.Hangup()
-		}
-	})
+// ring must wait for nothing, since the alarms of other sessions may be behind it.
+func (d *driver) ring() {
+	if !d.mu.TryLock() {
+		go d.step(d.tick)
+		return
+	}
+	var out wire.Outbox
+	d.stepLocked(&out, d.tick)
+	d.mu.Unlock()
+	out.Flush()
+}
+
+func (d *driver) tick(now clock.Instant) {
+	d.alarmAt = clock.Never
+	if d.session.Tick(now) {
+		go d.conn.Hangup() // the application's own kind of connection may be slow to close
+	}
 }
 
 // notify runs before any call fails for the new state. So work that fails for
@@ -215,7 +247,9 @@ func (d *driver) receiveFrames(ctx context.Context, conn *wire.Conn, k *connecto
 		}
 		var secret uint64
 		d.step(func(now clock.Instant) {
-			k.book.learnReplicas(f.Replicas)
+			if len(f.Replicas) > 0 {
+				k.book.learnReplicas(f.Replicas)
+			}
 			d.searcher.unreachable = f.Unreachable
 			d.session.Receive(now, f)
 			k.past.note(d.session.Seen())

@@ -160,7 +160,7 @@ func TestKnownIssueHungServersOutlastAShortLeaseAfterALongOutage(t *testing.T) {
 
 func TestSessionThatIsYetToOpenIsNotNearItsEnd(t *testing.T) {
 	d := newDriver(newOptions(nil), func() {})
-	defer d.timer.Stop()
+	defer d.alarm.Stop()
 	if d.isNearEnd() {
 		t.Error("a fleet that starts at crowded servers would hurry its handshakes")
 	}

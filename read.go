@@ -2,7 +2,6 @@ package bastion
 
 import (
 	"context"
-	"unsafe"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
@@ -77,7 +76,8 @@ func (c *Client) lookup(ctx context.Context, path string, statOnly bool) (*sessi
 func (c *Client) cached(name string, statOnly bool) *session.Answer {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
-	return c.driver.session.Cached(clock.Now(), name, statOnly)
+	now := clock.NowAgainst(c.driver.session.CacheUntil())
+	return c.driver.session.Cached(now, name, statOnly)
 }
 
 func (c *Client) fill(ctx context.Context, name string, statOnly bool) (*session.Answer, error) {
@@ -104,20 +104,20 @@ func file(path string, a *session.Answer, err error) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	if a.Stat.GetDir() {
+	if a.Node.Dir {
 		return File{}, pb.Errorf(pb.Code_IS_DIR, "%s is a directory", path)
 	}
 	return node(a), nil
 }
 
 func node(a *session.Answer) File {
-	s := a.Stat
+	n := &a.Node
 	return File{
 		Stat: Stat{
-			Dir: s.GetDir(), Ephemeral: s.GetEphemeral(),
-			Instance: s.GetInstance(), Generation: s.GetGeneration(), ACLGeneration: s.GetAclGeneration(),
-			Checksum: s.GetChecksum(), Size: int(s.GetSize()), ACL: aclOf(s.GetAcl()),
+			Dir: n.Dir, Ephemeral: n.Ephemeral,
+			Instance: n.Instance, Generation: n.Generation, ACLGeneration: n.ACLGeneration,
+			Checksum: n.Checksum, Size: int(n.Size), ACL: n.ACL,
 		},
-		Data: unsafe.String(unsafe.SliceData(a.Contents), len(a.Contents)), // an Answer never changes
+		Data: n.Data,
 	}
 }

@@ -47,6 +47,10 @@ var table = []mutant{
 		edit("L2-elapsed", "return c.kernel.raw() - c.rawAtStart", "return c.kernel.monotonic() - c.rawAtStart")},
 	{"L2", "a cache hit does not look at the clock", script("cache_dead_cacher"),
 		edit("L2-current", "e == nil || !r.lease.coversCache(now) || ", "e == nil || ")},
+	{"L2", "a cache hit overlooks a suspension", catcher{"clock", "TestAnOldReadingNeverOutlastsNow"},
+		never("L2-isSurelyBefore")},
+	{"L2", "a cache hit trusts a clock that is slewed", catcher{"clock", "TestAnOldReadingNeverOutlastsNow"},
+		edit("L2-isSurelyBefore-2", "maxSlewFactor*", "")},
 
 	{"L3", "there is no jeopardy", script("peers_cut_off_client"),
 		edit("L3-advance", "l.state == Safe && l.now >= l.sessionUntil {", "l.state == Safe && l.now >= l.graceUntil {")},

@@ -15,6 +15,7 @@ type Answer struct {
 	Children *Children
 
 	statOnly bool
+	Node     Node
 }
 
 func errSenseless(path string) error {
@@ -40,7 +41,7 @@ func (c *Call) answer(reply *pb.Reply, err error) (*Answer, error) {
 		return nil, err
 	}
 	r, known := c.request.Read, c.known
-	a := &Answer{Answer: reply.Answer, Children: c.children(), statOnly: r.StatOnly && c.listing == nil}
+	a := &Answer{Answer: reply.Answer, Children: c.children(), statOnly: r.StatOnly && c.listing == nil, Node: nodeOf(reply.Answer)}
 	path, _ := name.Parse(r.Name)
 	switch {
 	case a.Answer == nil || a.Unchanged && known == nil:

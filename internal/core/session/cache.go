@@ -20,9 +20,6 @@ const (
 // An entry is the session's interest in one name, and the last answer for it.
 type entry struct {
 	name     string
-	interest uint64
-	index    int // in cache.all
-	size     int
 	lastUsed clock.Instant
 
 	answer *Answer // kept when out of date, to revalidate by version (C6)
@@ -30,6 +27,10 @@ type entry struct {
 	// valid while that is still answerGeneration, as it was when the read was sent (C4).
 	invalidations, answerGeneration uint64
 	maybeChanged                    bool // there is word that the answer may be out of date, beyond a lapse
+
+	interest uint64
+	index    int // in cache.all
+	size     int
 
 	// The rest belongs to the reader. The cache only asks whether the entry is idle.
 	interestSent bool          // a read has carried it
@@ -63,18 +64,19 @@ func (e *entry) canRevalidate(statOnly bool) bool {
 // Each entry that it drops leaves a removal of interest in forgets. So the methods
 // that may drop one take lastID, the highest number that any interest has so far.
 type cache struct {
-	rand          *rand.Rand
-	byName        map[string]*entry
-	all           []*entry
-	freeBytes     int    // negative until evict has made room
+	byName        nameIndex
 	invalidations uint64 // of every entry at once; from 1, so that a new entry is not valid
-	sweepIndex    int    // in all, of the last that sweep looked at
-	unscanned     int    // of all, so many may still need revalidating since invalidateAll
+	all           []*entry
+	validEntries  int // of all
+	freeBytes     int // negative until evict has made room
+	sweepIndex    int // in all, of the last that sweep looked at
+	unscanned     int // of all, so many may still need revalidating since invalidateAll
 	forgets       forgetQueue
+	rand          *rand.Rand
 }
 
 func newCache(bytes int, r *rand.Rand) cache {
-	return cache{rand: r, byName: map[string]*entry{}, invalidations: 1, freeBytes: bytes}
+	return cache{rand: r, invalidations: 1, freeBytes: bytes}
 }
 
 func (c *cache) generation(e *entry) uint64 { return c.invalidations + e.invalidations }
@@ -91,7 +93,8 @@ func (c *cache) validAnswer(e *entry) *Answer {
 // add makes an entry, with no answer, for a name that has none.
 func (c *cache) add(name string, interest uint64) *entry {
 	e := &entry{name: name, interest: interest, index: len(c.all)}
-	c.byName[name], c.all = e, append(c.all, e)
+	c.byName.add(e)
+	c.all = append(c.all, e)
 	c.resize(e, 0)
 	return e
 }
@@ -103,6 +106,9 @@ func (c *cache) keep(e *entry, a *Answer, generation, lastID uint64) {
 	}
 	if a.statOnly && c.valid(e) {
 		return // what we have says as much or more
+	}
+	if !c.valid(e) {
+		c.validEntries++
 	}
 	e.answerGeneration, e.maybeChanged = generation, false
 	c.store(e, a, lastID)
@@ -133,11 +139,18 @@ func (c *cache) resize(e *entry, answerSize int) {
 }
 
 // invalidate voids an entry's answer, and every one on its way to it.
-func (c *cache) invalidate(e *entry) { e.invalidations, e.maybeChanged = e.invalidations+1, true }
+func (c *cache) invalidate(e *entry) {
+	if c.valid(e) {
+		c.validEntries--
+	}
+	e.invalidations++
+	e.maybeChanged = true
+}
 
 // invalidateAll does so for every entry, in constant time. They can still be revalidated (C6).
 func (c *cache) invalidateAll() {
 	c.invalidations++
+	c.validEntries = 0
 	c.unscanned = len(c.all)
 }
 
@@ -171,9 +184,9 @@ func (c *cache) evict(lastID uint64) {
 	}
 }
 
-// sweep drops some of the entries that are of no more use.
+// sweep drops some of the entries that are of no more use. It looks at none while all are valid.
 func (c *cache) sweep(now clock.Instant, lastID uint64) {
-	for n := min(len(c.all), max(sweepEntries, len(c.all)/8)); n > 0 && len(c.all) > 0; n-- {
+	for n := min(len(c.all), max(sweepEntries, len(c.all)/8)); n > 0 && len(c.all) > c.validEntries; n-- {
 		c.sweepIndex = (c.sweepIndex + 1) % len(c.all)
 		if e := c.all[c.sweepIndex]; e.idle() && !c.valid(e) && now.Sub(e.lastUsed) > staleFor {
 			c.drop(e, lastID)
@@ -188,7 +201,10 @@ func (c *cache) drop(e *entry, lastID uint64) {
 	c.all[e.index] = c.all[last]
 	c.all[e.index].index = e.index
 	c.all = slices.Delete(c.all, last, last+1)
-	delete(c.byName, e.name) // mutant:L4-drop
+	c.byName.remove(e) // mutant:L4-drop
+	if c.valid(e) {
+		c.validEntries--
+	}
 	c.freeBytes += e.size
 	c.forgets.add(e.name, lastID)
 }

@@ -51,14 +51,14 @@ func TestCacheEvictsOnlyIdleEntriesAndForgetsThem(t *testing.T) {
 	e := c.add("/f", 1)
 	e.pendingReads++
 	c.evict(7)
-	if c.byName["/f"] != e || c.forgets.ready() {
+	if c.byName.get("/f") != e || c.forgets.ready() {
 		t.Fatal("it evicted an entry that is being read")
 	}
 	e.pendingReads--
 	c.evict(7)
 	batch := c.forgets.takeBatch()
-	if len(c.byName) != 0 || c.freeBytes != 0 || len(batch) != 1 || batch[0].Interest != 7 {
-		t.Errorf("it has %d entries and %d bytes free, and removes interest in %v", len(c.byName), c.freeBytes, batch)
+	if c.byName.len != 0 || c.freeBytes != 0 || len(batch) != 1 || batch[0].Interest != 7 {
+		t.Errorf("it has %d entries and %d bytes free, and removes interest in %v", c.byName.len, c.freeBytes, batch)
 	}
 }
 

@@ -28,7 +28,7 @@ func newReader(l *lease, calls *callTable, c cache) reader {
 
 // cached returns the answer under a name if that is a hit, or nil.
 func (r *reader) cached(now clock.Instant, name string, statOnly bool) *Answer {
-	e := r.cache.byName[name]
+	e := r.cache.byName.get(name)
 	a := r.current(now, e, statOnly)
 	if a == nil || a.isPartial() { // mutant:changes-cached
 		return nil
@@ -48,7 +48,7 @@ func (r *reader) current(now clock.Instant, e *entry, statOnly bool) *Answer {
 
 // entry returns the entry for a name that is being used, and makes one if need be.
 func (r *reader) entry(name string) *entry {
-	e := r.cache.byName[name]
+	e := r.cache.byName.get(name)
 	if e == nil {
 		e = r.cache.add(name, r.calls.nextID())
 	}
@@ -130,7 +130,7 @@ func (r *reader) resume(e *entry, reads []*Call) {
 		if c.phase != joined {
 			continue // cancelled, or answered
 		}
-		if a := r.current(r.lease.now, r.cache.byName[e.name], c.request.Read.StatOnly); a != nil && !a.isPartial() {
+		if a := r.current(r.lease.now, r.cache.byName.get(e.name), c.request.Read.StatOnly); a != nil && !a.isPartial() {
 			r.finishFromCache(c, a)
 		} else {
 			c.generation = r.cache.generation(e)
@@ -151,7 +151,7 @@ func (r *reader) invalidate(inv *pb.Invalidation) {
 	r.stats.Invalidations++
 	if inv.All {
 		r.invalidateAll() // A2 // mutant:A2-invalidate
-	} else if e := r.cache.byName[inv.Name]; e != nil {
+	} else if e := r.cache.byName.get(inv.Name); e != nil {
 		r.cache.invalidate(e)
 		r.pollIfNeeded(e)
 	} else {

@@ -39,6 +39,9 @@ func (s *Session) Cached(now clock.Instant, name string, statOnly bool) *Answer 
 	return s.reader.cached(now, name, statOnly)
 }
 
+// CacheUntil returns the end of the cache lease. It is all that Cached compares the time with.
+func (s *Session) CacheUntil() clock.Instant { return s.lease.cacheUntil }
+
 // Read asks the master for a name that Cached did not have, and keeps the
 // answer if it may. If the name is on its way already it waits for that, or a
 // slow cell would be asked for ever more copies, and grow slower.

@@ -12,6 +12,11 @@ import (
 // maxFrameAcks leaves room in a frame for its other parts.
 const maxFrameAcks = pb.MaxFrameParts / 8
 
+const (
+	keepAliveGrain     = 40 * time.Millisecond
+	minAlignedInterval = 20 * keepAliveGrain
+)
+
 // Connected starts afresh on a new connection, on which the session has said
 // hello with its Secret.
 func (s *Session) Connected(now clock.Instant) {
@@ -134,6 +139,16 @@ func (s *Session) Deadline() clock.Instant {
 		next = min(next, s.lease.renewAt, s.monitor.deadline(s.demand()))
 	}
 	return next
+}
+
+// AlignKeepAlive brings the next KeepAlive forward to a multiple of keepAliveGrain, if that is a small part of
+// the time between two. The sessions of one process then wake it together, and so do their renewals.
+func (s *Session) AlignKeepAlive() {
+	l := &s.lease
+	aligned := l.renewAt - l.renewAt%clock.Instant(keepAliveGrain)
+	if aligned > l.now && l.renewEvery >= minAlignedInterval {
+		l.renewAt = aligned
+	}
 }
 
 func (s *Session) demand() demand {
