@@ -1,52 +1,37 @@
 package dns
 
 import (
-	"encoding/hex"
-	"math/rand/v2"
-	"net"
+	"iter"
 	"net/netip"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
 )
 
-// hostPrefix begins the label that is made up for an IP address, since an SRV
-// record can point only to a name.
-const hostPrefix = "ip-"
+// maxRecords is the most of one type that BIND accepts for a name. A larger group is answered with a fresh sample of its members.
+const maxRecords = 100
 
-// An endpoint is an address that DNS can express.
-type endpoint struct {
-	ip   netip.Addr
-	host string // if there is no ip
-	port uint16 // 0 if there is none
-}
-
-// parseEndpoints shuffles too, since many clients use only the first answer.
-func parseEndpoints(addresses ...string) (all []endpoint) {
-	for _, i := range rand.Perm(len(addresses)) {
-		host, port, err := net.SplitHostPort(addresses[i])
-		if err != nil {
-			host, port = addresses[i], "0"
-		}
-		number, err := strconv.ParseUint(port, 10, 16)
-		if err != nil {
+// sample returns the records of the first endpoints that have one, each once. There may be no endpoints at all.
+func sample(from iter.Seq[endpoint], record func(endpoint) dns.RR) (records []dns.RR) {
+	if from == nil {
+		return nil
+	}
+	seen := map[string]bool{} // members may share a machine
+	for e := range from {
+		r := record(e)
+		if r == nil {
 			continue
 		}
-		if ip, err := netip.ParseAddr(host); err == nil {
-			all = append(all, endpoint{ip: ip.Unmap().WithZone(""), port: uint16(number)})
-		} else if _, ok := dns.IsDomainName(host); ok {
-			all = append(all, endpoint{host: dns.Fqdn(host), port: uint16(number)})
+		if text := strings.ToLower(r.String()); !seen[text] {
+			seen[text] = true
+			records = append(records, r)
+		}
+		if len(records) == maxRecords {
+			break
 		}
 	}
-	return all
-}
-
-func (e endpoint) label() string {
-	if !e.ip.IsValid() {
-		return ""
-	}
-	return hostPrefix + hex.EncodeToString(e.ip.AsSlice())
+	return records
 }
 
 func (s *Server) header(name string, kind uint16) dns.RR_Header {
@@ -61,32 +46,33 @@ func (s *Server) records(q dns.Question, n node) (answer, extra []dns.RR) {
 			answer = append(answer, s.soa())
 		}
 	case dns.TypeA, dns.TypeAAAA:
-		for _, e := range n.endpoints {
-			if e.ip.IsValid() && e.ip.Is4() == (q.Qtype == dns.TypeA) {
-				answer = append(answer, s.address(q.Name, e.ip))
+		answer = sample(n.endpoints, func(e endpoint) dns.RR {
+			if !e.ip.IsValid() || e.ip.Is4() != (q.Qtype == dns.TypeA) {
+				return nil
 			}
-		}
+			return s.address(q.Name, e.ip)
+		})
 	case dns.TypeSRV:
 		answer, extra = s.services(q.Name, n)
 	}
-	return dns.Dedup(answer, nil), dns.Dedup(extra, nil) // members may share a machine
+	return answer, extra
 }
 
 func (s *Server) services(name string, n node) (answer, extra []dns.RR) {
-	for _, e := range n.services {
+	answer = sample(n.services, func(e endpoint) dns.RR {
 		target := e.host
 		if e.ip.IsValid() {
 			target = e.label() + "." + n.name
 		}
 		if _, fits := dns.IsDomainName(target); !fits || e.port == 0 {
-			continue
+			return nil
 		}
-		answer = append(answer, &dns.SRV{Hdr: s.header(name, dns.TypeSRV), Weight: 1, Port: e.port, Target: target})
 		if e.ip.IsValid() {
 			extra = append(extra, s.address(target, e.ip))
 		}
-	}
-	return answer, extra
+		return &dns.SRV{Hdr: s.header(name, dns.TypeSRV), Weight: 1, Port: e.port, Target: target}
+	})
+	return answer, dns.Dedup(extra, nil)
 }
 
 func (s *Server) address(name string, ip netip.Addr) dns.RR {

@@ -146,7 +146,7 @@ func (s *Server) respond(w dns.ResponseWriter, query *dns.Msg) {
 		reply.SetEdns0(maxDatagram, false)
 	}
 	if _, stream := w.RemoteAddr().(*net.TCPAddr); stream {
-		size = dns.MaxMsgSize
+		size = dns.MaxMsgSize // in which maxRecords always fit
 	}
 	answers := len(reply.Answer)
 	reply.Truncate(size)

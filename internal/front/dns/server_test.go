@@ -266,6 +266,29 @@ func TestLongAnswersNeedEDNSOrTCP(t *testing.T) {
 	expect.Equal(t, fmt.Sprint(reply.Truncated, len(reply.Answer), len(reply.Extra) < 8), "false 8 true")
 }
 
+func TestALargeGroupIsAnsweredWithAFairSample(t *testing.T) {
+	f := start(t)
+	var addresses []string
+	for i := range 2 * maxRecords {
+		addresses = append(addresses, fmt.Sprintf("10.0.0.%d:80", i))
+	}
+	f.join("/services/big", addresses...)
+	for _, kind := range []string{"A", "SRV"} {
+		seen := map[string]bool{}
+		for range 40 { // which all miss a given member once in 2 to the 40th
+			reply := f.exchange("tcp", question(kind+" big.cell.test"))
+			expect.Equal(t, fmt.Sprint(reply.Truncated, len(reply.Answer), len(dns.Dedup(reply.Answer, nil))), "false 100 100")
+			for _, record := range reply.Answer {
+				seen[record.String()] = true
+			}
+		}
+		expect.Equal(t, len(seen), len(addresses))
+	}
+	for i := range addresses {
+		expect.Equal(t, f.ask(fmt.Sprintf("A ip-0a0000%02x.big.cell.test", i)), fmt.Sprint("NOERROR, 10.0.0.", i))
+	}
+}
+
 func TestMadeUpNamesAndGarbageCostTheCellNothing(t *testing.T) {
 	f := start(t)
 	f.join("/services/index", "10.0.0.1:80")

@@ -13,6 +13,7 @@ package dns
 import (
 	"context"
 	"errors"
+	"iter"
 	"path"
 	"slices"
 	"sort"
@@ -22,7 +23,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 var errNoSuchName = errors.New("no such name")
@@ -45,9 +45,9 @@ func countServiceLabels(labels []string) int {
 
 // A node is what is at a name.
 type node struct {
-	name      string     // without service labels
-	endpoints []endpoint // for A and AAAA
-	services  []endpoint // for SRV
+	name      string             // without service labels
+	endpoints iter.Seq[endpoint] // for A and AAAA; may be nil
+	services  iter.Seq[endpoint] // for SRV; likewise
 }
 
 // find looks up the labels, in lower case, that come before the zone's.
@@ -67,7 +67,11 @@ func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (
 	if len(rest) > 1 || len(rest) == 1 && (service > 0 || !strings.HasPrefix(rest[0], hostPrefix)) {
 		return node{}, errNoSuchName
 	}
-	found, err := endpointsAt(ctx, c, dir)
+	order := shuffledMembers
+	if len(rest) == 1 {
+		order = func(l bastion.Listing) iter.Seq[string] { return membersFrom(l, addressPrefix(rest[0])) }
+	}
+	found, err := endpointsAt(ctx, c, dir, order)
 	n := node{name: strings.Join(append(slices.Clip(labels), s.cfg.Zone), ".")}
 	switch {
 	case errors.Is(err, errNoSuchName) && len(labels) == 0:
@@ -75,9 +79,13 @@ func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (
 	case err != nil:
 		return n, err
 	case len(rest) == 1: // the target of an SRV record
-		if n.endpoints = slices.DeleteFunc(found, func(e endpoint) bool { return e.label() != rest[0] }); len(n.endpoints) == 0 {
-			return n, errNoSuchName
+		for e := range found {
+			if e.label() == rest[0] {
+				n.endpoints = slices.Values([]endpoint{e})
+				return n, nil
+			}
 		}
+		return n, errNoSuchName
 	case service == 0:
 		n.endpoints, n.services = found, found
 	case service == serviceLabels:
@@ -126,23 +134,23 @@ func child(l bastion.Listing, name string) bastion.Entry {
 	return bastion.Entry{}
 }
 
-// endpointsAt returns the leader of the election at dir, or else the members of the group.
+// endpointsAt returns the leader of the election at dir, or else the members of the group in the given order.
 //
 // Each answer rests on a single read, so it is a state that existed (P4): a listing
 // with no leader in it, or the leader's file. It looks again only if the leader goes
 // between the two reads, so members that come and go cannot keep it from finishing.
-func endpointsAt(ctx context.Context, c *bastion.Client, dir string) ([]endpoint, error) {
+func endpointsAt(ctx context.Context, c *bastion.Client, dir string, order func(bastion.Listing) iter.Seq[string]) (iter.Seq[endpoint], error) {
 	for ctx.Err() == nil {
 		listing, err := c.List(ctx, dir)
 		if notDirectory(err) {
 			return nil, errNoSuchName
 		}
 		if err != nil || !child(listing, election.LeaderFile).Ephemeral {
-			return parseEndpoints(recipe.MembersIn(listing)...), err
+			return endpoints(order(listing)), err
 		}
 		leader, err := election.Current(ctx, c, dir)
 		if !errors.Is(err, election.ErrNoLeader) && !errors.Is(err, bastion.ErrIsDir) {
-			return parseEndpoints(leader.Address), err
+			return endpoints(slices.Values([]string{leader.Address})), err
 		}
 	}
 	return nil, ctx.Err()
