@@ -12,8 +12,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"iter"
-	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion"
@@ -64,11 +62,7 @@ func (m *Membership) Leave(ctx context.Context) error { return m.file.Delete(ctx
 // and each once. It is usually a cache hit. A group that was never made is empty.
 // After an expiry it uses the session of [bastion.Client.Current].
 func Members(ctx context.Context, c *bastion.Client, dir string) ([]string, error) {
-	return members(ctx, c.Current(ctx), dir)
-}
-
-func members(ctx context.Context, c *bastion.Client, dir string) ([]string, error) {
-	listing, err := list(ctx, c, dir)
+	listing, err := list(ctx, c.Current(ctx), dir)
 	if err != nil {
 		return nil, err
 	}
@@ -81,28 +75,4 @@ func list(ctx context.Context, c *bastion.Client, dir string) (bastion.Listing, 
 		return bastion.Listing{}, nil
 	}
 	return listing, err
-}
-
-// Follow yields what Members returns, now and whenever that changes, until ctx ends, the client
-// is closed or the cell is replaced. It may merge changes, but never misses the latest.
-// bastion.ErrJeopardy and bastion.ErrExpired are states like any other, and pass. So may
-// bastion.ErrPermission and bastion.ErrLimit. Each slice is the caller's own.
-func Follow(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
-	return cloned(viewOf(dir).Follow(ctx, c))
-}
-
-// Watch is Follow, but ends with c's session.
-func Watch(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
-	return cloned(viewOf(dir).InSession(ctx, c))
-}
-
-func viewOf(dir string) recipe.View[[]string] {
-	return recipe.View[[]string]{Path: dir, Watch: (*bastion.Client).WatchChildren, Read: members, Same: slices.Equal[[]string]}
-}
-
-// cloned yields copies, since a view keeps each original to compare with the next.
-func cloned(states iter.Seq2[[]string, error]) iter.Seq2[[]string, error] {
-	return func(yield func([]string, error) bool) {
-		states(func(addresses []string, err error) bool { return yield(slices.Clone(addresses), err) })
-	}
 }
