@@ -56,10 +56,13 @@ func (s Server) Calls() int { return part(s.proxy, 8, 64*mib, 512*mib) }
 func (s Server) CallsReserve() int { return s.Calls() / 16 }
 
 // HeldAnswers is for the large answers that wait to leave a proxy.
-func (s Server) HeldAnswers() int { return part(s.proxy, 8, 64*mib, gib) }
+func (s Server) HeldAnswers() int { return part(s.proxy, 12, 64*mib, gib) }
 
 // Contents is for the answers that a proxy keeps, so that they cross from the master only once.
 func (s Server) Contents() int { return part(s.proxy, 16, 16*mib, 64*mib) }
+
+// Interests is for a proxy's index of what its clients may cache.
+func (s Server) Interests() int { return part(s.proxy, 24, 8*mib, gib) }
 
 // ServerBuffers is for a replica's half-received and unsent frames of peers and proxies.
 func (s Server) ServerBuffers() int { return part(s.memory, 8, 256*mib, 2*gib) }

@@ -9,7 +9,7 @@ import (
 
 func (s Server) forProxy() int {
 	const handshake = 100 * kib
-	return s.Strangers()*handshake + s.StrangerBuffers() + s.ClientBuffers() + s.Calls() + s.CallsReserve() + s.HeldAnswers() + s.Contents()
+	return s.Strangers()*handshake + s.StrangerBuffers() + s.ClientBuffers() + s.Calls() + s.CallsReserve() + s.HeldAnswers() + s.Contents() + s.Interests()
 }
 
 // forReplica counts the links up to where they are sent no answers, and the log up to where writes wait.

@@ -1,5 +1,7 @@
 package pb
 
+import "google.golang.org/protobuf/reflect/protoreflect"
+
 // For returns the reply to one request, sharing all but its Id with r.
 func (r *Reply) For(id uint64) *Reply {
 	return &Reply{
@@ -7,4 +9,15 @@ func (r *Reply) For(id uint64) *Reply {
 		Grant: r.Grant, Lock: r.Lock, Status: r.Status, Diagnostics: r.Diagnostics, Usage: r.Usage, Revalidated: r.Revalidated,
 		Fingerprint: r.Fingerprint, Unreadable: r.Unreadable,
 	}
+}
+
+// Uncacheable returns the answer without leave to cache, sharing all else with a.
+func (a *Answer) Uncacheable() *Answer {
+	b := &Answer{}
+	a.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		b.ProtoReflect().Set(field, value)
+		return true
+	})
+	b.Cacheable = false
+	return b
 }

@@ -50,8 +50,10 @@ type client struct {
 	pendingAcks int     // invalidations passed to it, less acknowledgements passed on
 
 	// Other parts keep these here, to save a lookup for each frame.
-	unsent         unsent        // the uplink's
-	lastPingPeriod clock.Instant // the busyDetector's
+	cache                    clientCache
+	hasLeft, listedAsWaiting bool          // the clientLists'
+	unsent                   unsent        // the uplink's
+	lastPingPeriod           clock.Instant // the busyDetector's
 }
 
 // A call is a request that has not been answered.
@@ -62,6 +64,10 @@ type call struct {
 	queuedAt clock.Instant
 	sent     bool       // to any master
 	cached   *pb.Answer // what the master has been told that the contentCache has
+
+	arrivedAt event
+	shared    *sharedRead // nil unless other reads may wait for its answer
+	others    uint32      // how many did when it was queued
 }
 
 // A callRef names a call by its id, so that the call is freed if its client leaves.

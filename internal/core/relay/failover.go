@@ -2,7 +2,12 @@ package relay
 
 // How a relay finds the master in the replicas' reports, and gives a new one all that is unanswered (F3).
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // BelongTo says which cell this is. The relay follows no master of any other (P13).
 func (r *Relay) BelongTo(cell uint64) {
@@ -44,7 +49,7 @@ func (r *Relay) takeReport(name string, report *pb.Report) {
 // echo answers the master's heartbeat. It goes after the KeepAlives that a new master is sent again.
 func (r *Relay) echo(to string) {
 	if to == r.uplink.master && r.id != 0 {
-		r.out.ToReplica(to, &pb.Uplink{Epoch: r.uplink.epoch, ProxyId: r.id, Echo: true})
+		r.toMaster(&pb.Uplink{Epoch: r.uplink.epoch, ProxyId: r.id, Echo: true})
 	}
 }
 
@@ -71,16 +76,33 @@ func (r *Relay) relink(name string, report *pb.Report) {
 
 // resend starts afresh with a master that has had nothing by the present link, or with none.
 func (r *Relay) resend(master string, epoch uint64) {
-	r.uplink = uplink{master: master, epoch: epoch, startedAt: r.now}
+	r.uplink = uplink{master: master, epoch: epoch, startedAt: r.now, number: r.uplink.number + 1, sharedReads: map[question]*sharedRead{}}
 	if master == "" {
 		return
 	}
-	for _, id := range r.clients.ids() {
-		c := r.clients.byID[id]
+	r.uplink.unlocated = slices.Clone(r.lists.all)
+	for _, c := range r.lists.changersFirst() {
 		if c.sawLostPast { // mutant:R2-resend
 			continue
 		}
-		r.uplink.requeue(r.now, c, r.clients.isCurrent(c)) // mutant:handover-resend
+		r.requeue(c, r.clients.isCurrent(c)) // mutant:handover-resend
 	}
 	r.sendKeepAlives()
+}
+
+// requeue gives a new uplink all that a client has unanswered. Current says that its session still uses this connection.
+func (r *Relay) requeue(c *client, current bool) {
+	c.unsent = unsent{}
+	if current { // no renewal ever reaches a connection that its session has left
+		r.uplink.queueKeepAlive(c)
+	}
+	if c.callBytes == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
+		if k := c.calls[id]; !k.Status {
+			k.queuedAt = r.now // a failover says nothing of how long the queue is
+			r.forward(c, k)
+		}
+	}
 }

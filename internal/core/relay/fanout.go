@@ -25,7 +25,7 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 		r.deliverVersions(d.Versions)
 	}
 	for _, token := range d.Ended {
-		r.toSession(token, &pb.ServerFrame{Ended: true})
+		r.toSession(token, &pb.ServerFrame{Ended: true}, nil)
 	}
 	if name == r.uplink.master && d.Epoch == r.uplink.epoch {
 		r.uplink.credit(r.now, d)
@@ -35,29 +35,41 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 // deliverLeases passes on invalidations and renewals.
 func (r *Relay) deliverLeases(d *pb.Downlink) {
 	for _, f := range d.Fanouts {
-		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
-		for _, token := range f.Sessions {
-			r.toSession(token, frame)
+		if f.Wide != nil {
+			r.takeWide(f.Invalidation, f.Wide)
+			continue
 		}
+		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
+		r.fanouts.start(len(f.Sessions), func(i int) { r.toSession(f.Sessions[i], frame, nil) })
 	}
 	if len(d.Renewed.GetSessions())+len(d.Renewals)+len(d.Ended) > 0 {
 		r.busy.noteKeepAlivesAnswered()
 	}
 	busy := r.busy.isBusy(r.now)
 	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
-		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases, Epoch: d.RenewedEpoch}, Busy: busy})
+		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases, Epoch: d.RenewedEpoch}, Busy: busy}, nil)
 	}
 	for _, sr := range d.Renewals {
-		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal, Busy: busy})
+		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal, Busy: busy}, sr.Interests)
 	}
 }
 
-// toSession sends a frame about a session's leases, if the session is here.
-func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
+// toSession sends a frame about a session's leases, if the session is here. Its interests may come with a renewal.
+func (r *Relay) toSession(token uint64, f *pb.ServerFrame, interests *pb.InterestKeys) {
 	c := r.clients.bySession[token]
 	if c == nil || f.Renewal != nil && !c.acceptRenewal(f.Renewal.KeepAlive) {
 		return
 	}
+	if f.Renewal != nil {
+		r.prepareRenewal(c, f.Renewal, interests)
+	}
+	if f.Ended {
+		r.noteSessionEnded(c)
+	}
+	r.sendLeaseFrame(c, f)
+}
+
+func (r *Relay) sendLeaseFrame(c *client, f *pb.ServerFrame) {
 	r.stats.Invalidations += uint64(len(f.Invalidations))
 	c.noteLeaseFrame(r.now, f)
 	if f.Renewal != nil { // which, unlike an invalidation, has a frame of its own
@@ -112,7 +124,13 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 	if reply.Opened != nil && c.token == 0 {
 		r.clients.noteOpened(r.now, c, reply.Opened)
 		r.uplink.queueLocation(c)
+		c.cache.leasedAt = r.latest
 	}
+	if k.Change.GetClose() && reply.Error == nil {
+		r.noteSessionEnded(c)
+	}
+	r.finishShared(k, reply)
+	reply = r.noteLeave(c, k, reply)
 	r.sendReply(c, id, reply)
 }
 

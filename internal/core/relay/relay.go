@@ -1,10 +1,10 @@
 // Package relay is a proxy's logic: it gathers many clients' frames into
 // batches for the master, and fans the master's batches out again.
 //
-// Nothing here is needed for safety. A relay never renews a lease or
-// acknowledges for a client, so it may die, hang or replay at any moment.
-// What it adds is that clients need not notice a failover: it remembers what
-// is unanswered, and sends that to the next master (F3).
+// A relay never renews a lease, so it may die or hang at any moment. Clients need not notice a
+// failover: it remembers what is unanswered, and sends that to the next master (F3). It is trusted with
+// two things that spare the master a popular name's many clients: to find the cachers of a wide
+// invalidation and acknowledge for them (wide.go), and to give one answer to many readers (sharedread.go).
 //
 // A Relay is made of parts that each own their data and send nothing. The Relay
 // moves messages among them: upstream.go has the way from a client to the master,
@@ -14,6 +14,7 @@ package relay
 import (
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -35,6 +36,14 @@ type Relay struct {
 	uplink    uplink       // made afresh for each master, and for each new link to it
 	contents  contentCache // made afresh for each master
 
+	lists     clientLists
+	interests interestIndex
+	wide      wideInvalidations
+	fanouts   fanoutQueue
+	latest    clock.Instant // the highest that now has been, so no frame that has come was sent later
+	lastEvent event
+	shareFrom int // see ShareReadsFrom
+
 	cell          cellView
 	past          pastSeen
 	statusQueries statusQueries
@@ -51,7 +60,10 @@ func New(out Outbox) *Relay { return NewWithin(out, budget.Server{}) }
 
 // NewWithin is New with the given budgets.
 func NewWithin(out Outbox, b budget.Server) *Relay {
-	return &Relay{out: out, clients: newClientTable(), admission: newAdmission(b), contents: contentCache{budget: b}, cell: newCellView()}
+	return &Relay{
+		out: out, clients: newClientTable(), admission: newAdmission(b), contents: contentCache{budget: b}, cell: newCellView(),
+		interests: interestIndex{byKey: map[uint64][]interest{}, pool: share.NewPool(b.Interests())},
+	}
 }
 
 // SetID gives the proxy an id, which must be random and not zero. By it the
@@ -72,6 +84,9 @@ func (r *Relay) HoldReads(of func(principal string) bool) { r.holdsReads = of }
 func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
 	r.sendKeepAlives()
+	r.FanOut()
+	r.tickWide()
+	r.lists.forgetDeparted(now, &r.interests)
 	r.toMaster(r.uplink.takeLocations())
 	r.answerStatus()
 	if probe := r.statusQueries.nextProbe(); probe != 0 {
@@ -87,11 +102,14 @@ func (r *Relay) Tick(now clock.Instant) {
 func (r *Relay) advance(now clock.Instant) {
 	r.busy.noteStep(r.now, now)
 	r.now = now
+	r.latest = max(r.latest, now)
 }
 
 // toMaster sends a batch, unless it is nil.
 func (r *Relay) toMaster(batch *pb.Uplink) {
 	if batch != nil {
+		batch.Tracker = r.id
+		batch.LastWide = r.wide.lastIn(r.uplink.epoch)
 		r.out.ToReplica(r.uplink.master, batch)
 	}
 }

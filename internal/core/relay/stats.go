@@ -10,6 +10,7 @@ import (
 type Stats struct {
 	Connects, Requests, RequestBytes uint64
 	FileBytes, Invalidations         uint64     // sent to clients
+	SharedReads                      uint64     // answered without being sent to the master
 	Errors                           [32]uint64 // replies that were errors, the master's too, by pb.Code
 
 	Clients, WaitingBytes int

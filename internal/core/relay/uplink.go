@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -24,6 +23,7 @@ const (
 type uplink struct {
 	master    string // the linked replica that claims the highest epoch, if any
 	epoch     uint64
+	number    uint64 // rises with each that a relay makes
 	startedAt clock.Instant
 	creditAt  clock.Instant // when the master last gave credit
 
@@ -32,6 +32,9 @@ type uplink struct {
 	acks       []*pb.Acks
 	acksOf     map[uint64]*pb.Acks // the same, by the number of the invalidation
 	forgets    []*pb.Interest      // they go with reads
+	wideAcks   []uint64
+
+	sharedReads map[question]*sharedRead
 
 	// turns.go has the way of calls.
 	priority, reads callQueue
@@ -49,24 +52,6 @@ type unsent struct {
 	keepAlive bool
 }
 
-// requeue gives a new uplink all that a client has unanswered. Current says that its session still uses this connection.
-func (u *uplink) requeue(now clock.Instant, c *client, current bool) {
-	c.unsent = unsent{}
-	if current { // no renewal ever reaches a connection that its session has left
-		u.queueKeepAlive(c)
-	}
-	u.queueLocation(c)
-	if len(c.calls) == 0 {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
-		if k := c.calls[id]; !k.Status {
-			k.queuedAt = now // a failover says nothing of how long the queue is
-			u.queueCall(now, c, k)
-		}
-	}
-}
-
 func (u *uplink) queueKeepAlive(c *client) {
 	if u.master != "" && c.unrenewed && !c.unsent.keepAlive {
 		c.unsent.keepAlive = true
@@ -74,22 +59,32 @@ func (u *uplink) queueKeepAlive(c *client) {
 	}
 }
 
-func (u *uplink) takeKeepAlives(proxyID uint64) *pb.Uplink {
-	if len(u.keepAlives) == 0 {
-		return nil
-	}
-	ka := &pb.KeepAlives{}
+// takeKeepAlives returns a batch for the untracked sessions, and one for the tracked.
+func (u *uplink) takeKeepAlives(proxyID uint64) (untracked, tracked *pb.Uplink) {
 	for _, c := range u.keepAlives {
 		c.unsent.keepAlive = false
+		batch := &untracked
+		if c.cache.tracked {
+			batch = &tracked
+		}
+		if *batch == nil {
+			*batch = &pb.Uplink{Epoch: u.epoch, ProxyId: proxyID, Tracked: c.cache.tracked, KeepAlives: &pb.KeepAlives{}}
+		}
+		ka := (*batch).KeepAlives
 		ka.Sessions, ka.Stamps = append(ka.Sessions, c.token), append(ka.Stamps, c.stamp)
 	}
 	u.keepAlives = nil
-	return &pb.Uplink{Epoch: u.epoch, ProxyId: proxyID, KeepAlives: ka}
+	return untracked, tracked
 }
 
-// queueLocation is for when a connection's session becomes known, and for a new master.
+func (c *client) hasLocation() bool {
+	isServed := !c.hasLeft && !c.sawLostPast
+	return isServed && c.token != 0 && c.addr.IsValid()
+}
+
+// queueLocation is for when a connection's session becomes known.
 func (u *uplink) queueLocation(c *client) {
-	if u.master != "" && c.token != 0 && c.addr.IsValid() {
+	if u.master != "" && c.hasLocation() {
 		u.unlocated = append(u.unlocated, c)
 	}
 }
@@ -102,11 +97,17 @@ func (u *uplink) takeLocations() *pb.Uplink {
 	batch := &pb.Uplink{Epoch: u.epoch}
 	n := min(len(waiting), max(minLocations, len(waiting)/locationShare))
 	for _, c := range waiting[:n] {
+		if !c.hasLocation() {
+			continue
+		}
 		address, _ := c.addr.MarshalBinary() // never fails
 		batch.Locations = append(batch.Locations, &pb.SessionLocation{Session: c.token, Stamp: c.stamp, Address: address})
 	}
 	clear(waiting[:n])
 	u.unlocated = waiting[n:]
+	if len(batch.Locations) == 0 {
+		return nil
+	}
 	return batch
 }
 
@@ -125,12 +126,21 @@ func (u *uplink) queueAck(token uint64, ack *pb.Ack) {
 	acks.Sessions = append(acks.Sessions, token)
 }
 
+func (u *uplink) queueWideAck(of *pb.Invalidation) {
+	if u.master != "" && of.Epoch == u.epoch { // mutant:C7-queueWideAck
+		u.wideAcks = append(u.wideAcks, of.Id)
+	}
+}
+
 // takeAcks returns as many batches as it takes for none to have more parts than the master accepts.
 func (u *uplink) takeAcks() (batches []*pb.Uplink) {
 	for acks := range slices.Chunk(u.acks, pb.MaxUplinkAcks) {
 		batches = append(batches, &pb.Uplink{Epoch: u.epoch, Acks: acks})
 	}
-	u.acks, u.acksOf = nil, nil
+	if len(u.wideAcks) > 0 {
+		batches = append(batches, &pb.Uplink{Epoch: u.epoch, WideAcks: u.wideAcks})
+	}
+	u.acks, u.acksOf, u.wideAcks = nil, nil, nil
 	return batches
 }
 

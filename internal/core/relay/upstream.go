@@ -14,13 +14,24 @@ import (
 func (r *Relay) Connect(id ClientID, principal *pb.Principal, secret uint64) {
 	r.stats.Connects++
 	r.clients.add(r.now, id, principal, pb.Token(secret, principal))
+	c := r.clients.byID[id]
+	c.cache.tracked = secret == 0 // mutant:C10-Connect
+	r.lists.add(c)
 }
 
 // SetClientAddr says where a client has connected from, for the master to tell operators.
 func (r *Relay) SetClientAddr(id ClientID, addr netip.AddrPort) { r.clients.byID[id].addr = addr }
 
 // Disconnect removes a client. Its session is the master's business (L4).
-func (r *Relay) Disconnect(id ClientID) { r.clients.remove(id) }
+func (r *Relay) Disconnect(id ClientID) {
+	c := r.clients.byID[id]
+	shared := c.sharedCalls()
+	r.clients.remove(id)
+	r.lists.noteLeft(r.latest, c)
+	for _, k := range shared {
+		r.finishShared(k, nil)
+	}
+}
 
 // SessionlessConns returns, in order, the connections that serve no live session.
 // Nobody can prove to have one until a master has had time to renew it, and so long it returns none.
@@ -45,6 +56,10 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 		r.out.ToClient(id, r.pong(), true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
+		r.lists.noteWaiting(c)
+		if !c.unrenewed {
+			c.cache.askedAt = r.nextEvent()
+		}
 		if c.stamp == 0 {
 			r.uplink.queueLocation(c)
 		}
@@ -53,8 +68,11 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	}
 	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
 		c.pendingAcks--
-		r.uplink.queueAck(c.token, ack)
+		if !r.takeWideAck(c, ack) {
+			r.uplink.queueAck(c.token, ack)
+		}
 	}
+	r.noteForgets(c, f.Forgets)
 	r.uplink.queueForgets(c.token, f.Forgets)
 	for _, request := range f.Requests {
 		r.startCall(c, request)
@@ -85,11 +103,14 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 		r.sendReply(c, request.Id, refusal)
 		return
 	}
+	k.arrivedAt = r.nextEvent()
+	r.lists.noteWaiting(c)
+	r.noteForgets(c, request.Forgets)
 	c.addCall(k)
 	if request.Status {
 		r.statusQueries.add(r.now, c.id, request.Id)
 	} else {
-		r.uplink.queueCall(r.now, c, k)
+		r.forward(c, k)
 	}
 }
 
@@ -108,11 +129,12 @@ func (r *Relay) Flush() {
 }
 
 func (r *Relay) sendKeepAlives() {
-	batch := r.uplink.takeKeepAlives(r.id)
-	if batch != nil {
+	untracked, tracked := r.uplink.takeKeepAlives(r.id)
+	if untracked != nil || tracked != nil {
 		r.busy.noteKeepAlivesSent(r.now)
 	}
-	r.toMaster(batch)
+	r.toMaster(untracked)
+	r.toMaster(tracked)
 }
 
 // sendCalls sends a batch, which may be nil, and refuses the calls that were shed from it.

@@ -59,6 +59,8 @@ type Proxy struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	fanningOut chan struct{} // wakes a goroutine of fanout.go
+
 	mu         sync.Mutex
 	relay      *relay.Relay
 	router     *relay.Router
@@ -126,6 +128,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	p.running.Go(func() { creds.Watch(p.ctx, log) })
 	p.relay = relay.NewWithin(outbox{p}, b)
 	p.router = relay.NewRouter(p.relay, network{p}, rand.Uint64()|1)
+	p.startFanouts()
 	p.step(func() { p.presume(cell, 0, replicas) })
 	p.running.Go(p.tick)
 	p.running.Go(p.closeSessionlessConns)
@@ -182,6 +185,7 @@ func (p *Proxy) step(f func()) {
 	p.relay.HoldReads(p.pacer.Behind())
 	p.relay.Flush()
 	p.poller.SetShared(p.relay.Shared())
+	p.continueFanouts()
 	out := p.out.Take()
 	p.mu.Unlock()
 	out.Flush()
