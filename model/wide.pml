@@ -1,0 +1,206 @@
+/*
+ * Wide invalidations, which proxies acknowledge for their clients (the rules C10 and F6, and their part in C5 and C6), as
+ * in internal/core/master/wide, and internal/core/relay/wide.go and interests.go. cache.pml has the rest of caching.
+ *
+ * There is one name, one client and two proxies. Other clients could only hold up a change, which may be held up anyway.
+ * The client moves, links break and masters fail, any number of times. Clocks are perfect, and only what is left of each
+ * lease is kept. An invalidation overtakes the renewals and answers on its link, but is not overtaken by a renewal.
+ */
+
+#ifndef LEASE
+#define LEASE 2
+#endif
+#ifndef FAILOVERS
+#define FAILOVERS 1
+#endif
+#ifndef MOVES
+#define MOVES 1       /* with 0, the client stays where it opened its session */
+#endif
+#ifndef BREAK
+#define BREAK Nothing
+#endif
+
+mtype = {
+	Nothing,
+	RenewFirst,        /* C5: a proxy passes on a renewal before it has told the client */
+	BareUntracked,     /* C5: the master adds nothing to an untracked session's renewal */
+	OvertakenRenewal,  /* C5: such a renewal is passed on as it is, though an invalidation has overtaken it */
+	UnbrokenUntracked, /* C6: it lets a lapsed cache be kept */
+	NoCatchUp,         /* C6: a new link is not sent the invalidations that ended without its proxy */
+	OvertakenLeave,    /* C10: leave to cache is passed on, though an invalidation has overtaken it */
+	ForgetDeparted,    /* C10: a proxy does not wait for a client whose connection has closed */
+	TrustResumed,      /* C10: it takes a resumed session to have an empty cache */
+	IgnoreUntracked,   /* C10: it does not wait for the lease of a session that it cannot track */
+	OwnLeasesOnly,     /* C10: it does not wait for a lease that the client brought from elsewhere */
+	RenewersOnly,      /* F6: the master does not wait for a proxy that has only passed on reads */
+	GrantUnlisted,     /* F6: it serves a proxy before the roster in the log has it */
+	DropEarly,         /* F6: it drops a proxy from the roster while leases may be running */
+	OldRoster          /* F6: a third master believes the first one's roster */
+};
+#define broken(rule) (BREAK == rule)
+#define less(a) ((a) > 0 -> (a) - 1 : 0)
+
+/* The client. */
+bit at;                 /* its proxy */
+bool valid, stale;      /* its entry */
+byte leaseLeft;
+bool sameEpoch = true;  /* its last renewal had this master's epoch */
+
+/* What its proxy knows of the connection. */
+bool tracked = true, holds;
+byte leased;            /* left since clientCache.leasedAt */
+bool owed;              /* an invalidation has yet to reach the client */
+byte waited;            /* for how much longer the invalidation waits for this connection */
+
+/* Each proxy. */
+byte lingering[2];      /* the leases of closed connections that hold the name, and of untracked ones */
+byte others[2];         /* for how much longer the invalidation waits for those */
+bool has[2];            /* the present invalidation has come */
+bool behind[2];         /* one that has ended has not */
+
+/* The messages between the master and the client's proxy. */
+byte renewal;           /* what is left of its lease, plus one; zero if there is none */
+bool carries, unbroken, current, listed, after, renewalOvertaken;
+bool answer, answerStale, answerOvertaken, answerVoided;
+
+/* The log, and the master. */
+bool complete, believed, roster[2];
+byte granted[2];        /* caches may be in use through each proxy for so long */
+byte unknown;           /* or through proxies that it does not know of */
+bool pending, everEnded;
+byte awaited[2], awaitedUnknown;
+
+byte p;                 /* zero between steps */
+
+inline void() { valid = false; stale = false; answerVoided = answer }
+inline noRenewal() { renewal = 0; carries = false; unbroken = false; current = false; listed = false; after = false; renewalOvertaken = false }
+inline noAnswer() { answer = false; answerStale = false; answerOvertaken = false; answerVoided = false }
+inline forgetInvalidation() {
+	for (p : 0 .. 1) { has[p] = false; others[p] = 0; awaited[p] = 0 };
+	p = 0; waited = 0; awaitedUnknown = 0; pending = false
+}
+
+/* Relay.takeWide */
+inline reaches(q) {
+	if
+	:: q == at -> owed = owed || holds; renewalOvertaken = renewal > 0 && !tracked; answerOvertaken = answer
+	:: else
+	fi;
+	behind[q] = false
+}
+
+#define admitted (!complete || roster[at] || broken(GrantUnlisted))
+
+active proctype master() {
+	do
+	:: d_step { !pending -> pending = true; awaited[0] = granted[0]; awaited[1] = granted[1]; awaitedUnknown = unknown }
+	:: d_step { pending && awaited[0] == 0 && awaited[1] == 0 && awaitedUnknown == 0 -> /* the change is applied */
+		stale = valid; answerStale = answer; everEnded = true;
+		for (p : 0 .. 1) { behind[p] = (behind[p] || !has[p]) && !broken(NoCatchUp) };
+		forgetInvalidation()
+	}
+	:: d_step { admitted && renewal == 0 -> /* a KeepAlive */
+		renewal = LEASE + 1; granted[at] = LEASE; current = true;
+		after = behind[at] || pending && !has[at];
+		carries = !tracked && pending && !broken(BareUntracked);
+		unbroken = tracked || !everEnded || broken(UnbrokenUntracked)
+	}
+	:: d_step { renewal == LEASE + 1 && !tracked -> listed = true }
+	:: d_step { admitted && !answer && !pending -> answer = true; granted[at] = (broken(RenewersOnly) -> granted[at] : LEASE) }
+#if FAILOVERS
+	/* The roster is declared, grows, shrinks and is withdrawn. */
+	:: d_step { unknown == 0 ->
+		for (p : 0 .. 1) { roster[p] = granted[p] > (broken(DropEarly) -> 1 : 0) };
+		p = 0; complete = true; believed = true
+	}
+	:: d_step { complete -> roster[at] = true }
+	:: d_step { complete = false; believed = false; roster[0] = false; roster[1] = false }
+	:: d_step { /* a failover */
+		for (p : 0 .. 1) { granted[p] = (believed && roster[p] -> LEASE : 0); behind[p] = false };
+		unknown = (believed -> 0 : LEASE);
+		believed = believed && broken(OldRoster); roster[0] = roster[0] && believed; roster[1] = roster[1] && believed;
+		complete = false; everEnded = false;
+		if
+		:: after -> noRenewal() /* it is lost with the invalidation that was ahead of it */
+		:: else -> unbroken = unbroken && (sameEpoch || !current); current = false
+		fi;
+		sameEpoch = false;
+		forgetInvalidation()
+	}
+#endif
+	:: d_step { /* time passes */
+		for (p : 0 .. 1) { lingering[p] = less(lingering[p]); others[p] = less(others[p]); granted[p] = less(granted[p]); awaited[p] = less(awaited[p]) };
+		p = 0; leaseLeft = less(leaseLeft); leased = less(leased); waited = less(waited);
+		unknown = less(unknown); awaitedUnknown = less(awaitedUnknown); renewal = (renewal > 1 -> renewal - 1 : renewal)
+	}
+	od
+}
+
+active [2] proctype proxy() {
+	bit q = _pid - 1;
+	do
+	:: d_step { behind[q] -> reaches(q); after = after && (q != at || pending) }
+	:: d_step { pending && !has[q] ->
+		reaches(q); has[q] = true; others[q] = lingering[q];
+		waited = (q == at && holds -> leased : waited); after = after && q != at
+	}
+	:: d_step { has[q] && others[q] == 0 && (q != at || waited == 0) -> awaited[q] = 0 }
+	od
+}
+
+active proctype client() {
+	do
+	:: d_step { owed -> void(); owed = false } /* its acknowledgement is lost */
+	:: d_step { owed -> void(); owed = false; waited = 0; holds = false }
+	:: d_step { owed && leased == 0 -> holds = false } /* Relay.settle */
+	:: d_step { noRenewal() }
+	:: d_step { noAnswer() }
+	:: d_step { renewal > 0 && !after -> /* Relay.prepareRenewal, and then Session.renew */
+		leased = LEASE;
+		if
+		:: owed && !broken(RenewFirst) -> void(); owed = false
+		:: else
+		fi;
+		if
+		:: !tracked && listed -> tracked = true; holds = true
+		:: !tracked && !listed && !broken(IgnoreUntracked) -> lingering[at] = LEASE
+		:: else
+		fi;
+		if
+		:: carries || renewalOvertaken && !broken(OvertakenRenewal) || leaseLeft == 0 && !(unbroken && (sameEpoch || !current)) -> void()
+		:: else
+		fi;
+		leaseLeft = (renewal - 1 > leaseLeft -> renewal - 1 : leaseLeft); sameEpoch = current && unbroken;
+		noRenewal()
+	}
+	:: d_step { answer -> /* Relay.allowLeave, and then cache.keep */
+		if
+		:: !answerOvertaken || broken(OvertakenLeave) ->
+			holds = true; leased = (tracked || broken(OwnLeasesOnly) -> leased : LEASE);
+			stale = (answerVoided -> stale : answerStale); valid = valid || !answerVoided
+		:: else
+		fi;
+		noAnswer()
+	}
+	:: d_step { answer && !answerOvertaken && renewal == 0 -> /* the same, with no room in the index */
+		tracked = false; lingering[at] = LEASE; leased = LEASE;
+		stale = (answerVoided -> stale : answerStale); valid = valid || !answerVoided;
+		noAnswer()
+	}
+#if MOVES
+	:: atomic { /* it connects again, to either proxy */
+		d_step {
+			lingering[at] = (holds && leased > lingering[at] && !broken(ForgetDeparted) -> leased : lingering[at]);
+			others[at] = (waited > others[at] -> waited : others[at]);
+			tracked = broken(TrustResumed); holds = false; leased = 0; owed = false; waited = 0;
+			noRenewal(); noAnswer()
+		};
+		if
+		:: at = 0
+		:: at = 1
+		fi
+	}
+#endif
+	:: assert(!(valid && leaseLeft > 0 && stale)) /* P4 and P5 */
+	od
+}
