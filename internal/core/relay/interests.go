@@ -130,6 +130,9 @@ func (r *Relay) allowLeave(c *client, k *call, name string, number, version uint
 	if r.wide.cameSince(k.arrivedAt, key) { // mutant:C10-allowLeave
 		return false // the answer may be older than an invalidation of which this client was not told
 	}
+	if !c.cache.tracked { // mutant:C10-broughtLease
+		c.cache.leasedAt = r.latest // it may have brought a lease from another proxy
+	}
 	if in := r.interests.add(c, key); in != nil {
 		in.leaveAt = r.nextEvent()
 		if number >= in.number {

@@ -1,0 +1,72 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// wantAsked checks whose calls are at the master.
+func (f *fleet) wantAsked(ids ...ClientID) {
+	f.t.Helper()
+	f.wait(time.Second) // for the window, which is narrow while several principals are calling
+	same := len(f.calls) == len(ids)
+	for i := 0; same && i < len(ids); i++ {
+		same = ClientID(f.calls[i].Client) == ids[i]
+	}
+	if !same {
+		f.t.Fatalf("the master has %v, want the calls of %v", f.calls, ids)
+	}
+}
+
+// newSharingFleet returns one in which client 3's read is at the master, and client 2's waits for it.
+func newSharingFleet(t *testing.T) *fleet {
+	f := newFleet(t, 4)
+	f.open(5, "other")
+	f.ShareReadsFrom(2)
+	f.poll(1, 2, 3)
+	f.wantAsked(1)
+	f.reply(fileAt(10, 11))
+	f.wantAsked(3)
+	return f
+}
+
+func TestSharedAnswerGoesOnlyToEarlierReads(t *testing.T) {
+	f := newSharingFleet(t)
+	f.poll(4)
+	f.reply(fileAt(10, 12))
+	f.wantHeard(2, "cache 12")
+	f.wantHeard(4, "")
+	f.wantAsked(4)
+}
+
+func TestReadIsSharedOnlyWithinAPrincipalAndAConfirmedInterest(t *testing.T) {
+	f := newSharingFleet(t)
+	f.poll(5)
+	f.ask(4, &pb.Request{Read: &pb.Read{Name: "/f", Interest: 6, Known: 10, Wait: true}})
+	f.wantAsked(3, 5, 4)
+}
+
+func TestErrorsAndLeaveToCacheANewFileAreNotShared(t *testing.T) {
+	absent := &pb.Reply{Answer: &pb.Answer{Cacheable: true}}
+	for _, reply := range []*pb.Reply{fileAt(12, 12), absent, {Error: pb.Errorf(pb.Code_EXPIRED, "expired")}} {
+		f := newSharingFleet(t)
+		f.reply(reply)
+		f.wantHeard(2, "")
+		f.wantAsked(2)
+	}
+}
+
+func TestSharedReadOutlastsItsSenderAndItsMaster(t *testing.T) {
+	f := newSharingFleet(t)
+	f.poll(4)
+	f.Disconnect(3)
+	f.wantAsked(3, 4)
+	f.failover()
+	for len(f.calls) > 0 {
+		f.reply(fileAt(10, 12))
+	}
+	f.wantHeard(2, "cache 12")
+	f.wantHeard(4, "cache 12")
+}
