@@ -24,7 +24,6 @@ import (
 	"net/http"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/fair"
@@ -145,7 +144,7 @@ func (c *meteredConn) drop() {
 	_ = c.raw.Close()
 }
 
-func (c *meteredConn) noteEnd() { c.limiter().ended(time.Now(), c.owner, int(c.open.Load())) }
+func (c *meteredConn) noteEnd() { c.limiter().ended(clock.Now(), c.owner, int(c.open.Load())) }
 
 func (c *meteredConn) limiter() *workLimiter {
 	if c.stranger {
@@ -157,7 +156,7 @@ func (c *meteredConn) limiter() *workLimiter {
 // awaitLimiter waits until the caller may have so much work done. It reports false if the connection is closed first.
 func (c *meteredConn) awaitLimiter(requests, steps int) bool {
 	await := func(limiter *workLimiter, owner fair.Owner) bool {
-		delay := limiter.delay(time.Now(), owner, requests, steps)
+		delay := limiter.delay(clock.Now(), owner, requests, steps)
 		return delay <= 0 || clock.Sleep(c.raw.Context(), delay)
 	}
 	return await(c.limiter(), c.owner) && (!c.stranger || await(c.allStrangers, fair.Owner{}))

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
@@ -43,13 +45,13 @@ type workLimiter struct {
 
 	mu         sync.Mutex
 	owners     map[fair.Owner]workUsage
-	sweptAt    time.Time
+	sweptAt    clock.Instant
 	busyOwners int
 }
 
 type workUsage struct {
-	paidAt    time.Time // when its work will have been paid for
-	slowUntil time.Time
+	share.Bucket
+	slowUntil clock.Instant
 	busy      bool // it has owed more than busyDebt since the last sweep
 }
 
@@ -58,20 +60,19 @@ func newWorkLimiter(threads int) *workLimiter {
 }
 
 // delay charges an owner for so many requests and further steps, and returns how long they must wait, if that is positive.
-func (p *workLimiter) delay(now time.Time, owner fair.Owner, requests, steps int) time.Duration {
+func (p *workLimiter) delay(now clock.Instant, owner fair.Owner, requests, steps int) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now.Sub(p.sweptAt) > workBurst {
 		p.sweep(now)
 	}
 	d := p.owners[owner]
-	if now.Before(d.slowUntil) {
+	if now < d.slowUntil {
 		requests *= slowFactor
 	}
 	steps += requests * requestSteps
-	cost := time.Duration(steps*max(p.busyOwners, 1)) * p.step
-	owed := max(d.paidAt.Sub(now), 0) + cost
-	d.paidAt = now.Add(owed)
+	d.Charge(now, time.Duration(steps*max(p.busyOwners, 1))*p.step)
+	owed := d.Debt(now)
 	if !d.busy && owed > busyDebt {
 		d.busy = true
 		p.busyOwners++
@@ -81,11 +82,11 @@ func (p *workLimiter) delay(now time.Time, owner fair.Owner, requests, steps int
 }
 
 // sweep forgets the idle owners, and counts the busy ones.
-func (p *workLimiter) sweep(now time.Time) {
+func (p *workLimiter) sweep(now clock.Instant) {
 	p.sweptAt, p.busyOwners = now, 0
-	maps.DeleteFunc(p.owners, func(_ fair.Owner, d workUsage) bool { return d.paidAt.Before(now) && d.slowUntil.Before(now) })
+	maps.DeleteFunc(p.owners, func(_ fair.Owner, d workUsage) bool { return d.Debt(now) == 0 && d.slowUntil < now })
 	for owner, d := range p.owners {
-		d.busy = d.paidAt.Sub(now) > busyDebt
+		d.busy = d.Debt(now) > busyDebt
 		if d.busy {
 			p.busyOwners++
 		}
@@ -94,7 +95,7 @@ func (p *workLimiter) sweep(now time.Time) {
 }
 
 // ended notes that one of an owner's connections has ended with so many streams open.
-func (p *workLimiter) ended(now time.Time, owner fair.Owner, open int) {
+func (p *workLimiter) ended(now clock.Instant, owner fair.Owner, open int) {
 	if open < manyAbandoned {
 		return
 	}

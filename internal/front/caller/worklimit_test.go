@@ -11,13 +11,14 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 func TestEachOwnerOpensStreamsAtItsOwnPace(t *testing.T) {
 	const threads = 2
-	pace, began := newWorkLimiter(threads), time.Now()
+	pace, began := newWorkLimiter(threads), clock.Now()
 	mallory, alice := fair.Owner{Group: "mallory"}, fair.Owner{Group: "alice"}
 	now := began
 	for range 3 * threads * requestsPerThread {
@@ -41,11 +42,11 @@ func TestEachOwnerOpensStreamsAtItsOwnPace(t *testing.T) {
 
 func TestBusyOwnersShareOneRate(t *testing.T) {
 	const owners = 10
-	pace, began := newWorkLimiter(1), time.Now()
-	ready, requests := make([]time.Time, owners), 0
+	pace, began := newWorkLimiter(1), clock.Now()
+	ready, requests := make([]clock.Instant, owners), 0
 	for now := began; now.Sub(began) < 10*time.Second; now = now.Add(100 * time.Microsecond) {
 		for i := range ready {
-			if !ready[i].After(now) {
+			if ready[i] <= now {
 				ready[i] = now.Add(pace.delay(now, fair.Owner{Group: strconv.Itoa(i)}, 1, 0))
 				requests++
 			}
@@ -58,7 +59,7 @@ func TestBusyOwnersShareOneRate(t *testing.T) {
 
 func TestOwnersThatBeginTogetherShareOneBurst(t *testing.T) {
 	const owners = 16
-	pace, now, atOnce := newWorkLimiter(2), time.Now(), 0
+	pace, now, atOnce := newWorkLimiter(2), clock.Now(), 0
 	for range 1000 {
 		for i := range owners {
 			if pace.delay(now, fair.Owner{Group: strconv.Itoa(i)}, 1, 0) <= 0 {
