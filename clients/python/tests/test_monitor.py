@@ -31,6 +31,13 @@ class Monitor(SessionTest):
         left, _ = self.run_until_it_leaves(lambda: self.receive(pong=True, no_master=True))
         self.assertTrue(1.5 < left <= 5.5, left)
 
+    def test_a_busy_proxy_is_pinged_later_and_left_no_later(self):
+        self.receive(pong=True, busy=True)
+        began, pinged = self.now, []
+        self.read("/f")
+        left, _ = self.run_until_it_leaves(lambda: pinged.append((self.now - began) / SECOND))
+        self.assertEqual((pinged[0], left), (1.9, 5.2))
+
     def test_a_call_leaves_a_congested_proxy_only_twice(self):
         self.read("/f")
         for want in Search.MASTER, Search.MASTER, None:

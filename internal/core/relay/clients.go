@@ -181,9 +181,10 @@ func (c *client) findCall(id uint64) *call {
 	return c.calls[id]
 }
 
-func (c *client) awaitsRead() bool {
+// awaitsMaster reports whether it has an unanswered call, other than a wait for a lock.
+func (c *client) awaitsMaster() bool {
 	for _, k := range c.calls {
-		if k.Read != nil {
+		if k.Await == nil {
 			return true
 		}
 	}

@@ -73,8 +73,8 @@ func (r *Relay) sendLeaseFrame(c *client, f *pb.ServerFrame) {
 	r.stats.Invalidations += uint64(len(f.Invalidations))
 	c.noteLeaseFrame(r.now, f)
 	if f.Renewal != nil { // which, unlike an invalidation, has a frame of its own
-		// A watcher does not ping, since its read may rightly wait, and its renewals pass the batches that hold that up.
-		f.Congested = r.connectivity.congested && c.awaitsRead()
+		// A client whose renewals come does not ping, and they pass the batches that hold up its calls.
+		f.Congested = r.connectivity.congested && c.awaitsMaster()
 	}
 	r.out.ToClient(c.id, f, !f.Ended) // the end must not overtake the last replies
 }

@@ -82,14 +82,20 @@ func (l *lease) leavesGap(r *pb.Renewal) bool {
 // expectsCacheBack reports whether the cache lease has lapsed, and the next renewal is likely to restore it.
 func (l *lease) expectsCacheBack() bool { return l.state == Safe && l.inTime && !l.coversCache(l.now) }
 
-// extend applies a renewal that it accepts.
-func (l *lease) extend(r *pb.Renewal) {
+// extend applies a renewal that it accepts. Overloaded says that any delay was for want of CPU, here or at the proxy.
+func (l *lease) extend(r *pb.Renewal, overloaded bool) {
 	// Count from the send: we cannot know how long the answer travelled (L2).
 	sentAt := clock.Instant(r.KeepAlive)
 	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))       // mutant:L2-extend
 	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session)))) // mutant:L2-extend-2
 	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))       // mutant:L3-extend
-	l.granted, l.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval(l.now.Sub(sentAt))
+	roundTrip := l.now.Sub(sentAt)
+	if overloaded {
+		// It has waited behind the rest of the fleet's. If all asked much sooner for that, the queue would never drain.
+		roundTrip = min(roundTrip, time.Duration(r.Leases.Cache)/8)
+	}
+	l.granted = time.Duration(r.Leases.Session)
+	l.renewEvery = r.Leases.RenewalInterval(roundTrip)
 	l.grace = time.Duration(r.Leases.Grace)
 	l.epoch = r.Epoch
 	l.inTime = l.coversCache(l.now)

@@ -180,10 +180,23 @@ func (m *connMonitor) expect(now clock.Instant, replyDue bool) {
 
 // pingDelay returns how long a silence may last before a ping.
 func (m *connMonitor) pingDelay(replyDue bool) time.Duration {
-	if m.inHurry(replyDue) {
+	if m.inHurry(replyDue) && !m.isOverloaded() {
 		return min(earlyPingAfter+m.slack(), pingAfter)
 	}
-	return pingAfter
+	return pingAfter + m.pingHoldback()
+}
+
+// isOverloaded reports whether the proxy has been busy, or this machine has, since a renewal last came promptly.
+func (m *connMonitor) isOverloaded() bool { return m.lag == maxLag }
+
+// pingHoldback is the part of the slack that is spent before a ping, and not after it.
+// A ping costs as much as a KeepAlive, so one for each late renewal would double an overload.
+// But after a stall of our own, only pings can show whose fault a silence is.
+func (m *connMonitor) pingHoldback() time.Duration {
+	if m.isOverloaded() && m.stalledAt <= m.renewedAt {
+		return m.minWait()
+	}
+	return 0
 }
 
 // slack is added to a wait, for what is known to be slow.
@@ -241,6 +254,9 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	case f.Pong:
 		m.noMaster = f.NoMaster && !f.Outage
 		m.quietUntil = now.Add(pingAgain)
+	case f.Renewal != nil && !m.awaitsRenewal():
+		// This says as much as a pong. A fleet whose calls are queued must not follow every renewal with a ping.
+		m.quietUntil = now.Add(pingAgain)
 	default:
 		m.quietUntil = now.Add(m.pingDelay(d.replyDue))
 	}
@@ -272,7 +288,7 @@ func (m *connMonitor) leaveAt() clock.Instant { // mutant:P10-leaveAt
 	}
 	unrenewed = max(unrenewed, m.stalledAt.Add(m.minWait()))
 	// A frame can shorten the timeout, and a deadline before it came would be taken for a late timer.
-	return max(min(after(m.pingedAt, pongTimeout<<m.moves+slack), unrenewed), m.receivedAt)
+	return max(min(after(m.pingedAt, pongTimeout<<m.moves+slack-m.pingHoldback()), unrenewed), m.receivedAt)
 }
 
 // lastChanceAt returns when to try a new connection to save the lease, or Never. The present one is kept until

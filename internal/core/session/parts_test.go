@@ -18,9 +18,9 @@ func TestLeaseIsNotShortenedByAnOlderRenewal(t *testing.T) {
 	if l.accepts(&pb.Renewal{KeepAlive: 101, Leases: leases}) || l.accepts(&pb.Renewal{KeepAlive: 100}) {
 		t.Error("it accepts a renewal that answers no KeepAlive, or that grants nothing")
 	}
-	l.extend(&pb.Renewal{KeepAlive: 100, Leases: leases})
+	l.extend(&pb.Renewal{KeepAlive: 100, Leases: leases}, false)
 	want := l
-	l.extend(&pb.Renewal{KeepAlive: 50, Leases: leases})
+	l.extend(&pb.Renewal{KeepAlive: 50, Leases: leases}, false)
 	if l != want {
 		t.Errorf("it became %+v, from %+v", l, want)
 	}

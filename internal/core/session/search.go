@@ -95,7 +95,7 @@ func (m *connMonitor) searchAt(d demand) clock.Instant {
 		return clock.Never
 	}
 	// A deadline in the past would be taken for a late timer.
-	return max(after(m.pingedAt, searchAfter<<m.moves+m.slack()), m.calledAt)
+	return max(after(m.pingedAt, searchAfter<<m.moves+m.slack()-m.pingHoldback()), m.calledAt)
 }
 
 // searchIfDue reports whether it began a search.

@@ -87,7 +87,7 @@ func (s *Session) renew(r *pb.Renewal) {
 		return
 	}
 	untold := l.leavesGap(r)
-	l.extend(r)
+	l.extend(r, s.monitor.isOverloaded())
 	s.monitor.renewed(l.now, clock.Instant(r.KeepAlive), time.Duration(r.Leases.Session))
 
 	if untold { // mutant:C6-renew

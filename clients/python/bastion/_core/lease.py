@@ -82,11 +82,14 @@ class Leases:
         """Report whether a renewal can be the answer to a KeepAlive that we sent."""
         return sent_at <= self.last_keep_alive and leases.cache > 0 and leases.session > 0
 
-    def extend(self, sent_at: int, leases: messages.Leases) -> None:
+    def extend(self, sent_at: int, leases: messages.Leases, *, overloaded: bool) -> None:
         # Count from the send: we cannot know how long the answer travelled (L2).
         self.cache_until = max(self.cache_until, sent_at + less_drift(leases.cache))
         self.session_until = max(self.session_until, sent_at + less_drift(leases.session))
         self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)
-        self.granted, self.renew_every = leases.session, renewal_interval(leases, self.now - sent_at)
+        round_trip = self.now - sent_at
+        if overloaded:  # if a whole fleet asked much sooner because it had waited in a queue, that would never drain
+            round_trip = min(round_trip, leases.cache // 8)
+        self.granted, self.renew_every = leases.session, renewal_interval(leases, round_trip)
         self.grace = leases.grace
         self.renew_at = min(self.renew_at, self.last_keep_alive + self.renew_every)

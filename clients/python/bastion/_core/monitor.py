@@ -95,6 +95,11 @@ class Monitor:
     def awaits_renewal(self) -> bool:
         return self._conn.first_keep_alive != 0
 
+    @property
+    def overloaded(self) -> bool:
+        """Whether the proxy has been busy, or this process has, since a renewal last came promptly."""
+        return self._lag == MAX_LAG
+
     def connected(self, now: int, renewal_timeout: int) -> None:
         if self._conn.search:
             self._leave()  # a move that a search has made counts like any other
@@ -138,7 +143,8 @@ class Monitor:
             conn.withheld |= conn.pinged_at >= conn.ponged_at + self._min_wait()
         conn.quiet_until = conn.pinged_at = 0
         if reply_due or self.awaits_renewal:
-            conn.quiet_until = now + (PING_AGAIN if frame.pong else self._ping_delay(reply_due))
+            renewed = frame.renewal is not None and not self.awaits_renewal  # which says as much as a pong
+            conn.quiet_until = now + (PING_AGAIN if frame.pong or renewed else self._ping_delay(reply_due))
             if frame.pong:
                 conn.no_master = frame.no_master and not frame.outage
         conn.cannot_open = not self._lease and (frame.cut_off or congested or (frame.pong and conn.no_master))
@@ -178,13 +184,20 @@ class Monitor:
         """Return what is added to a wait, for what is known to be slow."""
         return LAG_FACTOR * self._lag + self._conn.round_trip
 
+    def _ping_holdback(self) -> int:
+        """Return the part of the slack that is spent before a ping, since one for each late renewal would double an overload."""
+        stalled = self._conn.stalled_at > self._renewed_at  # then only pings can show whose fault a silence is
+        return self._min_wait() if self.overloaded and not stalled else 0
+
     def _ping_delay(self, reply_due: bool) -> int:
+        if self.overloaded:
+            return PING_AFTER + self._ping_holdback()
         return min(EARLY_PING_AFTER + self._slack(), PING_AFTER) if self._in_hurry(reply_due) else PING_AFTER
 
     def _search_at(self, reply_due: bool) -> int:
         if self._conn.search or not self._lease or not self._in_hurry(reply_due):
             return NEVER
-        return _after(self._conn.pinged_at, (SEARCH_AFTER << self._moves) + self._slack())
+        return _after(self._conn.pinged_at, (SEARCH_AFTER << self._moves) + self._slack() - self._ping_holdback())
 
     def _search_replicas(self, now: int, reply_due: bool) -> None:
         patient = not self._in_hurry(reply_due) and now >= _after(self._renewed_at, LONG_OUTAGE)
@@ -208,7 +221,7 @@ class Monitor:
         min_wait = self._min_wait()
         last_chance = max(_after(self._last_chance, 0), _after(conn.first_keep_alive, min_wait))
         unrenewed = max(min(unrenewed, last_chance), conn.stalled_at + min_wait)
-        return min(_after(conn.pinged_at, (PONG_TIMEOUT << self._moves) + self._slack()), unrenewed)
+        return min(_after(conn.pinged_at, (PONG_TIMEOUT << self._moves) + self._slack() - self._ping_holdback()), unrenewed)
 
     def _min_wait(self) -> int:
         """Return the least time that a proxy is given to answer a KeepAlive."""

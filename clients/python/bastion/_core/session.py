@@ -204,7 +204,7 @@ class Session:
         leases.epoch = renewal.epoch
         for invalidation in renewal.unacknowledged:
             self._invalidate(invalidation)  # before anything can be read under the new lease (C5)
-        leases.extend(renewal.keep_alive, renewal.leases)
+        leases.extend(renewal.keep_alive, renewal.leases, overloaded=self.monitor.overloaded)
         self.monitor.renewed(leases.now, renewal.keep_alive, renewal.leases.session)
         if not leases.state.final:
             # The answer may have been too long on its way.
