@@ -3,6 +3,7 @@ package listing
 import (
 	"iter"
 	"slices"
+	"strings"
 )
 
 // Since yields, in order of name, the changes that turn another tree into this one. It skips what the two share.
@@ -10,6 +11,10 @@ func (t Tree) Since(old Tree) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		from, to := old.cursor(), t.cursor()
 		for {
+			for from.leaf != "" && strings.HasPrefix(string(to.leaf), string(from.leaf[:from.leaf.firstSize()])) { // as most of two leaves are
+				from.leaf = from.leaf.rest()
+				to.leaf = to.leaf.rest()
+			}
 			a, b := from.unopened(), to.unopened()
 			switch {
 			case a != nil && a == b:

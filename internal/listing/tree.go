@@ -3,7 +3,6 @@ package listing
 import (
 	"iter"
 	"slices"
-	"sort"
 )
 
 const (
@@ -20,6 +19,8 @@ type Tree struct{ root *node }
 type node struct {
 	leaf     Packed
 	children []*node
+	// A name between each child and the next, which belongs in the next. A search touches no other memory.
+	bounds Packed
 
 	first        string // the lowest name below it
 	count, bytes int    // of the entries below it
@@ -76,7 +77,7 @@ func (n *node) each(from string, yield func(Entry) bool) (more bool) {
 		_, rest := n.leaf.cut(from)
 		return rest.each(yield)
 	}
-	for _, child := range n.children[place(n.children, from):] {
+	for _, child := range n.children[n.place(from):] {
 		if !child.each(from, yield) {
 			return false
 		}
@@ -84,9 +85,12 @@ func (n *node) each(from string, yield func(Entry) bool) (more bool) {
 	return true
 }
 
-// place returns which of some siblings a name belongs in.
-func place(siblings []*node, name string) int {
-	return sort.Search(len(siblings)-1, func(i int) bool { return siblings[i+1].first > name })
+// place returns which child a name belongs in.
+func (n *node) place(name string) (i int) {
+	for rest := n.bounds; rest != "" && rest.firstName() <= name; rest = rest.rest() {
+		i++
+	}
+	return i
 }
 
 // With returns the tree with each of the changes in place of any entry of its name.
@@ -118,19 +122,31 @@ func (n *node) appendChanged(to []*node, changes Packed) []*node {
 		var room [2 * leafBytes]byte
 		return appendLeaves(to, n.leaf.appendChanged(slices.Grow(room[:0], len(n.leaf)+len(changes)), changes))
 	}
-	rest := n.children
-	children := make([]*node, 0, len(rest)+1)
-	for changes != "" {
-		i := place(rest, changes.firstName())
-		own, later := changes, Packed("")
-		if i+1 < len(rest) {
-			own, later = changes.cut(rest[i+1].first)
+	next := &node{children: make([]*node, 0, len(n.children)), bounds: n.bounds, count: n.count, bytes: n.bytes}
+	bounds, sameShape := n.bounds, true
+	for _, child := range n.children {
+		own := changes
+		if bounds != "" {
+			own, changes = changes.cut(bounds.firstName())
+			bounds = bounds.rest()
 		}
-		children = rest[i].appendChanged(append(children, rest[:i]...), own)
-		rest = rest[i+1:]
-		changes = later
+		if own == "" {
+			next.children = append(next.children, child)
+			continue
+		}
+		at := len(next.children)
+		next.children = child.appendChanged(next.children, own)
+		sameShape = sameShape && len(next.children) == at+1
+		if sameShape {
+			next.count += next.children[at].count - child.count
+			next.bytes += next.children[at].bytes - child.bytes
+		}
 	}
-	return appendParents(to, append(children, rest...))
+	if !sameShape {
+		return appendParents(to, next.children)
+	}
+	next.first = next.children[0].first
+	return append(to, next)
 }
 
 // evenPart returns the size of each part, when a total is split evenly into as few as a limit allows.
@@ -160,10 +176,13 @@ func appendParents(to, children []*node) []*node {
 			some = slices.Clone(some) // or it would keep its siblings' old children in memory
 		}
 		n := &node{children: some, first: some[0].first}
+		var firsts []byte
 		for _, child := range some {
 			n.count += child.count
 			n.bytes += child.bytes
+			firsts = Entry{Name: child.first}.Append(firsts)
 		}
+		n.bounds = Packed(firsts).rest()
 		to = append(to, n)
 	}
 	return to
