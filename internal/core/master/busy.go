@@ -51,6 +51,7 @@ type changeHistory struct {
 	// Since then, or since it stopped being busy: the answers with leave to cache or,
 	// while it is busy, all that asked for it.
 	reads int
+	churn churnHistory
 }
 
 // noteChange judges the name as a change to it arrives, and no other is on its way.

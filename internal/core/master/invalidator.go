@@ -43,6 +43,7 @@ type invalidator struct {
 	scans   cacherScans
 	fanouts fanoutQueue
 	budget  fanoutBudget
+	churn   churnTable
 	naming  namingBudget
 	recent  recentInvalidations
 
@@ -114,7 +115,7 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 		}
 		w := iv.pendingWrite(name)
 		if !w.blocksCaching() { // mutant:C9-begin-2
-			w.history.noteChange(now < iv.budget.availableAt())
+			w.history.noteChange(now < iv.budget.availableAt() || iv.churn.merges(&w.history))
 			if w.history.busy {
 				iv.stats.BecameBusy++
 			}
@@ -208,6 +209,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 	}
 	if w.hasHistory {
 		w.history.changedAt, w.history.cachers, w.history.reads = now, iv.state.Interests.MaxCachers(name), 0
+		iv.churn.noteChange(now, name, &w.history)
 	} else if w.changes == 0 {
 		delete(iv.pending, name)
 	}
@@ -225,6 +227,7 @@ func (iv *invalidator) review(now clock.Instant) {
 	for len(iv.reviews) > 0 && iv.reviews[0].at <= now {
 		w := iv.reviews[0].write
 		iv.reviews[0], iv.reviews = review{}, iv.reviews[1:]
+		iv.churn.review(now, &w.history)
 		quietAt := w.history.changedAt.Add(quietAfter)
 		if w.changes == 0 && now.Add(reviewEvery) >= quietAt {
 			iv.withdrawWait(w) // in time for the next review
@@ -264,6 +267,7 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 		if now < iv.budget.availableAt() {
 			startAt = iv.budget.answerAt(now, sessionsAmong(w.watchers))
 		}
+		startAt = max(startAt, now.Add(iv.churn.lag(&w.history)))
 	}
 	if startAt > now {
 		iv.stats.WatchersDelayed += uint64(len(w.watchers))
@@ -277,7 +281,7 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 // for, and returns when it is due. If those were always answered at once, the watchers of a name that changes
 // faster than they can ask would never wait, and would fill the cell with as many answers as it can make.
 func (iv *invalidator) chargeLateWatcher(now clock.Instant, w *pendingWrite) clock.Instant {
-	at := iv.budget.answerAt(now, w.history.cachers)
+	at := max(iv.budget.answerAt(now, w.history.cachers), now.Add(iv.churn.lag(&w.history)))
 	iv.budget.spend(now, uncachedAnswerFrames, iv.proxies())
 	return at
 }
