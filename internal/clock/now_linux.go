@@ -2,6 +2,7 @@ package clock
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,10 +18,11 @@ var process = newSteadyClock(kernelClocks{
 
 func elapsed(skew time.Duration) time.Duration { return process.elapsed(skew) }
 
+// read does not tell the Go runtime of its call, which would wake a thread to watch over it.
 func read(id int32) time.Duration {
 	var t unix.Timespec
-	if err := unix.ClockGettime(id, &t); err != nil {
-		panic("clock: the kernel lacks a clock that leases need: " + err.Error())
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(id), uintptr(unsafe.Pointer(&t)), 0); errno != 0 {
+		panic("clock: the kernel lacks a clock that leases need: " + errno.Error())
 	}
 	return time.Duration(t.Nano())
 }

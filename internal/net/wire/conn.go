@@ -52,8 +52,8 @@ type Conn struct {
 
 	nc     net.Conn
 	limits Limits
-	in     *bufio.Reader // made by the first Receive
-	socket *socket       // what nc is, or wraps; nil if writing to nc can block
+	in     bufio.Reader // made by the first Receive
+	socket *socket      // what nc is, or wraps; nil if writing to nc can block
 
 	progress  progress
 	assembled atomic.Int64 // bytes so far of the frame that is coming in fragments
@@ -63,7 +63,8 @@ type Conn struct {
 
 	mu           sync.Mutex
 	urgent, bulk []frame
-	queued       int // bytes in both
+	firstFrames  [2]frame // the memory of each until it has had more than one
+	queued       int      // bytes in both
 	allowance    allowance
 	meter        meter
 	writing      bool
@@ -79,6 +80,8 @@ type frame struct {
 // NewConn takes over a connection.
 func NewConn(nc net.Conn, limits Limits) *Conn {
 	c := &Conn{nc: WrapSocket(nc), limits: limits}
+	c.urgent = c.firstFrames[0:0:1]
+	c.bulk = c.firstFrames[1:1:2]
 	if c.socket = socketUnder(c.nc); c.socket != nil {
 		c.socket.setNonblocking(limits.Queue)
 	}
@@ -237,8 +240,8 @@ func appendFrame(buf []byte, f frame) []byte {
 
 // Receive reads the next message into m. Any error is final.
 func (c *Conn) Receive(m Decoder) error {
-	if c.in == nil {
-		c.in = bufio.NewReaderSize(c.reader(), c.limits.Buffer)
+	if c.in.Size() == 0 {
+		c.in = *bufio.NewReaderSize(c.reader(), c.limits.Buffer)
 	}
 	if err := c.readFrame(m); err != nil {
 		return c.cause(err)
@@ -280,7 +283,7 @@ func (c *Conn) ReceiveWithin(idleTimeout time.Duration, m Decoder) error {
 var ErrMalformed = errors.New("malformed frame")
 
 func (c *Conn) readFrame(m Decoder) error {
-	size, err := readHeader(c.in, c.limits.Frame)
+	size, err := c.nextFrameSize()
 	if err != nil {
 		return err
 	}
@@ -291,11 +294,24 @@ func (c *Conn) readFrame(m Decoder) error {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = slices.Grow((*buf)[:0], size)[:size]
-	err = readBody(c.in, m, *buf)
+	err = readBody(&c.in, m, *buf)
 	if size >= pacedFrame && c.socket != nil && c.limits == ClientLimits {
 		c.socket.acknowledgeNow() // the proxy's Pacer waits for that, and the kernel might put it off for 40 ms
 	}
 	return err
+}
+
+// nextFrameSize is readHeader, but allocates nothing.
+func (c *Conn) nextFrameSize() (int, error) {
+	header, err := c.in.Peek(headerLen)
+	if len(header) > 0 && errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return 0, err
+	}
+	_, _ = c.in.Discard(headerLen) // it has them
+	return frameSize(header, c.limits.Frame)
 }
 
 // readHeader returns the size of the next frame.

@@ -12,16 +12,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
 const (
-	// A turn lasts at least this long for each connection, up to maxTurn. So
-	// a small cell pays nothing in latency, and a large one little.
+	// Clients are read once in a turn, which lasts at least this long for each connection,
+	// up to maxTurn. So a small cell pays nothing in latency, and a large one little.
 	turnPerConn = 100 * time.Nanosecond
 	minSleep    = 50 * time.Microsecond
 	maxTurn     = 500 * time.Microsecond
+
+	// After a turn with a sleep, the loop keeps its thread for so long while it waits for the next frame.
+	keepThread = 4 * time.Millisecond
 
 	maxReady     = 1024 // connections visited in one turn
 	perGoroutine = 128  // of those, by one goroutine
@@ -46,7 +48,8 @@ type loop struct {
 	shared *atomic.Bool
 
 	mu    sync.Mutex
-	byFD  map[int32]*polled
+	byFD  []*polled // nil where the descriptor is not one of ours
+	count int       // of those that are
 	links []*polled // between servers: these never wait behind a crowd of clients
 }
 
@@ -62,7 +65,7 @@ func newLoop(afterBatch func(), shared *atomic.Bool) (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(set))
 	}
-	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, stopped: make(chan struct{}), byFD: map[int32]*polled{}}
+	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, stopped: make(chan struct{})}
 	l.scheduler = fair.NewCPUScheduler(max(2, runtime.GOMAXPROCS(0)/2))
 	l.duty, l.shared = fair.NewDutyCycle(restFactor), shared
 	go l.run()
@@ -79,20 +82,24 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	events := make([]unix.EpollEvent, maxReady)
 	var ready []*polled
+	var turn time.Duration
 	for {
-		began := time.Now()
-		n := readyIn(l.set, events)
+		var wait time.Duration
+		if turn >= minSleep && hasSpareThread() {
+			wait = keepThread
+		}
+		n := readyIn(l.set, events, wait)
 		if n == 0 {
 			if l.idle() != nil {
 				return
 			}
 			continue
 		}
-		var turn time.Duration
+		began := time.Now()
 		ready, turn = l.find(ready[:0], events[:n])
 		visit(ready)
 		l.afterBatch()
-		shortSleep(turn - time.Since(began))
+		l.finishTurn(began.Add(turn))
 	}
 }
 
@@ -115,7 +122,7 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.
 			ready = append(ready, p)
 		}
 	}
-	return ready, min(time.Duration(len(l.byFD))*turnPerConn, maxTurn)
+	return ready, min(time.Duration(l.count)*turnPerConn, maxTurn)
 }
 
 func visit(ready []*polled) {
@@ -143,34 +150,64 @@ func (l *loop) idle() error {
 	var event [1]unix.EpollEvent
 	return wakeup.Read(func(fd uintptr) bool {
 		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, l.set, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) // both are open
-		return readyIn(int(fd), event[:]) > 0
+		return readyIn(int(fd), event[:], 0) > 0
 	})
 }
 
-func readyIn(set int, events []unix.EpollEvent) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+// readyIn waits without telling Go, as clock.Doze does.
+func readyIn(set int, events []unix.EpollEvent, wait time.Duration) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
 	if errno != 0 {
 		return 0
 	}
 	return int(n)
 }
 
-// shortSleep sleeps without giving up the thread, if Go has others. To hand it over
-// and get it back would cost more than the rest of a turn.
-func shortSleep(d time.Duration) {
-	switch {
-	case d < minSleep:
-	case runtime.GOMAXPROCS(0) < 2:
-		time.Sleep(d)
-	default:
-		clock.Doze(d)
+// hasSpareThread reports whether the loop may wait without giving up its thread.
+// To hand that over and get it back would cost more than the rest of a turn.
+func hasSpareThread() bool { return runtime.GOMAXPROCS(0) >= 2 }
+
+// finishTurn lets clients' frames gather until a given time. It reads links meanwhile: theirs are batches already.
+func (l *loop) finishTurn(end time.Time) {
+	for left := time.Until(end); left >= minSleep; left = time.Until(end) {
+		if !hasSpareThread() {
+			time.Sleep(left)
+		} else if ready := l.awaitLinks(left); len(ready) > 0 {
+			visit(ready)
+			l.afterBatch()
+		}
 	}
+}
+
+// awaitLinks returns the links that can be read, as soon as there is one, or else none. It does not tell Go that it waits.
+func (l *loop) awaitLinks(wait time.Duration) (ready []*polled) {
+	const usual = 8
+	l.mu.Lock()
+	links := append(make([]*polled, 0, usual), l.links...)
+	l.mu.Unlock()
+	fds := make([]unix.PollFd, 0, usual)
+	for _, p := range links {
+		fds = append(fds, unix.PollFd{Fd: p.key, Events: unix.POLLIN}) // if it has been closed since, a visit does nothing
+	}
+	timeout := unix.NsecToTimespec(int64(wait))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(fds))), uintptr(len(fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0) // it fails only by waking early
+	for i, fd := range fds {
+		if fd.Revents != 0 {
+			ready = append(ready, links[i])
+		}
+	}
+	return ready
 }
 
 func (l *loop) add(p *polled) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.byFD[p.key] = p; p.isLink() {
+	for len(l.byFD) <= int(p.key) {
+		l.byFD = append(l.byFD, nil)
+	}
+	l.byFD[p.key] = p
+	l.count++
+	if p.isLink() {
 		l.links = append(l.links, p)
 	}
 	return l.watch(unix.EPOLL_CTL_ADD, p, unix.EPOLLIN)
@@ -180,10 +217,13 @@ func (l *loop) add(p *polled) error {
 func (l *loop) rewatch(p *polled, add, drop uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.byFD[p.key] == p {
+	if l.has(p) {
 		_ = l.watch(unix.EPOLL_CTL_MOD, p, p.events&^drop|add) // it is in the set
 	}
 }
+
+// has is used under l.mu.
+func (l *loop) has(p *polled) bool { return int(p.key) < len(l.byFD) && l.byFD[p.key] == p }
 
 // watch is used under l.mu.
 func (l *loop) watch(op int, p *polled, events uint32) error {
@@ -195,9 +235,10 @@ func (l *loop) watch(op int, p *polled, events uint32) error {
 func (l *loop) remove(p *polled) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.byFD[p.key] == p {
+	if l.has(p) {
 		_ = l.watch(unix.EPOLL_CTL_DEL, p, 0) // it fails only if add did
-		delete(l.byFD, p.key)
+		l.byFD[p.key] = nil
+		l.count--
 		l.links = slices.DeleteFunc(l.links, func(other *polled) bool { return other == p })
 	}
 }

@@ -3,7 +3,9 @@ package wire
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -19,7 +21,8 @@ import (
 type socket struct {
 	*net.TCPConn // closed once the socket is polled
 	raw          syscall.RawConn
-	progress     *progress // may be nil; it belongs to the reader
+	progress     *progress   // may be nil; it belongs to the reader
+	pending      pendingRead // likewise
 
 	mu     sync.Mutex
 	room   int    // for unsent; zero while writes block
@@ -50,10 +53,47 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	if s.polled != nil { // set by the one reader, before it reads again
 		n, err = s.polled.read(p)
 	} else {
-		n, err = s.TCPConn.Read(p)
+		n, err = s.awaitBytes(p)
 	}
 	s.progress.read(n)
 	return n, err
+}
+
+// A pendingRead is a read that Go's poller tries whenever the socket may have bytes.
+type pendingRead struct {
+	try  func(fd uintptr) (done bool) // its own method, kept so that a read allocates nothing
+	into []byte
+	n    int
+	err  error
+}
+
+func (r *pendingRead) tryOnce(fd uintptr) bool {
+	r.n, r.err = rawIO(unix.SYS_READ, int(fd), r.into)
+	return !errors.Is(r.err, unix.EAGAIN)
+}
+
+// awaitBytes is TCPConn.Read, by way of rawIO.
+func (s *socket) awaitBytes(p []byte) (int, error) {
+	r := &s.pending
+	if r.try == nil {
+		r.try = r.tryOnce
+	}
+	r.into = p
+	err := s.raw.Read(r.try)
+	r.into = nil
+	switch {
+	case err != nil:
+		return 0, s.readError(errors.Unwrap(err))
+	case r.err != nil:
+		return 0, s.readError(os.NewSyscallError("read", r.err))
+	case r.n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return r.n, nil
+}
+
+func (s *socket) readError(cause error) error {
+	return &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: cause}
 }
 
 func (s *socket) Write(p []byte) (n int, err error) {
