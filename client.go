@@ -109,11 +109,11 @@ func newOptions(opts []Option) options {
 // A Client is one session with a cell.
 type Client struct {
 	forwarder
+	driver driver
 
 	cell      string // as given to Dial, like options
 	options   options
 	connector *connector // belongs to the connection's goroutine until that has stopped
-	driver    *driver
 	recovery  *recovery
 }
 
@@ -173,8 +173,9 @@ func open(ctx context.Context, cell string, o options, connector *connector) (*C
 
 func openOnce(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Client{cell: cell, options: o, connector: connector, driver: newDriver(o, stop), recovery: &recovery{}}
+	c := &Client{cell: cell, options: o, connector: connector, recovery: &recovery{}}
 	c.recovery.latest.Store(c)
+	c.driver.init(o, stop)
 	c.forwarder = c.forward
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)

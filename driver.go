@@ -23,6 +23,10 @@ const postponeEvery = 50 * time.Millisecond
 // Calls, frames and the timer each take a step: they change the session under the
 // mutex, and then do what it asks. The Client puts the public API on top.
 type driver struct {
+	// A cache hit needs only these two, so they are in the Client's own memory, and first.
+	mu      sync.Mutex
+	session session.Session
+
 	stop    context.CancelFunc // ends the context of stayConnected
 	stopped chan struct{}      // stayConnected has returned
 	dialErr error              // why its last attempt failed; read it only once that has
@@ -32,8 +36,7 @@ type driver struct {
 
 	turn sync.Mutex // see stepInTurn
 
-	mu          sync.Mutex
-	session     *session.Session
+	// Guarded by mu, like the session.
 	conn        *wire.Conn // nil between connections
 	searcher    *searcher  // likewise
 	reconnects  uint64
@@ -44,12 +47,12 @@ type driver struct {
 	contexts    lockContexts
 }
 
-// newDriver makes a session, which opens once stayConnected runs. It calls stop when the session is finished.
-func newDriver(o options, stop context.CancelFunc) *driver {
+// init makes a session, which opens once stayConnected runs. It calls stop when the session is finished.
+func (d *driver) init(o options, stop context.CancelFunc) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	d := &driver{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), alarmAt: clock.Never}
-	d.session = session.New(clock.Now(), session.Config{
+	*d = driver{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), alarmAt: clock.Never}
+	d.session.Init(clock.Now(), session.Config{
 		CacheBytes: o.cacheBytes,
 		Lease:      o.lease,
 		Grace:      o.grace,
@@ -59,7 +62,6 @@ func newDriver(o options, stop context.CancelFunc) *driver {
 		Unread:     func() bool { return d.conn.Unread() },
 	})
 	d.alarm.Ring = d.ring
-	return d
 }
 
 // step runs f on the session, and then does what the session asks.

@@ -76,7 +76,7 @@ func (c *Client) acquire(ctx context.Context, a *pb.Acquire, opts []LockOption) 
 	if ctx.Err() != nil {
 		return nil, unavailable(ctx)
 	}
-	l := &Lock{driver: c.driver, released: make(chan struct{})}
+	l := &Lock{driver: &c.driver, released: make(chan struct{})}
 	grants := newResults[*pb.Sequencer]()
 	c.driver.stepInTurn(func(now clock.Instant) { l.claim = c.driver.session.Acquire(now, a, grants.put) })
 

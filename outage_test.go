@@ -159,7 +159,8 @@ func TestKnownIssueHungServersOutlastAShortLeaseAfterALongOutage(t *testing.T) {
 }
 
 func TestSessionThatIsYetToOpenIsNotNearItsEnd(t *testing.T) {
-	d := newDriver(newOptions(nil), func() {})
+	var d driver
+	d.init(newOptions(nil), func() {})
 	defer d.alarm.Stop()
 	if d.isNearEnd() {
 		t.Error("a fleet that starts at crowded servers would hurry its handshakes")

@@ -32,6 +32,9 @@ type Watcher struct {
 	watch *session.Watch
 	first chan struct{} // closed, and then nil, once there is an event or an error
 	err   error
+
+	handle   func(Event, error) // see OnEvent
+	handling bool               // a goroutine is calling it, or has done so for the last time
 }
 
 // Watch follows a node's creation, contents and deletion. The node need not
@@ -50,7 +53,7 @@ func (c *Client) watch(ctx context.Context, path, name string) (*Watcher, error)
 		return nil, err
 	}
 	first := make(chan struct{})
-	w := &Watcher{driver: c.driver, path: path, events: make(chan Event, 1), first: first}
+	w := &Watcher{driver: &c.driver, path: path, events: make(chan Event, 1), first: first}
 	c.driver.step(func(now clock.Instant) { w.watch = c.driver.session.Watch(now, name, w.notify) })
 	select {
 	case <-first:
@@ -70,6 +73,7 @@ func (w *Watcher) notify(a *session.Answer, err error) {
 		w.first = nil
 	}
 	w.err = err
+	w.startHandling()
 	if err != nil {
 		close(w.events)
 		return
@@ -84,6 +88,44 @@ func (w *Watcher) notify(a *session.Answer, err error) {
 // Events yields the present state first, and then each change. It is closed
 // when the Watcher or the session ends, or the right to read is lost.
 func (w *Watcher) Events() <-chan Event { return w.events }
+
+// OnEvent has handle called with all that Events would yield, and last with the error that
+// ends the Watcher. It returns at once. Use it in place of Events, and only once.
+//
+// The calls come one at a time, on a goroutine that lasts only while there is news, so idle Watchers
+// need none. handle may block, and may use the Client. States that pass meanwhile are skipped.
+func (w *Watcher) OnEvent(handle func(Event, error)) {
+	w.driver.mu.Lock()
+	defer w.driver.mu.Unlock()
+	w.handle = handle
+	w.startHandling()
+}
+
+func (w *Watcher) startHandling() {
+	if w.handle != nil && !w.handling {
+		w.handling = true
+		go w.handleEvents(w.handle)
+	}
+}
+
+func (w *Watcher) handleEvents(handle func(Event, error)) {
+	for {
+		w.driver.mu.Lock()
+		select {
+		case e, open := <-w.events:
+			w.driver.mu.Unlock()
+			if !open {
+				handle(Event{Path: w.path}, w.Err())
+				return
+			}
+			handle(e, nil)
+		default:
+			w.handling = false
+			w.driver.mu.Unlock()
+			return
+		}
+	}
+}
 
 // Err returns why Events was closed, or nil if it is open.
 func (w *Watcher) Err() error {

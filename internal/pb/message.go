@@ -30,24 +30,30 @@ func EncodeInto(b []byte, m Message) {
 // DecodeClientFrame counts a frame's requests and parts before it decodes any, since two
 // bytes on the wire can be a hundred in memory, and a reply.
 func DecodeClientFrame(b []byte) (*ClientFrame, error) {
+	f := &ClientFrame{}
+	return f, f.Decode(b)
+}
+
+// Decode is DecodeClientFrame into a frame that the caller has.
+func (f *ClientFrame) Decode(b []byte) error {
 	const requestsField = 1
 	for rest, requests := b, 0; len(rest) > 0; {
 		field, _, n := protowire.ConsumeField(rest)
 		if n < 0 {
-			return nil, protowire.ParseError(n)
+			return protowire.ParseError(n)
 		}
 		if rest = rest[n:]; field == requestsField {
 			requests++
 		}
 		if requests > MaxFrameRequests {
-			return nil, fmt.Errorf("more than %d requests in one frame", MaxFrameRequests)
+			return fmt.Errorf("more than %d requests in one frame", MaxFrameRequests)
 		}
 	}
-	f := &ClientFrame{}
-	if err := CheckParts(b, f, MaxFrameParts); err != nil {
-		return nil, err
+	*f = ClientFrame{}
+	if err := CheckParts(b, (*ClientFrame)(nil), MaxFrameParts); err != nil {
+		return err
 	}
-	return f, f.UnmarshalVT(b)
+	return f.UnmarshalVT(b)
 }
 
 // IsBulk reports whether the batch may be overtaken by those that are not (L5).

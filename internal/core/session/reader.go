@@ -14,9 +14,9 @@ type reader struct {
 	lease *lease // only read
 	calls *callTable
 
+	stats         Stats
 	cache         cache
 	revalidations revalidationQueue
-	stats         Stats
 
 	shortenAt       clock.Instant // when the long polls that wait for room have waited long enough
 	shortenAbsentAt clock.Instant // those for absent names wait until then at least

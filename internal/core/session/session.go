@@ -60,6 +60,10 @@ type Stats struct{ Hits, Misses, Invalidations uint64 }
 
 // Session is one session. It is not safe for concurrent use.
 type Session struct {
+	// These come first because a cache hit needs them, and nothing else.
+	lease  lease
+	reader reader
+
 	rand       *rand.Rand
 	notify     func(State)
 	secret, id uint64
@@ -70,18 +74,23 @@ type Session struct {
 	leftOpen bool     // Closed here, and the cell has not confirmed the end
 	onClosed []func() // the callers of Close, while closing
 
-	lease     lease
 	monitor   connMonitor
 	fragments fragmenter // made afresh for each connection
 	replies   replyAssembler
 	calls     callTable
-	reader    reader
 	out       *pb.ClientFrame // all but requests, for the next Flush
 }
 
 // New starts to open a session.
 func New(now clock.Instant, cfg Config) *Session {
-	s := &Session{
+	s := &Session{}
+	s.Init(now, cfg)
+	return s
+}
+
+// Init is New for a Session that is part of something else. It must not be copied afterwards.
+func (s *Session) Init(now clock.Instant, cfg Config) {
+	*s = Session{
 		rand:    cfg.Rand,
 		notify:  cfg.Notify,
 		lease:   lease{now: now, renewAt: clock.Never},
@@ -100,7 +109,6 @@ func New(now clock.Instant, cfg Config) *Session {
 			}
 		},
 	})
-	return s
 }
 
 func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {

@@ -17,6 +17,8 @@ const (
 	bytesPerWrite = 4 << 10
 	// minWriterWork is the fewest such writes that are worth a goroutine.
 	minWriterWork = 48
+	// fewWrites take less time than it does to wake a thread.
+	fewWrites = 8
 )
 
 // An Outbox gathers what one step of a core sends, to be written after it.
@@ -61,6 +63,16 @@ func (o *Outbox) Flush() {
 	for share := range slices.Chunk(conns, (len(conns)+writers-1)/writers) {
 		go flushAll(share)
 	}
+}
+
+// FlushAside is Flush for a caller with more pressing work. It leaves all but a few writes to another goroutine.
+func (o *Outbox) FlushAside() {
+	if len(o.conns) <= fewWrites {
+		o.Flush()
+		return
+	}
+	taken := o.Take()
+	go taken.Flush()
 }
 
 func flushAll(conns []*Conn) {

@@ -21,13 +21,16 @@ import (
 type socket struct {
 	*net.TCPConn // closed once the socket is polled
 	raw          syscall.RawConn
-	progress     *progress   // may be nil; it belongs to the reader
-	pending      pendingRead // likewise
+	progress     *progress // may be nil; it belongs to the reader
+	reading      rawCall   // likewise
+	doRead       func(fd uintptr) bool
+	doWrite      func(fd uintptr)
 
-	mu     sync.Mutex
-	room   int    // for unsent; zero while writes block
-	unsent []byte // what the kernel has yet to take
-	polled *polled
+	mu      sync.Mutex
+	room    int    // for unsent; zero while writes block
+	unsent  []byte // what the kernel has yet to take
+	polled  *polled
+	writing rawCall
 }
 
 // WrapSocket marks a TCP connection as the bottom of a Conn. Wrappers around the
@@ -35,7 +38,10 @@ type socket struct {
 func WrapSocket(nc net.Conn) net.Conn {
 	if tcp, ok := nc.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &socket{TCPConn: tcp, raw: raw}
+			s := &socket{TCPConn: tcp, raw: raw}
+			s.doRead = s.reading.read
+			s.doWrite = s.writing.write
+			return s
 		}
 	}
 	return nc
@@ -59,28 +65,26 @@ func (s *socket) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// A pendingRead is a read that Go's poller tries whenever the socket may have bytes.
-type pendingRead struct {
-	try  func(fd uintptr) (done bool) // its own method, kept so that a read allocates nothing
-	into []byte
-	n    int
-	err  error
+// A rawCall has the arguments and results of a function that a RawConn runs. A closure would be allocated for each.
+type rawCall struct {
+	bytes []byte
+	n     int
+	err   error
 }
 
-func (r *pendingRead) tryOnce(fd uintptr) bool {
-	r.n, r.err = rawIO(unix.SYS_READ, int(fd), r.into)
-	return !errors.Is(r.err, unix.EAGAIN)
+func (c *rawCall) read(fd uintptr) (done bool) {
+	c.n, c.err = rawIO(unix.SYS_READ, int(fd), c.bytes)
+	return !errors.Is(c.err, unix.EAGAIN)
 }
+
+func (c *rawCall) write(fd uintptr) { c.n, c.err = tryWrite(int(fd), c.bytes) }
 
 // awaitBytes is TCPConn.Read, by way of rawIO.
 func (s *socket) awaitBytes(p []byte) (int, error) {
-	r := &s.pending
-	if r.try == nil {
-		r.try = r.tryOnce
-	}
-	r.into = p
-	err := s.raw.Read(r.try)
-	r.into = nil
+	r := &s.reading
+	r.bytes = p
+	err := s.raw.Read(s.doRead)
+	r.bytes = nil
 	switch {
 	case err != nil:
 		return 0, s.readError(errors.Unwrap(err))
@@ -120,8 +124,10 @@ func (s *socket) Write(p []byte) (n int, err error) {
 }
 
 func (s *socket) tryWrite(p []byte) (n int, err error) {
-	closed := s.raw.Control(func(fd uintptr) { n, err = tryWrite(int(fd), p) })
-	return n, cmp.Or(closed, err)
+	s.writing = rawCall{bytes: p}
+	closed := s.raw.Control(s.doWrite)
+	s.writing.bytes = nil
+	return s.writing.n, cmp.Or(closed, s.writing.err)
 }
 
 func (s *socket) backlogged() bool {

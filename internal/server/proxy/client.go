@@ -69,23 +69,22 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 
 var fragmentTaken = &pb.ServerFrame{FragmentTaken: true}
 
-// decodeFrame returns nil for a fragment, unless that makes a frame whole.
-func decodeFrame(fragments *wire.Assembler, frame []byte) (*pb.ClientFrame, error) {
-	f, err := pb.DecodeClientFrame(frame)
-	if err != nil || len(f.Fragment) == 0 {
-		return f, err
+// decodeFrame reports false for a fragment, unless that makes a frame whole.
+func decodeFrame(f *pb.ClientFrame, fragments *wire.Assembler, frame []byte) (isWhole bool, err error) {
+	if err := f.Decode(frame); err != nil || len(f.Fragment) == 0 {
+		return err == nil, err
 	}
 	fragments.Conn.Send(fragmentTaken, true)
 	whole, err := fragments.Add(f.Fragment, f.LastFragment)
 	if whole == nil {
-		return nil, err
+		return false, err
 	}
-	return pb.DecodeClientFrame(whole)
+	return true, f.Decode(whole)
 }
 
 func (p *Proxy) receiveFrame(id relay.ClientID, fragments *wire.Assembler, frame []byte) error {
-	f, err := decodeFrame(fragments, frame)
-	if err != nil || f == nil {
+	f := &pb.ClientFrame{} // on the stack
+	if isWhole, err := decodeFrame(f, fragments, frame); err != nil || !isWhole {
 		return err
 	}
 	if f.ReplyAllowance > 0 {

@@ -67,6 +67,7 @@ type Proxy struct {
 	links      map[relay.LinkID]*link
 	caller     wire.Caller
 	out        wire.Outbox
+	renewals   wire.Outbox   // they come by the hundred, and neither they nor calls should wait for the other
 	pacer      wire.Pacer    // for answers to reads
 	cell       string        // its name, once known
 	replicas   []*pb.Address // as last heard
@@ -186,8 +187,9 @@ func (p *Proxy) step(f func()) {
 	p.relay.Flush()
 	p.poller.SetShared(p.relay.Shared())
 	p.continueFanouts()
-	out := p.out.Take()
+	out, renewals := p.out.Take(), p.renewals.Take()
 	p.mu.Unlock()
+	renewals.FlushAside()
 	out.Flush()
 }
 
@@ -225,10 +227,13 @@ func (p *Proxy) tick() {
 type outbox struct{ p *Proxy }
 
 func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
-	if len(f.Replies) > 0 && f.Replies[0].Answer != nil {
-		o.p.pacer.Send(&o.p.out, o.p.clients[id], f)
-	} else {
-		o.p.out.Send(o.p.clients[id], f, urgent)
+	switch conn := o.p.clients[id]; {
+	case f.Renewal != nil:
+		o.p.renewals.Send(conn, f, urgent)
+	case len(f.Replies) > 0 && f.Replies[0].Answer != nil:
+		o.p.pacer.Send(&o.p.out, conn, f)
+	default:
+		o.p.out.Send(conn, f, urgent)
 	}
 }
 

@@ -119,6 +119,7 @@ func (s *stream) findWorkingItems(batch []arrival) {
 		touched += uint64(a.working.path[0]) + a.session.id
 	}
 	runtime.KeepAlive(touched)
+	prefetch(batch)
 }
 
 // perform does an operation and times it.

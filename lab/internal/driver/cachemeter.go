@@ -43,6 +43,12 @@ func (m *cacheMeter) sessions() []system.Session {
 	return slices.Collect(maps.Keys(m.open))
 }
 
+func (m *cacheMeter) len() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.open)
+}
+
 func (m *cacheMeter) sum() system.Stats {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -169,7 +169,7 @@ func (sh *Shard) keepCrashed(g *gate) {
 // Progress returns what has happened since the last call.
 func (sh *Shard) Progress() (p Progress) {
 	sh.meter.update(func(*figures.Part) { p, sh.meter.progress = sh.meter.progress, Progress{} })
-	p.Sessions = len(sh.cache.sessions())
+	p.Sessions = sh.cache.len()
 	return p
 }
 

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -114,12 +114,24 @@ func dialBastion(ctx context.Context, addrs []string, dial Dialer, terms Terms, 
 }
 
 type client struct {
-	c *bastion.Client
-
-	mu       sync.Mutex
-	watchers int           // made so far
-	toFollow chan followed // leads to the goroutine that has room for the next
+	c        *bastion.Client
+	follower follower
 }
+
+func (c *client) Follow(ctx context.Context, path string, children bool, tell func(File)) error {
+	watch := c.c.Watch
+	if children {
+		watch = c.c.WatchChildren
+	}
+	w, err := watch(ctx, path)
+	if err != nil {
+		return err
+	}
+	return c.follower.add(c.c, w, tell)
+}
+
+// Prefetch implements Prefetcher. A Client begins with a field that never changes.
+func (c *client) Prefetch() byte { return *(*byte)(unsafe.Pointer(c.c)) }
 
 func (c *client) Read(ctx context.Context, path string) (File, error) {
 	f, err := c.c.Read(ctx, path)

@@ -1,67 +1,17 @@
+//go:build !channels
+
 package system
 
-import (
-	"context"
-	"reflect"
+import "github.com/tallowmere/bastion"
 
-	"github.com/tallowmere/bastion"
-)
+// A follower needs nothing with this client. See follow_channels.go for earlier ones.
+type follower struct{}
 
-// watchersPerGoroutine bounds what an event costs. A goroutine for each
-// Watcher would take more memory than all the rest of a session.
-const watchersPerGoroutine = 32
-
-// A followed is a Watcher, and who is told of its events.
-type followed struct {
-	events <-chan bastion.Event
-	tell   func(File)
-}
-
-func (c *client) Follow(ctx context.Context, path string, children bool, tell func(File)) error {
-	watch := c.c.Watch
-	if children {
-		watch = c.c.WatchChildren
-	}
-	w, err := watch(ctx, path)
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.watchers%watchersPerGoroutine == 0 {
-		c.toFollow = make(chan followed, 1)
-		go follow(c.toFollow, c.c.Done())
-	}
-	c.watchers++
-	select {
-	case c.toFollow <- followed{w.Events(), tell}:
-		return nil
-	case <-c.c.Done():
-		return c.c.Err()
-	}
-}
-
-// follow passes on the events of all the Watchers that it is sent, until done.
-func follow(more <-chan followed, done <-chan struct{}) {
-	receive := func(channel any) reflect.SelectCase {
-		return reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(channel)}
-	}
-	const isDone, isMore, firstWatcher = 0, 1, 2
-	cases := []reflect.SelectCase{isDone: receive(done), isMore: receive(more)}
-	var tells []func(File)
-	for {
-		switch i, value, open := reflect.Select(cases); {
-		case i == isDone:
-			return
-		case i == isMore:
-			f, _ := reflect.TypeAssert[followed](value)
-			cases = append(cases, receive(f.events))
-			tells = append(tells, f.tell)
-		case open:
-			e, _ := reflect.TypeAssert[bastion.Event](value)
-			tells[i-firstWatcher](File{e.Version, e.File.Data})
-		default:
-			cases[i].Chan = reflect.Value{}
+func (follower) add(_ *bastion.Client, w *bastion.Watcher, tell func(File)) error {
+	w.OnEvent(func(e bastion.Event, err error) {
+		if err == nil {
+			tell(File{e.Version, e.File.Data})
 		}
-	}
+	})
+	return nil
 }

@@ -106,6 +106,9 @@ type Session interface {
 	Abandon()
 }
 
+// A Prefetcher is a Session that can have the processor start to fetch its memory. The result means nothing.
+type Prefetcher interface{ Prefetch() byte }
+
 // A File is one version of a file. In an event, version 0 is its absence.
 type File struct {
 	Version uint64
