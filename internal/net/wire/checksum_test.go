@@ -55,7 +55,7 @@ func TestAlteredLengthIsRefusedWithoutWaitingForMore(t *testing.T) {
 	for at := range headerLen {
 		data := appendFrame(nil, frame{grantFrame, grantFrame.SizeVT()})
 		data[at]++
-		c := &Conn{limits: ServerLimits, in: bufio.NewReader(bytes.NewReader(data))}
+		c := &Conn{limits: ServerLimits, in: *bufio.NewReader(bytes.NewReader(data))}
 		if err := c.readFrame(&pb.ServerFrame{}); !errors.Is(err, ErrAltered) {
 			t.Errorf("with byte %d altered, a Conn says %v", at, err)
 		}

@@ -59,7 +59,7 @@ func TestOversizedFrameIsRefusedUnread(t *testing.T) {
 }
 
 func readFrame(r io.Reader, m Decoder, limit int) error {
-	return (&Conn{in: bufio.NewReader(r), limits: Limits{Frame: limit}}).readFrame(m)
+	return (&Conn{in: *bufio.NewReader(r), limits: Limits{Frame: limit}}).readFrame(m)
 }
 
 // Whatever is accepted can be passed on, and reads back the same.
