@@ -83,6 +83,9 @@ func (r *rig) failover() {
 			r.t.Fatal(err)
 		}
 	}
+	if err := r.state.Restored(); err != nil {
+		r.t.Fatal(err)
+	}
 	r.takeOver()
 }
 

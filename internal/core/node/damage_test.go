@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,12 +22,13 @@ func TestMasterWithAnAlteredBitServesNothingAndIsRepaired(t *testing.T) {
 	}
 	call(0, &pb.Request{Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}})
 	token, read := first.state.Sessions.Slots()[0].Token, &pb.Read{Name: "/acl/f"} // a list never leaves memory
-	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: read.Name, Parents: true, Contents: []byte("true")}}}}})
+	contents := strings.Repeat("true", 100)                                        // enough that an answer shares them
+	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: read.Name, Parents: true, Contents: []byte(contents)}}}}})
 	call(token, &pb.Request{Read: read})
 
 	first.state.Read(read).Contents[0] ^= 1
 	call(token, &pb.Request{Read: read})
-	if !slices.Equal(first.served, []string{"true"}) || !errors.Is(first.damage, state.ErrCorrupt) {
+	if !slices.Equal(first.served, []string{contents}) || !errors.Is(first.damage, state.ErrCorrupt) {
 		t.Errorf("it served %q, and stopped with %v", first.served, first.damage)
 	}
 	first.damage = nil

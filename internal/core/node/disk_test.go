@@ -119,6 +119,7 @@ func startWithLongLog(t *testing.T, entries int, b budget.Server) *replica {
 	if err != nil {
 		t.Fatal(err)
 	}
+	_ = r.state.Restored() // it lacks the contents, which nothing here reads
 	at, err := consensus.Found([]consensus.Member{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}, "a", 0, 0)
 	if err != nil {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ type AccountTable struct {
 	changes    *changeSet
 
 	byName map[string]*account  // each has a session or a node
+	bySlot slotTable[*account]  // the same, for nodes to refer to
 	quotas map[string]*pb.Quota // by principal; that of pb.Everyone is the default
 
 	quotaSums map[string]uint64 // their checksums, under keys that share no memory with theirs
@@ -38,6 +39,7 @@ func newAccountTable(found *corruption, changes *changeSet) AccountTable {
 type account struct {
 	name      string
 	id        payerID
+	slot      uint32
 	sessions  []*Session // in no order
 	interests int        // of all those
 	fileUsage
@@ -66,6 +68,7 @@ func (at *AccountTable) account(principal string) *account {
 	a := at.byName[principal]
 	if a == nil {
 		a = &account{name: principal, id: payerOf(principal)}
+		a.slot = at.bySlot.add(a)
 		at.byName[principal] = a
 	}
 	return a
@@ -75,6 +78,8 @@ func (at *AccountTable) account(principal string) *account {
 func (at *AccountTable) prune(a *account) {
 	if len(a.sessions) == 0 && a.files == 0 {
 		delete(at.byName, a.name)
+		at.bySlot.remove(a.slot)
+		a.slot = 0
 	}
 }
 
@@ -97,6 +102,18 @@ func (at *AccountTable) countNode(path string, n *node, sign int) {
 		at.footprints[class].add(f, sign)
 		n.writer.footprints[class].add(f, sign)
 	}
+}
+
+// adoptFiles adds the nodes that another table has counted for a principal, and returns this one's account.
+func (at *AccountTable) adoptFiles(other *account) *account {
+	a := at.account(other.name)
+	a.files += other.files
+	a.bytes += other.bytes
+	for class, f := range other.footprints {
+		a.footprints[class].add(f, +1)
+		at.footprints[class].add(f, +1)
+	}
+	return a
 }
 
 // legacyPrincipal opened the sessions in a store from before there were principals,

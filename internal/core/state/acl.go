@@ -67,7 +67,7 @@ func (ac *AccessControl) permit(sess *Session, r permission, path string, n *nod
 // PermitRead refuses a session that may not read a name. If it may, and only
 // thanks to a list, the path of that list is returned.
 func (ac *AccessControl) PermitRead(sess *Session, of Lookup) (list string, err *pb.Error) {
-	n := of.node
+	n := of.node()
 	if sess.Admin() || n == nil || n.acl.GetRead() == pb.Everyone {
 		return "", nil
 	}
@@ -80,9 +80,9 @@ func (ac *AccessControl) PermitRead(sess *Session, of Lookup) (list string, err 
 // DescribeUnreadable tells a session that may not read a node what it needs in order
 // to name the node as a list, or to guard a write of it.
 func (ac *AccessControl) DescribeUnreadable(sess *Session, of Lookup) *pb.Stat {
-	stat := &pb.Stat{Dir: of.node.dir}
-	if ac.allows(sess, of.node.acl.GetWrite()) {
-		stat.Instance = of.node.instance
+	stat := &pb.Stat{Dir: of.node().dir}
+	if ac.allows(sess, of.node().acl.GetWrite()) {
+		stat.Instance = of.node().instance
 	}
 	return stat
 }
@@ -90,7 +90,7 @@ func (ac *AccessControl) DescribeUnreadable(sess *Session, of Lookup) *pb.Stat {
 // permitLock is permit for the lock of a path. A lock can outlive its node,
 // and is then guarded by the nearest node above.
 func (ac *AccessControl) permitLock(sess *Session, r permission, path string) *pb.Error {
-	for ac.tree.nodes[path] == nil {
+	for !ac.tree.has(path) {
 		path, _ = name.Split(path)
 	}
 	return ac.permit(sess, r, path, ac.tree.find(path))
@@ -99,7 +99,7 @@ func (ac *AccessControl) permitLock(sess *Session, r permission, path string) *p
 // readers returns the ACL name of those who may read a name.
 func (ac *AccessControl) readers(of string) string {
 	path, _ := name.Parse(of)
-	if n := ac.tree.nodes[path]; n != nil {
+	if n := ac.tree.get(path); n != nil {
 		ac.tree.verify(path, n)
 		return n.acl.GetRead()
 	}
@@ -141,6 +141,7 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 		return notFound(op.Path)
 	}
 	n := *old
+	n.detach()
 	n.acl, n.aclGeneration, n.listing = op.Acl, d.revision, d.revision // mutant:A2-setACL
 	if sameACL(n.acl, nil) {
 		n.acl = nil
@@ -176,25 +177,15 @@ func sameACL(a, b *pb.ACL) bool {
 	return a.GetRead() == b.GetRead() && a.GetWrite() == b.GetWrite() && a.GetChange() == b.GetChange()
 }
 
-// sharedACL returns a node's saved ACL, or its directory's if that says the
-// same, so that a restored tree takes no more memory than the one that grew.
-func (t *tree) sharedACL(path string, saved *pb.ACL) *pb.ACL {
-	dir, _ := name.Split(path)
-	if parent := t.nodes[dir]; parent != nil && sameACL(parent.acl, saved) {
-		return parent.acl
-	}
-	return saved
-}
-
 // MayReadNear reports whether a session may read a name or, if that is absent, the nearest node above it.
 func (ac *AccessControl) MayReadNear(sess *Session, of string) bool {
 	if sess.Admin() {
 		return true
 	}
 	path, _ := name.Parse(of)
-	for ac.tree.nodes[path] == nil && len(path) > len(name.Root) {
+	for !ac.tree.has(path) && len(path) > len(name.Root) {
 		path, _ = name.Split(path)
 	}
-	n := ac.tree.nodes[path]
+	n := ac.tree.get(path)
 	return n != nil && ac.allows(sess, n.acl.GetRead())
 }

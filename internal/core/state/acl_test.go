@@ -7,6 +7,8 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -144,7 +146,7 @@ func TestAuditCoversAccess(t *testing.T) {
 		return s
 	}
 	for what, damage := range map[string]func(*State){
-		"an ACL":     func(s *State) { s.tree.nodes[name.Root].acl.Read = "y" },
+		"an ACL":     func(s *State) { s.tree.get(name.Root).acl.Read = "y" },
 		"a list":     func(s *State) { clear(s.Access.lists["x"].members) },
 		"a wildcard": func(s *State) { s.Access.lists["x"].everyone = true },
 		"a role":     func(s *State) { s.Accounts.byName["alice"].sessions[0].role = pb.Principal_ADMIN },
@@ -168,11 +170,14 @@ func TestStoreFromBeforePrincipalsLoads(t *testing.T) {
 	}{
 		{cellKey, &pb.CellRecord{Revision: 3}},
 		{sessionKey(token), &pb.SessionRecord{Id: 2}},
-		{nodeKey("/f"), &pb.NodeRecord{Instance: 3, Generation: 3, Contents: []byte("old")}},
+		{nodeKey("/f"), &pb.NodeRecord{Instance: 3, Generation: 3, Contents: []byte("old"), Checksum: xxhash.Sum64String("old")}},
 	} {
 		if err := s.Restore([]byte(r.key), pb.Encode(r.value)); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if err := s.Restored(); err != nil {
+		t.Fatal(err)
 	}
 	if _, err := s.Access.PermitRead(s.Session(token), s.Lookup("/f")); err != nil {
 		t.Error(err)

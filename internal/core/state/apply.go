@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -142,22 +141,20 @@ func (s *State) commit(d *draft) {
 		if n := e.next; n != nil && !n.dir && n.generation == d.revision {
 			n.checksum = xxhash.Sum64String(n.contents) // only now, or the master would work it out twice
 		}
-		s.Contents.markEdit(e)
 		s.replace(e.path, e.old, e.next)
+		s.Contents.markEdit(e)
 	}
 }
 
 // replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.
 func (s *State) replace(path string, old, n *node) {
-	if n != nil && n.dir {
-		path = strings.Clone(path) // it may be part of a child's, which can be far longer than its footprint allows
+	if n == nil {
+		s.Locks.forgetIdle(path)
 	}
 	s.tree.replace(path, old, n)
-	s.Locks.followNode(path, old, n)
 	s.Access.reloadList(path, old, n)
 	s.Accounts.chargeNode(path, old, n)
 	s.Sessions.trackEphemeral(path, old, n)
-	s.Interests.topics.setNode(path, n)
 }
 
 // Touches returns, in order, the names whose answers the command would change

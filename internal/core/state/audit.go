@@ -35,7 +35,7 @@ const (
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
-	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.children.Len()), uint64(s.Locks.len()), uint64(s.Interests.topics.byName.len), uint64(s.Sessions.Len()))
+	h.numbers(uint64(s.tree.nodes.len()), uint64(s.tree.index.len), uint64(s.Locks.len()), uint64(s.Interests.topics.byName.len), uint64(s.Sessions.Len()))
 	h.numbers(uint64(len(s.Access.lists)), uint64(len(s.Accounts.byName)), uint64(len(s.Accounts.quotas)))
 	cell := s.meta.record()
 	cell.Sum = 0 // it is that of this replica's last save
@@ -111,7 +111,7 @@ func (h *auditor) file(path string, n *node) {
 }
 
 func (h *auditor) node(path string) {
-	n := h.state.tree.nodes[path]
+	n := h.state.tree.get(path)
 	h.file(path, n)
 	h.lock(path)
 	h.account(n.writer)

@@ -15,26 +15,61 @@ import (
 type changeSet struct {
 	dirty      map[string]struct{} // keys whose values have yet to be captured
 	prepared   []changedRecord     // captured values; a key that has changed again is also in dirty
-	unprepared int                 // how many keys the last quota left in dirty
+	unprepared int                 // how many keys and nodes the last quota left
+
+	nodes         []changedNode // a path may come again, and then the later counts
+	preparedNodes int           // so many of the first have been captured, and change no more
+}
+
+// A changedNode stands for a node's record, and perhaps that of its contents.
+type changedNode struct {
+	path         string
+	node         *node          // detached; nil if it has gone
+	withContents bool           // their record has changed too, or has gone
+	lock         *pb.LockRecord // set as it is captured
 }
 
 func newChangeSet() changeSet { return changeSet{dirty: map[string]struct{}{}} }
 
 func (c *changeSet) mark(key string) { c.dirty[key] = struct{}{} }
 
-func (c *changeSet) len() int { return len(c.dirty) + len(c.prepared) }
+// markNode takes a node as it is now in the tree. Its item remembers where it was last put, so that no map need be searched.
+func (c *changeSet) markNode(t *tree, changed changedNode) {
+	if p := t.nodes.find(changed.path); p != nil {
+		i := int(p.header().change)
+		if i >= c.preparedNodes && i < len(c.nodes) && c.nodes[i].path == changed.path {
+			changed.withContents = changed.withContents || c.nodes[i].withContents
+			c.nodes[i] = changed
+			return
+		}
+		p.header().change = uint32(len(c.nodes))
+	}
+	c.nodes = append(c.nodes, changed)
+}
+
+// markPath is markNode for a node that has not itself changed. The path may be absent.
+func (c *changeSet) markPath(t *tree, path string) {
+	if n := t.get(path); n != nil {
+		n.detach()
+		c.markNode(t, changedNode{path: path, node: n})
+	}
+}
+
+func (c *changeSet) len() int { return len(c.dirty) + len(c.prepared) + len(c.nodes) }
+
+func (c *changeSet) left() int { return len(c.dirty) + len(c.nodes) - c.preparedNodes }
 
 // quota returns how many keys to prepare now, so that a step's worth fewer are left than after the last
 // call, however many were marked since. It reports ready instead once no more than that were left.
 func (c *changeSet) quota(step int) (keys int, ready bool) {
-	if len(c.prepared) == 0 {
-		c.unprepared = len(c.dirty)
+	if len(c.prepared)+c.preparedNodes == 0 {
+		c.unprepared = c.left()
 	}
 	if c.unprepared <= step {
 		return 0, true
 	}
 	c.unprepared -= step
-	return len(c.dirty) - c.unprepared, false
+	return c.left() - c.unprepared, false
 }
 
 // prepare captures the present values of up to so many dirty keys, in no order.
@@ -48,6 +83,23 @@ func (c *changeSet) prepare(limit int, capture func(key string) changedRecord) {
 		c.prepared = append(c.prepared, capture(key))
 		delete(c.dirty, key)
 	}
+}
+
+// prepareNodes captures up to so many nodes, and returns how much of that limit is left.
+func (c *changeSet) prepareNodes(limit int, capture func(*changedNode)) int {
+	for ; limit > 0 && c.preparedNodes < len(c.nodes); limit-- {
+		capture(&c.nodes[c.preparedNodes])
+		c.preparedNodes++
+	}
+	return limit
+}
+
+// takeNodes is take for the nodes.
+func (c *changeSet) takeNodes() []changedNode {
+	nodes := c.nodes
+	c.nodes = nil
+	c.preparedNodes = 0
+	return nodes
 }
 
 // take returns the prepared records, and leaves the set empty. Every key must have been prepared.
@@ -68,6 +120,7 @@ type Record = struct {
 // take the trouble of encoding them.
 type Changes struct {
 	records   []changedRecord // a key may come again, and then the later counts
+	nodes     []changedNode   // likewise
 	interests interestLog
 	claims    map[claimKey]*pb.ClaimRecord
 }
@@ -79,9 +132,30 @@ type changedRecord struct {
 	order    int        // among all the changes; only Records uses it
 }
 
+func nodeRecords(nodes []changedNode) []changedRecord {
+	records := make([]changedRecord, 0, 2*len(nodes))
+	for _, changed := range nodes {
+		own := changedRecord{key: nodeKey(changed.path)}
+		if changed.node != nil {
+			r := changed.node.record()
+			r.Lock = changed.lock
+			own.value = r
+		}
+		records = append(records, own)
+		if changed.withContents {
+			contents := changedRecord{key: contentsKey(changed.path)}
+			if changed.node.isExternal() {
+				contents.contents = changed.node.sharedContents()
+			}
+			records = append(records, contents)
+		}
+	}
+	return records
+}
+
 // Records encodes the changes, in key order and each key once.
 func (c Changes) Records() iter.Seq[Record] {
-	all := slices.Concat(c.records, c.interests.changes(), changedClaims(c.claims))
+	all := slices.Concat(c.records, nodeRecords(c.nodes), c.interests.changes(), changedClaims(c.claims))
 	for i := range all {
 		all[i].order = i
 	}

@@ -1,12 +1,13 @@
 package state
 
-// Each child in the index has a seal of its own, and that of the child before it. So any run of children shows that
-// none of them is altered and none is missing between them (S5). That proves one page of a listing, or that
-// a path is absent, by looking only at the two neighbours beside. A sum in the directory could prove only a whole listing.
+// The index keeps children in runs, each of which has a checksum of its own, and that of the run before it. So any
+// series of runs shows that none of them is altered and none is missing between them (S5). That proves one page
+// of a listing by looking only at its neighbours. A sum in the directory could prove only a whole listing.
 
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/google/btree"
@@ -15,134 +16,161 @@ import (
 	"github.com/tallowmere/bastion/internal/name"
 )
 
-// A child is a node's place in its parent's listing. It is small because the index may have room for two for each node.
-type child struct {
-	path           string
-	baseLen        uint8 // name.MaxComponent fits
-	kind           childKind
-	seal, previous seal
+// A leaf is a run in the index. It is never empty.
+type leaf struct {
+	key           childKey // of its first child
+	run           childRun
+	sum, previous uint32
 }
 
-type childKind uint8
-
-const (
-	dirChild childKind = 1 << iota
-	ephemeralChild
-)
-
-func childAt(path string) child {
-	_, base := name.Split(path)
-	return child{path: path, baseLen: uint8(len(base))}
-}
-
-func (c *child) baseAt() int    { return len(c.path) - int(c.baseLen) }
-func (c *child) parent() string { return c.path[:max(c.baseAt()-1, 1)] }
-func (c *child) base() string   { return c.path[c.baseAt():] }
-
-func (c *child) computeSeal() seal {
-	return sealOf(uint64(derivedChecksum.number(uint64(c.baseLen)<<8 | uint64(c.kind)).text(c.path)))
-}
-
-func isBefore(a, b child) bool {
-	if order := strings.Compare(a.parent(), b.parent()); order != 0 {
-		return order < 0
-	}
-	return a.base() < b.base()
+func (l *leaf) computeSum() uint32 {
+	return uint32(derivedChecksum.text(l.key.path).number(uint64(l.key.baseLen)).text(l.run.data).number(uint64(l.run.count)))
 }
 
 // A childIndex has every node but the root, with siblings side by side in order of name.
 type childIndex struct {
 	corruption *corruption
 
-	children *btree.BTreeG[child]
-	last     seal // of the last child; zero if there is none, as is the first one's previous
+	leaves *btree.BTreeG[leaf]
+	len    int    // of children
+	last   uint32 // the last leaf's sum; zero if there is none, as is the first one's previous
 }
 
 func newChildIndex(found *corruption) childIndex {
-	return childIndex{corruption: found, children: btree.NewG(32, isBefore)}
+	return childIndex{corruption: found, leaves: btree.NewG(32, func(a, b leaf) bool { return a.key.compare(b.key) < 0 })}
+}
+
+// fill puts runs in an index that is empty. They may be in any order, but none may have a child between two of another's.
+func (x *childIndex) fill(runs []childRun) {
+	leaves := make([]leaf, len(runs))
+	for i, run := range runs {
+		leaves[i] = leaf{key: run.first(), run: run}
+	}
+	slices.SortFunc(leaves, func(a, b leaf) int { return a.key.compare(b.key) })
+	var open childRun
+	for i, l := range leaves {
+		open = open.join(l.run)
+		if open.count >= 2*minRunChildren || i == len(leaves)-1 {
+			x.last = x.addLeaf(open, x.last)
+			x.len += open.count
+			open = childRun{}
+		}
+	}
+}
+
+// addLeaf returns the sum that the next leaf must have as its previous.
+func (x *childIndex) addLeaf(run childRun, previous uint32) uint32 {
+	if run.count == 0 {
+		return previous
+	}
+	l := leaf{key: run.first(), run: run, previous: previous}
+	l.sum = l.computeSum()
+	x.leaves.ReplaceOrInsert(l)
+	return l.sum
+}
+
+// leavesFrom visits the leaves from the one that has a place, or would have it, for as long as
+// visit asks for more. It checks that they are all that there should be, and reports whether they are.
+func (x *childIndex) leavesFrom(place childKey, visit func(leaf) (more bool)) bool {
+	start := leaf{key: place} // unless it is before the first
+	x.leaves.DescendLessOrEqual(start, func(l leaf) bool {
+		start = l
+		return false
+	})
+	previous := start.previous
+	isSound, more := start.key.compare(place) <= 0, true
+	x.leaves.AscendGreaterOrEqual(start, func(l leaf) bool {
+		isSound = isSound && l.previous == previous && l.computeSum() == l.sum
+		previous = l.sum
+		more = isSound && visit(l)
+		return more
+	})
+	if !isSound || more && previous != x.last { // mutant:S5-listing
+		x.corruption.report("the listing is broken at or after %q", place.path)
+		return false
+	}
+	return true
 }
 
 // insert takes a node whose path is absent.
 func (x *childIndex) insert(path string, n *node) {
-	c := childAt(path)
-	if n.dir {
-		c.kind |= dirChild
-	}
-	if n.owner != 0 {
-		c.kind |= ephemeralChild
-	}
-	c.seal = c.computeSeal()
-	c.previous = x.relink(c, c.seal)
-	if _, had := x.children.ReplaceOrInsert(c); had {
+	x.len++
+	if x.change(path, n) {
 		x.corruption.report("%q is missing, but is still listed", path)
 	}
 }
 
 // remove takes a path that is present.
 func (x *childIndex) remove(path string) {
-	c, had := x.children.Delete(childAt(path))
-	if !had || x.relink(c, c.previous) != c.seal {
+	x.len--
+	if !x.change(path, nil) {
 		x.corruption.report("the listing is broken at %q", path)
 	}
 }
 
-// relink tells whatever follows the place of an absent child what now comes before it, and returns what did.
-func (x *childIndex) relink(place child, previous seal) (old seal) {
-	if last, ok := x.children.Max(); !ok || isBefore(last, place) { // as it mostly is while a tree is loaded
-		old, x.last = x.last, previous
-		return old
-	}
-	var next child
-	x.children.AscendGreaterOrEqual(place, func(c child) bool {
-		next = c
-		return false
+// change adds a child, or removes it if n is nil. It reports whether the child was there.
+func (x *childIndex) change(path string, n *node) (had bool) {
+	near := make([]leaf, 0, 3) // the child's, one that it may absorb, and the one that then follows
+	isSound := x.leavesFrom(childAt(path), func(l leaf) bool {
+		near = append(near, l)
+		return len(near) < 2 || len(near) < 3 && near[0].run.count <= minRunChildren
 	})
-	old, next.previous = next.previous, previous
-	x.children.ReplaceOrInsert(next)
-	return old
+	if !isSound {
+		return false
+	}
+	var old leaf
+	if len(near) > 0 {
+		old = near[0]
+		near = near[1:]
+	}
+	run, had := old.run.with(path, n)
+	if run.count < minRunChildren && len(near) > 0 {
+		run = run.join(near[0].run)
+		x.leaves.Delete(near[0])
+		near = near[1:]
+	}
+	if old.run.count > 0 && (run.count == 0 || run.first() != old.key) {
+		x.leaves.Delete(old)
+	}
+	var second childRun
+	if isLongRun(run.count-1, len(run.data)) {
+		run, second = run.split()
+	}
+	sum := x.addLeaf(second, x.addLeaf(run, old.previous))
+	if len(near) == 0 {
+		x.last = sum
+		return had
+	}
+	near[0].previous = sum
+	x.leaves.ReplaceOrInsert(near[0])
+	return had
 }
 
-// ascend visits the children from a place on, for as long as visit asks for more. It checks that they are all that there should be.
-func (x *childIndex) ascend(from child, visit func(child) (more bool)) {
-	var previous seal
-	isSound, more := true, true
-	x.children.DescendLessOrEqual(from, func(c child) bool {
-		isSound = c.computeSeal() == c.seal
-		previous = c.seal
-		if !isBefore(c, from) {
-			previous = c.previous
+// ascend visits the children from a place on, for as long as visit asks for more. A path is good only during its visit.
+func (x *childIndex) ascend(from childKey, visit func(childKey, childKind) (more bool)) {
+	var c childCursor
+	hasBegun := false
+	x.leavesFrom(from, func(l leaf) bool {
+		for c.rest = l.run.data; c.next(); {
+			key := childAt(c.path())
+			hasBegun = hasBegun || key.compare(from) >= 0
+			if hasBegun && !visit(key, c.kind) {
+				return false
+			}
 		}
-		return false
+		return true
 	})
-	x.children.AscendGreaterOrEqual(from, func(c child) bool {
-		isSound = isSound && c.previous == previous && c.computeSeal() == c.seal
-		previous = c.seal
-		more = isSound && visit(c)
-		return more
-	})
-	if !isSound || more && previous != x.last { // mutant:S5-listing
-		x.corruption.report("the listing is broken at or after %q", from.path)
-	}
-}
-
-// has is a checked answer to whether a valid path other than the root's is present.
-func (x *childIndex) has(path string) (found bool) {
-	x.ascend(childAt(path), func(c child) bool {
-		found = c.path == path
-		return false
-	})
-	return found
 }
 
 // walk visits the paths from one on, or from the first if that is empty, for
 // as long as visit asks for more. It returns where the next walk begins.
 func (x *childIndex) walk(from string, visit func(path string) (more bool)) (next string) {
 	more := true
-	x.ascend(childAt(cmp.Or(from, name.Root)), func(c child) bool {
-		if more {
-			more = visit(c.path)
+	x.ascend(childAt(cmp.Or(from, name.Root)), func(c childKey, _ childKind) bool {
+		if path := strings.Clone(c.path); more {
+			more = visit(path)
 		} else {
-			next = c.path
+			next = path
 		}
 		return next == ""
 	})
@@ -150,15 +178,16 @@ func (x *childIndex) walk(from string, visit func(path string) (more bool)) (nex
 }
 
 // after yields the children of a directory that sort after a string, which need not be a name.
+// A name is good only until the next.
 func (x *childIndex) after(dir, after string) iter.Seq[listing.Entry] {
 	after = after[:min(len(after), name.MaxComponent)] // no name sorts between the two
-	first := child{path: strings.TrimSuffix(dir, "/") + "/" + after, baseLen: uint8(len(after))}
+	first := childKey{path: strings.TrimSuffix(dir, "/") + "/" + after, baseLen: uint8(len(after))}
 	return func(yield func(listing.Entry) bool) {
-		x.ascend(first, func(c child) bool {
+		x.ascend(first, func(c childKey, kind childKind) bool {
 			if c.parent() != dir {
 				return false
 			}
-			return c.base() == after || yield(listing.Entry{Name: c.base(), Dir: c.kind&dirChild != 0, Ephemeral: c.kind&ephemeralChild != 0})
+			return c.base() == after || yield(listing.Entry{Name: c.base(), Dir: kind&dirChild != 0, Ephemeral: kind&ephemeralChild != 0})
 		})
 	}
 }

@@ -24,9 +24,7 @@ package state
 // and cannot be cut until they are saved, so its bound is theirs.
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -67,6 +65,8 @@ type ContentStore struct {
 	// hashBalance is the sum of the hashes that the restored nodes expect,
 	// less those of the restored contents. It ends at zero if they match.
 	hashBalance uint64
+
+	sink int // see Prefetcher
 }
 
 // cachedContents stand for one generation of a file. If the file has changed since, its
@@ -88,38 +88,19 @@ func (cs *ContentStore) setContents(n *node, path string, contents []byte) {
 func (n *node) isExternal() bool { return n != nil && !n.dir && n.count > 0 }
 func (n *node) spilled() bool    { return n.isExternal() && n.contents == "" }
 
-// markEdit marks the records that an edit changes.
+// markEdit marks the records that an edit has changed.
 func (cs *ContentStore) markEdit(e edit) {
 	path, old, n := e.path, e.old, e.next // mutant:S1-markEdit
-	if old.isExternal() && old.generation > cs.takenRevision && len(cs.changes.prepared) == 0 {
-		return // both are marked already
-	}
-	cs.changes.mark(nodeKey(path))
-	if old != nil && n != nil && old.generation == n.generation {
-		return
-	}
-	if old.isExternal() || n.isExternal() {
-		cs.changes.mark(contentsKey(path))
-	}
+	keepsContents := old != nil && n != nil && old.generation == n.generation
+	cs.changes.markNode(cs.tree, changedNode{path: path, node: n, withContents: !keepsContents && (old.isExternal() || n.isExternal())})
 }
 
-// take returns those that are to be saved for a path, or nil if it has no external ones.
-func (cs *ContentStore) take(path string) []byte {
-	n := cs.tree.nodes[path]
-	if !n.isExternal() {
-		return nil
+// take notes that a node's external contents are about to be saved.
+func (cs *ContentStore) take(path string, n *node) {
+	if n.spilled() {
+		cs.tree.corruption.report("the unsaved contents of %q are missing", path)
 	}
 	cs.saving = append(cs.saving, cachedContents{path, n.generation, n.size()})
-	cs.tree.verifyContents(path, n)
-	return n.sharedContents()
-}
-
-// sortSaving orders the contents that were taken, from the given one on.
-// They were taken in a map's order, and a simulation must replay exactly.
-func (cs *ContentStore) sortSaving(first int) {
-	slices.SortFunc(cs.saving[first:], func(a, b cachedContents) int {
-		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.path, b.path))
-	})
 }
 
 // saved lets the contents that were taken be spilled.
@@ -142,13 +123,20 @@ const maxSpilled = 4096
 // spill drops some of the contents that exceed the limit, and reports whether that was all of them.
 // It goes by age, not by use: proxies and clients keep what is read often.
 func (cs *ContentStore) spill() (done bool) {
-	for left := maxSpilled; left > 0 && cs.recentBytes > cs.limits.Recent; left-- {
-		oldest := cs.recent[0]
-		cs.recent = cs.recent[1:]
-		cs.recentBytes -= oldest.size
-		if n := cs.tree.nodes[oldest.path]; n != nil && n.generation == oldest.generation {
-			n.contents = ""
+	var paths [PrefetchBatch]string
+	for left := maxSpilled; left > 0 && cs.recentBytes > cs.limits.Recent; left -= len(paths) {
+		n := 0
+		for ; n < len(paths) && cs.recentBytes > cs.limits.Recent; n++ {
+			paths[n] = cs.recent[n].path
+			cs.recentBytes -= cs.recent[n].size
 		}
+		cs.sink += cs.tree.nodes.prefetch(paths[:n])
+		for _, oldest := range cs.recent[:n] {
+			if p := cs.tree.nodes.find(oldest.path); p != nil && p.header().generation == oldest.generation {
+				cs.tree.nodes.hold(p, "")
+			}
+		}
+		cs.recent = cs.recent[n:]
 	}
 	return cs.recentBytes <= cs.limits.Recent
 }
@@ -158,24 +146,7 @@ func contentsHash(path string, checksum uint64) uint64 {
 	return (xxhash.Sum64String(path) | 1) * (checksum + 1)
 }
 
-// expect notes that a restored node has external contents with that checksum.
-func (cs *ContentStore) expect(path string, checksum uint64) {
-	cs.hashBalance += contentsHash(path, checksum)
-}
-
-// HashContents checks a record from FirstContentsKey on, so that other goroutines can
-// take those off the hands of Restore. The sum of their hashes goes to RestoreHashes.
-func HashContents(key, value []byte) (uint64, error) {
-	if key[0] != kindContents {
-		return 0, fmt.Errorf("record %q: %w", key, errKey)
-	}
-	return contentsHash(string(key[1:]), xxhash.Sum64(value)), nil
-}
-
-// RestoreHashes stands for a Restore of each record whose HashContents is in the sum.
-func (cs *ContentStore) RestoreHashes(sum uint64) { cs.hashBalance -= sum }
-
 // HasRecord reports whether a key is that of the contents of one of the files.
 func (cs *ContentStore) HasRecord(key []byte) bool {
-	return key[0] == kindContents && cs.tree.nodes[string(key[1:])].isExternal()
+	return key[0] == kindContents && cs.tree.get(string(key[1:])).isExternal()
 }

@@ -152,7 +152,7 @@ func TestAuditsAgreeWhereverContentsAre(t *testing.T) {
 			t.Fatalf("audit %d differs", i)
 		}
 	}
-	resident.tree.nodes["/0"].sharedContents()[7] ^= 1
+	resident.tree.get("/0").sharedContents()[7] ^= 1
 	if resident.meta.auditCursor, spilled.meta.auditCursor = "", ""; auditAll(resident.State) == auditAll(spilled.State) {
 		t.Error("a bit that flips in memory goes unseen")
 	}
@@ -182,7 +182,7 @@ func TestContentsOfALargeSaveSpillInParts(t *testing.T) {
 		s.write(fmt.Sprint("/", i), large)
 	}
 	spilled := func() (n int) {
-		for _, file := range s.tree.nodes {
+		for _, file := range s.tree.copies() {
 			if file.spilled() {
 				n++
 			}

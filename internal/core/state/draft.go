@@ -61,7 +61,7 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 
 // operations returns what a change would do to the tree if it were applied now.
 func (t *tree) operations(c *pb.Change) []*pb.Op {
-	if a := c.GetAcquire(); a.GetCreate() && t.nodes[a.Path] == nil {
+	if a := c.GetAcquire(); a.GetCreate() && !t.has(a.Path) {
 		return []*pb.Op{{Kind: pb.Op_CREATE, Path: a.Path, Parents: true, IfInstance: a.IfInstance}}
 	}
 	return c.GetTxn().GetOps()
@@ -218,7 +218,7 @@ func (d *draft) checkOwner(path string, n *node) *pb.Error {
 func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 	dir, _ := name.Split(path)
 	if d.at(dir) == nil {
-		if !parents {
+		if !parents || dir == name.Root { // only damage hides the root
 			return notFound(dir)
 		}
 		if err := d.create(&pb.Op{Kind: pb.Op_MKDIR, Path: dir, Parents: true}); err != nil {

@@ -26,7 +26,7 @@ func (e *edits) at(t *tree, path string) *edit {
 			return &e.all[i]
 		}
 	}
-	i, n := len(e.all), t.nodes[path]
+	i, n := len(e.all), t.get(path)
 	if i == fewEdits {
 		e.index = map[string]int{}
 	}

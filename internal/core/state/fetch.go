@@ -23,7 +23,7 @@ func (f *Fetch) Key() string { return contentsKey(f.Path) }
 
 // Fetch begins one for a file that has spilled.
 func (cs *ContentStore) Fetch(path string) *Fetch {
-	return &Fetch{Path: path, generation: cs.tree.nodes[path].generation}
+	return &Fetch{Path: path, generation: cs.tree.get(path).generation}
 }
 
 // Scrub begins Fetches for about so many bytes of the saved contents, after those of the last call.
@@ -31,7 +31,7 @@ func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {
 	cs.scrubCursor = cs.tree.walk(cs.scrubCursor, func(path string, n *node) bool {
 		bytes -= scrubOverhead
 		if n.isExternal() && n.generation <= cs.savedRevision {
-			fetches, bytes = append(fetches, cs.Fetch(path)), bytes-n.size()
+			fetches, bytes = append(fetches, &Fetch{Path: path, generation: n.generation}), bytes-n.size()
 		}
 		return bytes > 0
 	})
@@ -40,7 +40,7 @@ func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {
 
 // fetchedNode returns the file that a Fetch was for, or nil if it has changed since.
 func (cs *ContentStore) fetchedNode(f *Fetch) *node {
-	if n := cs.tree.nodes[f.Path]; n.isExternal() && n.generation == f.generation { // mutant:S1-fetchedNode
+	if n := cs.tree.get(f.Path); n.isExternal() && n.generation == f.generation { // mutant:S1-fetchedNode
 		return n
 	}
 	return nil
@@ -59,7 +59,7 @@ func (cs *ContentStore) Verify(f *Fetch) error {
 func (cs *ContentStore) Fetched(f *Fetch) {
 	cs.spill()
 	if n := cs.fetchedNode(f); n.spilled() {
-		n.shareContents(f.Found)
+		cs.tree.nodes.hold(cs.tree.nodes.find(f.Path), asString(f.Found))
 		cs.keep(cachedContents{f.Path, n.generation, n.size()})
 	}
 }

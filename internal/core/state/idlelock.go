@@ -2,27 +2,28 @@ package state
 
 // A lock outlasts its claims for as long as there is a node at its path, since it has a generation.
 // Claims pay for a lock's memory only while there are any, and a node's footprint has little to
-// spare (B1). So a lock with no claims is kept small, and is found by its node, which then has only one copy of the path.
+// spare (B1). So a lock with no claims is kept small, in its node's item, which has the only copy of the path.
 //
 // That is only a matter of memory. Records, audits and answers are the same for both forms.
 
-// An idleLock is what remains of a lock that has no claims.
+// An idleLock is what remains of a lock that has no claims. It may have no pointer.
 type idleLock struct {
 	generation uint64
+	exists     bool
 	joinsNode  bool
 	seal       seal
 }
 
-func (l *lock) idle() idleLock { return idleLock{l.generation, l.joinsNode, l.seal} }
+func (l *lock) idle() idleLock { return idleLock{l.generation, true, l.joinsNode, l.seal} }
 
 // len returns how many locks there are, idle or not.
-func (lt *LockTable) len() int { return len(lt.byPath) + len(lt.idle) }
+func (lt *LockTable) len() int { return len(lt.byPath) + lt.idle }
 
 // find returns the lock of a path, only to be read, or nil.
 func (lt *LockTable) find(path string) *lock {
 	l := lt.byPath[path]
 	if l == nil {
-		if idle, ok := lt.idle[lt.tree.nodes[path]]; ok {
+		if idle := lt.tree.nodes.idleLock(path); idle != (idleLock{}) {
 			l = &lock{path: path, generation: idle.generation, joinsNode: idle.joinsNode, seal: idle.seal}
 		}
 	}
@@ -43,7 +44,8 @@ func (lt *LockTable) activate(path string) *lock {
 	l := lt.find(path)
 	if l != nil {
 		lt.addActive(l)
-		delete(lt.idle, lt.tree.nodes[path])
+		lt.tree.nodes.setIdleLock(path, idleLock{})
+		lt.idle--
 	}
 	return l
 }
@@ -56,23 +58,26 @@ func (lt *LockTable) prune(path string) {
 	}
 	delete(lt.byPath, path)
 	lt.active.remove(path)
-	lt.keepIdle(path, lt.tree.nodes[path], l.idle())
+	lt.keepIdle(path, l.idle())
 }
 
-// followNode moves an idle lock, if old has one, to the node that has replaced it. Either node may be nil.
-func (lt *LockTable) followNode(path string, old, n *node) {
-	if idle, ok := lt.idle[old]; ok {
-		delete(lt.idle, old)
-		lt.keepIdle(path, n, idle)
+// forgetIdle must be called before the node at a path is removed.
+func (lt *LockTable) forgetIdle(path string) {
+	if idle := lt.tree.nodes.idleLock(path); idle.exists {
+		lt.idle--
+		lt.forget(path, idle)
 	}
 }
 
-func (lt *LockTable) keepIdle(path string, n *node, idle idleLock) {
-	if n == nil {
-		lt.changes.mark(lockKey(path)) // so that its record is deleted
-		lt.sum -= lockSum(path, idle.generation)
-		return
+func (lt *LockTable) keepIdle(path string, idle idleLock) {
+	if lt.tree.nodes.setIdleLock(path, idle) {
+		lt.idle++
+	} else {
+		lt.forget(path, idle)
 	}
-	lt.idle[n] = idle
-	lt.tree.sharePath(path)
+}
+
+func (lt *LockTable) forget(path string, idle idleLock) {
+	lt.changes.mark(lockKey(path)) // so that its record is deleted
+	lt.sum -= lockSum(path, idle.generation)
 }

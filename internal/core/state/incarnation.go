@@ -1,5 +1,7 @@
 package state
 
+import "strings"
+
 // A cell's incarnation is 0 when it is founded, and rises when it is restored
 // from a backup. It is the top of every revision and epoch, so all that a
 // restored cell issues is above all that its past could have.
@@ -40,8 +42,11 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	for principal := range s.Accounts.quotas {
 		s.changes.mark(quotaKey(principal))
 	}
-	for path := range s.tree.nodes {
-		s.changes.mark(nodeKey(path))
+	s.changes.takeNodes()
+	for packed := range s.tree.nodes.all() {
+		path := strings.Clone(packed.path())
+		s.tree.nodes.setIdleLock(path, idleLock{})
+		s.changes.markPath(&s.tree, path)
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ const maxInspected = 10_000 // holders, and waiters, that Inspect lists
 
 // PermitInspect refuses a session that may not see who holds the lock of a path.
 func (lt *LockTable) PermitInspect(sess *Session, path string) *pb.Error {
-	if lt.byPath[path] == nil && lt.tree.nodes[path] == nil {
+	if lt.byPath[path] == nil && !lt.tree.has(path) {
 		return nil
 	}
 	return lt.access.permitLock(sess, toRead, path)

@@ -127,7 +127,7 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 		return false
 	}
 	if in.topic == noTopic {
-		in.topic = it.topics.add(name, it.tree.nodes[name])
+		in.topic = it.topics.add(name)
 		it.accounts.chargeTopic(sess, it.topic(in), +1)
 		i, _ = sess.findTopic(in.topic)
 	}

@@ -128,15 +128,3 @@ func TestInterestOfAnEarlierReleaseMovesIntoTheInterestLog(t *testing.T) {
 		t.Fatal("its old record is still there")
 	}
 }
-
-func TestTopicFollowsItsNode(t *testing.T) {
-	p := newRandomDriver(3)
-	for range 5000 {
-		p.applyRandom(1)
-		for _, path := range paths {
-			if p.Lookup(path).node != p.tree.nodes[path] {
-				t.Fatalf("after request %d a read of %s finds a node that is not the tree's", p.request, path)
-			}
-		}
-	}
-}

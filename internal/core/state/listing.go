@@ -25,7 +25,7 @@ const (
 )
 
 // IsDirListing reports whether the name is the listing of a directory that exists.
-func (l Lookup) IsDirListing() bool { return l.listing && l.node != nil && l.node.dir }
+func (l Lookup) IsDirListing() bool { return l.listing && l.node() != nil && l.node().dir }
 
 // List answers the read of a name for which IsDirListing is true. It also returns its work, counted in plain entries.
 func (s *State) List(l Lookup, r *pb.Read, packed bool) (a *pb.Answer, work int) {
@@ -50,15 +50,15 @@ func (s *State) changesSince(l Lookup, version uint64) (changes []childChange, w
 	if version == 0 {
 		return nil, 0, false
 	}
-	readers := s.tree.nodes[listPath(l.node.acl.GetRead())]
-	rightSince := max(l.node.aclGeneration, readers.version())
-	return s.recent.between(l.path, version, l.node.listing, rightSince, &s.corruption)
+	readers := s.tree.get(listPath(l.node().acl.GetRead()))
+	rightSince := max(l.node().aclGeneration, readers.version())
+	return s.recent.between(l.path, version, l.node().listing, rightSince, &s.corruption)
 }
 
 // packedPage gives the changes since a version unless that is zero, and a page unless the caller has the listing already.
 func (s *State) packedPage(l Lookup, after string, since uint64, changes []childChange) (a *pb.Answer, work int) {
-	p := &pb.PackedListing{Since: since, Children: l.node.count}
-	a = &pb.Answer{Version: l.node.listing, Listing: p}
+	p := &pb.PackedListing{Since: since, Children: l.node().count}
+	a = &pb.Answer{Version: l.node().listing, Listing: p}
 	for _, c := range changes {
 		p.Changes = listing.WithFlags(c.name, c.after).Append(p.Changes)
 		if len(p.Changes) > listing.PageBytes {
@@ -73,7 +73,7 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 		return a, 0
 	}
 	const usualSize = 32
-	p.Page = make([]byte, 0, min(int(l.node.count)*usualSize, listing.PageBytes))
+	p.Page = make([]byte, 0, min(int(l.node().count)*usualSize, listing.PageBytes))
 	listed := 0
 	for e := range s.tree.index.after(l.path, after) {
 		if a.More = len(p.Page)+e.Size() > listing.PageBytes; a.More {
@@ -92,7 +92,7 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 func (s *State) plainPage(l Lookup, after string, version uint64, changes []childChange) *pb.Answer {
 	a, room := &pb.Answer{Version: version}, listing.PageBytes
 	if version == 0 {
-		a.Version = l.node.listing
+		a.Version = l.node().listing
 	}
 	for len(changes) > 0 && changes[0].name <= after {
 		changes = changes[1:]
@@ -111,8 +111,8 @@ func (s *State) plainPage(l Lookup, after string, version uint64, changes []chil
 }
 
 func (s *State) verifyCount(l Lookup, listed int) {
-	if listed != int(l.node.count) {
-		s.corruption.report("%q lists %d of its %d children", l.path, listed, l.node.count)
+	if listed != int(l.node().count) {
+		s.corruption.report("%q lists %d of its %d children", l.path, listed, l.node().count)
 	}
 }
 

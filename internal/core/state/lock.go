@@ -24,9 +24,9 @@ type LockTable struct {
 	accounts *AccountTable
 	sessions *SessionTable
 
-	byPath         map[string]*lock   // the locks that have claims
-	idle           map[*node]idleLock // the others, by the node at their path: see idlelock.go
-	active         roster[string]     // the keys of byPath
+	byPath         map[string]*lock // the locks that have claims
+	idle           int              // how many others there are, each with the node at its path: see idlelock.go
+	active         roster[string]   // the keys of byPath
 	claims         claimIndex
 	sum            uint64 // of the checksums of the locks and their claims
 	promotionsLeft int    // of StepLimits.Promotions, in the entry that is being applied
@@ -36,7 +36,6 @@ func newLockTable(changes *changeSet, meta *cellMeta, tree *tree, access *Access
 	return LockTable{
 		changes: changes, meta: meta, tree: tree, access: access, accounts: accounts, sessions: sessions,
 		byPath: map[string]*lock{},
-		idle:   map[*node]idleLock{},
 		active: newRoster[string](),
 		claims: newClaimIndex(),
 	}

@@ -51,7 +51,7 @@ func (lt *LockTable) markLock(l *lock) {
 	lt.changes.mark(lockKey(l.path))
 	if len(l.path) > longLockPath && lt.meta.version >= lockInNodeVersion {
 		l.joinsNode = true
-		lt.changes.mark(nodeKey(l.path))
+		lt.changes.markPath(lt.tree, l.path)
 	}
 	if l.split || !lt.meta.boundsWork() {
 		return
@@ -69,7 +69,7 @@ func (lt *LockTable) migrateRecord(path string) {
 	if len(path) <= longLockPath || lt.meta.version < lockMigrationVersion {
 		return
 	}
-	if idle, ok := lt.idle[lt.tree.nodes[path]]; ok && !idle.joinsNode {
+	if idle := lt.tree.nodes.idleLock(path); idle.exists && !idle.joinsNode {
 		lt.markLock(lt.activate(path))
 		lt.prune(path)
 	}
@@ -129,7 +129,7 @@ func (lt *LockTable) restoreFromNode(path string, r *pb.LockRecord) {
 	if r != nil {
 		l := &lock{path: path, joinsNode: true}
 		lt.setGeneration(l, r.Generation)
-		lt.idle[lt.tree.nodes[path]] = l.idle()
+		lt.keepIdle(path, l.idle())
 	}
 }
 
@@ -170,16 +170,19 @@ func (lt *LockTable) restore(rest string, value []byte) error {
 	if err := decode(&r, value); err != nil {
 		return err
 	}
-	l := &lock{path: path, generation: lt.idle[lt.tree.nodes[path]].generation} // this record overrules the node's
+	l := lt.activate(path)
+	if l == nil {
+		l = &lock{path: path}
+		lt.addActive(l)
+	}
+	l.joinsNode = false // this record overrules the node's
 	lt.setGeneration(l, r.Generation)
-	lt.addActive(l)
-	delete(lt.idle, lt.tree.nodes[path])
 	for _, claim := range slices.Concat(r.Holders, r.Waiters) {
 		if err := lt.restoreClaim(l, 0, claim); err != nil {
 			return err
 		}
 	}
-	if lt.tree.nodes[path] != nil { // or else the records of its claims follow
+	if lt.tree.has(path) { // or else the records of its claims follow
 		lt.prune(path)
 	}
 	return nil

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // checkLockedFiles writes, locks and releases files, and returns an error if they are stored in more than their footprint.
@@ -82,9 +81,9 @@ func TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise(t *testing.T) {
 }
 
 // checkHeld has a principal with a short name make so many nodes, and returns an error if they hold more memory than their footprint.
-// The number is one at which the maps have just grown, and so are at their emptiest.
+// The number is one at which the index has just grown, and so is at its emptiest.
 func checkHeld(makeNode func(f *filler, token uint64, i int)) error {
-	const nodes = 2000
+	const nodes = 17_000
 	f := newFiller(New().VersionToPropose())
 	token := f.do(&pb.Command{Open: &pb.Open{Principal: &pb.Principal{Name: "alice", Role: pb.Principal_ADMIN}}}).Opened.Token
 	heapBefore := liveHeap()
@@ -94,8 +93,8 @@ func checkHeld(makeNode func(f *filler, token uint64, i int)) error {
 		f.Saved()
 	}
 	held := liveHeap() - heapBefore
-	if footprint := f.Size().Footprint.Memory; held > footprint || len(f.tree.nodes) < nodes {
-		return fmt.Errorf("%d nodes hold %d bytes, and their footprint is %d", len(f.tree.nodes), held, footprint)
+	if footprint := f.Size().Footprint.Memory; held > footprint || f.tree.nodes.len() < nodes {
+		return fmt.Errorf("%d nodes hold %d bytes, and their footprint is %d", f.tree.nodes.len(), held, footprint)
 	}
 	return nil
 }
@@ -132,15 +131,16 @@ func TestADirectoryKeepsNoPartOfAChildsPath(t *testing.T) {
 	}
 }
 
-// A footprint has the names in a node's ACL, but not the ACL itself, which most nodes share with their parent.
-func TestKnownIssueFootprintsOmitANodesOwnACL(t *testing.T) {
+func TestFootprintsCoverANodesOwnACL(t *testing.T) {
 	err := checkHeld(func(f *filler, token uint64, i int) {
 		path := shortPath(i)
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: path}))
-		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: path, Acl: &pb.ACL{Read: "a", Write: "b", Change: "c"}}))
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: path, Acl: &pb.ACL{Read: fmt.Sprint("a", i), Write: "b", Change: "c"}}))
 		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: path}})})
 	})
-	knownbug.Expect(t, func() error { return err })
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // lengthen gives a random batch long paths in place of all but those of lists.
@@ -184,7 +184,7 @@ func TestLocksAreSavedAlikeThroughRaisesAndRestarts(t *testing.T) {
 				if !maps.EqualFunc(steady.disk, restarted.disk, bytes.Equal) {
 					t.Fatalf("seed %d, step %d: the stores differ", seed, step)
 				}
-				for path := range steady.tree.nodes {
+				for path := range steady.tree.copies() {
 					if steady.Locks.find(path) != nil && steady.disk[lockKey(path)] == nil {
 						inNodes++
 					}

@@ -64,9 +64,16 @@ func TestEveryChangeToCellMetaIsMarkedAndSaved(t *testing.T) {
 	}
 }
 
+func newBareTree() tree {
+	writers, writer := &slotTable[*account]{}, &account{}
+	writer.slot = writers.add(writer)
+	return newTree(&corruption{}, writers, &node{dir: true, writer: writer})
+}
+
 func TestTreeKeepsItsListingAndSizeInStep(t *testing.T) {
-	tr := newTree(&corruption{}, &node{dir: true, writer: &account{}})
-	file, dir := &node{instance: 2, writer: &account{}, contents: "abc"}, &node{instance: 3, writer: &account{}, dir: true}
+	tr := newBareTree()
+	writer := tr.get(name.Root).writer
+	file, dir := &node{instance: 2, writer: writer, contents: "abc"}, &node{instance: 3, writer: writer, dir: true}
 	check := func(bytes int, want ...string) {
 		t.Helper()
 		var got []string
@@ -109,7 +116,7 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 }
 
 func TestLockTableGrantsInOrderOfArrival(t *testing.T) {
-	changes, tr := newChangeSet(), newTree(&corruption{}, &node{dir: true, writer: &account{}})
+	changes, tr := newChangeSet(), newBareTree()
 	meta, access, accounts := newCellMeta(&corruption{}, &changes), newAccessControl(&tr), newAccountTable(&corruption{}, &changes)
 	sessions := newSessionTable(&changes, &meta, &accounts)
 	locks := newLockTable(&changes, &meta, &tr, &access, &accounts, &sessions)

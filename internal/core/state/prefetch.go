@@ -31,12 +31,8 @@ func (p *Prefetcher) Names(names ...string) { p.names = append(p.names, names...
 // Prefetch touches what has been noted. It returns the likely slots of the sessions
 // that are open, in a slice that is good until the next call.
 func (p *Prefetcher) Prefetch(s *State) []int32 {
+	p.sink += s.tree.nodes.prefetch(p.names)
 	p.prefetchLookups(&s.Sessions, &s.Interests.topics)
-	for _, slot := range p.topics {
-		if n := s.Interests.topics.bySlot[slot].node; n != nil {
-			p.sink += int(n.count) + int(n.aclGeneration) + len(n.contents)
-		}
-	}
 	return p.sessions
 }
 

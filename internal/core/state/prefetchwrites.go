@@ -6,6 +6,7 @@ import "github.com/tallowmere/bastion/internal/pb"
 // first operations name. The zero value is ready, and its buffer is used again.
 type WritePrefetcher struct {
 	writes []prefetchedWrite
+	paths  []string
 	sink   int
 }
 
@@ -13,8 +14,6 @@ type prefetchedWrite struct {
 	token  uint64
 	change *pb.Change
 
-	path string
-	node *node
 	last *pb.Reply // in its lane
 }
 
@@ -30,8 +29,8 @@ func (p *WritePrefetcher) Prefetch(s *State) {
 	all := p.writes
 	for i := range all {
 		if ops := all[i].change.Txn.GetOps(); len(ops) > 0 {
-			all[i].path = ops[0].GetPath()
-			p.sink += loadEnds(all[i].path)
+			p.paths = append(p.paths, ops[0].GetPath())
+			p.sink += loadEnds(ops[0].GetPath())
 		}
 	}
 	for i := range all {
@@ -39,14 +38,14 @@ func (p *WritePrefetcher) Prefetch(s *State) {
 			all[i].last = sess.lanes[lane].Reply
 		}
 	}
+	p.sink += s.tree.nodes.prefetch(p.paths)
 	for i := range all {
-		all[i].node = s.tree.nodes[all[i].path]
-	}
-	for i := range all {
-		p.sink += int(all[i].last.GetId() + all[i].node.version() + all[i].node.listingVersion())
+		p.sink += int(all[i].last.GetId())
 	}
 	clear(all) // they would keep contents alive
+	clear(p.paths)
 	p.writes = all[:0]
+	p.paths = p.paths[:0]
 }
 
 func (s *State) prefetchCommands(commands []*pb.Command) {

@@ -12,20 +12,24 @@ type Lookup struct {
 
 	path    string
 	listing bool
-	node    *node // nil if the path is absent
+	found   node  // zero if the path is absent
 	topic   int32 // or noTopic
 }
 
-// Lookup finds a name. One that somebody caches costs no visit to the tree.
+// Lookup finds a name.
 func (s *State) Lookup(of string) Lookup {
 	l := Lookup{interests: &s.Interests, topic: s.Interests.topics.find(of)}
-	if l.path, l.listing = name.Parse(of); l.topic == noTopic || l.listing {
-		l.node = s.tree.nodes[l.path]
-	} else {
-		l.node = s.Interests.topics.bySlot[l.topic].node
-	}
-	s.tree.verify(l.path, l.node)
+	l.path, l.listing = name.Parse(of)
+	s.tree.findInto(l.path, &l.found)
 	return l
+}
+
+// node returns nil if the path is absent.
+func (l *Lookup) node() *node {
+	if l.found.writer == nil {
+		return nil
+	}
+	return &l.found
 }
 
 // IsListing reports whether the name is that of a directory's listing.
@@ -34,13 +38,13 @@ func (l Lookup) IsListing() bool { return l.listing }
 // Version returns the version of the name's answer, or 0 if it is absent.
 func (l Lookup) Version() uint64 {
 	if l.listing {
-		return l.node.listingVersion()
+		return l.node().listingVersion()
 	}
-	return l.node.version()
+	return l.node().version()
 }
 
 // Spilled reports whether the name is that of a file whose contents must be fetched to be read.
-func (l Lookup) Spilled() bool { return !l.listing && l.node.spilled() }
+func (l Lookup) Spilled() bool { return !l.listing && l.node().spilled() }
 
 // HasInterest reports whether the session's interest of that number, or a
 // later one, is committed.
@@ -60,7 +64,7 @@ func (it *InterestTable) WouldForget(sess *Session, of string, number uint64) bo
 func (s *State) Read(r *pb.Read) *pb.Answer {
 	l := s.Lookup(r.Name)
 	a := &pb.Answer{Version: l.Version()}
-	switch n := l.node; {
+	switch n := l.node(); {
 	case n == nil:
 	case l.listing && !n.dir:
 		a.NotDir = true
@@ -71,6 +75,7 @@ func (s *State) Read(r *pb.Read) *pb.Answer {
 	default:
 		a.Stat = n.stat()
 		if !r.StatOnly {
+			n.detach()
 			s.tree.verifyContents(l.path, n)
 			a.Contents = n.sharedContents()
 		}

@@ -54,30 +54,40 @@ func (s *State) PrepareChanges() (ready bool) {
 	return ready
 }
 
-// prepare captures the present values of up to so many dirty keys.
+// prepare captures the present values of up to so many dirty keys and nodes.
 func (s *State) prepare(limit int) {
-	first := len(s.Contents.saving)
-	s.changes.prepare(limit, func(key string) changedRecord {
-		if key[0] == kindContents {
-			return changedRecord{key: key, contents: s.Contents.take(key[1:])}
-		}
-		return changedRecord{key: key, value: s.record(key)}
-	})
-	s.Contents.sortSaving(first)
+	limit = s.changes.prepareNodes(limit, s.captureNode)
+	s.changes.prepare(limit, func(key string) changedRecord { return changedRecord{key: key, value: s.record(key)} })
+}
+
+// captureNode checks all that will be saved of a node.
+func (s *State) captureNode(c *changedNode) {
+	n := c.node
+	if n == nil {
+		return
+	}
+	s.tree.verify(c.path, n)
+	if c.withContents || !n.isExternal() {
+		s.tree.verifyContents(c.path, n)
+	}
+	if c.withContents && n.isExternal() {
+		s.Contents.take(c.path, n)
+	}
+	c.lock = s.Locks.recordInNode(c.path)
 }
 
 // TakeChanges returns the changes since it was last called. They may be saved only if Damage is nil afterwards.
 func (s *State) TakeChanges() Changes {
 	s.meta.setSavedSum(s.Sum())
-	s.prepare(len(s.changes.dirty))
+	s.prepare(s.changes.left())
 	s.Contents.takenRevision = s.meta.revision
-	return Changes{s.changes.take(), s.Interests.log.take(), s.Locks.takeChangedClaims()}
+	return Changes{s.changes.take(), s.changes.takeNodes(), s.Interests.log.take(), s.Locks.takeChangedClaims()}
 }
 
 // Saved says that the changes last taken can be read from the store.
 func (s *State) Saved() { s.Contents.saved() }
 
-// record returns the present value for a key other than that of an interest, a claim or contents, or nil.
+// record returns the present value for a key other than that of a node, an interest, a claim or contents, or nil.
 func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
@@ -85,16 +95,6 @@ func (s *State) record(key string) pb.Message {
 		return s.meta.record()
 	case kindSession:
 		return s.Sessions.record(rest)
-	case kindNode:
-		if n := s.tree.nodes[rest]; n != nil {
-			s.tree.verify(rest, n)
-			if !n.isExternal() {
-				s.tree.verifyContents(rest, n)
-			}
-			r := n.record()
-			r.Lock = s.Locks.recordInNode(rest)
-			return r
-		}
 	case kindLock:
 		if l := s.Locks.find(rest); l != nil && !l.isInNode() {
 			return l.record()

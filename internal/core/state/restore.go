@@ -1,11 +1,13 @@
 package state
 
-import (
-	"bytes"
-	"fmt"
-	"strings"
+// A state is loaded in three steps. LoadParts take the records. Assemble joins the parts and builds
+// the indexes, each at its final size. Restored then holds the whole to the sum that was saved with it.
 
-	"github.com/cespare/xxhash/v2"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
@@ -16,117 +18,207 @@ var (
 	errKey    = fmt.Errorf("%w: its key is unknown", version.ErrUnsupported)
 )
 
-// A DecodedRecord is a saved record on which the work that needs no State has been done,
-// so that another goroutine can do it. It shares no memory with the key and value that it came from.
-type DecodedRecord struct {
-	key string
-	err error
+// Parallel runs so many jobs, in any order or at once, and returns when all have. A job may call it again.
+type Parallel func(jobs int, run func(job int))
 
-	// The kinds that come by the million are in one of these, and the others are in value.
-	session      *pb.SessionRecord
-	page         *pb.InterestLogPage
-	node         *pb.NodeRecord
-	contentsHash uint64
-	value        []byte
+func inTurn(jobs int, run func(job int)) {
+	for job := range jobs {
+		run(job)
+	}
 }
 
-// DecodeRecord prepares a record for RestoreDecoded, which reports any error.
-func DecodeRecord(key, value []byte) DecodedRecord {
-	r := DecodedRecord{key: string(key)}
-	if len(key) == 0 {
-		r.err = errKey
-		return r
+func (parallel Parallel) all(jobs ...func()) { parallel(len(jobs), func(i int) { jobs[i]() }) }
+
+// Restore adds a saved record to a new state, for a caller that has one goroutine. Records must come in key order,
+// and be followed by Restored. Until then the state has only the cell's own. It keeps neither slice.
+func (s *State) Restore(key, value []byte) error {
+	if s.loading == nil {
+		s.loading = NewLoadPart()
 	}
-	switch kind, rest := r.key[0], r.key[1:]; {
-	case kind == kindSession && len(rest) == tokenLen:
-		r.session = &pb.SessionRecord{}
-		r.err = decode(r.session, value)
-	case len(r.key) > len(interestLogKey) && strings.HasPrefix(r.key, interestLogKey):
-		r.page = &pb.InterestLogPage{}
-		r.err = decode(r.page, value)
-	case kind == kindNode && pb.CheckPath(rest) == nil:
-		r.node = &pb.NodeRecord{}
-		r.err = decode(r.node, value)
-	case kind == kindContents:
-		r.contentsHash = contentsHash(rest, xxhash.Sum64(value))
-	default:
-		r.value = bytes.Clone(value)
+	if string(key) == cellKey {
+		return inRecord(cellKey, s.restore(cellKey, value))
 	}
-	return r
+	return s.loading.Add(key, value)
 }
 
-// Restore adds a saved record to a new state. Records must come in key order, and
-// be followed by Restored. It keeps neither slice, and of contents only a hash.
-func (s *State) Restore(key, value []byte) error { return s.RestoreDecoded(DecodeRecord(key, value)) }
-
-// RestoreDecoded is the part of Restore that DecodeRecord leaves.
-func (s *State) RestoreDecoded(r DecodedRecord) error {
-	err := r.err
-	if err == nil {
-		err = s.restore(r)
-	}
-	if err != nil {
-		return fmt.Errorf("record %q: %w", r.key, err)
-	}
-	return nil
-}
-
-func (s *State) restore(r DecodedRecord) error {
-	switch kind, rest := r.key[0], r.key[1:]; {
-	case kind == kindCell:
-		err := s.meta.restore(r.value)
-		s.Contents.takenRevision, s.Contents.savedRevision = s.meta.revision, s.meta.revision
-		return err
-	case r.session != nil:
-		s.Sessions.restore(rest, r.session)
-		return nil
-	case kind == kindSession && len(rest) == tokenLen+1:
-		return s.Sessions.restoreLanePage(rest, r.value)
-	case r.page != nil:
-		return s.Interests.restorePage(r.key[len(interestLogKey):], r.page)
-	case r.key == interestLogKey:
-		return s.Interests.log.restore(r.value)
-	case kind == kindInterest:
-		return s.Interests.restoreLegacy(r.key, r.value)
-	case r.node != nil:
-		return s.restoreNode(rest, r.node)
-	case kind == kindContents:
-		s.Contents.RestoreHashes(r.contentsHash)
-		return nil
-	case kind == kindLock:
-		return s.Locks.restore(rest, r.value)
-	case kind == kindQuota:
-		return s.Accounts.restoreQuota(rest, r.value)
-	}
-	return errKey
-}
-
-func (s *State) restoreNode(path string, r *pb.NodeRecord) error {
-	if r.Owner != 0 && s.Session(r.Owner) == nil {
-		return errOrphan
-	}
-	if r.ExternalSize != 0 {
-		s.Contents.expect(path, r.Checksum)
-	}
-	n := &node{
-		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
-		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum,
-		acl: s.tree.sharedACL(path, r.Acl), writer: s.Accounts.account(r.Writer),
-	}
-	n.shareContents(r.Contents)
-	s.tree.verifyContents(path, n)
-	s.replace(path, s.tree.nodes[path], n)
-	s.Locks.restoreFromNode(path, r.Lock)
-	return nil
-}
-
-// Restored ends a series of Restores. It fails with ErrBadContents unless every
-// file had its contents among them, and there were no others. It fails with ErrCorrupt
+// Restored ends a series of Restores, or follows Assemble. It fails with ErrBadContents unless every
+// file had its contents among the records, and there were no others. It fails with ErrCorrupt
 // unless the rest add up to the sum that was saved with them.
 func (s *State) Restored() error {
+	if part := s.loading; part != nil {
+		s.loading = nil
+		if err := s.Assemble([]*LoadPart{part}, inTurn); err != nil {
+			return err
+		}
+	}
 	if s.Contents.hashBalance != 0 {
 		return fmt.Errorf("%w, for at least one file", ErrBadContents)
 	}
 	s.verifyLoaded()
 	return s.Damage()
+}
+
+// Assemble gives a new state all its records, and uses up the parts. Those of contents may be left for AddContents.
+func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
+	var all LoadPart
+	for _, p := range parts {
+		p.EndRange()
+		all.children.runs = append(all.children.runs, p.children.runs...)
+		all.sessions = append(all.sessions, p.sessions...)
+		all.pages = append(all.pages, p.pages...)
+		all.others = append(all.others, p.others...)
+	}
+	s.AddContents(parts)
+	s.adoptNodes(parts, parallel)
+	for _, p := range parts {
+		*p = LoadPart{}
+	}
+
+	if i := slices.IndexFunc(all.others, func(r keyed[[]byte]) bool { return r.key == interestLogKey }); i >= 0 {
+		if err := s.Interests.log.restore(all.others[i].value); err != nil {
+			return inRecord(interestLogKey, err)
+		}
+	}
+	var interestsErr, ephemeralsErr error
+	parallel.all(
+		func() {
+			s.Sessions.load(all.sessions)
+			all.sessions = nil
+			parallel.all(
+				func() { interestsErr = s.Interests.load(all.pages) },
+				func() { ephemeralsErr = s.loadEphemerals() },
+			)
+		},
+		func() { s.tree.nodes.index(parallel) },
+		func() { s.tree.index.fill(all.children.runs) },
+		func() { slices.SortFunc(all.others, byKey) },
+	)
+	if err := cmp.Or(interestsErr, ephemeralsErr); err != nil {
+		return err
+	}
+	for _, r := range all.others {
+		if err := s.restore(r.key, r.value); err != nil {
+			return inRecord(r.key, err)
+		}
+	}
+	return nil
+}
+
+// AddContents takes parts that have only records from FirstContentsKey on.
+func (s *State) AddContents(parts []*LoadPart) {
+	for _, p := range parts {
+		s.Contents.hashBalance += p.hashBalance
+	}
+}
+
+// adoptNodes moves the parts' nodes into the tree, but not into its indexes.
+func (s *State) adoptNodes(parts []*LoadPart, parallel Parallel) {
+	// For each part, the state's slots by the part's.
+	writers, acls := make([]slotTable[uint32], len(parts)), make([]slotTable[uint32], len(parts))
+	for i, p := range parts {
+		s.tree.bytes += p.bytes
+		s.tree.sum += p.sum
+		for _, a := range p.accounts.bySlot.values {
+			writers[i].add(s.Accounts.adoptFiles(a).slot)
+		}
+		for _, shared := range p.nodes.acls.bySlot.values {
+			acls[i].add(s.tree.nodes.acls.share(shared.acl, shared.nodes))
+		}
+	}
+	parallel(len(parts), func(i int) {
+		for packed := range parts[i].nodes.all() {
+			h := packed.header()
+			h.writer = writers[i].at(h.writer)
+			h.acl = acls[i].at(h.acl)
+		}
+	})
+	for _, p := range parts {
+		s.tree.nodes.items.adopt(&p.nodes.items)
+	}
+}
+
+// index makes byPath afresh from the items.
+func (t *nodeTable) index(parallel Parallel) {
+	t.byPath = newHashIndex(t.byPath.corruption)
+	slabs := t.items.slabs.values
+	runs := make([]hashRun, len(slabs))
+	parallel(len(slabs), func(i int) {
+		runs[i] = hashRun{address((i + 1) * slabItems), make([]uint32, slabs[i].len())}
+		for place, item := range slabs[i].all() {
+			runs[i].hashes[place] = t.byPath.hashName(packedNode(item).path())
+		}
+	})
+	t.byPath.fill(runs, parallel)
+}
+
+// loadEphemerals gives the sessions the files that they own.
+func (s *State) loadEphemerals() error {
+	for packed := range s.tree.nodes.all() {
+		owner := packed.extras().owner
+		if owner == 0 {
+			continue
+		}
+		if s.Session(owner) == nil {
+			return inRecord(nodeKey(packed.path()), errOrphan)
+		}
+		s.Sessions.trackEphemeral(strings.Clone(packed.path()), nil, &node{owner: owner})
+	}
+	return nil
+}
+
+func (st *SessionTable) load(records []keyed[*pb.SessionRecord]) {
+	for _, r := range records {
+		st.restore(r.key[1:], r.value)
+	}
+}
+
+func (it *InterestTable) load(pages []keyed[*pb.InterestLogPage]) error {
+	slices.SortFunc(pages, byKey)
+	for _, p := range pages {
+		if err := it.restorePage(p.key[len(interestLogKey):], p.value); err != nil {
+			return inRecord(p.key, err)
+		}
+	}
+	return nil
+}
+
+// restore takes one of the records that are not loaded in bulk. They come in key order, after all that are.
+func (s *State) restore(key string, value []byte) error {
+	switch kind, rest := key[0], key[1:]; {
+	case kind == kindCell:
+		err := s.meta.restore(value)
+		s.Contents.takenRevision, s.Contents.savedRevision = s.meta.revision, s.meta.revision
+		return err
+	case kind == kindSession && len(rest) == tokenLen+1:
+		return s.Sessions.restoreLanePage(rest, value)
+	case key == interestLogKey:
+		return nil // it came before the pages
+	case kind == kindInterest:
+		return s.Interests.restoreLegacy(key, value)
+	case kind == kindNode:
+		return s.restoreNode(rest, value)
+	case kind == kindLock:
+		return s.Locks.restore(rest, value)
+	case kind == kindQuota:
+		return s.Accounts.restoreQuota(rest, value)
+	}
+	return errKey
+}
+
+func (s *State) restoreNode(path string, value []byte) error {
+	r := &pb.NodeRecord{}
+	if err := decode(r, value); err != nil {
+		return err
+	}
+	if r.Owner != 0 && s.Session(r.Owner) == nil {
+		return errOrphan
+	}
+	n := nodeOf(r, s.Accounts.account(r.Writer))
+	if n.isExternal() {
+		s.Contents.hashBalance += contentsHash(path, n.checksum)
+	}
+	s.tree.verifyContents(path, &n)
+	s.replace(path, s.tree.get(path), &n)
+	s.Locks.restoreFromNode(path, r.Lock)
+	return nil
 }

@@ -36,6 +36,7 @@ type State struct {
 
 	cap             Footprint // that of the entry being applied; it is not saved
 	writePrefetcher WritePrefetcher
+	loading         *LoadPart // from the first Restore until Restored
 }
 
 // New returns the state before the first entry: an empty root directory, which
@@ -53,7 +54,7 @@ func NewWith(limits ContentsLimits) *State {
 
 	root := newNode(rootRevision, s.Accounts.account(legacyPrincipal.Name))
 	root.dir = true
-	s.tree = newTree(&s.corruption, root)
+	s.tree = newTree(&s.corruption, &s.Accounts.bySlot, root)
 	s.Accounts.chargeNode(name.Root, nil, root)
 	return s
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -111,6 +112,17 @@ func (p *randomDriver) reload(t *testing.T) *State {
 	return s
 }
 
+// copies returns every node by its path.
+func (t *tree) copies() map[string]*node {
+	all := map[string]*node{}
+	for packed := range t.nodes.all() {
+		n := t.get(packed.path())
+		n.detach()
+		all[strings.Clone(packed.path())] = n
+	}
+	return all
+}
+
 func auditAll(s *State) uint64 {
 	return s.Audit(&pb.Audit{Sessions: s.Sessions.tokens()})
 }
@@ -160,7 +172,7 @@ func TestAuditsGoRoundAndFindOneBit(t *testing.T) {
 			s.replace(fmt.Sprintf("/%03d", i), nil, &node{instance: 2, writer: s.Accounts.account("alice"), contents: string(make([]byte, 100<<10))})
 		}
 	}
-	bad.tree.nodes["/095"].sharedContents()[7] ^= 1
+	bad.tree.get("/095").sharedContents()[7] ^= 1
 	var differed []int
 	for i := range 10 {
 		if auditAll(good) != auditAll(bad) {
@@ -176,7 +188,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 	for seed := range uint64(50) {
 		p := newRandomDriver(seed)
 		p.applyRandom(200)
-		old, files, quotas := p.meta.revision, maps.Clone(p.tree.nodes), len(p.Accounts.quotas)
+		old, files, quotas := p.meta.revision, p.tree.copies(), len(p.Accounts.quotas)
 		maps.DeleteFunc(files, func(_ string, n *node) bool { return n.owner != 0 })
 		if p.Reincarnate(0) == nil {
 			t.Fatal("the incarnation need not rise")
@@ -191,8 +203,8 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		same := func(a, b *node) bool {
 			return a.version() == b.version() && a.checksum == b.checksum && sameACL(a.acl, b.acl) && a.writer.name == b.writer.name
 		}
-		if !maps.EqualFunc(files, p.tree.nodes, same) || p.Sessions.Len()+p.Locks.len()+p.Interests.topics.byName.len > 0 {
-			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.Sessions.Len(), p.Locks.len())
+		if !maps.EqualFunc(files, p.tree.copies(), same) || p.Sessions.Len()+p.Locks.len()+p.Interests.topics.byName.len > 0 {
+			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, p.tree.nodes.len(), len(files), p.Sessions.Len(), p.Locks.len())
 		}
 
 		sess := p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened

@@ -15,7 +15,7 @@ type Size struct {
 // Size takes constant time.
 func (s *State) Size() Size {
 	sessions := s.Accounts.sessionWeight
-	return Size{s.Interests.count, len(s.tree.nodes), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints.total()}
+	return Size{s.Interests.count, s.tree.nodes.len(), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints.total()}
 }
 
 // Summary describes a session, but for what only the master knows.

@@ -64,7 +64,7 @@ func (c *corruption) report(format string, args ...any) {
 // verifyLoaded holds the records that have been restored to the sum that was saved with them.
 func (s *State) verifyLoaded() {
 	hasSum := s.meta.version >= SumVersion || s.meta.savedSum != 0
-	isEmpty := len(s.tree.nodes) == 1 && s.Sessions.Len() == 0
+	isEmpty := s.tree.nodes.len() == 1 && s.Sessions.Len() == 0
 	switch {
 	case hasSum && s.Sum() != s.meta.savedSum: // mutant:S5-load
 		s.corruption.report("%w: their sum is %016x, and was saved as %016x", ErrWrongSum, s.Sum(), s.meta.savedSum)

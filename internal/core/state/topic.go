@@ -20,7 +20,6 @@ type topicSet struct {
 // sessions' own lists, so that a new master has nothing to build (F1).
 type topic struct {
 	name     string
-	node     *node   // the tree's, if the name is the path of one
 	sessions []int32 // their slots, in no order; never empty
 	slotsSum uint64  // of their slotSums
 }
@@ -69,13 +68,13 @@ func (ts *topicSet) find(name string) int32 {
 }
 
 // add returns the slot of a new topic. They rise, so that loading a session mostly appends to its interests.
-func (ts *topicSet) add(name string, n *node) (t int32) {
+func (ts *topicSet) add(name string) (t int32) {
 	if last := len(ts.free) - 1; last >= 0 {
 		t, ts.free = ts.free[last], ts.free[:last]
 	} else {
 		t, ts.bySlot = int32(len(ts.bySlot)), append(ts.bySlot, topic{})
 	}
-	ts.bySlot[t] = topic{name: name, node: n}
+	ts.bySlot[t] = topic{name: name}
 	ts.byName.add(ts.byName.hashName(name), t)
 	return t
 }
@@ -83,13 +82,6 @@ func (ts *topicSet) add(name string, n *node) (t int32) {
 func (ts *topicSet) remove(t int32) {
 	ts.byName.remove(ts.byName.hashName(ts.bySlot[t].name), t)
 	ts.bySlot[t], ts.free = topic{}, append(ts.free, t)
-}
-
-// setNode keeps a path's topic in step with the tree.
-func (ts *topicSet) setNode(path string, n *node) {
-	if t := ts.find(path); t != noTopic {
-		ts.bySlot[t].node = n
-	}
 }
 
 // findTopic returns where the interest in a topic is, or would be.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"unsafe"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -9,15 +10,16 @@ import (
 
 const rootRevision = 1
 
-// A node is a file or a directory. Once it is in the tree it changes only as its
-// contents leave memory or return. Their bytes never do, so they can be shared
-// with answers that are still on their way.
+// A node is a file or a directory. The tree keeps it packed (packed.go), and gives out copies.
+//
+// Contents that are not packed never change, so they can be shared with answers that are still on their way.
+// Those that are packed are good only until the tree next changes: see detach.
 type node struct {
 	dir    bool
 	seal   seal     // set as it enters the tree
 	count  uint32   // of a directory's children, or of the bytes of contents that have a record of their own
 	owner  uint64   // the token of an ephemeral file's session
-	acl    *pb.ACL  // shared with the nodes that inherited it; nil if all its names are empty
+	acl    *pb.ACL  // shared with other nodes; nil if all its names are empty
 	writer *account // which it is charged to
 
 	instance      uint64
@@ -62,12 +64,30 @@ func (n *node) size() int {
 
 func (n *node) sameInstance(m *node) bool { return n != nil && m != nil && n.instance == m.instance }
 
-// sharedContents returns the contents as bytes that must not be changed.
+func (n *node) hasPackedContents() bool {
+	return !n.isExternal() && len(n.contents) <= maxPackedContents
+}
+
+// detach makes a node that came from the tree good for ever.
+func (n *node) detach() {
+	if n.hasPackedContents() {
+		n.contents = strings.Clone(n.contents) // mutant:S5-detach
+	}
+}
+
+// sharedContents returns the contents as bytes that must not be changed. They are good for as long as the node is.
 func (n *node) sharedContents() []byte {
 	if n.contents == "" {
 		return nil
 	}
 	return unsafe.Slice(unsafe.StringData(n.contents), len(n.contents))
+}
+
+// reseal returns the checksum that it has sealed the node with.
+func (n *node) reseal(path string) uint64 {
+	sum := n.computeSum(path)
+	n.seal = sealOf(sum)
+	return sum
 }
 
 // shareContents takes bytes that will never change.
@@ -77,31 +97,32 @@ func (n *node) shareContents(b []byte) { n.contents = unsafe.String(unsafe.Slice
 type tree struct {
 	corruption *corruption
 
-	nodes map[string]*node // by path
+	nodes nodeTable
 	index childIndex
 	bytes int    // in all files
 	sum   uint64 // of the nodes' checksums
 }
 
-func newTree(found *corruption, root *node) tree {
-	sum := root.computeSum(name.Root)
-	root.seal = sealOf(sum)
-	return tree{corruption: found, nodes: map[string]*node{name.Root: root}, index: newChildIndex(found), sum: sum}
+func newTree(found *corruption, writers *slotTable[*account], root *node) tree {
+	t := tree{corruption: found, nodes: nodeTable{byPath: newHashIndex(found), writers: writers}, index: newChildIndex(found)}
+	t.replace(name.Root, nil, root)
+	return t
 }
 
-// find returns the node at a path, or nil, for an answer that may rest on it.
-func (t *tree) find(path string) *node {
-	n := t.nodes[path]
+// get returns a copy of the node at a path, or nil. It has checked an absence, but not a node.
+func (t *tree) get(path string) *node { return t.nodes.get(path, new(node)) }
+
+// has is get for a caller that needs no copy. A climb toward the root always ends.
+func (t *tree) has(path string) bool { return path == name.Root || t.nodes.find(path) != nil }
+
+// find is get, for an answer that may rest on the node.
+func (t *tree) find(path string) *node { return t.findInto(path, new(node)) }
+
+// findInto is apart from find so that the copy can be on the caller's stack.
+func (t *tree) findInto(path string, n *node) *node {
+	n = t.nodes.get(path, n)
 	t.verify(path, n)
 	return n
-}
-
-// sharePath frees the second string in which a node may have its path. A map keeps
-// the key of its latest assignment, and the index that with which the node was made.
-func (t *tree) sharePath(path string) {
-	if c, ok := t.index.children.Get(childAt(path)); ok {
-		t.nodes[c.path] = t.nodes[path]
-	}
 }
 
 // replace puts a node where old is, or removes old if n is nil. Old is nil if the path is absent.
@@ -109,15 +130,12 @@ func (t *tree) replace(path string, old, n *node) {
 	t.bytes += n.size() - old.size()
 	if old != nil {
 		t.sum -= t.verify(path, old)
-		old.seal[0]++ // so that a pointer to it that is left behind serves nobody
 	}
 	if n == nil {
-		delete(t.nodes, path)
+		t.nodes.remove(path)
 	} else {
-		sum := n.computeSum(path)
-		n.seal = sealOf(sum)
-		t.sum += sum
-		t.nodes[path] = n
+		t.sum += n.reseal(path)
+		t.nodes.put(path, n)
 	}
 	if old.sameInstance(n) || path == name.Root {
 		return

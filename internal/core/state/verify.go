@@ -4,8 +4,6 @@ package state
 
 import (
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/tallowmere/bastion/internal/name"
 )
 
 func (m *cellMeta) verify() {
@@ -14,12 +12,9 @@ func (m *cellMeta) verify() {
 	}
 }
 
-// verify takes the node that was found at a path, or nil; a client may have made the path up. It returns that node's checksum.
+// verify takes the node that was found at a path, or nil. It returns that node's checksum.
 func (t *tree) verify(path string, n *node) uint64 {
 	if n == nil {
-		if path == name.Root || name.Check(path) == nil && t.index.has(path) { // mutant:S5-absent
-			t.corruption.report("%q is missing", path)
-		}
 		return 0
 	}
 	sum := n.computeSum(path)
@@ -29,9 +24,13 @@ func (t *tree) verify(path string, n *node) uint64 {
 	return sum
 }
 
+func (n *node) hasItsContents() bool {
+	return n.contents == "" || xxhash.Sum64String(n.contents) == n.checksum
+}
+
 // verifyContents checks those of a node's that are in memory.
 func (t *tree) verifyContents(path string, n *node) {
-	if n.contents != "" && xxhash.Sum64String(n.contents) != n.checksum { // mutant:S5-contents
+	if !n.hasItsContents() { // mutant:S5-contents
 		t.corruption.report("the contents of %q are altered", path)
 	}
 }
@@ -50,7 +49,7 @@ func (d *draft) verify(hasFailed bool) {
 func (ac *AccessControl) verifyList(aclName string, l *aclList, principal string, said bool) {
 	var isSound bool
 	if l == nil {
-		n := ac.tree.nodes[listPath(aclName)]
+		n := ac.tree.get(listPath(aclName))
 		isSound = n == nil || n.dir
 	} else {
 		isSound = said && !l.everyone || said == l.hasHashOf(principal) // no accident puts a name in the set

@@ -51,7 +51,7 @@ func (c *sampleCell) questions() (all []func() any) {
 		ask(func() any { return c.Locks.Check(grant) == nil })
 	}
 	for _, change := range []*pb.Change{
-		{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: "/d/large", IfGeneration: new(c.tree.nodes["/d/large"].generation)}}}},
+		{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: "/d/large", IfGeneration: new(c.tree.get("/d/large").generation)}}}},
 		{Acquire: &pb.Acquire{Path: "/d/new", Create: true}},
 	} {
 		ask(func() any {
@@ -64,13 +64,18 @@ func (c *sampleCell) questions() (all []func() any) {
 
 // saveAllAndLoad reports whether a replica would next start with the same records. It panics if it would not start.
 func (c *sampleCell) saveAllAndLoad() any {
-	disk := maps.Clone(c.disk)
+	disk, nodes := maps.Clone(c.disk), newChangeSet()
 	for key := range disk {
-		if r := c.record(key); r != nil {
-			disk[key] = pb.Encode(r)
-		} else if key[0] == kindNode {
+		if key[0] == kindNode {
 			delete(disk, key)
+			nodes.markPath(&c.tree, key[1:])
+		} else if r := c.record(key); r != nil {
+			disk[key] = pb.Encode(r)
 		}
+	}
+	nodes.prepareNodes(nodes.left(), c.captureNode)
+	for r := range (Changes{nodes: nodes.takeNodes()}).Records() {
+		disk[string(r.Key)] = r.Value
 	}
 	if maps.EqualFunc(disk, c.disk, bytes.Equal) {
 		return true
@@ -167,13 +172,11 @@ func TestAlteredMemoryIsNeitherServedNorSaved(t *testing.T) {
 		}
 	}}
 	s.alter("", reflect.ValueOf(c.State).Elem())
-	delete(missed, ".Locks.idle dropped") // a free lock is then shown with no last generation: see sum.go
 	if len(missed) > 0 || tries < 500 {
 		t.Errorf("of %d alterations these went unnoticed:\n%s", tries, strings.Join(slices.Sorted(maps.Keys(missed)), "\n"))
 	}
 }
 
-// The map and the index share the bytes of a path, so one bit hides a node from both.
 func TestAlteredPathIsNotTakenForAbsent(t *testing.T) {
 	const files = 200
 	for i := range files {
@@ -182,8 +185,7 @@ func TestAlteredPathIsNotTakenForAbsent(t *testing.T) {
 			s.replace(fmt.Sprintf("/%03d", j), nil, newNode(2, s.Accounts.account("alice")))
 		}
 		path := fmt.Sprintf("/%03d", i)
-		stored, _ := s.tree.index.children.Get(childAt(path))
-		unsafe.Slice(unsafe.StringData(stored.path), len(path))[1+i%3] ^= 1 << (i % 7)
+		unsafe.Slice(unsafe.StringData(s.tree.nodes.find(path).path()), len(path))[1+i%3] ^= 1 << (i % 7)
 		if version := s.Lookup(path).Version(); s.Damage() == nil {
 			t.Fatalf("%s is served at version %d", path, version)
 		}
@@ -198,7 +200,8 @@ func TestAlteredContentsAreNeitherServedNorSaved(t *testing.T) {
 		} {
 			s := New()
 			do(s, principals[0], writeOf("/f", size))
-			s.tree.nodes["/f"].sharedContents()[7] ^= 1
+			s.tree.get("/f").sharedContents()[7] = '!'
+			s.changes.nodes[s.tree.nodes.find("/f").header().change].node.sharedContents()[7] = '!' // small ones are in both places
 			if f(s); s.Damage() == nil {
 				t.Errorf("altered contents of %d bytes are %s", size, use)
 			}
@@ -243,13 +246,23 @@ func TestEveryPageOfAListingShowsAMissingEntry(t *testing.T) {
 		return a
 	}
 	for i, read := range map[int]*pb.Read{0: {Name: "//"}, perPage: second, perPage + 500: second, 2*perPage - 1: second, 2999: last} {
-		dropped, _ := s.tree.index.children.Delete(childAt(fmt.Sprintf("/%0255d", i)))
-		for _, readFrom := range []func(*pb.Read) *pb.Answer{s.Read, readPacked} {
-			if readFrom(read); s.Damage() == nil {
-				t.Errorf("a page is served without entry %d", i)
+		path := fmt.Sprintf("/%0255d", i)
+		var whole leaf
+		s.tree.index.leavesFrom(childAt(path), func(l leaf) bool {
+			whole = l
+			return false
+		})
+		lacking := whole
+		lacking.run, _ = whole.run.with(path, nil)
+		for _, drop := range []func(leaf) (leaf, bool){s.tree.index.leaves.ReplaceOrInsert, s.tree.index.leaves.Delete} {
+			drop(lacking)
+			for _, readFrom := range []func(*pb.Read) *pb.Answer{s.Read, readPacked} {
+				if readFrom(read); s.Damage() == nil {
+					t.Errorf("a page is served without entry %d", i)
+				}
+				s.corruption.first = nil
 			}
-			s.corruption.first = nil
 		}
-		s.tree.index.children.ReplaceOrInsert(dropped)
+		s.tree.index.leaves.ReplaceOrInsert(whole)
 	}
 }

@@ -79,7 +79,7 @@ func (s *State) TouchWork(c *pb.Command) int {
 	ops := s.tree.operations(c.Change)
 	work := max(len(ops)-fewOps, 0)
 	for _, op := range ops {
-		for dir, _ := name.Split(op.Path); op.Parents && s.tree.nodes[dir] == nil; dir, _ = name.Split(dir) {
+		for dir, _ := name.Split(op.Path); op.Parents && !s.tree.has(dir); dir, _ = name.Split(dir) {
 			work++
 		}
 		if writesList(op) {
@@ -132,7 +132,7 @@ func (t *tree) createsTooMany(ops []*pb.Op) bool {
 	}
 	absent := map[string]bool{}
 	for _, op := range ops {
-		for path := op.Path; !absent[path] && t.nodes[path] == nil; path, _ = name.Split(path) {
+		for path := op.Path; !absent[path] && !t.has(path); path, _ = name.Split(path) {
 			absent[path] = true
 			if len(absent) > maxCreated {
 				return true

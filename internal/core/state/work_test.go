@@ -118,7 +118,7 @@ func TestChangeSavesOnlyItsPageOfLanes(t *testing.T) {
 }
 
 func TestChangesThatArePreparedInPartsAreThoseOfTheLastMoment(t *testing.T) {
-	const files = 10_000
+	const files = 20_000
 	p, token := openAtNewest(1)
 	change := func(kind pb.Op_Kind, file int) {
 		op := &pb.Op{Kind: kind, Path: fmt.Sprint("/", file)}

@@ -1,13 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
@@ -123,17 +122,13 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 // loadState keeps no contents, but checks them all (P7), beside the loading of the rest.
 func (d *disk) loadState() (storage.Position, *state.State, error) {
 	st := state.NewWith(d.contentsLimits)
-	var hashes atomic.Uint64
-	loader := newStateLoader(st)
-	at, err := d.store.LoadParallel(state.FirstContentsKey, loader.add, func(key, value []byte) error {
-		hash, err := state.HashContents(key, value)
-		hashes.Add(hash)
-		return err
-	})
-	if err := cmp.Or(loader.finish(), err); err != nil {
+	at, err := d.store.Position()
+	if err == nil {
+		err = loader.FromStore(st, d.store)
+	}
+	if err != nil {
 		return at, nil, ownDamage(err)
 	}
-	st.Contents.RestoreHashes(hashes.Load())
 	if err := st.Restored(); err != nil { // mutant:S1-loadState
 		return at, nil, ownDamage(err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -181,9 +182,9 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (acc
 // stage writes a snapshot beside the store, and builds the state that it holds.
 func (d *disk) stage(snapshot io.Reader) (*storage.Staged, *state.State, error) {
 	st := state.NewWith(d.contentsLimits)
-	loader := newStateLoader(st)
-	staged, err := d.store.Stage(snapshot, loader.add)
-	loadErr := loader.finish()
+	stream := loader.NewStream(st)
+	staged, err := d.store.Stage(snapshot, stream.Add)
+	loadErr := stream.Finish()
 	if err == nil && loadErr != nil {
 		staged.Discard()
 	}

@@ -56,42 +56,43 @@ func TestGetRacesInstalls(t *testing.T) {
 }
 
 // stripedStore has enough records after "m" for every goroutine to get several stripes, and some before.
-func stripedStore(fs vfs.FS) (keys int) {
+func stripedStore(fs vfs.FS) {
 	var records []Record
-	for i := range 2*loadWorkers*loadStripe + 7 {
+	for i := range stripedRecords {
 		records = append(records, Record{Key: fmt.Appendf(nil, "%c%05d", "amz"[min(i/100, 2)], i), Value: make([]byte, 600)})
 	}
 	s := openTestStore(fs)
 	check(errors.Join(s.Save([]byte("here"), 1, records), s.Close()))
-	return len(records)
 }
 
-func TestLoadParallelVisitsEachRecordOnce(t *testing.T) {
+const stripedRecords = 8199
+
+func TestRangesHaveEachRecordOnceAndNoneHasMost(t *testing.T) {
 	fs := vfs.NewMem()
-	keys, s := stripedStore(fs), openTestStore(fs)
-	header, visits := newCollector(), map[string]int{}
-	var mu sync.Mutex
-	at := must(s.LoadParallel("m", header.visit, func(key, _ []byte) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if visits[string(key)]++; visits[string(key)] > 1 || key[0] < 'm' {
-			return fmt.Errorf("%s is out of place", key)
+	stripedStore(fs)
+	s := openTestStore(fs)
+	var keys []string
+	for _, r := range must(s.Ranges(Range{From: "m"}, 256<<10)) {
+		before := len(keys)
+		check(s.ScanRange(r, func(key, _ []byte) error {
+			keys = append(keys, string(key))
+			return nil
+		}))
+		if n := len(keys) - before; n > stripedRecords/4 {
+			t.Errorf("%q has %d records", r, n)
 		}
-		return nil
-	}))
-	if check(s.Close()); len(header.contents)+len(visits) != keys || string(at.Data) != "here" {
-		t.Errorf("%d and %d records of %d, at %q", len(header.contents), len(visits), keys, at.Data)
+	}
+	check(s.Close())
+	if len(keys) != stripedRecords-100 || !slices.IsSorted(keys) || len(slices.Compact(keys)) != len(keys) {
+		t.Errorf("%d records of %d were visited, or some twice", len(keys), stripedRecords-100)
 	}
 }
 
 func TestDamagedValueIsFoundByEveryKindOfRead(t *testing.T) {
 	for how, read := range map[string]func(*Store) error{
-		"LoadParallel": func(s *Store) error {
-			_, err := s.LoadParallel("m", newCollector().visit, func(_, _ []byte) error { return nil })
-			return err
-		},
+		"ScanRange": func(s *Store) error { return s.ScanRange(Range{}, newCollector().visit) },
 		"Get": func(s *Store) (err error) {
-			for i := 200; i < 2*loadWorkers*loadStripe && err == nil; i++ {
+			for i := 200; i < stripedRecords && err == nil; i++ {
 				_, err = s.Get(fmt.Sprintf("z%05d", i))
 			}
 			return err

@@ -84,7 +84,7 @@ func createStore(root folder, opts Options) error {
 
 // OpenStore opens the Store. logBase is the recovered Log's BaseIndex: a Store
 // that has not reached it has lost data, and like a corrupt one gives ErrDamaged.
-// Most of the Store is not read, and so not checked, until LoadParallel.
+// Most of the Store is not read, and so not checked, until it is scanned.
 func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 	if d.unusable != nil {
 		return nil, d.unusable

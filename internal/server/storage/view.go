@@ -50,16 +50,8 @@ func (v *View) readPosition() error {
 
 // Scan visits every record in key order, and stops at the first error. The slices
 // are valid only during the visit, and must not be changed.
-func (v *View) Scan(visit func(key, value []byte) error) error { return v.scan(everyRecord, visit) }
-
-func everyRecord(int) bool { return true }
-
-// scan does not read the values of the records that are not wanted, by their count from the first.
-func (v *View) scan(wanted func(int) bool, visit func(key, value []byte) error) error {
-	for i, ok := 0, v.iter.SeekGE([]byte{recordPrefix}); ok; i, ok = i+1, v.iter.Next() {
-		if !wanted(i) {
-			continue
-		}
+func (v *View) Scan(visit func(key, value []byte) error) error {
+	for ok := v.iter.SeekGE([]byte{recordPrefix}); ok; ok = v.iter.Next() {
 		if v.db.reclaimer.evictions.Load() != v.evictions {
 			return ErrViewTooOld
 		}

@@ -1,0 +1,187 @@
+package state
+
+import (
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+type childKind uint8
+
+const (
+	dirChild childKind = 1 << iota
+	ephemeralChild
+)
+
+func (n *node) childKind() (kind childKind) {
+	if n.dir {
+		kind |= dirChild
+	}
+	if n.owner != 0 {
+		kind |= ephemeralChild
+	}
+	return kind
+}
+
+// A childKey is a path's place in the index: by its parent, and then by its own name.
+type childKey struct {
+	path    string
+	baseLen uint8 // name.MaxComponent fits
+}
+
+func childAt(path string) childKey {
+	_, base := name.Split(path)
+	return childKey{path, uint8(len(base))}
+}
+
+func (k childKey) baseAt() int    { return len(k.path) - int(k.baseLen) }
+func (k childKey) parent() string { return k.path[:max(k.baseAt()-1, 1)] }
+func (k childKey) base() string   { return k.path[k.baseAt():] }
+
+func (k childKey) compare(other childKey) int {
+	if order := strings.Compare(k.parent(), other.parent()); order != 0 {
+		return order
+	}
+	return strings.Compare(k.base(), other.base())
+}
+
+// A childRun is some neighbours in the index, in order. It never changes. Each child is three bytes, which
+// have its kind, how much of its path it shares with the one before, and how much is left; and then what is left.
+type childRun struct {
+	data  string
+	count int
+}
+
+const (
+	childHeader = 3
+	lengthBits  = 11 // name.MaxPath fits
+	lengthMask  = 1<<lengthBits - 1
+)
+
+func appendChild(data []byte, previous, path string, kind childKind) []byte {
+	shared := 0
+	for shared < min(len(previous), len(path)) && previous[shared] == path[shared] {
+		shared++
+	}
+	header := shared | (len(path)-shared)<<lengthBits | int(kind)<<(2*lengthBits)
+	return append(append(data, byte(header), byte(header>>8), byte(header>>16)), path[shared:]...)
+}
+
+// cutChild undoes appendChild at the start of some data.
+func cutChild(data string) (shared int, suffix string, kind childKind, rest string) {
+	header := int(data[0]) | int(data[1])<<8 | int(data[2])<<16
+	end := childHeader + header>>lengthBits&lengthMask
+	return header & lengthMask, data[childHeader:end], childKind(header >> (2 * lengthBits)), data[end:]
+}
+
+// first is for a run that is not empty.
+func (r childRun) first() childKey {
+	_, path, _, _ := cutChild(r.data)
+	return childAt(path)
+}
+
+// A run is copied at each change, which bounds it from above, and has a place in a tree, which bounds it from below.
+const (
+	minRunChildren = 8
+	maxRunChildren = 64
+	maxRunBytes    = 2 << 10
+)
+
+func isLongRun(children, bytes int) bool {
+	return children >= maxRunChildren || children >= 2*minRunChildren && bytes >= maxRunBytes
+}
+
+func (r childRun) join(next childRun) childRun {
+	return childRun{r.data + next.data, r.count + next.count}
+}
+
+func (r childRun) split() (left, right childRun) {
+	c := childCursor{rest: r.data}
+	for range r.count / 2 {
+		c.next()
+	}
+	left = childRun{strings.Clone(r.data[:len(r.data)-len(c.rest)]), r.count / 2}
+	c.next()
+	return left, childRun{string(appendChild(nil, "", c.path(), c.kind)) + c.rest, r.count - left.count}
+}
+
+// with returns the run with a child added, or removed if n is nil. It reports whether the child was there.
+func (r childRun) with(path string, n *node) (changed childRun, had bool) {
+	c, previous := childCursor{rest: r.data}, childCursor{rest: r.data}
+	place := childAt(path)
+	more := c.next()
+	for ; more && childAt(c.path()).compare(place) < 0; more = c.next() {
+		previous.next()
+	}
+	changed.count = r.count
+	if had = more && c.path() == path; had {
+		changed.count--
+		more = c.next()
+	}
+	middle, before := make([]byte, 0, 256), previous.path()
+	if n != nil {
+		changed.count++
+		middle = appendChild(middle, before, path, n.childKind())
+		before = path
+	}
+	if more {
+		middle = appendChild(middle, before, c.path(), c.kind)
+	}
+	var data strings.Builder // unlike +, it never returns a part of the old run, which would keep all of that
+	head := r.data[:len(r.data)-len(previous.rest)]
+	data.Grow(len(head) + len(middle) + len(c.rest))
+	data.WriteString(head)
+	data.Write(middle)
+	data.WriteString(c.rest)
+	changed.data = data.String()
+	return changed, had
+}
+
+// A childCursor reads a run, from before its first child.
+type childCursor struct {
+	rest    string
+	kind    childKind
+	pathLen int
+	buffer  [name.MaxPath]byte
+}
+
+func (c *childCursor) next() bool {
+	if c.rest == "" {
+		return false
+	}
+	shared, suffix, kind, rest := cutChild(c.rest)
+	c.pathLen = shared + copy(c.buffer[shared:], suffix)
+	c.kind = kind
+	c.rest = rest
+	return true
+}
+
+// path is good until the cursor moves.
+func (c *childCursor) path() string { return asString(c.buffer[:c.pathLen]) }
+
+// A runBuilder makes runs of nodes that come in order of path. The zero runBuilder is ready.
+type runBuilder struct {
+	runs     []childRun
+	data     []byte // of the run that is open
+	count    int
+	previous childKey
+}
+
+// add keeps the path until the next add or cut.
+func (b *runBuilder) add(path string, kind childKind) {
+	key := childAt(path)
+	if b.count > 0 && (key.parent() != b.previous.parent() || isLongRun(b.count, len(b.data))) {
+		b.cut()
+	}
+	b.data = appendChild(b.data, b.previous.path, path, kind)
+	b.count++
+	b.previous = key
+}
+
+// cut ends the open run, for others may come between its last child and the next.
+func (b *runBuilder) cut() {
+	if b.count > 0 {
+		b.runs = append(b.runs, childRun{string(b.data), b.count})
+	}
+	*b = runBuilder{runs: b.runs, data: b.data[:0]}
+}
