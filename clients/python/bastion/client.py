@@ -12,6 +12,7 @@ from ._core import codec, messages
 from ._core.addresses import AddressBook, Placement
 from ._core.cache import Answer
 from ._core.lease import State
+from ._core.listing import Progress
 from ._core.protocol import MAX_OPS, MAX_REQUEST, NEVER, SECOND, check_path, listing_name
 from ._driver import Driver, Outcome
 from ._link import Transport
@@ -20,7 +21,6 @@ from .lock import Lock
 from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats, _node
 from .watch import Watcher
 
-LIST_ATTEMPTS = 8  # how often list starts again on a directory that changes between its pages
 STOP_TIMEOUT = 10.0  # seconds for which close waits for the driver's last step
 
 
@@ -121,31 +121,25 @@ class Client:
     def list(self, path: str, *, timeout: float | None = None) -> Listing:
         """Return a directory's children, from the cache if they are there.
 
-        Past some 10,000 children a listing comes in pages, of which only the first is cached. The master keeps
-        that version for the later pages, until some thousands of nodes have come or gone in the cell. If that
-        happens again and again before the directory has been read whole, this raises Conflict.
+        If an earlier listing is there, only the children that have come or gone since are sent. A long listing comes in pages, and
+        starts again if some 10,000 children come or go between one page and the next. If that keeps happening, this raises Conflict.
         """
-        deadline = _clock.deadline(timeout)
-        return self._list(path, lambda: self._lookup(path, listing_name(path), False, _clock.remaining(deadline)), lambda: deadline)
+        answer = self._lookup(path, listing_name(path), False, timeout)
+        assert answer.children
+        return Listing(answer.version, answer.children.entries)
 
     def entries(self, path: str, *, timeout: float | None = None) -> Iterator[Entry]:
         """Yield the children that list returns, but without the cache. The timeout is for each page.
 
         It reads all the pages before it yields the first child, so that they are one moment's view however long the loop takes.
         """
-        deadline = functools.partial(_clock.deadline, timeout)
-        yield from self._list(path, lambda: self._fetch(path, messages.Read(listing_name(path)), deadline()), deadline).entries
-
-    def _list(self, path: str, first_page: Callable[[], Answer], deadline: Callable[[], int]) -> Listing:
-        for _ in range(LIST_ATTEMPTS):
-            first = page = first_page()
-            children = first.message.entries
-            while page.message.more and page.version == first.version:
-                page = self._fetch(path, messages.Read(listing_name(path), after=children[-1].name, at_version=first.version), deadline())
-                children = children + page.message.entries
-            if page.version == first.version:
-                return Listing(first.version, tuple(Entry(c.name, c.dir, c.ephemeral) for c in children))
-        raise errors.Conflict(f"{path} changed while it was being listed, and the master no longer has it as it was; list it again")
+        progress = Progress(one_page=True)
+        read: messages.Read | None = messages.Read(listing_name(path), packed=True)
+        while read:
+            self._fetch(path, read, _clock.deadline(timeout), progress)
+            read = progress.next_page(read.name)
+        assert progress.children
+        yield from progress.children.entries
 
     def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
         # Only a wrong path, such as "/a/" or "", has the name of another. Hits skip the rest of the check.
@@ -157,10 +151,10 @@ class Client:
             answer = self._driver.call(outcome, start, _clock.deadline(timeout))
         return _present(path, answer)
 
-    def _fetch(self, path: str, read: messages.Read, deadline: int) -> Answer:
+    def _fetch(self, path: str, read: messages.Read, deadline: int, progress: Progress | None = None) -> Answer:
         check_path(path)
         outcome: Outcome[Answer] = Outcome()
-        return _present(path, self._driver.call(outcome, lambda: self._session.fetch(read, outcome.set), deadline))
+        return _present(path, self._driver.call(outcome, lambda: self._session.fetch(read, outcome.set, progress), deadline))
 
     def watch(self, path: str, *, timeout: float | None = None) -> Watcher:
         """Follow a node's creation, contents and deletion. It need not exist. The timeout is for the first event."""

@@ -3,6 +3,7 @@
 import re
 import urllib.parse
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -10,6 +11,8 @@ from . import errors
 from ._core import messages
 from ._core.cache import Answer
 from ._core.lease import State
+from ._core.listing import Entry as Entry
+from ._core.listing import differences
 from ._core.protocol import check_path
 
 
@@ -48,14 +51,6 @@ class File(NamedTuple):
         return self.data.decode()
 
 
-class Entry(NamedTuple):
-    """One child of a directory."""
-
-    name: str
-    is_dir: bool
-    ephemeral: bool
-
-
 class Listing(NamedTuple):
     """A directory's children at one moment, in order of name."""
 
@@ -66,6 +61,10 @@ class Listing(NamedTuple):
     @property
     def names(self) -> list[str]:
         return [entry.name for entry in self.entries]
+
+    def changes_since(self, earlier: "Listing") -> Iterator[tuple[Entry, bool]]:
+        """Yield, in order of name, each child that is not the same in an earlier listing, and whether it is present now."""
+        return differences(earlier.entries, self.entries)
 
 
 @dataclass(frozen=True)

@@ -84,10 +84,14 @@ class ClientTest(unittest.TestCase):
             self.a.commit(*[op.create(f"{self.dir}/{name}") for name in names[start : start + 128]])
             if start < 1024:
                 self.assertEqual(self.b.list(self.dir).names, names[: start + 128])
-        self.assertTrue(self.b._lookup(self.dir, self.dir + "/", False, None).message.more)
-        for _ in range(3):
-            self.a.delete(f"{self.dir}/{names.pop(7)}")
-            self.assertEqual(self.b.list(self.dir).names, names)
+        for at in 7, 2000, -1:
+            before, gone = self.b.list(self.dir), names.pop(at)
+            self.a.commit(op.delete(f"{self.dir}/{gone}"), op.delete(f"{self.dir}/{names[at]}"), op.mkdir(f"{self.dir}/{names[at]}"))
+            after = self.b.list(self.dir)
+            self.assertEqual(after.names, names)
+            self.assertIs(after.entries[-9], before.entries[-10 if at < 0 else -9])  # so it was not sent again
+            changes = [(bastion.Entry(gone, False, False), False), (bastion.Entry(names[at], True, False), True)]
+            self.assertEqual(list(after.changes_since(before)), sorted(changes))
         self.assertEqual([entry.name for entry in self.b.entries(self.dir)], names)
 
     def test_watches(self):

@@ -83,7 +83,7 @@ class MessagesTest(unittest.TestCase):
             "dataclasses",
             "enum",
             "functools",
-            "heapq",
+            "heapq", "bisect",
             "ipaddress",
             "itertools",
             "random",

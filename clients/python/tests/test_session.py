@@ -310,18 +310,52 @@ class Cache(SessionTest):
         for interest in forget.interest, self.session.reader.forgets[0].interest:
             self.assertTrue(first.read.interest <= interest < second.interest)
 
-    def test_a_listing_is_edited(self):
-        a, b, c = (m.DirEntry(name) for name in "abc")
+    def packed(self, version, since, children, changes=b"", page="", **fields):
+        request = self.sent()
+        self.assertTrue(request.read.packed)
+        self.answer(request, version, listing=m.PackedListing(since, changes, b"".join(b"\1\1%c" % ord(c) for c in page), children), **fields)
+        return request.read
+
+    def names(self):
+        return "".join(entry.name for entry in self.results.pop().children.entries)
+
+    def test_a_listing_is_brought_up_to_date_between_its_pages_and_after(self):
         self.read("/d/")
-        self.answer(self.sent(), 1, entries=[a, b])
-        for edit in m.ListingEdit(at=1, remove=1, insert=[c]), m.ListingEdit(at=2, remove=1):
+        self.packed(1, 0, 4, page="bc", more=True)
+        read = self.packed(2, 1, 4, changes=b"\1\1a\0\1b\0\1e\1\1f", page="df", cacheable=False)
+        self.assertEqual((read.after, read.at_version, self.names(), self.cached("/d/")), ("c", 1, "acdf", None))
+        self.read("/d/")
+        self.assertEqual(self.packed(3, 2, 3, changes=b"\0\1c").known, 2)
+        self.assertEqual((self.names(), self.cached("/d/")), ("adf", 3))
+
+    def test_changes_that_do_not_fit_have_the_listing_read_afresh(self):
+        self.read("/d/")
+        self.packed(1, 0, 2, page="ab")
+        for since, children, changes in (2, 2, b""), (1, 3, b""), (1, 2, b"\1"):
+            self.results.clear()
             self.invalidate("/d/")
             self.read("/d/")
-            read = self.sent()
-            self.assertTrue(read.read.accepts_edits)
-            self.answer(read, read.read.known + 1, edits=[edit])
-        self.assertResults(1, 2, errors.Invalid)
-        self.assertEqual([result.message.entries for result in self.results[:2]], [[a, b], [a, c]])
+            self.packed(3, since, children, changes)
+            self.assertEqual((self.results, self.packed(1, 0, 2, page="ab").known, self.names()), ([], 0, "ab"))
+
+    def test_a_watch_reads_one_page_which_is_no_hit(self):
+        self.step(self.session.reader.watch, "/d/", lambda answer: None)
+        self.packed(1, 0, 3, page="ab", more=True)
+        self.assertEqual((self.requests(), self.cached("/d/")), ([], None))
+        self.read("/d/")
+        self.answer(self.sent(), 1, unchanged=True)
+        self.packed(1, 1, 3, page="c", cacheable=False)
+        self.assertEqual((self.names(), self.cached("/d/")), ("abc", 1))
+        self.invalidate("/d/")
+        self.packed(2, 1, 4, changes=b"\1\1d")
+        self.read("/d/")
+        self.assertEqual(self.names(), "abcd")
+
+    def test_plain_pages_belong_together_only_at_one_version(self):
+        self.read("/d/")
+        for version, name, more in (1, "a", True), (2, "c", False), (2, "b", True), (2, "c", False):
+            self.answer(self.sent(), version, entries=[m.DirEntry(name)], more=more)
+        self.assertEqual(self.names(), "bc")
 
     def test_a_cancelled_read_keeps_its_place_until_it_is_answered(self):
         calls = [self.read(f"/{i}") for i in range(129)]

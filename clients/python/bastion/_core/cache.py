@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 from .. import errors
 from . import messages
 from .calls import Call, Result
+from .listing import Children, Progress
 from .protocol import SECOND
 
 MAX_ENTRIES = 50_000  # well within the cell's limit on interest
 ENTRY_OVERHEAD = 1024  # bytes, roughly, of the objects that make up an entry
-CHILD_OVERHEAD = 128  # likewise of each child in a listing
 # An entry that is out of date and unread for this long is dropped, so that writers stop waiting for this client.
 STALE_FOR = 10 * SECOND
 SWEEP_ENTRIES = 64  # are looked at with each KeepAlive, at least
@@ -23,21 +23,33 @@ class Answer:
 
     message: messages.Answer  # it never changes
     stat_only: bool
+    children: Children | None = None  # if the name is the listing of a directory
 
     @property
     def version(self) -> int:
         return self.message.version
 
+    @property
+    def partial(self) -> bool:
+        """Whether it is only the beginning of a listing."""
+        return bool(self.children and self.children.through)
+
     def size(self) -> int:
-        return len(self.message.contents) + sum(CHILD_OVERHEAD + len(child.name) for child in self.message.entries)
+        return len(self.message.contents) + (self.children.size if self.children else 0)
 
 
-def interpret(read: messages.Read, known: Answer | None, result: Result) -> Answer | errors.Error:
+def is_whole_listing(answer: Answer | None) -> bool:
+    return bool(answer and answer.children and not answer.partial)
+
+
+def interpret(read: messages.Read, known: Answer | None, result: Result, progress: Progress | None) -> Answer | errors.Error:
     """Return what a read found. It said that it had the known answer, unless that is None."""
     if isinstance(result, errors.Error):
         return result
     message = result.answer
-    if message and not message.unchanged and not message.edits:
+    if message and progress and progress.children:
+        return Answer(message, False, progress.children)
+    if message and not message.unchanged:
         return Answer(message, read.stat_only and message.version != 0)
     if message and known and message.unchanged:
         return known

@@ -44,7 +44,7 @@ class Call:
     deadline: int = NEVER
     may_block: bool = False  # it may rightly go unanswered for long
     generation: int = 0  # for a read: its entry's, from before it was sent (C4)
-    known: messages.Answer | None = None  # for a read: the answer that it says it has
+    progress: listing.Progress | None = None  # for the read of a listing
 
     phase: Phase = Phase.QUEUED
     size: int = 0
@@ -62,18 +62,12 @@ class Call:
         return self.sends > self.turned_away
 
     def verified(self, reply: messages.Reply) -> messages.Reply:
-        """Return its reply, with a listing's edits made if they fit.
-
-        In place of an answer that fails its checksum return a refusal, so that the read is sent again (S4).
-        """
+        """Return its reply, or a refusal in place of an answer that fails its checksum, so that the read is sent again (S4)."""
         read, answer = self.request.read, reply.answer
         if not read or not answer:
             return reply
-        if answer.edits and self.known and (entries := listing.edit(self.known.entries, answer.edits)) is not None:
-            answer = replace(answer, entries=entries, edits=[])
         if not answer.checksum or answer.checksum == checksums.of_answer(read.name, answer):
-            return messages.Reply(reply.id, answer=answer)
-        read.accepts_edits = False  # the fault may lie in the proxy's edits, or in our own listing
+            return reply
         return messages.Reply(reply.id, messages.Error(Code.OVERLOADED, "the answer was altered on its way"))
 
 
@@ -241,7 +235,9 @@ class CallTable:
         if call.unanswered and error and (error.shed or no_room):
             call.turned_away += 1
         call.unanswered = False
-        if error is None:
+        if call.progress and call.request.read and reply.answer:
+            self._read_on(call, call.progress, call.request.read, reply.answer)
+        elif error is None:
             self.finish(call, reply)
         elif error.code == Code.EXPIRED:
             return True
@@ -255,6 +251,20 @@ class CallTable:
         if call.phase is not Phase.IN_FLIGHT and call.may_have_arrived and call.backoff and call.request.change is not None:
             self._retry_next_change()
         return False
+
+    def _read_on(self, call: Call, progress: listing.Progress, read: messages.Read, answer: messages.Answer) -> None:
+        """Finish a call that reads a listing, or send its next request in the same lane."""
+        step = progress.take(read, answer)
+        if progress.starts > listing.MAX_STARTS:
+            lost = "changed while it was being listed, and the master no longer has it as it was; list it again"
+            self.finish(call, errors.Conflict(f"{read.name[:-1]} {lost}"))
+        elif isinstance(step, messages.Answer):
+            self.finish(call, messages.Reply(answer=step))
+        else:
+            self._untrack(call)
+            call.request, call.may_block, call.backoff = messages.Request(read=step), False, 0
+            call.size = len(codec.encode(call.request))
+            self._dispatch(call)
 
     def _retry_later(self, call: Call) -> None:
         """Have a refused call sent again after its backoff.

@@ -45,6 +45,7 @@ def of_request(request: messages.Request) -> int:
     data = codec.encode(replace(request, open=None, read=None, timeout=0, checksum=0))
     if read := request.read:
         data += _texts(read.name, read.after) + struct.pack("<3Q?", read.known, read.interest, read.at_version, read.stat_only)
+        data += b"\1" if read.packed else b""
     return zlib.crc32(data)
 
 
@@ -55,4 +56,6 @@ def of_answer(name: str, answer: messages.Answer) -> int:
         data += struct.pack("<??5Q", s.dir, s.ephemeral, s.instance, s.generation, s.acl_generation, s.checksum, s.size)
         data += _texts(acl.read, acl.write, acl.change)
     data += "".join(f"{e.name}\0{e.dir:c}{e.ephemeral:c}" for e in answer.entries).encode()
+    if packed := answer.listing:
+        data += struct.pack("<3Q", packed.since, packed.children, len(packed.changes)) + packed.changes + packed.page
     return zlib.crc32(answer.contents, zlib.crc32(data))

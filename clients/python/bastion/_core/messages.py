@@ -70,10 +70,11 @@ class DirEntry:
 
 
 @dataclass(slots=True)
-class ListingEdit:
-    at: int = scalar(1, "uint")
-    remove: int = scalar(2, "uint")
-    insert: list[DirEntry] = repeated(3, DirEntry)
+class PackedListing:
+    since: int = scalar(1, "uint")
+    changes: bytes = scalar(2, "bytes")
+    page: bytes = scalar(3, "bytes")
+    children: int = scalar(4, "uint")
 
 
 @dataclass(slots=True)
@@ -85,8 +86,8 @@ class Read:
     wait: bool = scalar(5, "bool")
     after: str = scalar(6, "string")
     first: bool = scalar(7, "bool")
-    accepts_edits: bool = scalar(8, "bool")
     at_version: int = scalar(9, "uint")
+    packed: bool = scalar(12, "bool")
 
 
 @dataclass(slots=True)
@@ -99,8 +100,8 @@ class Answer:
     entries: list[DirEntry] = repeated(6, DirEntry)
     more: bool = scalar(7, "bool")
     not_dir: bool = scalar(8, "bool")
-    edits: list[ListingEdit] = repeated(9, ListingEdit)
     checksum: int = scalar(10, "fixed32")
+    listing: PackedListing | None = optional(12, PackedListing)
 
 
 @dataclass(slots=True)

@@ -22,9 +22,10 @@ from typing import NamedTuple
 
 from .. import errors
 from . import messages
-from .cache import Answer, Cache, Entry, Watch, interpret
+from .cache import Answer, Cache, Entry, Watch, interpret, is_whole_listing
 from .calls import Call, CallTable, Phase, Result, Window
 from .lease import Leases, State
+from .listing import Progress
 from .protocol import MAX_REVALIDATE, MILLISECOND, NEVER, SECOND
 
 MAX_POLL_DELAY = 100 * MILLISECOND  # the longest that a long poll waits for room in its window
@@ -57,7 +58,7 @@ class Reader:
     def cached(self, now: int, name: str, stat_only: bool) -> Answer | None:
         """Return the answer under a name if that is a hit. This changes nothing that safety depends on."""
         entry = self._cache.by_name.get(name)
-        if entry is None or (answer := self._current(now, entry, stat_only)) is None:
+        if entry is None or (answer := self._current(now, entry, stat_only)) is None or answer.partial:
             return None
         entry.last_used = now
         self.hits += 1
@@ -119,7 +120,7 @@ class Reader:
             return None
         self.misses += 1
         entry = self._entry(name)
-        if entry.can_revalidate(stat_only):
+        if entry.can_revalidate(stat_only) and not (entry.answer and entry.answer.partial):
             return self._join(entry, self._queue_revalidation(entry), stat_only, done)
         if entry.shared_read:
             return self._join(entry, entry.waiters, stat_only, done)
@@ -137,23 +138,47 @@ class Reader:
         """Make, but do not submit, a call that fills an entry."""
         read.name, read.interest, read.first = entry.name, entry.interest, not entry.interest_sent
         if known:
-            read.known, read.accepts_edits = known.version, bool(known.message.entries)
+            read.known = known.version
         entry.interest_sent = True
         entry.pending_reads += 1
 
         def answered(result: Result) -> None:
             entry.pending_reads -= 1
-            answer = interpret(read, known, result)
+            answer = interpret(read, known, result, call.progress)
             if isinstance(answer, Answer):
-                if isinstance(result, messages.Reply) and result.answer and result.answer.cacheable:
+                cacheable = bool(isinstance(result, messages.Reply) and result.answer and result.answer.cacheable)
+                if answer.children:
+                    self._store_listing(entry, known, answer, cacheable and call.generation == self._cache.generation(entry))
+                elif cacheable:
                     self._cache.keep(entry, answer, call.generation)
                 else:
                     self._cache.remember(entry, answer)
             done(answer)
 
-        call = Call(messages.Request(read=read), answered, window, may_block=read.wait, known=known.message if known else None)
+        call = Call(messages.Request(read=read), answered, window, may_block=read.wait)
         call.generation = self._cache.generation(entry)
+        if entry.name.endswith("/") and entry.name != "/":
+            read.packed = True
+            call.progress = Progress(known.children if known else None, one_page=window is not self._calls.reads)
         return call
+
+    def _store_listing(self, entry: Entry, known: Answer | None, answer: Answer, may_keep: bool) -> None:
+        """Keep or remember a listing, and see that a whole one is not lost, so that the next read can be given just the changes."""
+        if answer.partial and is_whole_listing(entry.answer) and not is_whole_listing(known):
+            return  # the next poll starts from the whole one
+        if may_keep:
+            self._cache.keep(entry, answer, self._cache.generation(entry))
+        elif entry.answer and entry.answer.partial and not answer.partial:
+            self._cache.invalidate(entry)
+            self._cache.remember(entry, answer)
+            self._poll_if_needed(entry)
+        else:
+            self._cache.remember(entry, answer)
+
+    def _finish_from_cache(self, call: Call, answer: Answer) -> None:
+        if call.progress:
+            call.progress.children = answer.children
+        self._calls.finish(call, messages.Reply(answer=answer.message))
 
     def _join(self, entry: Entry, others: list[Call], stat_only: bool, done: OnAnswer) -> Call:
         """Make a read that is not sent, but waits among others."""
@@ -167,9 +192,11 @@ class Reader:
         for call in reads:
             if call.phase is not Phase.JOINED:
                 continue  # cancelled, or answered
-            if (answer := self._current(self._leases.now, entry, _read_of(call).stat_only)) is not None:
-                self._calls.finish(call, messages.Reply(answer=answer.message))
+            if (answer := self._current(self._leases.now, entry, _read_of(call).stat_only)) is not None and not answer.partial:
+                self._finish_from_cache(call, answer)
             else:
+                if call.progress and entry.answer and entry.answer.children:  # which the other call may have read meanwhile
+                    _read_of(call).known, call.progress.children = entry.answer.version, entry.answer.children
                 call.generation = self._cache.generation(entry)
                 self._calls.submit(call)
 
@@ -205,6 +232,8 @@ class Reader:
     def _poll(self, entry: Entry) -> None:
         """Ask for a newer answer, or else for permission to cache again, for all of an entry's watches."""
         known = entry.watches[0].last
+        if is_whole_listing(entry.answer) and not is_whole_listing(known):
+            known = entry.answer  # so that it stays whole
         long = all(known and watch.last and watch.last.version == known.version for watch in entry.watches)
         for watch in entry.watches:
             watch.polled = True
@@ -313,8 +342,8 @@ class Reader:
             return
         self._cache.keep(entry, answer, generation)
         for call in reads:
-            if _read_of(call).stat_only or not answer.stat_only:
-                self._calls.finish(call, messages.Reply(answer=answer.message))
+            if (_read_of(call).stat_only or not answer.stat_only) and not answer.partial:
+                self._finish_from_cache(call, answer)
 
     def _end_revalidation(self, entry: Entry, reads: list[Call]) -> None:
         """Have the reads and watches that still need an entry take it from the cache, or ask for themselves."""

@@ -15,6 +15,7 @@ from .cache import interpret
 from .calls import Call, CallTable, Phase, Result, jitter
 from .fragments import MIN_FRAGMENT, Fragmenter, ReplyAssembler
 from .lease import Leases, State, state_error
+from .listing import Progress
 from .monitor import MAX_RENEWAL_TIMEOUT, SHORT_LEASE, Action, Monitor
 from .protocol import MAX_FORGETS, NEVER
 from .reader import OnAnswer, Reader
@@ -244,8 +245,10 @@ class Session:
         """Send a request that changes nothing and is never cached. In jeopardy it fails."""
         return self._calls.submit(Call(request, done, self._calls.reads))
 
-    def fetch(self, read: messages.Read, done: OnAnswer) -> Call:
-        return self.query(messages.Request(read=read), lambda result: done(interpret(read, None, result)))
+    def fetch(self, read: messages.Read, done: OnAnswer, progress: Progress | None = None) -> Call:
+        call = self.query(messages.Request(read=read), lambda result: done(interpret(read, None, result, progress)))
+        call.progress = progress
+        return call
 
     def cancel(self, call: Call, cause: errors.Error) -> None:
         self._calls.cancel(call, cause)
