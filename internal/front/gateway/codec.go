@@ -51,7 +51,7 @@ func (c scheduledCodec) compute(bytes int, work func() error) error {
 func (c scheduledCodec) Marshal(m any) (data []byte, err error) {
 	size, body := proto.Size(m.(proto.Message)), caller.BodyOf(c.call)
 	if listing, ok := m.(*api.Listing); ok {
-		size += len(listing.Entries) * entryBytes
+		size += (len(listing.Entries) + len(listing.Gone)) * entryBytes
 	}
 	body.Hold(size) // while it waits for its turn
 	defer body.Hold(-size)

@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
-	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -54,14 +53,6 @@ func (s service) Read(ctx context.Context, r *api.ReadRequest) (*api.Node, error
 func (s service) Stat(ctx context.Context, r *api.ReadRequest) (*api.Node, error) {
 	a, err := s.read(ctx, r.Path, &pb.Read{Name: r.Path, StatOnly: true})
 	return &api.Node{Version: a.GetVersion(), Stat: a.GetStat()}, err
-}
-
-func (s service) List(ctx context.Context, r *api.ListRequest) (*api.Listing, error) {
-	a, err := s.read(ctx, r.Path, &pb.Read{Name: name.Listing(r.Path), After: r.After})
-	if a.GetNotDir() {
-		return nil, pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", r.Path)
-	}
-	return &api.Listing{Version: a.GetVersion(), Entries: a.GetEntries(), More: a.GetMore()}, err
 }
 
 // read asks for one of the two names of a node that exists.

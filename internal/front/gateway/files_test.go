@@ -16,6 +16,30 @@ import (
 	"github.com/tallowmere/bastion/internal/server/replica"
 )
 
+func TestListGivesChangesAndOldPages(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	g, ctx := c.gateways[0], c.ctx
+	commit := func(ops ...*pb.Op) uint64 { return must(g.Commit(ctx, &api.CommitRequest{Ops: ops})).Revision }
+	create := func(path string) *pb.Op { return &pb.Op{Kind: pb.Op_CREATE, Path: path, Parents: true} }
+	first := commit(create("/d/a"), create("/d/b"))
+	second := commit(&pb.Op{Kind: pb.Op_DELETE, Path: "/d/b"}, create("/d/c"))
+	check := func(r *api.ListRequest, version, since uint64, want string) {
+		r.Path = "/d"
+		l, got := must(g.List(ctx, r)), ""
+		for _, e := range l.Entries {
+			got += e.Name
+		}
+		equal(c, [2]uint64{l.Version, l.Since}, [2]uint64{version, since})
+		equal(c, got+"-"+strings.Join(l.Gone, ""), want)
+	}
+	check(&api.ListRequest{Since: first}, second, first, "c-b")
+	check(&api.ListRequest{Since: second}, second, second, "-")
+	check(&api.ListRequest{Since: first - 1}, second, 0, "ac-")
+	check(&api.ListRequest{After: "a", AtVersion: first}, first, 0, "b-")
+	c.fails(errOf(g.List(ctx, &api.ListRequest{Path: "/d", After: "a", Since: first})), connect.CodeInvalidArgument, pb.Code_INVALID)
+	c.fails(errOf(g.List(ctx, &api.ListRequest{Path: "/d", AtVersion: first})), connect.CodeInvalidArgument, pb.Code_INVALID)
+}
+
 func TestFilesNeedNoSession(t *testing.T) {
 	c := startCell(t, 1, replica.Config{})
 	g, ctx := c.gateways[0], c.ctx

@@ -143,7 +143,9 @@ func (x *Node) GetUnchanged() bool {
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"` // the last name of the page before
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`                           // the last name of the page before
+	AtVersion     uint64                 `protobuf:"varint,3,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"` // with after: the first page's version, which this one then has too if the cell can still give it
+	Since         uint64                 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`                          // without after: a version that the caller has whole, so that it needs only the changes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,11 +194,29 @@ func (x *ListRequest) GetAfter() string {
 	return ""
 }
 
+func (x *ListRequest) GetAtVersion() uint64 {
+	if x != nil {
+		return x.AtVersion
+	}
+	return 0
+}
+
+func (x *ListRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type Listing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // pages of one version are of one moment
-	Entries       []*pb.DirEntry         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // pages of one version are of one moment
+	Entries []*pb.DirEntry         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	More    bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Unless it is 0, entries has only the children that have come or been replaced since this version, and gone
+	// has those that went. It is 0 if the cell no longer has those changes: then this is a first page.
+	Since         uint64   `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Gone          []string `protobuf:"bytes,5,rep,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +270,20 @@ func (x *Listing) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Listing) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Listing) GetGone() []string {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -1290,14 +1324,19 @@ const file_gateway_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x04stat\x18\x02 \x01(\v2\x10.bastion.v1.StatR\x04stat\x12\x1a\n" +
 	"\bcontents\x18\x03 \x01(\fR\bcontents\x12\x1c\n" +
-	"\tunchanged\x18\x04 \x01(\bR\tunchanged\"7\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\"l\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"g\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1d\n" +
+	"\n" +
+	"at_version\x18\x03 \x01(\x04R\tatVersion\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\"\x91\x01\n" +
 	"\aListing\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.bastion.v1.DirEntryR\aentries\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"c\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x12\n" +
+	"\x04gone\x18\x05 \x03(\tR\x04gone\"c\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\bchildren\x18\x02 \x01(\bR\bchildren\x12\x19\n" +
