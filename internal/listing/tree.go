@@ -5,9 +5,10 @@ import (
 	"slices"
 )
 
+// A node is made with about so much, and split when it has twice that. So a new tree has room everywhere.
 const (
-	leafBytes = 1024 // a leaf has one entry more than this at most
-	fanout    = 32
+	leafBytes = 512
+	fanout    = 16
 )
 
 // A Tree is a listing that never changes: a B-tree whose leaves are packed. Each version shares with the
@@ -119,7 +120,7 @@ func (t Tree) With(changes Packed) Tree {
 // appendChanged appends the nodes that take this one's place: none, one or several.
 func (n *node) appendChanged(to []*node, changes Packed) []*node {
 	if n.children == nil {
-		var room [2 * leafBytes]byte
+		var room [4 * leafBytes]byte
 		return appendLeaves(to, n.leaf.appendChanged(slices.Grow(room[:0], len(n.leaf)+len(changes)), changes))
 	}
 	next := &node{children: make([]*node, 0, len(n.children)), bounds: n.bounds, count: n.count, bytes: n.bytes}
@@ -149,9 +150,9 @@ func (n *node) appendChanged(to []*node, changes Packed) []*node {
 	return append(to, next)
 }
 
-// evenPart returns the size of each part, when a total is split evenly into as few as a limit allows.
-func evenPart(total, limit int) int {
-	parts := max((total+limit-1)/limit, 1)
+// evenPart returns the size of each part, when a total is split evenly into parts of no less than the usual size.
+func evenPart(total, usual int) int {
+	parts := max(total/usual, 1)
 	return max((total+parts-1)/parts, 1)
 }
 

@@ -46,7 +46,7 @@ func (c *Children) size() int {
 	if c == nil {
 		return 0
 	}
-	return c.Bytes() * 5 / 4
+	return c.Bytes() * 3 / 2
 }
 
 // askPacked prepares a read that has not been submitted, if it is of a listing.
