@@ -35,10 +35,14 @@ func (s *contentCache) get(r *pb.Read) *pb.Answer {
 	if !isWholeRead(r) {
 		return nil
 	}
-	if c := s.find(r.Name); c != nil {
-		return c.answer
+	if r.Packed && r.Known != 0 {
+		return nil // the master can send just the changes
 	}
-	return nil
+	c := s.find(r.Name)
+	if c == nil || c.answer.Listing != nil && !r.Packed { // mutant:changes-get
+		return nil
+	}
+	return c.answer
 }
 
 // find returns the content of a name, which is then young, or nil.
@@ -65,19 +69,27 @@ func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
 	if !isWholeRead(r) || r.Interest == 0 || a.Version == 0 {
 		return
 	}
-	if a.Listing != nil { // mutant:changes-put
+	if a.Listing.GetSince() != 0 { // mutant:changes-put
 		return // what it holds depends on what its caller had
 	}
 	c := s.find(r.Name)
 	if c == nil {
 		c = &content{}
-	} else if c.answer.Version >= a.Version {
+	} else if !replaces(a, c.answer) {
 		return
 	}
 	s.bytes -= c.size
 	c.answer = a
 	c.size = len(r.Name) + a.SizeVT() + answerOverhead + len(a.Entries)*answerOverhead/4
 	s.add(r.Name, c)
+}
+
+// replaces reports whether an answer is newer than the old one, or will do for more callers: all can take a plain listing.
+func replaces(a, old *pb.Answer) bool {
+	if a.Version != old.Version {
+		return a.Version > old.Version
+	}
+	return a.Listing == nil && old.Listing != nil
 }
 
 // A cacheCheck holds the cached answers that one batch of the master's calls for to their checksums, each only once (S4).
@@ -97,7 +109,7 @@ func (c *cacheCheck) passes(k *call, version uint64) bool {
 		delete(c.cache.old, k.Read.Name)
 		return false
 	}
-	if len(k.cached.Contents) > small || len(k.cached.Entries) > 0 {
+	if len(k.cached.Contents) > small || len(k.cached.Entries) > 0 || k.cached.Listing != nil {
 		if c.sound == nil {
 			c.sound = map[*pb.Answer]bool{}
 		}
@@ -116,6 +128,7 @@ func (k *call) answerAt(version uint64, cacheable bool) *pb.Answer {
 		a.Unchanged = true
 	case cached.GetVersion():
 		a.Stat, a.Contents, a.Entries, a.More, a.NotDir = cached.Stat, cached.Contents, cached.Entries, cached.More, cached.NotDir
+		a.Listing = cached.Listing
 		a.Checksum = cached.Checksum
 	default:
 		return nil

@@ -6,23 +6,40 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-func TestChangesToAListingPassThroughAndAreNotCached(t *testing.T) {
-	w := newRecorder(2)
-	w.announce("r1", 1)
-	list := func(id ClientID, packed bool) *pb.Call {
-		w.ask(id, &pb.Request{Id: 1, Read: &pb.Read{Name: "/d/", Interest: 1, Known: 1, Packed: packed}})
-		w.callers()
-		return w.up[0].Calls[0]
-	}
-	if !list(0, true).MayPack() {
-		t.Error("the master may not send changes")
-	}
-	a := &pb.Answer{Version: 2, Listing: &pb.PackedListing{Since: 1}}
-	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{Answer: a}, Clients: []uint64{0}, Ids: []uint64{1}}}})
-	if w.answers[0].Listing != a.Listing {
-		t.Errorf("the client was sent %v", w.answers[0])
-	}
-	if call := list(1, false); call.CachedVersion != 0 || call.MayPack() {
-		t.Errorf("a plain read went on as %v", call)
+func TestACachedListingIsOfferedOnlyWhereItWillDo(t *testing.T) {
+	changes := &pb.Answer{Version: 2, Listing: &pb.PackedListing{Since: 1}}
+	packed := &pb.Answer{Version: 2, Listing: &pb.PackedListing{Page: []byte("\x01\x01a")}}
+	plain := &pb.Answer{Version: 2, Entries: []*pb.DirEntry{{Name: "a"}}}
+	for what, test := range map[string]struct {
+		earlier []*pb.Answer
+		read    *pb.Read
+		want    *pb.Answer
+	}{
+		"changes, to a first read":         {[]*pb.Answer{changes}, &pb.Read{Packed: true}, nil},
+		"a page, to a first read":          {[]*pb.Answer{packed}, &pb.Read{Packed: true}, packed},
+		"a page, to a read of changes":     {[]*pb.Answer{packed}, &pb.Read{Packed: true, Known: 1}, nil},
+		"a packed page, to a plain read":   {[]*pb.Answer{packed}, &pb.Read{}, nil},
+		"both kinds of page, to that read": {[]*pb.Answer{packed, plain}, &pb.Read{}, plain},
+	} {
+		w := newRecorder(1)
+		w.announce("r1", 1)
+		list := func(read *pb.Read) *pb.Call {
+			read.Name, read.Interest = "/d/", 1
+			w.ask(0, &pb.Request{Id: 1, Read: read})
+			w.callers()
+			return w.up[0].Calls[0]
+		}
+		for _, a := range test.earlier {
+			list(&pb.Read{Packed: a.Listing != nil, Known: a.Listing.GetSince()})
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{Answer: a}, Clients: []uint64{0}, Ids: []uint64{1}}}})
+		}
+		if call := list(test.read); call.CachedVersion != test.want.GetVersion() || call.MayPack() != test.read.Packed {
+			t.Errorf("%s: the master was sent %v", what, call)
+		} else if test.want != nil {
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Versions: &pb.Versions{Clients: []uint64{0}, Ids: []uint64{1}, Versions: []uint64{2}, Cacheable: []bool{false}}})
+			if got := w.answers[len(test.earlier)]; got.Listing != test.want.Listing || len(got.Entries) != len(test.want.Entries) {
+				t.Errorf("%s: the client was sent %v", what, got)
+			}
+		}
 	}
 }
