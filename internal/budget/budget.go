@@ -77,4 +77,4 @@ func (s Server) MasterPool() int { return part(s.memory, 64, 16*mib, 128*mib) }
 func (s Server) MasterReserve() int { return s.MasterPool() / 4 }
 
 // Log is for a replica's log, all of which is in memory too. At the upper bound the log's own limits are the lower.
-func (s Server) Log() int { return part(s.memory, 4, 128*mib, 4*gib) }
+func (s Server) Log() int { return part(s.memory, 7, 128*mib, 4*gib) }

@@ -14,7 +14,7 @@ func (s Server) forProxy() int {
 
 // forReplica counts the links up to where they are sent no answers, and the log up to where writes wait.
 func (s Server) forReplica() int {
-	filesAndSessions := s.memory / 32 * 13
+	filesAndSessions := s.memory / 32 * 15
 	return s.forProxy() + s.LinkAnswers()/2*3 + 3*s.MasterPool() + s.MasterReserve() + s.Log()/4*3 + filesAndSessions
 }
 

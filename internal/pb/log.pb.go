@@ -1024,10 +1024,12 @@ func (x *InterestLogRecord) GetCredit() uint32 {
 
 // An InterestLogPage holds three lists of one length. A number of 0 is a removal.
 type InterestLogPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	Numbers       []uint64               `protobuf:"varint,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Names    []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Numbers  []uint64               `protobuf:"varint,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// From cell version 4 a page has this instead: see state/interestpage.go.
+	Events        []byte `protobuf:"bytes,4,opt,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1081,13 @@ func (x *InterestLogPage) GetNames() []string {
 func (x *InterestLogPage) GetNumbers() []uint64 {
 	if x != nil {
 		return x.Numbers
+	}
+	return nil
+}
+
+func (x *InterestLogPage) GetEvents() []byte {
+	if x != nil {
+		return x.Events
 	}
 	return nil
 }
@@ -1813,11 +1822,12 @@ const file_log_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
 	"\fcompact_from\x18\x02 \x01(\x04R\vcompactFrom\x12!\n" +
 	"\fcompacted_id\x18\x03 \x01(\x04R\vcompactedId\x12\x16\n" +
-	"\x06credit\x18\x04 \x01(\rR\x06credit\"]\n" +
+	"\x06credit\x18\x04 \x01(\rR\x06credit\"u\n" +
 	"\x0fInterestLogPage\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
-	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\x91\x03\n" +
+	"\anumbers\x18\x03 \x03(\x04R\anumbers\x12\x16\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\"\x91\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +

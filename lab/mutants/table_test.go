@@ -435,6 +435,12 @@ var table = []mutant{
 
 	{"Q1", "whoever is over a quota cannot shrink", script("quota"),
 		edit("Q1-exceeds", "added > 0 && ", "")},
+	{"C1", "the interest log uses a name from a page that it will delete", catcher{"state", "TestInterestLogIsCompleteBoundedAndTheSameOnEveryReplica"},
+		edit("C1-alias", "alias <= l.staleAlias", "alias == 0")},
+	{"C1", "a load gives a session the interests of an ended one with its token", catcher{"state", "TestSessionInheritsNoInterestFromAnEndedOneWithItsToken"},
+		never("C1-load-ended")},
+	{"B1", "cached names weigh nothing on disk", catcher{"state", "TestInterestLogKeepsToItsWeightAndIsTheSameOnEveryReplica"},
+		skip("B1-chargeTopic")},
 	{"Q1", "interests are not counted at apply", script("quota_interests"),
 		edit("Q1-gain", "in.Number, it.accounts.CanAddInterest(sess))", "in.Number, true)")},
 

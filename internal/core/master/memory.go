@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// defaultSessionMemory lets one principal have a million sessions with a dozen interests each.
-	defaultSessionMemory = 2 << 30
+	// defaultSessionMemory lets one principal have ten million sessions with a dozen interests each, if the replicas have room.
+	defaultSessionMemory = 16 << 30
 	// leastOnDisk keeps locks and elections going while something else has taken nearly all of the disks.
 	leastOnDisk = 8 << 20
 

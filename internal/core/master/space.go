@@ -71,9 +71,9 @@ func (s *diskSpace) mayMisjudge(st *state.State, c *pb.Change) bool {
 	if !s.Provisional || c.Frees() {
 		return false
 	}
-	used, size := st.Size().Footprint, c.SizeVT()
+	used, size, limit := st.Size().Footprint, c.SizeVT(), st.FileCap(s.Cap)
 	isNear := func(used, limit int) bool { return limit != 0 && used+size > limit/2 }
-	return isNear(used.Disk, s.Cap.Disk) || isNear(used.Memory, s.Cap.Memory)
+	return isNear(used.Disk, limit.Disk) || isNear(used.Memory, limit.Memory)
 }
 
 // holdsBack reports whether a change must be sent again, when the disks may have caught up.

@@ -32,7 +32,7 @@ func (n *Node) Metrics(now clock.Instant) Metrics {
 	v := Metrics{Term: status.Term, ElectionsWon: n.electionsWon, Size: n.state.Size(), Stats: n.masterStats, Disagreements: n.audits.disagreements}
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
 	v.Succession, v.RoundTrips = status.Succession, n.consensus.RoundTrips(now)
-	v.Cap = n.spaces.ofCell(n.consensus, n.state).Cap
+	v.Cap = n.state.FileCap(n.spaces.ofCell(n.consensus, n.state).Cap)
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()
 	}

@@ -250,8 +250,9 @@ func (s *spaceTracker) describeOwn(status *pb.ReplicaStatus, halted error) {
 }
 
 // describeCell says what is wrong with the room that the cell has, if anything.
-func describeCell(used state.Footprint, cell master.Space) string {
-	detail := addDetail(describeUse("disk", used.Disk, cell.Cap.Disk), describeUse("memory", used.Memory, cell.Cap.Memory))
+func describeCell(st *state.State, cell master.Space) string {
+	used, limit := st.Size().Footprint, st.FileCap(cell.Cap)
+	detail := addDetail(describeUse("disk", used.Disk, limit.Disk), describeUse("memory", used.Memory, limit.Memory))
 	if cell.Full {
 		return addDetail(detail, "most replicas' disks are full, so writes are refused")
 	}

@@ -39,7 +39,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	}
 	n.spaces.describeOwn(status, n.halted)
 	if n.master != nil {
-		status.Detail = addDetail(status.Detail, describeCell(n.state.Size().Footprint, n.spaces.ofCell(n.consensus, n.state)))
+		status.Detail = addDetail(status.Detail, describeCell(n.state, n.spaces.ofCell(n.consensus, n.state)))
 	}
 	status.Detail = addDetail(status.Detail, n.describeVersion())
 	return status

@@ -19,10 +19,11 @@ type AccountTable struct {
 	sum       uint64            // of those
 
 	// The sums over all accounts:
-	footprints    footprints
+	footprints    [reckonings]footprints
 	sessionWeight Weight // with the claims that are in their lock-delay
+	logBytes      [reckonings]int
 
-	// delayedClaims counts those by principal. It keeps no account alive, because
+	// delayedClaims counts the claims in their lock-delay by principal. It keeps no account alive, because
 	// audits count the accounts, and a claim's record does not have its principal's name.
 	delayedClaims map[payerID]int
 }
@@ -43,10 +44,11 @@ type account struct {
 	sessions  []*Session // in no order
 	interests int        // of all those
 	fileUsage
-	footprints footprints // of the same nodes
+	footprints [reckonings]footprints // of the same nodes
 
 	// See Memory.
-	weight Weight
+	weight   Weight
+	logBytes [reckonings]int // that a compaction of the interest log would write for it; not in weight
 }
 
 // fileUsage counts the nodes that a principal was the last to write.
@@ -97,11 +99,17 @@ func (at *AccountTable) chargeNode(path string, old, n *node) {
 // countNode adds a node to its writer's account and the cell's footprints, or with a sign of -1 takes it away.
 func (at *AccountTable) countNode(path string, n *node, sign int) {
 	n.writer.count(n, sign)
-	if path != name.Root {
-		class, f := n.class(), n.footprint(path)
-		at.footprints[class].add(f, sign)
-		n.writer.footprints[class].add(f, sign)
+	if path == name.Root {
+		return
 	}
+	for by := range reckonings {
+		at.countFootprint(n.writer, by, n.class(), n.footprint(path, by), sign)
+	}
+}
+
+func (at *AccountTable) countFootprint(a *account, by reckoning, class nodeClass, f Footprint, sign int) {
+	at.footprints[by][class].add(f, sign)
+	a.footprints[by][class].add(f, sign)
 }
 
 // adoptFiles adds the nodes that another table has counted for a principal, and returns this one's account.
@@ -109,9 +117,10 @@ func (at *AccountTable) adoptFiles(other *account) *account {
 	a := at.account(other.name)
 	a.files += other.files
 	a.bytes += other.bytes
-	for class, f := range other.footprints {
-		a.footprints[class].add(f, +1)
-		at.footprints[class].add(f, +1)
+	for by := range reckonings {
+		for class := range nodeClasses {
+			at.countFootprint(a, by, class, other.footprints[by][class], +1)
+		}
 	}
 	return a
 }
@@ -145,7 +154,9 @@ func (at *AccountTable) removeSession(sess *Session) {
 func (at *AccountTable) clearSessionCharges() {
 	at.sessionWeight = Weight{}
 	clear(at.delayedClaims)
+	clear(at.logBytes[:])
 	for _, a := range at.byName {
 		a.interests, a.weight = 0, Weight{}
+		clear(a.logBytes[:])
 	}
 }

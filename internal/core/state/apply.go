@@ -50,8 +50,8 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.raiseVersion(b.Version)
 	s.meta.skip(b.SkipTo)
 	s.Locks.beginEntry()
-	s.cap = capOf(b)
-	s.meta.noteCap(s.cap)
+	s.limits = s.meta.limits(capOf(b))
+	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
 	logged := s.Interests.log.bytes
 	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
@@ -97,7 +97,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		return
 	}
 	d, err := s.draft(sess, c)
-	if refusal := d.checkCap(s.cap); refusal != nil {
+	if refusal := d.checkCap(); refusal != nil {
 		d, err = nil, refusal
 	}
 	touches := d.touched() // mutant:C2-applyForSession-2

@@ -4,7 +4,7 @@ package state
 // The master chooses it from what the replicas have, and puts it in each entry. So every
 // replica refuses the same changes, and a refusal is remembered like any other result.
 //
-// The cap refuses only what would add to the footprint. Beyond it lies a reserve, an eighth
+// The cap refuses only what would add to the footprint. Beyond it lies a reserve, up to an eighth
 // as large, so that whoever fills the cell cannot stop the others:
 //
 //   - A principal may make any change that leaves it with no more than is left of the reserve.
@@ -19,7 +19,6 @@ package state
 import (
 	"fmt"
 
-	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -31,85 +30,30 @@ const ownGrowthVersion = 3
 
 // These decide what an entry does, so they are fixed for each cell version.
 const (
-	nodeOverhead   = 256 // a node's fields, and its places in the tree
-	inlineBytes    = 256 // contents up to this size are always in memory
-	listExpansion  = 16  // memory for each byte of a list, whose members are kept in a set
 	reserveDivisor = 8
-	maxReserveUse  = 8 << 10 // the most disk that a change may add and still use the reserve
+	maxReserve     = 256 << 20 // from CompactVersion
+	maxReserveUse  = 8 << 10   // the most disk that a change may add and still use the reserve
 )
 
-// A Footprint is the bytes that nodes are reckoned to take at each replica.
-type Footprint struct{ Disk, Memory int }
+// A capLimits is a cap as it is enforced, and the size of each of the two reserves beyond it.
+type capLimits struct{ cap, reserve Footprint }
 
-func (f *Footprint) add(g Footprint, sign int) {
-	f.Disk += sign * g.Disk
-	f.Memory += sign * g.Memory
+// limits takes the cap that an entry carries. That is the same part of a replica in every release, so that they can
+// compare theirs. From CompactVersion files have half as much memory again, and whatever a large cell's reserves do not need.
+func (m *cellMeta) limits(carried Footprint) capLimits {
+	l := capLimits{carried, Footprint{carried.Disk / reserveDivisor, carried.Memory / reserveDivisor}}
+	if m.version < CompactVersion {
+		return l
+	}
+	spared := Footprint{max(l.reserve.Disk-maxReserve, 0), max(l.reserve.Memory-maxReserve, 0)}
+	l.reserve.add(spared, -1)
+	l.cap.add(spared, +2)
+	l.cap.Memory += carried.Memory / 2
+	return l
 }
 
-// footprint counts the path twice: it is in two keys on disk, and may be in two strings in memory.
-func (n *node) footprint(path string) Footprint {
-	if n == nil {
-		return Footprint{}
-	}
-	fixed := nodeOverhead + 2*len(path) + len(n.writer.name) + len(n.acl.GetRead()) + len(n.acl.GetWrite()) + len(n.acl.GetChange())
-	size := n.size()
-	_, isList := listName(path)
-	switch {
-	case isList:
-		return Footprint{fixed + size, fixed + listExpansion*size}
-	case size <= inlineBytes:
-		return Footprint{fixed + size, fixed + size}
-	}
-	return Footprint{fixed + size, fixed}
-}
-
-// A nodeClass is how much right a node has to the reserve. Each class has more than those before it.
-type nodeClass int
-
-const (
-	ordinary nodeClass = iota
-	empty              // a directory too
-	ephemeral
-	nodeClasses
-)
-
-func (n *node) class() nodeClass {
-	switch {
-	case n.owner != 0:
-		return ephemeral
-	case n.size() == 0:
-		return empty
-	}
-	return ordinary
-}
-
-// footprints are those of some nodes, by class.
-type footprints [nodeClasses]Footprint
-
-// count adds a node, which may be nil, or with a sign of -1 takes it away.
-func (f *footprints) count(path string, n *node, sign int) {
-	if n != nil && path != name.Root {
-		f[n.class()].add(n.footprint(path), sign)
-	}
-}
-
-func (f *footprints) total() (sum Footprint) {
-	for _, g := range f {
-		sum.add(g, +1)
-	}
-	return sum
-}
-
-// growth takes f for what a change adds. It is the total, but that nothing
-// which is freed makes up for nodes that have less right to the reserve.
-func (f *footprints) growth() (most Footprint) {
-	var sum Footprint
-	for _, g := range f {
-		sum.add(g, +1)
-		most = Footprint{max(most.Disk, sum.Disk), max(most.Memory, sum.Memory)}
-	}
-	return most
-}
+// FileCap returns the cap that is enforced while entries carry the given one.
+func (s *State) FileCap(carried Footprint) Footprint { return s.meta.limits(carried).cap }
 
 // LastCap returns the cap of the last entry that had one, or the zero Footprint if that is not known.
 func (s *State) LastCap() Footprint { return s.meta.lastCap }
@@ -123,10 +67,10 @@ func capOf(b *pb.Batch) Footprint {
 
 // A demand is what a change asks of one resource, disk or memory.
 type demand struct {
-	cap       int
-	added     int // by the change: see growth
-	changed   amounts
-	cell, own amounts // before it; own is its principal's
+	cap, reserve int
+	added        int // by the change: see growth
+	changed      amounts
+	cell, own    amounts // before it; own is its principal's
 }
 
 // amounts are footprints in one resource.
@@ -142,7 +86,7 @@ func (f *footprints) memory() amounts {
 
 // fits takes the class of node whose right to the reserve the change has.
 func (d demand) fits(class nodeClass) bool {
-	over, reserve := d.cell.total+d.added-d.cap, d.cap/reserveDivisor
+	over, reserve := d.cell.total+d.added-d.cap, d.reserve
 	switch {
 	case d.cap == 0 || d.added <= 0 || over <= 0, d.own.total+d.added <= reserve-over: // mutant:B1-fits
 		return true
@@ -154,19 +98,20 @@ func (d demand) fits(class nodeClass) bool {
 }
 
 // checkCap refuses a draft, which may be nil, that the cell has no room for.
-func (d *draft) checkCap(limit Footprint) *pb.Error {
-	if d == nil || limit == (Footprint{}) {
+func (d *draft) checkCap() *pb.Error {
+	if d == nil || d.state.limits.cap == (Footprint{}) {
 		return nil
 	}
+	limit, by := d.state.limits.cap, d.state.meta.reckoning()
 	var changed footprints
 	for e := range d.edits.made {
-		changed.count(e.path, e.next, +1)
-		changed.count(e.path, e.old, -1)
+		changed.count(e.path, e.next, by, +1)
+		changed.count(e.path, e.old, by, -1)
 	}
 	if err := d.checkGrowth(limit, &changed); err != nil {
 		return err
 	}
-	after := d.state.Accounts.footprints.total()
+	after := d.state.Accounts.footprints[by].total()
 	after.add(changed.total(), +1)
 	if d.state.meta.version < ownGrowthVersion || limit.excess(after) == (Footprint{}) {
 		return nil
@@ -194,9 +139,9 @@ func (d *draft) checkBorrowing(limit, over Footprint) *pb.Error {
 	var own, others footprints
 	count := func(path string, n *node, sign int) {
 		if n != nil && n.writer == d.session.account {
-			own.count(path, n, sign)
+			own.count(path, n, d.state.meta.reckoning(), sign)
 		} else {
-			others.count(path, n, sign)
+			others.count(path, n, d.state.meta.reckoning(), sign)
 		}
 	}
 	for e := range d.edits.made {
@@ -224,10 +169,11 @@ func (d *draft) keepWriters() {
 
 // checkGrowth refuses a draft that changes the footprints by so much, if there is no room for that.
 func (d *draft) checkGrowth(limit Footprint, changed *footprints) *pb.Error {
-	cell, own := &d.state.Accounts.footprints, &d.session.account.footprints
+	reserve, by := d.state.limits.reserve, d.state.meta.reckoning()
+	cell, own := &d.state.Accounts.footprints[by], &d.session.account.footprints[by]
 	added := changed.growth() // mutant:B1-checkGrowth
-	disk := demand{limit.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
-	memory := demand{limit.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}
+	disk := demand{limit.Disk, reserve.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
+	memory := demand{limit.Memory, reserve.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}
 	if disk.fits(ordinary) && memory.fits(ordinary) {
 		return nil
 	}
@@ -246,10 +192,10 @@ func (d *draft) checkGrowth(limit Footprint, changed *footprints) *pb.Error {
 
 // reserveClass returns the lowest class of any node that the draft makes larger, or gives a lower class.
 func (d *draft) reserveClass() nodeClass {
-	class := ephemeral
+	class, by := ephemeral, d.state.meta.reckoning()
 	for e := range d.edits.made {
 		_, isList := listName(e.path)
-		before, after := e.old.footprint(e.path), e.next.footprint(e.path)
+		before, after := e.old.footprint(e.path, by), e.next.footprint(e.path, by)
 		switch n := e.next; {
 		case n == nil:
 		case after.Disk <= before.Disk && after.Memory <= before.Memory && n.class() >= e.old.class():
@@ -288,7 +234,7 @@ func NeedsSpace(c *pb.Change, admin bool) bool {
 			return true
 		}
 		if op.Kind != pb.Op_DELETE && op.Kind != pb.Op_CHECK {
-			size += nodeOverhead + len(op.Path) + len(op.Contents)
+			size += looseOverhead + len(op.Path) + len(op.Contents)
 		}
 	}
 	return size > maxReserveUse

@@ -44,6 +44,13 @@ func (x *hashIndex) fill(runs []hashRun, parallel Parallel) {
 	})
 }
 
+// hashNames returns the hashes of so many names.
+func (x *hashIndex) hashNames(n int, name func(int) string, parallel Parallel) []uint32 {
+	hashes := make([]uint32, n)
+	parallel.each(n, topicsPerJob, func(i int) { hashes[i] = x.hashName(name(i)) })
+	return hashes
+}
+
 // move changes a slot that is there.
 func (x *hashIndex) move(hash uint32, from, to int32) {
 	s := x.shard(hash)

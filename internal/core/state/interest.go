@@ -35,10 +35,10 @@ type InterestTable struct {
 
 	topics     topicSet
 	count      int    // of all sessions' interests
-	bytes      int    // that those would take in the log, with one event each
 	sum        uint64 // of their checksums
 	log        interestLog
 	prefetcher Prefetcher
+	relogged   []interest // a buffer
 }
 
 func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) InterestTable {
@@ -111,24 +111,23 @@ func (it *InterestTable) gain(in *pb.Interest) {
 	if sess == nil || sess.Ending() {
 		return
 	}
-	if it.add(sess, in.Name, in.Number, it.accounts.CanAddInterest(sess)) { // mutant:Q1-gain
-		it.log.append(sess.Token, in.Name, in.Number)
-	}
+	it.add(sess, in.Name, in.Number, it.accounts.CanAddInterest(sess)) // mutant:Q1-gain
 }
 
-// add reports whether it changed anything. Without room it only renumbers.
-func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom bool) bool {
+// add only renumbers if there is no room.
+func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom bool) {
 	in := interest{number: number, topic: it.topics.find(name)}
 	i, ok := sess.findTopic(in.topic)
 	if ok {
-		return it.renumber(sess, i, number)
+		it.renumber(sess, i, number)
+		return
 	}
 	if !hasRoom || number == 0 {
-		return false
+		return
 	}
 	if in.topic == noTopic {
 		in.topic = it.topics.add(name)
-		it.accounts.chargeTopic(sess, it.topic(in), +1)
+		it.accounts.chargeTopic(sess.account, it.topic(in), +1)
 		i, _ = sess.findTopic(in.topic)
 	}
 	if sess.interests == nil {
@@ -138,26 +137,26 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 	in = newInterest(number, in.topic, len(t.sessions))
 	t.sessions = append(t.sessions, int32(sess.Slot))
 	t.slotsSum += slotSum(sess.Slot)
-	it.accounts.chargeInterest(sess, name, +1)
+	it.accounts.chargeInterest(sess.account, len(sess.interests), len(name), number, +1)
 	sess.insertInterest(i, in)
 	nameHash := xxhash.Sum64String(name)
 	sess.namesHash += nameHash
 	it.sum += interestSum(sess.Token, nameHash, number)
 	it.count++
-	it.bytes += eventBytes(name)
-	return true
+	it.logEvent(sess, t, number)
 }
 
-// renumber reports whether the number is above that which the interest had.
-func (it *InterestTable) renumber(sess *Session, i int, number uint64) bool {
+// renumber does nothing unless the number is above that which the interest had.
+func (it *InterestTable) renumber(sess *Session, i int, number uint64) {
 	old := sess.interests[i]
 	if !it.verifyInterest(sess, old) || number <= old.number {
-		return false
+		return
 	}
+	it.accounts.chargeLog(sess.account, compactReckoning, packedEventBytes(number)-packedEventBytes(old.number))
 	sess.interests[i] = newInterest(number, old.topic, old.place())
 	nameHash := xxhash.Sum64String(it.topic(old).name)
 	it.sum += interestSum(sess.Token, nameHash, number) - interestSum(sess.Token, nameHash, old.number)
-	return true
+	it.logEvent(sess, it.topic(old), number)
 }
 
 func (it *InterestTable) lose(in *pb.Interest) {
@@ -166,20 +165,16 @@ func (it *InterestTable) lose(in *pb.Interest) {
 		return
 	}
 	if i, ok := sess.findTopic(it.topics.find(in.Name)); ok && sess.interests[i].number <= in.Number { // mutant:C1-lose
+		it.logEvent(sess, it.topic(sess.interests[i]), 0)
 		it.drop(sess, i)
-		it.log.append(sess.Token, in.Name, 0)
 	}
 }
 
 // removeSession drops all the interests of a session that ends.
 func (it *InterestTable) removeSession(sess *Session) {
 	if len(sess.interests) > 0 {
-		it.log.append(sess.Token, allNames, 0)
+		it.logEvent(sess, &topic{name: allNames}, 0)
 	}
-	it.dropAll(sess)
-}
-
-func (it *InterestTable) dropAll(sess *Session) {
 	for i := len(sess.interests) - 1; i >= 0; i-- {
 		it.drop(sess, i)
 	}
@@ -194,9 +189,9 @@ func (it *InterestTable) drop(sess *Session, i int) {
 	last := len(t.sessions) - 1
 	moved := it.sessions.bySlot[t.sessions[last]]
 	if in.place() == 0 {
-		it.accounts.chargeTopic(sess, t, -1)
+		it.accounts.chargeTopic(sess.account, t, -1)
 		if last > 0 {
-			it.accounts.chargeTopic(moved, t, +1)
+			it.accounts.chargeTopic(moved.account, t, +1)
 		}
 	}
 	j, _ := moved.findTopic(in.topic)
@@ -209,8 +204,7 @@ func (it *InterestTable) drop(sess *Session, i int) {
 	sess.namesHash -= nameHash
 	it.sum -= interestSum(sess.Token, nameHash, in.number)
 	it.count--
-	it.bytes -= eventBytes(t.name)
-	it.accounts.chargeInterest(sess, t.name, -1)
+	it.accounts.chargeInterest(sess.account, len(sess.interests), len(t.name), in.number, -1)
 	if last == 0 {
 		it.topics.remove(in.topic)
 	}

@@ -17,6 +17,7 @@ package state
 // an order of its own. Their pages then differ, but replay to the same interests.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -48,7 +49,7 @@ const interestLogKey = string(rune(kindInterest)) + "\x00\x00\x00\x00\x00\x00\x0
 
 var errPage = fmt.Errorf("%w: it is not a page of interests", ErrCorrupt)
 
-// eventBytes returns the most that an event takes in the store, with its part of a page's key.
+// eventBytes returns the most that an event of a page that is not packed takes in the store, with its part of a page's key.
 func eventBytes(name string) int { return 24 + len(name) }
 
 // InterestWork returns how many bytes of the interest log an entry may have to write for each interest that it adds or removes.
@@ -72,8 +73,13 @@ type interestLog struct {
 	compactedID uint64 // the ID of the last session that it logged; 0 if none has begun
 	credit      int    // its work beyond its pace, since most sessions are logged all at once
 
-	// The eventBytes of all pages from first, and of those from compactFrom. These follow from the pages.
+	// The bytes of the events of all pages from first, and of those from compactFrom. These follow from the pages.
 	bytes, compactedBytes int
+
+	// For packed pages. These follow from the pages too.
+	lastAlias  uint64
+	staleAlias uint64 // the last from before the latest compaction began, whose pages are to be deleted
+	lastToken  uint64 // in the last page
 
 	// The session that is being logged in parts, if any, and how many of its first
 	// interests are left. These are not saved: after a restart it is logged again.
@@ -90,33 +96,59 @@ func newInterestLog() interestLog { return interestLog{pages: []*pb.InterestLogP
 
 func (l *interestLog) lastPage() *pb.InterestLogPage { return l.pages[len(l.pages)-1] }
 
-// append records the number that an interest now has, or 0 if it has gone.
-func (l *interestLog) append(token uint64, name string, number uint64) {
+// logEvent records the number that an interest in a topic now has, or 0 if it has gone.
+func (it *InterestTable) logEvent(sess *Session, t *topic, number uint64) {
+	l, bytes := &it.log, eventBytes(t.name)
+	if it.meta.version >= CompactVersion {
+		t.alias, bytes = l.appendPacked(sess.Token, t.name, t.alias, number)
+	} else {
+		l.appendLoose(sess.Token, t.name, number)
+	}
+	l.bytes += bytes
+	l.compactedBytes += bytes
+	l.changed = true
+}
+
+func (l *interestLog) appendLoose(token uint64, name string, number uint64) {
 	p := l.lastPage()
 	if len(p.Names) == pageEvents {
 		p = &pb.InterestLogPage{Sessions: make([]uint64, 0, pageEvents), Names: make([]string, 0, pageEvents), Numbers: make([]uint64, 0, pageEvents)}
 		l.pages, l.last = append(l.pages, p), l.last+1
 	}
 	p.Sessions, p.Names, p.Numbers = append(p.Sessions, token), append(p.Names, name), append(p.Numbers, number)
-	l.bytes += eventBytes(name)
-	l.compactedBytes += eventBytes(name)
-	l.changed = true
 }
 
 // isBehind reports whether a compaction has yet to do an entry's part, which ends when the log has grown to so many bytes.
 func (l *interestLog) isBehind(goal int) bool { return l.credit < 0 || l.bytes < goal }
 
+// compactionGoal returns the size to which a compaction must bring the log in an entry that added so
+// many bytes, or 0 if it may go at its slower pace. The interests are so many, and need so many bytes.
+func (l *interestLog) compactionGoal(by reckoning, needed [reckonings]int, interests, added int) (goal int, isDue bool) {
+	waste := l.bytes - 2*needed[by]
+	switch {
+	case waste > spareLogBytes && by == compactReckoning:
+		return l.bytes + compactionPace*added + packedPageBytes/2, true
+	case waste > spareLogBytes:
+		return l.bytes + compactionPace*added + compactionBytes, true
+	case by == compactReckoning:
+		return 0, waste > pageEvents*minEventBytes
+	}
+	return 0, int(l.last-l.first)*pageEvents > 2*interests+pageEvents
+}
+
 // compactLog does an entry's part, which is enough to outrun the entry's own events. Those took so many bytes.
 func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 	l := &it.log
-	goal := 0
-	if l.bytes > 2*it.bytes+spareLogBytes {
-		goal = l.bytes + compactionPace*added + compactionBytes
-	} else if int(l.last-l.first)*pageEvents <= 2*it.count+pageEvents {
+	goal, isDue := l.compactionGoal(it.meta.reckoning(), it.accounts.logBytes, it.count, added)
+	if !isDue {
 		return
 	}
 	l.changed = true
 	if l.compactedID == 0 && l.partID == 0 {
+		if it.meta.version >= CompactVersion {
+			l.beginPackedPage()
+			l.staleAlias = l.lastAlias
+		}
 		l.compactFrom, l.compactedBytes = l.last, pageBytesOf(l.lastPage())
 	}
 	l.credit -= 2*(len(b.AddedInterests)+len(b.RemovedInterests)+len(b.Commands)) + compactionEvents
@@ -139,10 +171,20 @@ func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 	}
 }
 
+// relogAll uses an order that is the same at every replica. Names are cold memory, so it compares them last where it may.
 func (it *InterestTable) relogAll(sess *Session) {
-	byName := func(a, b interest) int { return strings.Compare(it.topic(a).name, it.topic(b).name) }
-	for _, in := range slices.SortedFunc(slices.Values(sess.interests), byName) {
-		it.log.append(sess.Token, it.topic(in).name, in.number)
+	it.relogged = append(it.relogged[:0], sess.interests...)
+	for _, in := range it.relogged {
+		it.prefetcher.sink += int(it.topic(in).alias) + len(it.topic(in).name)
+	}
+	slices.SortFunc(it.relogged, func(a, b interest) int {
+		if it.meta.version >= CompactVersion && a.number != b.number {
+			return cmp.Compare(a.number, b.number)
+		}
+		return strings.Compare(it.topic(a).name, it.topic(b).name)
+	})
+	for _, in := range it.relogged {
+		it.logEvent(sess, it.topic(in), in.number)
 	}
 }
 
@@ -157,7 +199,7 @@ func (it *InterestTable) relogPart(sess *Session, goal int) {
 	for ; l.partLeft > 0 && l.isBehind(goal); l.credit++ {
 		l.partLeft--
 		in := sess.interests[l.partLeft]
-		l.append(sess.Token, it.topic(in).name, in.number)
+		it.logEvent(sess, it.topic(in), in.number)
 	}
 	if l.partLeft == 0 {
 		l.compactedID = sess.ID
@@ -167,7 +209,7 @@ func (it *InterestTable) relogPart(sess *Session, goal int) {
 // take returns the interest log as it is, in a copy that no later event alters.
 func (l *interestLog) take() interestLog {
 	taken, p := *l, l.lastPage()
-	l.pages = []*pb.InterestLogPage{{Sessions: p.Sessions, Names: p.Names, Numbers: p.Numbers}}
+	l.pages = []*pb.InterestLogPage{{Sessions: p.Sessions, Names: p.Names, Numbers: p.Numbers, Events: p.Events}}
 	l.changed, l.oldFirst = false, l.first
 	return taken
 }
@@ -198,33 +240,19 @@ func (l *interestLog) restore(value []byte) error {
 	return err
 }
 
-func (it *InterestTable) restorePage(page string, p *pb.InterestLogPage) error {
-	if n := len(p.Names); len(page) != 8 || n > pageEvents || len(p.Sessions) != n || len(p.Numbers) != n {
-		return errPage
+// restorePage takes the next page, after the bounds.
+func (l *interestLog) restorePage(p loadedPage) {
+	l.last = p.number
+	l.pages[0] = p.page
+	l.bytes += p.bytes
+	if l.last >= l.compactFrom {
+		l.compactedBytes += p.bytes
 	}
-	it.log.last, it.log.pages[0] = binary.BigEndian.Uint64([]byte(page)), p
-	bytes := pageBytesOf(p)
-	it.log.bytes += bytes
-	if it.log.last >= it.log.compactFrom {
-		it.log.compactedBytes += bytes
+	if l.last == l.compactFrom {
+		l.staleAlias = l.lastAlias
 	}
-	it.prefetcher.Sessions(p.Sessions...)
-	it.prefetcher.Names(p.Names...)
-	it.prefetcher.prefetchInterestChanges(it.sessions, &it.topics)
-	for i, name := range p.Names {
-		switch sess := it.sessions.get(p.Sessions[i]); {
-		case sess == nil:
-		case name == allNames:
-			it.dropAll(sess)
-		case p.Numbers[i] != 0:
-			it.add(sess, name, p.Numbers[i], true) // whatever the quota is now
-		default:
-			if at, ok := sess.findTopic(it.topics.find(name)); ok {
-				it.drop(sess, at)
-			}
-		}
-	}
-	return nil
+	l.lastAlias += uint64(p.names)
+	l.lastToken = p.lastToken
 }
 
 // restoreLegacy moves an earlier release's record into the interest log, as of the next save.
@@ -239,7 +267,6 @@ func (it *InterestTable) restoreLegacy(key string, value []byte) error {
 	}
 	name := key[1+tokenLen:]
 	it.add(sess, name, in.Number, true)
-	it.log.append(sess.Token, name, in.Number)
 	it.changes.mark(key)
 	return nil
 }

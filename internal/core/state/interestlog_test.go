@@ -40,10 +40,19 @@ func (p *randomDriver) pages() (n int) {
 
 // One replica saves after every entry and runs on; the other saves seldom, and then restarts.
 func TestInterestLogIsCompleteBoundedAndTheSameOnEveryReplica(t *testing.T) {
+	for _, raisedAt := range []int{0, 700, 710, 720, 730, 4000} { // some in the midst of a compaction
+		t.Run(fmt.Sprint("packed from entry ", raisedAt), func(t *testing.T) { testInterestLog(t, raisedAt) })
+	}
+}
+
+func testInterestLog(t *testing.T, raisedAt int) {
 	const mostPages = 4 * 20 * 30 / pageEvents // for four notes of every possible interest
 	steady, restarted := newRandomDriver(1), newRandomDriver(2)
 	for entry := range 4000 {
 		b := steady.churn()
+		if entry >= raisedAt {
+			b.Version = CompactVersion
+		}
 		steady.Apply(0, b)
 		restarted.Apply(0, b)
 		if steady.save(); restarted.rand.IntN(30) > 0 {
@@ -53,7 +62,7 @@ func TestInterestLogIsCompleteBoundedAndTheSameOnEveryReplica(t *testing.T) {
 		if !maps.EqualFunc(steady.disk, restarted.disk, bytes.Equal) || steady.pages() > mostPages {
 			t.Fatalf("entry %d: the stores differ, or are too large, with %d and %d pages", entry, steady.pages(), restarted.pages())
 		}
-		if auditAll(steady.State) != auditAll(restarted.State) {
+		if auditAll(steady.State) != auditAll(restarted.State) || steady.Size() != restarted.Size() {
 			t.Fatalf("entry %d: the state read back differs", entry)
 		}
 	}

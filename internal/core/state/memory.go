@@ -55,21 +55,21 @@ type Memory struct {
 
 // Memory returns the weights for a principal.
 func (s *State) Memory(principal string) Memory {
-	return s.Accounts.memoryOf(principal, s.Accounts.byName[principal])
+	return s.Accounts.memoryOf(principal, s.Accounts.byName[principal], s.meta.reckoning())
 }
 
 // MemoryOf is Memory for a session's principal.
 func (s *State) MemoryOf(sess *Session) Memory {
-	return s.Accounts.memoryOf(sess.Principal(), sess.account)
+	return s.Accounts.memoryOf(sess.Principal(), sess.account, s.meta.reckoning())
 }
 
 // memoryOf takes the principal's account, or nil.
-func (at *AccountTable) memoryOf(principal string, a *account) Memory {
-	m := Memory{Cell: at.sessionWeight}
+func (at *AccountTable) memoryOf(principal string, a *account, by reckoning) Memory {
+	m := Memory{Cell: withLog(at.sessionWeight, at.logBytes[by])}
 	if a == nil {
 		a = &account{id: payerOf(principal)}
 	}
-	m.Principal = a.weight
+	m.Principal = withLog(a.weight, a.logBytes[by])
 	m.Principal.add(claimWeight, at.delayedClaims[a.id])
 	return m
 }
@@ -127,21 +127,37 @@ func (sess *Session) countText(lane *pb.Reply, sign int) {
 	sess.text += int32(bytes)
 }
 
-// chargeInterest counts an interest that is about to be added to a session, or with a sign of -1 one that has been taken away.
-func (at *AccountTable) chargeInterest(sess *Session, of string, sign int) {
-	w := Weight{Disk: InterestGrowth(of), Memory: interestBytes}
-	if len(sess.interests) >= earlyInterests {
+// chargeInterest counts an interest of a session that has so many others, or with a sign of -1 takes it off.
+func (at *AccountTable) chargeInterest(a *account, others, nameLen int, number uint64, sign int) {
+	w, packed := Weight{Memory: interestBytes}, packedEventBytes(number)
+	if others >= earlyInterests {
 		w.Memory = laterInterestBytes
 	}
-	sess.account.interests += sign
-	at.charge(sess.account, w, sign)
+	if others == 0 {
+		packed += tokenLen
+	}
+	a.interests += sign
+	at.charge(a, w, sign)
+	at.chargeLog(a, looseReckoning, sign*(eventBytes("")+nameLen))
+	at.chargeLog(a, compactReckoning, sign*packed)
 }
 
-// chargeTopic adds a topic to an account, or with a sign of -1 takes it off. However many share
-// a name it is in memory once, so only the first in the topic's list pays for it.
-func (at *AccountTable) chargeTopic(payer *Session, of *topic, sign int) {
-	bytes := topicBytes + len(of.name)
-	at.charge(payer.account, Weight{Memory: bytes}, sign)
+// chargeTopic adds a topic to an account, or with a sign of -1 takes it off. However many share a name
+// it is in memory once, and once in packed pages, so only the first in the topic's list pays for it.
+func (at *AccountTable) chargeTopic(payer *account, of *topic, sign int) {
+	at.charge(payer, Weight{Memory: topicBytes + len(of.name)}, sign)
+	at.chargeLog(payer, compactReckoning, sign*packedNameBytes(of.name)) // mutant:B1-chargeTopic
+}
+
+func (at *AccountTable) chargeLog(a *account, by reckoning, bytes int) {
+	at.logBytes[by] += bytes
+	a.logBytes[by] += bytes
+}
+
+// withLog returns a weight with that of the interest log added.
+func withLog(w Weight, logBytes int) Weight {
+	w.Disk += interestLogGrowth * logBytes
+	return w
 }
 
 // SessionWeight returns the weight of a new session.
@@ -160,7 +176,7 @@ func (m Memory) WithLanes(sess *Session, lanes int) Memory {
 	return m
 }
 
-// InterestGrowth returns what an interest weighs on disk, where every session's has the whole name. That is more than in memory.
+// InterestGrowth returns about the most that an interest weighs on disk. That is more than in memory.
 func InterestGrowth(of string) int { return interestLogGrowth * eventBytes(of) }
 
 // ChangeGrowth returns about the most that a change can add to either weight, if its session gains so many lanes by it.

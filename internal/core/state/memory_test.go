@@ -259,13 +259,19 @@ func testFootprintsCoverWhatIsStored(t *testing.T, version uint32) {
 
 // The worst that a client can do is to end the sessions that a compaction has logged, and to put others in its way.
 func TestInterestLogKeepsToItsWeightAndIsTheSameOnEveryReplica(t *testing.T) {
-	steady, restarted := newFiller(2), newFiller(2)
+	for _, version := range []uint32{2, CompactVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { testInterestLogWeight(t, version) })
+	}
+}
+
+func testInterestLogWeight(t *testing.T, version uint32) {
+	steady, restarted := newFiller(version), newFiller(version)
 	var tokens []uint64
 	heaviest := 0
 	for round := range 300 {
 		for _, f := range []*filler{steady, restarted} {
 			token := f.open()
-			f.cache(token, 20, longestPath)
+			f.cache(token, 20, func(i int) string { return longestPath(i + i%2*20*round) })
 			f.cache(token, 100*(round%2), shortPath)
 			if len(tokens) == 60 {
 				f.expire(tokens[0])

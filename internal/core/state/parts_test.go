@@ -110,7 +110,7 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 		t.Fatalf("once the session has gone the account is %+v", a)
 	}
 	accounts.chargeNode("/f", file, nil)
-	if len(accounts.byName) != 0 || accounts.footprints != (footprints{}) {
+	if len(accounts.byName) != 0 || accounts.footprints != ([reckonings]footprints{}) {
 		t.Errorf("%d accounts are left, with %+v", len(accounts.byName), accounts.footprints)
 	}
 }

@@ -29,6 +29,15 @@ func inTurn(jobs int, run func(job int)) {
 
 func (parallel Parallel) all(jobs ...func()) { parallel(len(jobs), func(i int) { jobs[i]() }) }
 
+// each calls f for every number below n, so many in a job.
+func (parallel Parallel) each(n, perJob int, f func(int)) {
+	parallel((n+perJob-1)/perJob, func(job int) {
+		for i := job * perJob; i < min((job+1)*perJob, n); i++ {
+			f(i)
+		}
+	})
+}
+
 // Restore adds a saved record to a new state, for a caller that has one goroutine. Records must come in key order,
 // and be followed by Restored. Until then the state has only the cell's own. It keeps neither slice.
 func (s *State) Restore(key, value []byte) error {
@@ -85,7 +94,7 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 			s.Sessions.load(all.sessions)
 			all.sessions = nil
 			parallel.all(
-				func() { interestsErr = s.Interests.load(all.pages) },
+				func() { interestsErr = s.Interests.load(all.pages, parallel) },
 				func() { ephemeralsErr = s.loadEphemerals() },
 			)
 		},
@@ -170,16 +179,6 @@ func (st *SessionTable) load(records []keyed[*pb.SessionRecord]) {
 	for _, r := range records {
 		st.restore(r.key[1:], r.value)
 	}
-}
-
-func (it *InterestTable) load(pages []keyed[*pb.InterestLogPage]) error {
-	slices.SortFunc(pages, byKey)
-	for _, p := range pages {
-		if err := it.restorePage(p.key[len(interestLogKey):], p.value); err != nil {
-			return inRecord(p.key, err)
-		}
-	}
-	return nil
 }
 
 // restore takes one of the records that are not loaded in bulk. They come in key order, after all that are.

@@ -15,8 +15,8 @@ const (
 	slabItems   = slabBytes / minItemSize // at most
 )
 
-// MaxMemoryCap is the largest cap under which every node has an address.
-const MaxMemoryCap = 1 << 31 / slabItems * slabBytes / 2
+// MaxMemoryCap is the largest cap for entries to carry. Under it there are addresses to spare.
+const MaxMemoryCap = 1 << 31 / slabItems * slabBytes / 4
 
 // An address is a slab's slot times slabItems, plus an item's place in that slab.
 type address = int32

@@ -34,7 +34,7 @@ type State struct {
 	Interests InterestTable
 	Locks     LockTable
 
-	cap             Footprint // that of the entry being applied; it is not saved
+	limits          capLimits // those of the entry being applied; they are not saved
 	writePrefetcher WritePrefetcher
 	loading         *LoadPart // from the first Restore until Restored
 }

@@ -14,8 +14,8 @@ type Size struct {
 
 // Size takes constant time.
 func (s *State) Size() Size {
-	sessions := s.Accounts.sessionWeight
-	return Size{s.Interests.count, s.tree.nodes.len(), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints.total()}
+	sessions := withLog(s.Accounts.sessionWeight, s.Accounts.logBytes[s.meta.reckoning()])
+	return Size{s.Interests.count, s.tree.nodes.len(), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints[s.meta.reckoning()].total()}
 }
 
 // Summary describes a session, but for what only the master knows.

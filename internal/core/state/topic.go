@@ -21,6 +21,7 @@ type topicSet struct {
 type topic struct {
 	name     string
 	sessions []int32 // their slots, in no order; never empty
+	alias    uint64  // in the interest log, or 0: see interestpage.go
 	slotsSum uint64  // of their slotSums
 }
 
@@ -102,10 +103,14 @@ func (sess *Session) insertInterest(i int, in interest) {
 	case sess.positions != nil:
 		sess.positions[in.topic] = int32(i)
 	case len(sess.interests) > maxOrderedInterests:
-		sess.positions = make(map[int32]int32, len(sess.interests))
-		for i, in := range sess.interests {
-			sess.positions[in.topic] = int32(i)
-		}
+		sess.indexInterests()
+	}
+}
+
+func (sess *Session) indexInterests() {
+	sess.positions = make(map[int32]int32, len(sess.interests))
+	for i, in := range sess.interests {
+		sess.positions[in.topic] = int32(i)
 	}
 }
 

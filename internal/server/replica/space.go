@@ -118,7 +118,7 @@ func (w *diskWatch) space(stuck bool) node.Space {
 // report returns the room that this replica has, and logs any change in what is wrong with it. Only the loop calls it.
 func (w *diskWatch) report(stuck bool, memoryBytes int, logger *slog.Logger) node.Space {
 	s := w.space(stuck)
-	s.Cap.Memory = memoryBytes / memoryDivisor
+	s.Cap.Memory = min(memoryBytes/memoryDivisor, state.MaxMemoryCap)
 	hasProblem := s.Problem != ""
 	if hasProblem && !w.hadProblem {
 		logger.Error("this replica is short of room: " + s.Problem)
