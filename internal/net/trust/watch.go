@@ -22,6 +22,10 @@ type openConn struct {
 	conn    weak.Pointer[tls.Conn]
 	peer    chain
 	resumed *resumption // nil after a full handshake
+
+	// It need not be looked at again until this bundle is replaced, or its chain expires.
+	passed  *bundle
+	expires time.Time
 }
 
 func (o *openConns) add(conn *tls.Conn, peer chain, resumed *resumption) {
@@ -31,7 +35,7 @@ func (o *openConns) add(conn *tls.Conn, peer chain, resumed *resumption) {
 		o.conns = slices.DeleteFunc(o.conns, func(c openConn) bool { return c.conn.Value() == nil })
 		o.conns = slices.Grow(o.conns, len(o.conns))
 	}
-	o.conns = append(o.conns, openConn{weak.Make(conn), peer, resumed})
+	o.conns = append(o.conns, openConn{conn: weak.Make(conn), peer: peer, resumed: resumed})
 }
 
 // any reports whether any connection may still be open.
@@ -51,6 +55,9 @@ func (o *openConns) closeInvalid(b *bundle, now time.Time, refusals *RefusalLog)
 			c.close() // this is routine, and so is not logged
 			return true
 		}
+		if c.passed == b && !now.After(c.expires) { // mutant:revocation-passed
+			return false
+		}
 		err := c.checkValid(b, now)
 		if err == nil {
 			return false
@@ -61,6 +68,12 @@ func (o *openConns) closeInvalid(b *bundle, now time.Time, refusals *RefusalLog)
 		}
 		return true
 	})
+	for i := range o.conns {
+		if c := &o.conns[i]; c.passed != b && c.peer != nil {
+			c.passed = b
+			c.expires = expiry(c.peer)
+		}
+	}
 }
 
 func (c openConn) checkValid(b *bundle, now time.Time) error {
