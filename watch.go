@@ -30,7 +30,7 @@ type Watcher struct {
 
 	// Guarded by driver.mu.
 	watch *session.Watch
-	first chan struct{} // closed, and then nil, once there is an event or an error
+	begun chan<- *Watcher // is sent it, and is then nil, once there is an event or an error
 	err   error
 
 	handle   func(Event, error) // see OnEvent
@@ -40,37 +40,69 @@ type Watcher struct {
 // Watch follows a node's creation, contents and deletion. The node need not
 // exist. The Watcher outlives ctx.
 func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
-	return c.watch(ctx, path, path)
+	return only(c.watch(ctx, false, path))
+}
+
+// WatchAll is Watch for several paths at once, and takes one round trip for up to 64.
+// It returns their Watchers in order, or else none and the error of the first that failed.
+func (c *Client) WatchAll(ctx context.Context, paths ...string) ([]*Watcher, error) {
+	return c.watch(ctx, false, paths...)
 }
 
 // WatchChildren follows the coming and going of a directory and its children.
 func (c *Client) WatchChildren(ctx context.Context, dir string) (*Watcher, error) {
-	return c.watch(ctx, dir, name.Listing(dir))
+	return only(c.watch(ctx, true, dir))
 }
 
-func (c *Client) watch(ctx context.Context, path, name string) (*Watcher, error) {
-	if err := pb.CheckPath(path); err != nil {
+func only(watchers []*Watcher, err error) (*Watcher, error) {
+	if err != nil {
 		return nil, err
 	}
-	first := make(chan struct{})
-	w := &Watcher{driver: &c.driver, path: path, events: make(chan Event, 1), first: first}
-	c.driver.step(func(now clock.Instant) { w.watch = c.driver.session.Watch(now, name, w.notify) })
-	select {
-	case <-first:
-		if err := w.Err(); err != nil {
+	return watchers[0], nil
+}
+
+func (c *Client) watch(ctx context.Context, children bool, paths ...string) ([]*Watcher, error) {
+	watchers := make([]*Watcher, len(paths))
+	begun := make(chan *Watcher, len(paths))
+	for i, path := range paths {
+		if err := pb.CheckPath(path); err != nil {
 			return nil, err
 		}
-		return w, nil
+		watchers[i] = &Watcher{driver: &c.driver, path: path, events: make(chan Event, 1), begun: begun}
+	}
+	c.driver.step(func(now clock.Instant) {
+		for _, w := range watchers {
+			watched := w.path
+			if children {
+				watched = name.Listing(w.path)
+			}
+			w.watch = c.driver.session.Watch(now, watched, w.notify)
+		}
+	})
+	for range watchers {
+		if err := awaitBegun(ctx, begun); err != nil {
+			for _, w := range watchers {
+				w.Close()
+			}
+			return nil, err
+		}
+	}
+	return watchers, nil
+}
+
+func awaitBegun(ctx context.Context, begun <-chan *Watcher) error {
+	select {
+	case w := <-begun:
+		return w.Err()
 	case <-ctx.Done():
-		w.Close()
-		return nil, unavailable(ctx)
+		return unavailable(ctx)
 	}
 }
 
 func (w *Watcher) notify(a *session.Answer, err error) {
-	if w.first != nil {
-		close(w.first)
-		w.first = nil
+	if w.begun != nil {
+		w.begun <- w
+		w.begun = nil
 	}
 	w.err = err
 	w.startHandling()

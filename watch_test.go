@@ -2,6 +2,8 @@ package bastion_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/tallowmere/bastion"
@@ -50,4 +52,32 @@ func TestOnEventTellsOfThePresentTheLatestAndTheEnd(t *testing.T) {
 	if err := <-ended; !errors.Is(err, bastion.ErrClosed) || calls < 3 {
 		t.Errorf("it ended with %v, after %d calls", err, calls)
 	}
+}
+
+func TestWatchAllWatchesEveryPathOrNone(t *testing.T) {
+	ctx, c, dir := dial(t)
+	var paths []string
+	for i := range 100 { // more than go at once
+		paths = append(paths, fmt.Sprint(dir, "/", i))
+	}
+	changed(t, nil)(c.Write(ctx, paths[70], []byte("before")))
+	watchers, err := c.WatchAll(ctx, paths...)
+	is(t, err, nil)
+	equal(t, len(watchers), len(paths))
+	for i, w := range watchers {
+		e := <-w.Events()
+		equal(t, e.Path, paths[i])
+		equal(t, e.Exists, i == 70)
+	}
+	changed(t, nil)(c.Write(ctx, paths[99], []byte("after")))
+	equal(t, (<-watchers[99].Events()).File.Data, "after")
+
+	changed(t, nil)(c.SetACL(ctx, paths[70], bastion.ACL{}))
+	outsider, err := bastion.Dial(ctx, os.Getenv("BASTION_CELL"), bastion.WithPrincipal("outsider", false))
+	is(t, err, nil)
+	defer outsider.Close()
+	watchers, err = outsider.WatchAll(ctx, paths...)
+	is(t, err, bastion.ErrPermission)
+	equal(t, len(watchers), 0)
+	is(t, errOf(c.WatchAll(ctx, paths[0], "relative")), bastion.ErrInvalid)
 }

@@ -577,6 +577,8 @@ var table = []mutant{
 		edit("revocation-verifyCaller", "state.DidResume && !mayResume(id)", "false")},
 	{"revocation", "a resumed connection outlasts its ticket secret", catcher{"trust", "TestRevokingAServerClosesResumedConnections"},
 		edit("revocation-checkValid", "c.resumed.secret != b.secretID", "false")},
+	{"revocation", "a connection that has passed a review outlasts its certificate", catcher{"trust", "TestAConnectionThatHasPassedAReviewIsClosedWhenItsCertificateExpires"},
+		edit("revocation-passed", " && !now.After(c.expires)", "")},
 	{"revocation", "a resumed connection lasts for ever", catcher{"trust", "TestAResumedConnectionLastsOneToTwoDays"},
 		edit("revocation-closeInvalid", "now.After(c.resumed.ends)", "false")},
 	{"revocation", "a server's ticket secret lasts a day too long", catcher{"trust", "TestAServersTicketKeysAreRetiredTwoDaysBeforeItExpires"},

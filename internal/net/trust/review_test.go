@@ -33,3 +33,14 @@ func TestARevokedServerCannotPoseToAClientWithoutTheNewList(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAConnectionThatHasPassedAReviewIsClosedWhenItsCertificateExpires(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	p1 := c.serve("p1")
+	conn := p1.want(t, c.unaware("alice"), "alice,resumed=false")
+	p1.creds.ReviewAt(time.Now())
+	wantOpen(t, conn)
+	p1.creds.ReviewAt(time.Now().AddDate(50, 0, 0))
+	wantClosedWithin(t, conn, 10*time.Second)
+}

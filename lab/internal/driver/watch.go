@@ -31,24 +31,51 @@ type watch struct {
 
 // subscribe watches the working sets of the streams that ask for it.
 func (s *session) subscribe(ctx context.Context) error {
+	batcher, canBatch := s.conn.(system.BatchFollower)
+	var batch []*watch
+	var paths []string
+	var tells []func(system.File)
+	for _, w := range s.plannedWatches() {
+		s.noteCached(w.path)
+		if canBatch && !w.dir {
+			batch = append(batch, w)
+			paths = append(paths, w.path)
+			tells = append(tells, w.hear)
+		} else if err := s.beginWatches(ctx, func() error { return s.conn.Follow(ctx, w.path, w.dir, w.hear) }, w); err != nil {
+			return err
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return s.beginWatches(ctx, func() error { return batcher.FollowAll(ctx, paths, tells) }, batch...)
+}
+
+// plannedWatches returns a watch, not yet begun, for each name that the session is to watch.
+func (s *session) plannedWatches() (planned []*watch) {
 	for _, stream := range s.group.streams {
 		if !stream.Watch {
 			continue
 		}
 		for _, item := range s.workingSet(stream) {
 			w := &watch{target: stream.target(item.path), session: s}
-			if slices.ContainsFunc(s.watches, func(other *watch) bool { return other.path == w.path }) {
-				continue
+			if !slices.ContainsFunc(planned, func(other *watch) bool { return other.path == w.path }) {
+				planned = append(planned, w)
 			}
-			s.noteCached(w.path)
-			call, err := s.outOfJeopardy(ctx, func() error { return s.conn.Follow(ctx, w.path, w.dir, w.hear) })
-			if err != nil {
-				return err
-			}
-			w.from = call.End
-			s.watches = append(s.watches, w)
 		}
 	}
+	return planned
+}
+
+func (s *session) beginWatches(ctx context.Context, follow func() error, watches ...*watch) error {
+	call, err := s.outOfJeopardy(ctx, follow)
+	if err != nil {
+		return err
+	}
+	for _, w := range watches {
+		w.from = call.End
+	}
+	s.watches = append(s.watches, watches...)
 	return nil
 }
 

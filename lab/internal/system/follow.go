@@ -2,7 +2,21 @@
 
 package system
 
-import "github.com/tallowmere/bastion"
+import (
+	"context"
+	"errors"
+
+	"github.com/tallowmere/bastion"
+)
+
+// FollowAll implements BatchFollower.
+func (c *client) FollowAll(ctx context.Context, paths []string, tells []func(File)) error {
+	watchers, err := c.c.WatchAll(ctx, paths...)
+	for i, w := range watchers {
+		err = errors.Join(err, c.follower.add(c.c, w, tells[i]))
+	}
+	return err
+}
 
 // A follower needs nothing with this client. See follow_channels.go for earlier ones.
 type follower struct{}

@@ -106,6 +106,11 @@ type Session interface {
 	Abandon()
 }
 
+// A BatchFollower is a Session that can begin to Follow several files in one round trip. It follows all or none.
+type BatchFollower interface {
+	FollowAll(ctx context.Context, paths []string, tells []func(File)) error
+}
+
 // A Prefetcher is a Session that can have the processor start to fetch its memory. The result means nothing.
 type Prefetcher interface{ Prefetch() byte }
 
