@@ -148,8 +148,8 @@ func (c *client) Peek(ctx context.Context, path string) (File, error) { return c
 func (c *client) List(ctx context.Context, dir string) (uint64, iter.Seq[string], error) {
 	l, err := c.c.List(ctx, dir)
 	return l.Version, func(yield func(string) bool) {
-		for i := range l.Len() {
-			if !yield(l.At(i).Name) {
+		for e := range l.All() {
+			if !yield(e.Name) {
 				return
 			}
 		}
