@@ -165,6 +165,7 @@ func (s *State) Touches(c *pb.Command) []string {
 }
 
 // Preview is Touches, and also returns the error if the command's change to the tree would fail.
+// Unlike reads, neither may run beside another, or beside RefuseClaim.
 func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	sess := s.Session(c.Session)
 	if s.Sessions.PriorReply(sess, c) != nil {

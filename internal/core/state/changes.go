@@ -97,7 +97,7 @@ func (c *changeSet) prepareNodes(limit int, capture func(*changedNode)) int {
 // takeNodes is take for the nodes.
 func (c *changeSet) takeNodes() []changedNode {
 	nodes := c.nodes
-	c.nodes = nil
+	c.nodes = make([]changedNode, 0, min(len(nodes), 2*defaultStepLimits.Records))
 	c.preparedNodes = 0
 	return nodes
 }
@@ -105,7 +105,8 @@ func (c *changeSet) takeNodes() []changedNode {
 // take returns the prepared records, and leaves the set empty. Every key must have been prepared.
 func (c *changeSet) take() []changedRecord {
 	records := c.prepared
-	c.prepared, c.dirty = nil, map[string]struct{}{}
+	c.prepared = nil
+	c.dirty = make(map[string]struct{}, min(len(records), defaultStepLimits.Records))
 	return records
 }
 

@@ -16,7 +16,7 @@ const maxEphemerals = 1024
 // replica drafts it again to apply it. The names come from comparing the draft
 // with the tree, not from a list kept by each operation, so none can be missed.
 //
-// A draft only reads the state, and is good until that changes. A nil draft changes nothing.
+// A draft only reads the state, and is good until that changes or the next draft is begun. A nil draft changes nothing.
 type draft struct {
 	state      *State
 	session    *Session
@@ -69,14 +69,17 @@ func (t *tree) operations(c *pb.Change) []*pb.Op {
 
 func (s *State) draftEnd(sess *Session) *draft {
 	d := s.newDraft(sess)
-	for path := range sess.ephemerals {
+	for _, path := range slices.Backward(sess.ephemerals) { // so that the list need not be moved
 		d.unlink(path)
 	}
 	return d
 }
 
 func (s *State) newDraft(sess *Session) *draft {
-	return &draft{state: s, session: sess, revision: s.meta.revision + 1, ephemerals: len(sess.ephemerals)}
+	d := &s.lastDraft
+	*d = draft{state: s, session: sess, revision: s.meta.revision + 1, ephemerals: len(sess.ephemerals)}
+	d.edits.all = d.edits.first[:0]
+	return d
 }
 
 // touched returns, in order, the names whose answers the draft changes, and its revocations.

@@ -14,6 +14,10 @@ type edit struct {
 type edits struct {
 	all   []edit
 	index map[string]int // into all, of those after the first few
+
+	// Room for a file and its directory, so that most drafts allocate none.
+	first    [2]edit
+	firstOld [2]node
 }
 
 // at returns the edit of a path, which is good until the next call.
@@ -26,7 +30,13 @@ func (e *edits) at(t *tree, path string) *edit {
 			return &e.all[i]
 		}
 	}
-	i, n := len(e.all), t.get(path)
+	i := len(e.all)
+	var n *node
+	if i < len(e.firstOld) {
+		n = t.nodes.get(path, &e.firstOld[i])
+	} else {
+		n = t.get(path)
+	}
 	if i == fewEdits {
 		e.index = map[string]int{}
 	}

@@ -32,7 +32,7 @@ const (
 
 	// From CompactVersion, in memory:
 	itemOverhead      = 160 // an item with all its extras, and its places in both indexes
-	ephemeralOverhead = 256 // its session's set of files
+	ephemeralOverhead = 48  // its place in its session's list, which has the path too
 	// and on disk:
 	recordOverhead   = 112 // a node's record, and that of its lock
 	contentsOverhead = 32  // the record of contents that are not inline
@@ -66,7 +66,7 @@ func (n *node) footprint(path string, by reckoning) Footprint {
 		f.Disk += contentsOverhead + min(len(path), longLockPath) // a lock's key is then a third
 	}
 	if n.owner != 0 {
-		f.Memory += ephemeralOverhead
+		f.Memory += ephemeralOverhead + len(path)
 	}
 	return f
 }

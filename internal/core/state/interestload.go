@@ -95,22 +95,20 @@ func (l *interestLoader) group(i int) []*Session {
 	return l.sessions.bySlot[i*sessionsPerGroup : min((i+1)*sessionsPerGroup, len(l.tokens))]
 }
 
-// read leaves out the events of sessions that have ended.
 func (l *interestLoader) read(pages []keyed[*pb.InterestLogPage]) eventRun {
-	run, byToken := eventRun{events: make([][]loadedEvent, l.groups())}, l.sessions.byToken
-	for _, p := range pages {
+	var run eventRun
+	var events []loadedEvent
+	var tokens []uint64
+	for i, p := range pages {
 		page := loadedPage{page: p.value}
 		isSound := readPage(p.value, func(e loggedEvent) {
 			page.bytes += e.bytes
 			page.lastToken = e.token
-			event := loadedEvent{number: e.number, name: int32(len(run.names)) - int32(e.namesBack), isAll: e.name == "" && e.namesBack == 0}
+			tokens = append(tokens, e.token)
+			events = append(events, loadedEvent{number: e.number, name: int32(len(run.names)) - int32(e.namesBack), isAll: e.name == "" && e.namesBack == 0})
 			if e.name != "" {
 				run.names = append(run.names, e.name)
 				page.names++
-			}
-			if slot, ok := byToken.find(byToken.hashToken(e.token), func(slot int32) bool { return l.tokens[slot] == e.token }); ok {
-				event.session = uint16(slot % sessionsPerGroup)
-				run.events[slot/sessionsPerGroup] = append(run.events[slot/sessionsPerGroup], event)
 			}
 		})
 		number := p.key[len(interestLogKey):]
@@ -119,8 +117,34 @@ func (l *interestLoader) read(pages []keyed[*pb.InterestLogPage]) eventRun {
 		}
 		page.number = binary.BigEndian.Uint64([]byte(number))
 		run.pages = append(run.pages, page)
+		for i == 0 && len(run.events) < l.groups() {
+			run.events = append(run.events, make([]loadedEvent, 0, len(events)*len(pages)/l.groups()*5/4))
+		}
+		l.deal(events, tokens, run.events)
+		events = events[:0]
+		tokens = tokens[:0]
 	}
 	return run
+}
+
+// deal adds events to their sessions' groups, unless those have ended.
+func (l *interestLoader) deal(events []loadedEvent, tokens []uint64, groups [][]loadedEvent) (sink int) {
+	byToken := l.sessions.byToken
+	for _, token := range tokens { // see prefetch.go
+		sink += byToken.touch(byToken.hashToken(token))
+	}
+	for _, token := range tokens {
+		if slot := byToken.likely(byToken.hashToken(token)); slot >= 0 {
+			sink += int(l.tokens[slot])
+		}
+	}
+	for i, e := range events {
+		if slot, ok := byToken.find(byToken.hashToken(tokens[i]), func(slot int32) bool { return l.tokens[slot] == tokens[i] }); ok {
+			e.session = uint16(slot % sessionsPerGroup)
+			groups[slot/sessionsPerGroup] = append(groups[slot/sessionsPerGroup], e)
+		}
+	}
+	return sink
 }
 
 // matchNames sets first. Each job has the names of some hashes.

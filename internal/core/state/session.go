@@ -47,15 +47,14 @@ type Session struct {
 	cancelled    cancellations
 	sum          uint64 // the checksum of its own record, whose fields are all above so that a check visits little memory
 
-	interests      []interest      // in order of topic, unless there are positions
-	positions      map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
-	namesHash      uint64          // the sum of the hashes of its interests' names, for audits
-	charged        Weight          // what the account has been charged for it; see chargeSession
-	text           int32           // bytes of the error messages and paths in lanes
-	mostEphemerals int32           // that the map has held
+	interests []interest      // in order of topic, unless there are positions
+	positions map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
+	namesHash uint64          // the sum of the hashes of its interests' names, for audits
+	charged   Weight          // what the account has been charged for it; see chargeSession
+	text      int32           // bytes of the error messages and paths in lanes
 
 	lanes      []lane
-	ephemerals map[string]struct{}
+	ephemerals []string // the paths of its files, in order
 	claims     sessionClaims
 }
 

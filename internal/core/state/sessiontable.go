@@ -158,18 +158,14 @@ func (st *SessionTable) trackEphemeral(path string, old, n *node) {
 	}
 	if n != nil && n.owner != 0 {
 		sess := st.get(n.owner)
-		if sess.ephemerals == nil {
-			sess.ephemerals = map[string]struct{}{}
-		}
-		sess.ephemerals[path] = struct{}{}
-		sess.mostEphemerals = max(sess.mostEphemerals, int32(len(sess.ephemerals)))
+		i, _ := slices.BinarySearch(sess.ephemerals, path)
+		sess.ephemerals = slices.Insert(sess.ephemerals, i, path)
 	}
 }
 
 func (sess *Session) removeEphemeral(path string) {
-	delete(sess.ephemerals, path)
-	if n := len(sess.ephemerals); isSparse(n, int(sess.mostEphemerals)) {
-		sess.ephemerals, sess.mostEphemerals = shrinkMap(sess.ephemerals), int32(n)
+	if i, ok := slices.BinarySearch(sess.ephemerals, path); ok {
+		sess.ephemerals = shrink(slices.Delete(sess.ephemerals, i, i+1))
 	}
 }
 

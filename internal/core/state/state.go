@@ -36,6 +36,7 @@ type State struct {
 
 	limits          capLimits // those of the entry being applied; they are not saved
 	writePrefetcher WritePrefetcher
+	lastDraft       draft     // its memory is used again
 	loading         *LoadPart // from the first Restore until Restored
 }
 

@@ -37,11 +37,7 @@ func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
 		claims = append(claims, c)
 	}
 	d.Claims = listClaims(claims)
-	for path := range sess.ephemerals {
-		d.Ephemerals = append(d.Ephemerals, path)
-	}
-	slices.Sort(d.Ephemerals)
-	d.Ephemerals = d.Ephemerals[:min(len(d.Ephemerals), limit)]
+	d.Ephemerals = slices.Clone(sess.ephemerals[:min(len(sess.ephemerals), limit)])
 	for _, in := range sess.interests[:min(len(sess.interests), limit)] {
 		d.Interests = append(d.Interests, s.Interests.topic(in).name)
 	}

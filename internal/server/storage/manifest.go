@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -52,10 +55,18 @@ func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) 
 	if slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.LargestSeqNum >= next }) {
 		return nil, damaged("the manifest has lost its end")
 	}
-	for _, table := range tables {
-		if err := checkTable(dir, table, o); err != nil {
-			return nil, err
-		}
+	var checks sync.WaitGroup
+	errs, cores := make([]error, len(tables)), make(chan struct{}, runtime.GOMAXPROCS(0))
+	for i, table := range tables {
+		cores <- struct{}{}
+		checks.Go(func() {
+			errs[i] = checkTable(dir, table, o)
+			<-cores
+		})
+	}
+	checks.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	return tables, checkBlobsExist(dir, tables)
 }

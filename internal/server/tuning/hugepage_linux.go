@@ -8,11 +8,14 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+const page = 2 << 20
 
 func reserve(size uint64) {
 	var machine unix.Sysinfo_t
@@ -50,7 +53,6 @@ func prefault(start uintptr, size uint64) {
 		every = 50 * time.Millisecond
 		small = 64 << 20 // heaps are left alone
 		most  = 32 << 20
-		page  = 2 << 20
 	)
 	var heap []metrics.Sample
 	for _, class := range []string{"objects", "unused", "free", "stacks"} {
@@ -63,11 +65,25 @@ func prefault(start uintptr, size uint64) {
 		for _, class := range heap {
 			used += class.Value.Uint64()
 		}
-		for at := used &^ (page - 1); used > max(last, small) && at+page <= min(used+min(used/16, most), size); at += page {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(at), page, unix.MADV_POPULATE_WRITE) // it changes no contents
+		if used > max(last, small) {
+			ahead := max(min(used/16, most), min(4*(used-last), used/4, 8*most)) // the second is for a state that is loading
+			populate(start+uintptr(used&^(page-1)), start+uintptr(min(used+ahead, size)), most)
 		}
 		last = used
 	}
+}
+
+// populate makes the pages between two addresses ready, with a thread for each so many bytes.
+func populate(from, to, perThread uintptr) {
+	var threads sync.WaitGroup
+	for part := from; part < to; part += perThread {
+		threads.Go(func() {
+			for at := part; at+page <= min(part+perThread, to); at += page {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, page, unix.MADV_POPULATE_WRITE) // it changes no contents
+			}
+		})
+	}
+	threads.Wait()
 }
 
 func fileContains(file, text string) bool {
