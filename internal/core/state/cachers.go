@@ -42,7 +42,7 @@ func (it *InterestTable) MaxCachers(of string) int {
 		return len(it.sessionsOf(principal))
 	}
 	if t := it.topics.find(of); t != noTopic {
-		return len(it.topics.bySlot[t].sessions)
+		return len(it.topics.bySlot.at(t).sessions)
 	}
 	return 0
 }

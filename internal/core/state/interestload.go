@@ -245,14 +245,14 @@ func (l *interestLoader) makeTopics() {
 			kept = append(kept, int32(name))
 		}
 	}
-	topics, nameHashes := make([]topic, len(kept)), make([]uint64, len(kept))
+	topics, nameHashes := newPagedList[topic](len(kept)), make([]uint64, len(kept))
 	l.topics.bySlot = topics
 	l.parallel.each(len(kept), topicsPerJob, func(t int) {
-		topics[t] = topic{name: strings.Clone(l.names[kept[t]]), sessions: make([]int32, counts[kept[t]])}
-		nameHashes[t] = xxhash.Sum64String(topics[t].name)
+		*topics.at(int32(t)) = topic{name: strings.Clone(l.names[kept[t]]), sessions: make([]int32, counts[kept[t]])}
+		nameHashes[t] = xxhash.Sum64String(topics.at(int32(t)).name)
 	})
 	l.restoreAliases(counts, slots)
-	hashes := l.topics.byName.hashNames(len(topics), func(t int) string { return topics[t].name }, l.parallel)
+	hashes := l.topics.byName.hashNames(topics.len, func(t int) string { return topics.at(int32(t)).name }, l.parallel)
 	l.topics.byName.fill([]hashRun{{0, hashes}}, l.parallel)
 
 	sums, nameBytes := make([]uint64, l.groups()), make([]int, len(l.tokens))
@@ -266,9 +266,9 @@ func (l *interestLoader) makeTopics() {
 	for _, sum := range sums {
 		l.sum += sum
 	}
-	l.parallel.each(len(topics), topicsPerJob, func(t int) {
-		for _, slot := range topics[t].sessions {
-			topics[t].slotsSum += slotSum(int(slot))
+	l.parallel.each(topics.len, topicsPerJob, func(t int) {
+		for _, slot := range topics.at(int32(t)).sessions {
+			topics.at(int32(t)).slotsSum += slotSum(int(slot))
 		}
 	})
 	l.charge(nameBytes)
@@ -281,7 +281,7 @@ func (l *interestLoader) restoreAliases(counts, slots []int32) {
 		for _, p := range run.pages {
 			for i, name := range l.first[before:][:p.names] {
 				if isPacked(p.page) && counts[name] > 0 {
-					l.topics.bySlot[slots[name]].alias = uint64(before + i + 1)
+					l.topics.bySlot.at(slots[name]).alias = uint64(before + i + 1)
 				}
 			}
 			before += p.names
@@ -319,8 +319,8 @@ func (l *interestLoader) charge(nameBytes []int) {
 			nameBytes[slot] = 0 // the first has paid for all
 		}
 	}
-	for i := range l.topics.bySlot {
-		t := &l.topics.bySlot[i]
+	for i := range int32(l.topics.bySlot.len) {
+		t := l.topics.bySlot.at(i)
 		l.accounts.chargeTopic(payers[t.sessions[0]], t, +1)
 	}
 }

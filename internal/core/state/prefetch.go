@@ -40,7 +40,7 @@ func (p *Prefetcher) Prefetch(s *State) []int32 {
 func (p *Prefetcher) prefetchInterestChanges(sessions *SessionTable, topics *topicSet) {
 	p.prefetchLookups(sessions, topics)
 	for _, slot := range p.topics {
-		all := topics.bySlot[slot].sessions
+		all := topics.bySlot.at(slot).sessions
 		p.sink += int(all[len(all)-1])
 	}
 }
@@ -99,11 +99,11 @@ func (p *Prefetcher) prefetchTopics(all *topicSet) {
 	}
 	p.topics = p.likelySlots(p.topics, all.byName)
 	for _, slot := range p.topics {
-		t := &all.bySlot[slot]
+		t := all.bySlot.at(slot)
 		p.sink += len(t.name) + cap(t.sessions)
 	}
 	for _, slot := range p.topics {
-		p.sink += loadEnds(all.bySlot[slot].name)
+		p.sink += loadEnds(all.bySlot.at(slot).name)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // work. Like a session's slot, a topic's differs from replica to replica.
 type topicSet struct {
 	byName *hashIndex
-	bySlot []topic // zero where free
+	bySlot pagedList[topic] // zero where free
 	free   []int32
 }
 
@@ -51,8 +51,8 @@ func (ts *topicSet) find(name string) int32 {
 	hash := ts.byName.hashName(name)
 	hasName := func(t int32) bool {
 		var found string
-		if int(uint32(t)) < len(ts.bySlot) {
-			found = ts.bySlot[t].name
+		if int(uint32(t)) < ts.bySlot.len {
+			found = ts.bySlot.at(t).name
 		}
 		if found == name {
 			return true
@@ -73,16 +73,17 @@ func (ts *topicSet) add(name string) (t int32) {
 	if last := len(ts.free) - 1; last >= 0 {
 		t, ts.free = ts.free[last], ts.free[:last]
 	} else {
-		t, ts.bySlot = int32(len(ts.bySlot)), append(ts.bySlot, topic{})
+		t = ts.bySlot.grow()
 	}
-	ts.bySlot[t] = topic{name: name}
+	*ts.bySlot.at(t) = topic{name: name}
 	ts.byName.add(ts.byName.hashName(name), t)
 	return t
 }
 
 func (ts *topicSet) remove(t int32) {
-	ts.byName.remove(ts.byName.hashName(ts.bySlot[t].name), t)
-	ts.bySlot[t], ts.free = topic{}, append(ts.free, t)
+	ts.byName.remove(ts.byName.hashName(ts.bySlot.at(t).name), t)
+	*ts.bySlot.at(t) = topic{}
+	ts.free = append(ts.free, t)
 }
 
 // findTopic returns where the interest in a topic is, or would be.

@@ -82,7 +82,7 @@ func (st *SessionTable) verifyLanes(sess *Session, first, count int) {
 
 // verifyInterest checks that the interest's place is in its topic's list. That is seldom so by accident, and takes no visit to the list.
 func (it *InterestTable) verifyInterest(sess *Session, in interest) (isSound bool) {
-	isSound = int(uint32(in.topic)) < len(it.topics.bySlot) && in.place() < len(it.topic(in).sessions)
+	isSound = int(uint32(in.topic)) < it.topics.bySlot.len && in.place() < len(it.topic(in).sessions)
 	if !isSound {
 		it.meta.corruption.report("an interest of session %d is altered", sess.ID)
 	}
@@ -91,7 +91,7 @@ func (it *InterestTable) verifyInterest(sess *Session, in interest) (isSound boo
 
 // verifiedSlots returns those of a topic's sessions, or none if they are altered.
 func (it *InterestTable) verifiedSlots(topic int32) []int32 {
-	t := &it.topics.bySlot[topic]
+	t := it.topics.bySlot.at(topic)
 	var sum uint64
 	for _, slot := range t.sessions {
 		sum += slotSum(int(slot))

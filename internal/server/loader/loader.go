@@ -14,8 +14,8 @@ import (
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
-// rangeBytes is small enough that the cores finish together, and large enough to be read from a disk in order.
-const rangeBytes = 16 << 20
+// rangesPerCore is enough that the cores finish together.
+const rangesPerCore = 6
 
 // FromStore loads a new state. It keeps no contents, but checks them all (P7). It must not run beside a Save or an Install.
 func FromStore(st *state.State, store *storage.Store) error {
@@ -31,7 +31,7 @@ func FromStore(st *state.State, store *storage.Store) error {
 }
 
 func scan(store *storage.Store, whole storage.Range) ([]*state.LoadPart, error) {
-	ranges, err := store.Ranges(whole, rangeBytes)
+	ranges, err := store.Ranges(whole, rangesPerCore*runtime.GOMAXPROCS(0))
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,11 @@ import (
 	"strings"
 )
 
-// maxRanges bounds the work of Ranges, however unevenly the keys divide.
-const maxRanges = 4096
+// These bound the work of Ranges, however unevenly the keys divide.
+const (
+	maxRanges     = 4096
+	minRangeBytes = 256 << 10
+)
 
 // A Range is the keys from one on and before another. An empty To is no bound.
 type Range struct{ From, To string }
@@ -39,13 +42,14 @@ func (s *Store) ScanRange(r Range, visit func(key, value []byte) error) error {
 	return errors.Join(view.Scan(visit), view.Close())
 }
 
-// Ranges divides a range, in order, into some whose records take no more than about so many bytes on disk.
-func (s *Store) Ranges(whole Range, bytes uint64) ([]Range, error) {
+// Ranges divides a range, in order, into some of which none has much more than an nth of its bytes.
+func (s *Store) Ranges(whole Range, n int) ([]Range, error) {
 	view, err := s.View()
 	if err != nil {
 		return nil, err
 	}
-	ranges := []Range{whole}
+	total, err := view.db.pebble.EstimateDiskUsage(whole.bounds())
+	ranges, bytes := []Range{whole}, max(total/uint64(n), minRangeBytes)
 	for i := 0; i < len(ranges) && len(ranges) < maxRanges && err == nil; {
 		var middle string
 		if middle, err = view.divide(ranges[i], bytes); middle == "" {

@@ -72,7 +72,7 @@ func TestRangesHaveEachRecordOnceAndNoneHasMost(t *testing.T) {
 	stripedStore(fs)
 	s := openTestStore(fs)
 	var keys []string
-	for _, r := range must(s.Ranges(Range{From: "m"}, 256<<10)) {
+	for _, r := range must(s.Ranges(Range{From: "m"}, 16)) {
 		before := len(keys)
 		check(s.ScanRange(r, func(key, _ []byte) error {
 			keys = append(keys, string(key))

@@ -39,7 +39,7 @@ type Heap struct {
 
 // The heaps of the two kinds of server. Both are too large for Go's usual 100%.
 var (
-	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 1 << 30}
+	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 4 << 30}
 	Proxy   = Heap{huge: 1 << 30, percent: 75, maxGarbage: 64 << 20}
 )
 
@@ -87,7 +87,7 @@ func (h *heapSizer) update(live, allocated uint64) (percent int) {
 	h.lately += allocated - h.allocated - h.lately/uint64(garbageTime/tuneEvery)
 	h.allocated = allocated
 	// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
-	forLoad := min(h.lately, live*3/2, max(live*2/3, usualGarbage), h.kind.maxGarbage)
+	forLoad := min(h.lately, live*3/2, max(live, usualGarbage), h.kind.maxGarbage)
 	wanted := live + max(forLoad, live*uint64(h.kind.percent)/100, minGarbage)
 	h.size = max(wanted, h.size-h.size/uint64(shrinkTime/tuneEvery))
 	return int(100 * (h.size - live) / live)

@@ -16,9 +16,9 @@ func TestGarbageFollowsTheHeapAndTheLoad(t *testing.T) {
 		{"an idle replica", Replica, 8, 0, 16},
 		{"a small heap under a heavy load", Replica, 100, 200, 150},
 		{"a light load", Replica, 500, 20, 200},
-		{"the main job's master", Replica, 500, 80, 416},
-		{"a large heap under a heavy load", Replica, 900, 200, 600},
-		{"a million sessions", Replica, 2000, 400, 1024},
+		{"the main job's master", Replica, 500, 80, 500},
+		{"a large heap under a heavy load", Replica, 900, 200, 900},
+		{"a million sessions", Replica, 2000, 400, 2000},
 		{"a large heap that is idle", Replica, 2000, 0, 500},
 		{"a busy proxy", Proxy, 60, 50, 64},
 	} {
