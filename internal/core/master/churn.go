@@ -15,17 +15,18 @@ import (
 )
 
 const (
-	// A listing churns once it is churnBurst changes ahead of one in each churnInterval.
-	churnInterval = quietAfter / 4
-	churnBurst    = 8
+	// A listing churns once it has had so many changes with no quiet second between them. A higher
+	// rate would not do as the test, since changes that wait for the watchers never reach it.
+	churnStreak = 8
 	// churnAnswerTime is what one answer counts for in a round of turns. It allows 12,500 a second.
 	churnAnswerTime = 80 * time.Microsecond
 )
 
 // A churnHistory is one name's part in the churnTable.
 type churnHistory struct {
-	paidAt  clock.Instant // each change moves it on by churnInterval
+	changes int
 	cachers int           // as the table has counted them; zero unless it churns
+	turnAt  clock.Instant // when its watchers are to be told of its last change
 }
 
 // The churnTable sums the listings that churn.
@@ -33,30 +34,44 @@ type churnTable struct{ listings, cachers int }
 
 // noteChange takes a change that has been applied to a name with a history.
 func (t *churnTable) noteChange(now clock.Instant, of string, h *changeHistory) {
-	if _, isListing := name.Parse(of); isListing {
-		latest := now.Add(churnBurst*churnInterval + quietAfter) // so that it has stopped when its history is dropped
-		h.churn.paidAt = min(max(h.churn.paidAt, now).Add(churnInterval), latest)
-		t.review(now, h)
+	if _, isListing := name.Parse(of); !isListing {
+		return
+	}
+	h.churn.changes++
+	if h.churn.changes >= churnStreak {
+		t.count(h, h.cachers)
+	}
+	if h.churn.turnAt < now {
+		h.churn.turnAt = max(now, h.churn.turnAt.Add(t.round(h)))
 	}
 }
 
-// review counts a name afresh.
+// review takes a name out of the table once it is quiet, as it is before its history is dropped.
 func (t *churnTable) review(now clock.Instant, h *changeHistory) {
-	cachers := 0
-	if h.churn.paidAt > now.Add(churnBurst*churnInterval) {
-		cachers = h.cachers
+	if now >= h.changedAt.Add(quietAfter) {
+		t.count(h, 0)
+		h.churn = churnHistory{}
 	}
+}
+
+// count sets how many of a name's cachers take turns.
+func (t *churnTable) count(h *changeHistory, cachers int) {
 	t.listings += min(cachers, 1) - min(h.churn.cachers, 1)
 	t.cachers += cachers - h.churn.cachers
 	h.churn.cachers = cachers
 }
 
-// lag returns how long a name's watchers wait for their turn.
-func (t *churnTable) lag(h *changeHistory) time.Duration {
+// round returns the least time from one of a name's turns to the next.
+func (t *churnTable) round(h *changeHistory) time.Duration {
 	own := h.churn.cachers
 	ahead := min(t.cachers-own, (t.listings-1)*own)
 	return min(time.Duration(ahead)*churnAnswerTime, maxWatchersLag)
 }
 
-// merges reports whether a name would change again while its watchers waited, so that to cache it is of no use.
-func (t *churnTable) merges(h *changeHistory) bool { return t.lag(h) >= churnInterval/2 }
+// lag returns how long after its last change a name has its turn.
+func (t *churnTable) lag(h *changeHistory) time.Duration {
+	return max(h.churn.turnAt.Sub(h.changedAt), 0)
+}
+
+// merges reports whether a name's turns are so far apart that its changes should not wait for its cachers.
+func (t *churnTable) merges(h *changeHistory) bool { return t.round(h) >= maxWatchersLag/8 }

@@ -90,3 +90,17 @@ func TestListingsThatChurnTogetherMergeTheirChanges(t *testing.T) {
 		}
 	}
 }
+
+// Joins that wait for the watchers may be held to a few a second, and must not stay so.
+func TestListingsThatChurnSlowlyLeaveCachesButAreNotPutOff(t *testing.T) {
+	c := newChurningCell(t)
+	for range 10 {
+		c.advance(500 * time.Millisecond)
+		if c.join(0, churningGroups); !c.isCurrent(0) {
+			t.Fatal("watchers are put off, though changes come less often than turns")
+		}
+	}
+	if c.client("s0").session.Cached(c.now, "/0/", false) != nil {
+		t.Error("the next join would wait for the watchers")
+	}
+}
