@@ -132,13 +132,12 @@ func saveFile(file string, backup io.Reader, progress Progress) (Summary, error)
 		return Summary{}, err
 	}
 	defer os.Remove(f.Name())
-	_, err = io.Copy(f, backup)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return Summary{}, err
-	}
-	summary, err := Verify(f.Name(), progress)
+	summary, _, err := load(io.TeeReader(backup, f))
 	if err != nil {
-		return Summary{}, fmt.Errorf("the backup did not arrive whole; try again: %w", err)
+		return Summary{}, errors.Join(fmt.Errorf("the backup was not saved whole; try again: %w", err), f.Close())
+	}
+	if err := errors.Join(f.Sync(), readBack(f, progress), f.Close()); err != nil {
+		return Summary{}, err
 	}
 	if err := os.Rename(f.Name(), file); err != nil {
 		return Summary{}, err
@@ -148,4 +147,11 @@ func saveFile(file string, backup io.Reader, progress Progress) (Summary, error)
 		return Summary{}, err
 	}
 	return summary, errors.Join(dir.Sync(), dir.Close())
+}
+
+// readBack checks a file's checksums. Its records were checked as they arrived.
+func readBack(f *os.File, progress Progress) error {
+	size := sizeOf(f)
+	_, err := read(progress.count("verifying", io.NewSectionReader(f, 0, size), size), nil)
+	return err
 }

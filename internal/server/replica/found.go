@@ -71,25 +71,27 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	return d.dir.EndFounding()
 }
 
-// saveFirstState saves the records, and with the last of them the position that found returns for their hash.
+// saveFirstState saves the records, and then the position that found returns for their hash.
 func (d *disk) saveFirstState(records func(add func(state.Record) error) error, found func(contents uint64) (consensus.Position, error)) error {
-	var chunk []state.Record
-	var contents uint64 // the same in any order
-	err := records(func(r state.Record) (err error) {
-		contents += xxhash.Sum64(r.Key) * (xxhash.Sum64(r.Value) | 1)
-		if chunk = append(chunk, r); len(chunk) == foundChunk {
-			err, chunk = d.store.Save(nil, 0, chunk), chunk[:0]
+	return d.store.Fill(func(add func([]storage.Record) error) (storage.Position, error) {
+		var chunk []state.Record
+		var contents uint64 // the same in any order
+		err := records(func(r state.Record) (err error) {
+			contents += xxhash.Sum64(r.Key) * (xxhash.Sum64(r.Value) | 1)
+			if chunk = append(chunk, r); len(chunk) == foundChunk {
+				err, chunk = add(chunk), chunk[:0]
+			}
+			return err
+		})
+		if err != nil {
+			return storage.Position{}, err
 		}
-		return err
+		at, err := found(contents)
+		if err != nil {
+			return storage.Position{}, err
+		}
+		return storage.Position{Index: at.Index, Data: at.Marshal()}, add(chunk)
 	})
-	if err != nil {
-		return err
-	}
-	at, err := found(contents)
-	if err != nil {
-		return err
-	}
-	return d.store.Save(at.Marshal(), at.Index, chunk)
 }
 
 // checkFounded returns an error if the directory holds what is left of a Found that was cut short.

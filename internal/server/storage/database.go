@@ -31,11 +31,12 @@ type database struct {
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
-	users        atomic.Int32 // the owner and open views; the last to leave closes Pebble
-	waiters      atomic.Int32 // in awaitDurable
-	flushRequest chan struct{}
-	flusher      sync.WaitGroup
-	gets         sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
+	users         atomic.Int32 // the owner and open views; the last to leave closes Pebble
+	waiters       atomic.Int32 // in awaitDurable
+	topLevelDepth atomic.Int32 // how many tables of the top level a read may meet, as last measured
+	flushRequest  chan struct{}
+	flusher       sync.WaitGroup
+	gets          sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
 
 	committing sync.Mutex // held for each commit, and by saveAgain and saveEndsAgain from their read to their commit
 
@@ -116,7 +117,10 @@ func (db *database) save(at Position, records []Record) error {
 	if err := db.awaitFlushes(); err != nil {
 		return err
 	}
-	batch, err := db.newBatch(at, records)
+	batch, err := db.newBatch(records)
+	if err == nil {
+		err = batch.Set([]byte(positionKey), at.appendTo(nil), nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -146,15 +150,13 @@ func (db *database) commit(batch *pebble.Batch, index uint64) error {
 	return db.err()
 }
 
-func (db *database) newBatch(at Position, records []Record) (*pebble.Batch, error) {
+func (db *database) newBatch(records []Record) (batch *pebble.Batch, err error) {
 	const overhead = 16 // generous, for a record's kind, prefix and lengths
-	position := at.appendTo(nil)
-	size := 2*overhead + len(position)
+	size := 4 << 10     // likewise, for a position
 	for _, r := range records {
 		size += overhead + len(r.Key) + len(r.Value)
 	}
-	batch := db.pebble.NewBatchWithSize(size)
-	err := batch.Set([]byte(positionKey), position, nil)
+	batch = db.pebble.NewBatchWithSize(size)
 	key := []byte{recordPrefix}
 	for i := 0; i < len(records) && err == nil; i++ {
 		key = append(key[:1], records[i].Key...)
@@ -184,7 +186,7 @@ func (db *database) sync() error {
 // throttleBackground slows background writing while there is no hurry.
 func (db *database) throttleBackground() {
 	if db.waiters.Load() == 0 {
-		time.Sleep(writeBackPause)
+		time.Sleep(writeBackPauseAt(int(db.topLevelDepth.Load())))
 	}
 }
 
@@ -240,6 +242,7 @@ func (db *database) flush() {
 	if !db.hold.active.Load() {
 		db.scheduler.start()
 	}
+	db.topLevelDepth.Store(db.pebble.Metrics().Levels[0].Sublevels)
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.durable = goal

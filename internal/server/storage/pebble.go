@@ -19,6 +19,13 @@ const (
 	writeBackPause = 8 * time.Millisecond
 )
 
+// writeBackPauseAt halves the pause for each so many flushes that await compaction. At a
+// fixed pace they would pile up for as long as a burst lasts, and every read must look through them all.
+func writeBackPauseAt(topLevelDepth int) time.Duration {
+	const halveEvery = 12
+	return writeBackPause >> (topLevelDepth / halveEvery)
+}
+
 // pebbleOptions tunes Pebble for a database that is written all the time and
 // read from end to end or by key. journal/storage.md has the measurements.
 func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Options {
@@ -48,6 +55,7 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
+	o.Levels[0].BlockSize = 16 << 10                  // each block costs a system call to read or write
 	o.TargetFileSizes[0] = 16 << 20
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1

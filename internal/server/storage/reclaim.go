@@ -103,6 +103,7 @@ type usage struct {
 
 func (db *database) usage() usage {
 	m := db.pebble.Metrics()
+	db.topLevelDepth.Store(m.Levels[0].Sublevels)
 	tables := m.Table.Local.LiveSize
 	return usage{
 		current:      int64(tables + m.BlobFiles.LiveSize),
@@ -266,6 +267,14 @@ func (db *database) awaitRoomForCopy(ctx context.Context, measure func() Space, 
 
 // compactAll merges every table into the lowest level.
 func (db *database) compactAll(ctx context.Context) error {
+	if err := db.saveEndsAgain(); err != nil {
+		return db.fail(err)
+	}
+	return db.compact(ctx, []byte{positionKey[0] - 1}, []byte{recordPrefix + 1})
+}
+
+// compact merges the tables that hold keys from first to last.
+func (db *database) compact(ctx context.Context, first, last []byte) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -276,11 +285,7 @@ func (db *database) compactAll(ctx context.Context) error {
 		}
 	}()
 	db.scheduler.start() // a Store that was opened over its share takes no saves, and so has made no flush
-	first, last := []byte{positionKey[0] - 1}, []byte{recordPrefix + 1}
-	err := db.saveEndsAgain()
-	if err == nil {
-		err = db.pebble.Compact(ctx, first, last, false)
-	}
+	err := db.pebble.Compact(ctx, first, last, false)
 	if ctx.Err() != nil {
 		return errors.Join(ctx.Err(), db.err())
 	}

@@ -37,15 +37,11 @@ func (s *Store) Stage(r io.Reader, visit func(key, value []byte) error) (*Staged
 	return staged, nil
 }
 
-func (st *Staged) fill(r io.Reader, visit func(key, value []byte) error) (err error) {
-	st.Position, err = readSnapshot(r, visit, func(records []Record) error { return st.db.save(Position{}, records) })
-	if err != nil {
-		return err
-	}
-	if err := st.db.save(st.Position, nil); err != nil {
-		return err
-	}
-	return st.db.sync()
+func (st *Staged) fill(r io.Reader, visit func(key, value []byte) error) error {
+	return st.db.fill(func(add func([]Record) error) (_ Position, err error) {
+		st.Position, err = readSnapshot(r, visit, add)
+		return st.Position, err
+	})
 }
 
 // Install makes the snapshot the Store's contents, atomically and durably, in the
