@@ -54,6 +54,11 @@ func Merge(parts []*Part, servers *Servers, clockError time.Duration) (*Result, 
 	r.sumChanges(result)
 	r.sumReads(result)
 	r.sumEvents(result)
+	if servers != nil {
+		for _, rejoin := range servers.Rejoins {
+			rejoin.complete(result)
+		}
+	}
 	checking.Wait()
 	return result, nil
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/check"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -112,19 +111,6 @@ type Start struct {
 	CurrentS float64 `json:"current_s"`
 }
 
-// A Rejoin is how long a replica took, from its restart, to answer and to catch up.
-type Rejoin struct {
-	Replica  string  `json:"replica"`
-	AtS      float64 `json:"at_s"`
-	AnswersS float64 `json:"answers_s"`
-	CurrentS float64 `json:"current_s"`
-}
-
-// NewRejoin returns that of a replica which has yet to do either.
-func NewRejoin(replica string, at time.Duration) *Rejoin {
-	return &Rejoin{Replica: replica, AtS: at.Seconds(), AnswersS: infinite, CurrentS: infinite}
-}
-
 // Handovers sum up the changes of elected holders, by how the last one left.
 type Handovers struct {
 	Resigned Handover `json:"resigned"`
@@ -196,7 +182,7 @@ func (r *Result) Print(w io.Writer) error {
 		r.CacheHitRatio, r.CachesLapsed, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
 	if r.Servers != nil {
 		for _, j := range r.Rejoins {
-			line("%s, restarted at %.1f s, answered in %.1f s and was current in %.1f s", j.Replica, j.AtS, j.AnswersS, j.CurrentS)
+			line("%s", j.describe())
 		}
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
 		line("drivers: %.1f s of CPU, %.0f MiB", r.DriverCPUSeconds, r.DriverRSSMiB)

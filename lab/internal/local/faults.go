@@ -157,7 +157,7 @@ func (r *run) injectFaults(ctx context.Context, begin time.Time) error {
 				return fmt.Errorf("end of %s: %w", o.Do, err)
 			}
 			if o.Do.Restarts() {
-				r.noteRestarts(ctx, struck[b.n], b.at)
+				r.noteRestarts(ctx, struck[b.n], b.at, o.Do == workload.WipeReplica)
 			}
 			continue
 		}

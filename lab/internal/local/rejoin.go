@@ -19,11 +19,11 @@ type restarts struct {
 }
 
 // noteRestarts follows those of the servers that are Bastion's replicas, until they have caught up or ctx ends.
-func (r *run) noteRestarts(ctx context.Context, restarted []*cell.Server, at time.Duration) {
+func (r *run) noteRestarts(ctx context.Context, restarted []*cell.Server, at time.Duration, wiped bool) {
 	for _, s := range restarted {
 		r.restarts.count[s]++
 		if r.logs != nil && at < r.w.Duration.Duration && slices.Contains(r.cell.Replicas, s) {
-			rejoin := figures.NewRejoin(s.Name, at)
+			rejoin := figures.NewRejoin(s.Name, at, wiped)
 			r.restarts.rejoins = append(r.restarts.rejoins, rejoin)
 			r.restarts.following.Go(func() { r.followRejoin(ctx, s, rejoin) })
 		}
