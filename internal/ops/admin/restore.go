@@ -3,12 +3,14 @@ package admin
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/version"
@@ -114,8 +116,9 @@ func sizeOf(f *os.File) int64 {
 
 func load(backup io.Reader) (Summary, *state.State, error) {
 	st := state.New()
-	from, err := read(backup, st.Restore)
-	if err != nil {
+	stream := loader.NewStream(st)
+	from, err := read(backup, stream.Add)
+	if err := cmp.Or(stream.Finish(), err); err != nil {
 		return Summary{}, nil, err
 	}
 	if err := st.Restored(); err != nil {
