@@ -30,7 +30,7 @@ var groups = map[string][]string{
 // coreImports has the cores that each core may import. One that is not listed imports none.
 var coreImports = map[string][]string{
 	"state":  {"share"},
-	"master": {"share", "state", "stats"},
+	"master": {"share", "state", "stats", "wide"},
 	"node":   {"state", "master", "consensus"},
 	"relay":  {"share"},
 }

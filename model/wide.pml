@@ -4,7 +4,8 @@
  *
  * There is one name, one client and two proxies. Other clients could only hold up a change, which may be held up anyway.
  * The client moves, links break and masters fail, any number of times. Clocks are perfect, and only what is left of each
- * lease is kept. An invalidation overtakes the renewals and answers on its link, but is not overtaken by a renewal.
+ * lease is kept. Any frame to the client may be lost.
+ * An invalidation overtakes the renewals and answers on its link, but is not overtaken by a renewal.
  */
 
 #ifndef LEASE
@@ -22,7 +23,9 @@
 
 mtype = {
 	Nothing,
-	RenewFirst,        /* C5: a proxy passes on a renewal before it has told the client */
+	BareTracked,       /* C5: a proxy adds nothing to a renewal */
+	TrackWhileOwing,   /* C5: it starts to track a session whose renewal still carries an invalidation */
+	NoSalt,            /* C6: only the first renewal on a new connection voids a lapsed cache */
 	BareUntracked,     /* C5: the master adds nothing to an untracked session's renewal */
 	OvertakenRenewal,  /* C5: such a renewal is passed on as it is, though an invalidation has overtaken it */
 	UnbrokenUntracked, /* C6: it lets a lapsed cache be kept */
@@ -89,6 +92,18 @@ inline reaches(q) {
 	behind[q] = false
 }
 
+/* Relay.completeRenewal */
+inline passRenewal() {
+	leased = LEASE;
+	owed = owed || renewalOvertaken && !broken(OvertakenRenewal);
+	if
+	:: tracked
+	:: !tracked && listed && (!carries || broken(TrackWhileOwing)) ->
+		tracked = true; holds = true; sameEpoch = sameEpoch && (unbroken || broken(NoSalt))
+	:: else -> lingering[at] = (broken(IgnoreUntracked) -> lingering[at] : LEASE)
+	fi
+}
+
 #define admitted (!complete || roster[at] || broken(GrantUnlisted))
 
 active proctype master() {
@@ -150,24 +165,16 @@ active [2] proctype proxy() {
 
 active proctype client() {
 	do
-	:: d_step { owed -> void(); owed = false } /* its acknowledgement is lost */
+	:: d_step { owed -> void() } /* its acknowledgement is lost */
 	:: d_step { owed -> void(); owed = false; waited = 0; holds = false }
 	:: d_step { owed && leased == 0 -> holds = false } /* Relay.settle */
 	:: d_step { noRenewal() }
 	:: d_step { noAnswer() }
-	:: d_step { renewal > 0 && !after -> /* Relay.prepareRenewal, and then Session.renew */
-		leased = LEASE;
+	:: d_step { renewal > 0 && !after -> passRenewal(); noRenewal() } /* it is lost beyond the proxy */
+	:: d_step { renewal > 0 && !after -> /* Session.renew */
+		passRenewal();
 		if
-		:: owed && !broken(RenewFirst) -> void(); owed = false
-		:: else
-		fi;
-		if
-		:: !tracked && listed -> tracked = true; holds = true
-		:: !tracked && !listed && !broken(IgnoreUntracked) -> lingering[at] = LEASE
-		:: else
-		fi;
-		if
-		:: carries || renewalOvertaken && !broken(OvertakenRenewal) || leaseLeft == 0 && !(unbroken && (sameEpoch || !current)) -> void()
+		:: carries || owed && !broken(BareTracked) || leaseLeft == 0 && !(unbroken && (sameEpoch || !current)) -> void()
 		:: else
 		fi;
 		leaseLeft = (renewal - 1 > leaseLeft -> renewal - 1 : leaseLeft); sameEpoch = current && unbroken;

@@ -831,6 +831,7 @@ type Renewal struct {
 	Unacknowledged []*Invalidation        `protobuf:"bytes,3,rep,name=unacknowledged,json=owed,proto3" json:"unacknowledged,omitempty"` // to apply before the renewal counts
 	// Unless it is zero, unacknowledged has all that the session has missed in this epoch. So a client whose
 	// last renewal had the same epoch may keep the rest of its cache, though its cache lease has lapsed since.
+	// Only compare it for equality: a proxy may disguise it on a new connection.
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -31,8 +31,9 @@ type Uplink struct {
 	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that it is meant for
 	KeepAlives *KeepAlives            `protobuf:"bytes,2,opt,name=keep_alives,json=keepAlives,proto3" json:"keep_alives,omitempty"`
 	Acks       []*Acks                `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
-	WideAcks   []uint64               `protobuf:"varint,27,rep,packed,name=wide_acks,json=wideAcks,proto3" json:"wide_acks,omitempty"` // the ids of wide invalidations that wait for none of this proxy's clients
-	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`                               // asks any replica for a Report
+	WideAcks   []uint64               `protobuf:"varint,27,rep,packed,name=wide_acks,json=wideAcks,proto3" json:"wide_acks,omitempty"`        // the ids of wide invalidations that wait for none of this proxy's clients
+	WideSilent []uint64               `protobuf:"fixed64,28,rep,packed,name=wide_silent,json=wideSilent,proto3" json:"wide_silent,omitempty"` // for each of those, a session whose lease it waited out, or zero; for operators only
+	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`                                      // asks any replica for a Report
 	Calls      []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
 	Proxy      *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
@@ -110,6 +111,13 @@ func (x *Uplink) GetAcks() []*Acks {
 func (x *Uplink) GetWideAcks() []uint64 {
 	if x != nil {
 		return x.WideAcks
+	}
+	return nil
+}
+
+func (x *Uplink) GetWideSilent() []uint64 {
+	if x != nil {
+		return x.WideSilent
 	}
 	return nil
 }
@@ -1414,13 +1422,15 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa4\x05\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc5\x05\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
 	"keepAlives\x12$\n" +
 	"\x04acks\x18\x03 \x03(\v2\x10.bastion.v1.AcksR\x04acks\x12\x1b\n" +
-	"\twide_acks\x18\x1b \x03(\x04R\bwideAcks\x12\x14\n" +
+	"\twide_acks\x18\x1b \x03(\x04R\bwideAcks\x12\x1f\n" +
+	"\vwide_silent\x18\x1c \x03(\x06R\n" +
+	"wideSilent\x12\x14\n" +
 	"\x05probe\x18\x04 \x01(\x04R\x05probe\x12&\n" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +

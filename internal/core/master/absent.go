@@ -71,7 +71,7 @@ func (m *Master) dropInterestsWithoutRight(slow slowInvalidation) {
 	if slow.changes == 0 || state.IsRevocation(slow.name) || m.state.Lookup(slow.name).Version() != 0 {
 		return
 	}
-	left := defaultScanStep
+	left := maxTurnCachers
 	for sess := range m.state.Interests.Sessions(slow.name) {
 		if !m.state.Access.MayReadNear(sess, slow.name) {
 			m.batcher.removeInterest(sess, slow.name, math.MaxUint64)

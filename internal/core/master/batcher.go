@@ -166,6 +166,13 @@ func (b *batcher) addWait(w longWait) {
 	batch.Waiting = append(batch.Waiting, w.name)
 }
 
+// addRoster declares a roster, unless it is nil (F6). It may take the place of one that has yet to be proposed.
+func (b *batcher) addRoster(r *pb.ProxyRoster) {
+	if r != nil {
+		b.reserve(r.SizeVT()).batch.Roster = r
+	}
+}
+
 func (b *batcher) addAudit(a *pb.Audit) { b.reserve(a.SizeVT() + itemOverhead).batch.Audit = a }
 
 func (b *batcher) raiseVersion(to uint32) {

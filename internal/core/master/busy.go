@@ -64,9 +64,9 @@ func (h *changeHistory) noteChange(overBudget bool) {
 
 // noteAnswer counts an answer to a read that asked for leave to cache.
 // It reports whether the name has thereby stopped being busy.
-func (h *changeHistory) noteAnswer(cacheable bool) (calmed bool) {
+func (h *changeHistory) noteAnswer(cacheable bool, readers int) (calmed bool) {
 	if cacheable || h.busy {
-		h.reads++
+		h.reads += readers
 	}
 	if !h.busy || h.reads < readsPerCacher*h.cachers {
 		return false

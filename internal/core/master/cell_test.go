@@ -46,7 +46,7 @@ type cell struct {
 	leases        *pb.Leases
 	sessionMemory int
 	budget        budget.Server
-	scanStep      int
+	wideFrom      int
 	master        *master.Master // nil while there is none
 	relay         *relay.Relay
 	cacheBytes    int // of each client that is opened
@@ -172,7 +172,7 @@ func (c *cell) electWith(handover *pb.HandoverState, waits *master.WaitHistory) 
 	c.term++
 	c.note(nil)
 	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease, MinGrace: pb.MinGrace}
-	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, CacherScanStep: c.scanStep, SessionMemory: c.sessionMemory, Budget: c.budget}
+	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, AlwaysWideFrom: c.wideFrom, SessionMemory: c.sessionMemory, Budget: c.budget}
 	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, cfg, handover, waits)
 	c.linkUp()
 }
@@ -264,6 +264,7 @@ func (c *cell) settle() {
 		for _, cl := range c.clients {
 			busy = c.runClient(cl) || busy
 		}
+		busy = busy || c.relay.FanningOut()
 		c.relay.Tick(c.now)
 		c.relay.Flush()
 		busy = c.runMaster() || busy

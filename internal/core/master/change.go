@@ -164,6 +164,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	}
 	m.reader.resumeRemovals(now, p.removals)
 	m.reader.resume(now, p.reads)
+	m.rosterCommitted(p.batch.Roster)
 	m.batcher.recycle(p)
 }
 

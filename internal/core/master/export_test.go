@@ -8,6 +8,3 @@ func FitsByDefault(weight state.Weight, limit state.Footprint) bool {
 	p.fit(limit)
 	return p.refuse("", state.Memory{Cell: weight, Principal: weight}, toCache) == nil
 }
-
-// SetPacedFanoutMax says how many cachers may be told apart from their renewals.
-func (m *Master) SetPacedFanoutMax(n int) { m.invalidator.fanouts.maxCachers = n }

@@ -1,10 +1,9 @@
 package master
 
 // A fan-out is one frame for each of many sessions: an invalidation for the cachers of a
-// name, or an answer for its watchers. One may have 30,000 frames. Sent all at once, those
-// would fill every queue between here and the clients, and all other calls would wait
-// behind them. So every fan-out goes a part at a time, and all that are under way share
-// one window. A small one is a single part, and so never waits for a large one.
+// name, or an answer for its watchers. One may have 30,000 frames, and a turn must be short.
+// So every fan-out goes a part in each turn, and all that are under way share one window.
+// A small one is a single part, and so never waits for a large one. Proxies set their own pace.
 //
 // To put off a frame is always safe. A change waits for its cachers whenever they are
 // told, and a renewal tells them if we have not (C5). A watcher is answered afresh.
@@ -17,8 +16,7 @@ import (
 )
 
 const (
-	// windowPerLink is how many frames may be on their way, for each proxy. One deals with so many in about
-	// two milliseconds. Four times as many made a large fan-out a sixth quicker, and other calls twice as slow.
+	// windowPerLink is how many frames a turn makes for each proxy.
 	windowPerLink = 256
 	// More proxies than maxLinksCounted add nothing, for then the master is the limit.
 	// Acknowledgements share a queue with KeepAlives there, and must not hold those up.
@@ -28,10 +26,6 @@ const (
 	// minShare is the part of the window that a fan-out has, however many others there are.
 	minShare = 256
 
-	// An invalidation with more cachers than maxCachersTold is left to their next renewals, which come
-	// evenly and are sent anyway. To tell them takes a second or so even then, and can
-	// fill a proxy's link until TCP's repeats keep it full (journal/million.md).
-	maxCachersTold = 1 << 18
 	// maxOffers bounds how often one invalidation names a session to a proxy that may not have it.
 	maxOffers = 1 << 20
 )
@@ -45,8 +39,6 @@ type fanout struct {
 
 // A fanoutQueue has the fan-outs that are not finished.
 type fanoutQueue struct {
-	maxCachers int // maxCachersTold, unless a test has no room for so many
-
 	running []fanout // in the order of their next turns
 	delayed delayedFanouts
 	woken   []read // in the last turn; kept only for its memory
@@ -54,7 +46,7 @@ type fanoutQueue struct {
 
 // addInvalidation starts to send an invalidation that has all its cachers, from the first of them.
 func (q *fanoutQueue) addInvalidation(inv *invalidation) {
-	if !inv.sending && len(inv.cachers) <= q.maxCachers {
+	if !inv.sending {
 		inv.sending = true
 		q.running = append(q.running, fanout{invalidation: inv})
 	}
@@ -89,8 +81,9 @@ func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalid
 	for ; served < len(q.running) && room > 0; served++ {
 		f := &q.running[served]
 		if inv := f.invalidation; inv != nil {
-			room -= send(inv, share-inv.inFlight)
+			room -= send(inv, share)
 			inv.sending = inv.sent < len(inv.cachers)
+			more = more || inv.sending
 			continue
 		}
 		n := min(len(f.watchers), share)
@@ -110,15 +103,6 @@ func (f fanout) finished() bool {
 		return !f.invalidation.sending
 	}
 	return len(f.watchers) == 0
-}
-
-// tick gives up an eighth of the frames in flight for lost, so that silent cachers cannot keep the rest from being told.
-func (q *fanoutQueue) tick() {
-	for _, f := range q.running {
-		if f.invalidation != nil {
-			f.invalidation.inFlight = f.invalidation.inFlight * 7 / 8
-		}
-	}
 }
 
 // delayedFanouts is a heap, with the earliest start on top.

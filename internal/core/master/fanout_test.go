@@ -46,45 +46,6 @@ func (c *watchedCell) current(revision uint64) (n int) {
 	return n
 }
 
-func TestPacedFanoutGoesNoFasterThanItIsAcknowledged(t *testing.T) {
-	c := newWatchedCell(t, 1500)
-	for _, cl := range c.clients[1:] {
-		cl.frozen = true
-	}
-	told := func() (n int) {
-		for _, cl := range c.clients[1:] {
-			n += min(len(cl.inbox), 1)
-		}
-		return n
-	}
-	revision := c.write("/f")
-	if told() == 0 || told() == len(c.seen) {
-		t.Fatalf("%d of %d were told before any had acknowledged", told(), len(c.seen))
-	}
-	if c.advance(500 * time.Millisecond); told() != len(c.seen) {
-		t.Fatalf("the silent ones kept all but %d from being told", told())
-	}
-	for _, cl := range c.clients {
-		cl.frozen = false
-	}
-	if c.advance(2 * tick); c.current(*revision) != len(c.seen) {
-		t.Fatalf("%d watchers have the change", c.current(*revision))
-	}
-}
-
-func TestFanoutTooLargeToPaceIsLeftToRenewals(t *testing.T) {
-	c := newWatchedCell(t, 300)
-	c.master.SetPacedFanoutMax(len(c.seen) - 1)
-	revision := c.write("/f")
-	if *revision != 0 {
-		t.Fatal("the change did not wait for the renewals")
-	}
-	// Sooner than any cache lease lapses, so they have all acknowledged.
-	if c.advance(time.Duration(c.leases.Cache) * 3 / 4); c.current(*revision) != len(c.seen) {
-		t.Fatalf("%d watchers have the change", c.current(*revision))
-	}
-}
-
 func TestSmallFanoutDoesNotWaitForALargeOne(t *testing.T) {
 	c := newWatchedCell(t, 3000)
 	reader := c.clients[1]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/wide"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -17,16 +18,15 @@ import (
 type invalidation struct {
 	message *pb.Invalidation
 	// cachers is cut short as those at its end are done with, so the invalidation
-	// is open exactly while any are left, or have yet to be registered.
+	// is open exactly while any are left, or it has a wide one in their place.
 	cachers []cacher
-	scan    *cacherScan // nil once all are
+	wide    *wide.Invalidation
 	blocked []*change
 	began   clock.Instant
 
-	sending  bool // it is in the fanoutQueue
-	sent     int  // to so many cachers, from the first
-	inFlight int  // about how many of those have yet to answer; the silent are soon forgotten
-	offers   int  // see maxOffers
+	sending bool // it is in the fanoutQueue
+	sent    int  // to so many cachers, from the first
+	offers  int  // see maxOffers
 
 	declared       bool          // to the log (F5)
 	inheritedUntil clock.Instant // when the wait of an earlier master ends; zero unless this is one
@@ -44,7 +44,7 @@ type pendingAck struct {
 	at           int
 }
 
-func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.scan != nil) } // mutant:C2-open
+func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.wide != nil) } // mutant:C2-open
 
 // size returns the memory that a new invalidation, which may be nil, will hold.
 func (inv *invalidation) size() int {
@@ -67,8 +67,8 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	switch most := iv.state.Interests.MaxCachers(name); {
 	case most == 0:
 		return nil
-	case !iv.scans.takeAtOnce(most):
-		return iv.startScan(now, name, expiredBy, most)
+	case !iv.shouldList(now, most):
+		return iv.startWide(now, name, expiredBy, most)
 	}
 	var cachers []cacher
 	message := iv.newMessage(name)
@@ -86,7 +86,8 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 		lease := iv.sessions.of(c.session)
 		lease.pendingAcks = append(lease.pendingAcks, pendingAck{inv, i})
 	}
-	iv.startFanout(now, inv)
+	iv.budget.spend(now, len(cachers), iv.proxies())
+	iv.fanouts.addInvalidation(inv)
 	return inv
 }
 
@@ -113,12 +114,6 @@ func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidati
 	return inv
 }
 
-// startFanout takes an invalidation that has all its cachers.
-func (iv *invalidator) startFanout(now clock.Instant, inv *invalidation) {
-	iv.budget.spend(now, len(inv.cachers), iv.proxies())
-	iv.fanouts.addInvalidation(inv)
-}
-
 // send sends an invalidation to up to so many more of its cachers, and returns how many frames that took.
 //
 // A cacher whose route is not known is offered to every proxy. That is all
@@ -140,7 +135,6 @@ func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sen
 		}
 		sent++
 	}
-	inv.inFlight += sent
 	return sent
 }
 
@@ -150,9 +144,6 @@ func (iv *invalidator) resolve(now clock.Instant, a pendingAck) {
 		return
 	}
 	inv := a.invalidation
-	if a.at < inv.sent {
-		inv.inFlight = max(inv.inFlight-1, 0)
-	}
 	inv.cachers[a.at].until = 0
 	iv.advance(now, inv)
 }
@@ -160,7 +151,7 @@ func (iv *invalidator) resolve(now clock.Instant, a pendingAck) {
 // advance drops the cachers that are done with, and after the last of them
 // makes the invalidation's changes ready.
 func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
-	if !inv.open() || inv.scan != nil { // mutant:C2-advance
+	if len(inv.cachers) == 0 {
 		return
 	}
 	last := inv.cachers[len(inv.cachers)-1]
@@ -173,19 +164,18 @@ func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
 	if inv.open() {
 		return
 	}
-	iv.countEnd(now, inv, last)
+	iv.countEnd(now, inv, last.session, last.until != 0)
 	iv.unblock(inv)
 }
 
-// countEnd takes an invalidation as it ends, with the last cacher that it waited for.
-func (iv *invalidator) countEnd(now clock.Instant, inv *invalidation, last cacher) {
-	timedOut := last.until != 0
+// countEnd takes an invalidation as it ends, with the last cacher that it waited for if that is known.
+func (iv *invalidator) countEnd(now clock.Instant, inv *invalidation, last *state.Session, timedOut bool) {
 	iv.stats.InvalidationsEnded++
 	if timedOut {
 		iv.stats.InvalidationsTimedOut++
 	}
 	if took := now.Sub(inv.began); took >= slowAfter {
-		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.message.Name, took, len(inv.blocked), last.session, timedOut})
+		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.message.Name, took, len(inv.blocked), last, timedOut})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/wide"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -19,7 +20,7 @@ import (
 // else with them: each method returns those that may go on.
 //
 // This file has what the other parts call. Behind it are one invalidation (invalidation.go),
-// the finding of many cachers (scan.go), the sending to many (fanout.go), what a renewal carries
+// those left to the proxies (widely.go), the sending to many (fanout.go), what a renewal carries
 // (renewal.go), the names that change too often to be cached (busy.go), and the waits that outlast a master (wait.go).
 type invalidator struct {
 	epoch    uint64
@@ -40,7 +41,11 @@ type invalidator struct {
 	reviews []review // in order of time
 	absent  absentWatchers
 
-	scans   cacherScans
+	wide           *wide.Table
+	alwaysWideFrom int           // see Config
+	listed         int           // cachers, in this turn
+	listingPaidAt  clock.Instant // see timePerInterest
+
 	fanouts fanoutQueue
 	budget  fanoutBudget
 	churn   churnTable
@@ -93,13 +98,12 @@ func (r *ready) reset() {
 	*r = ready{changes: r.changes[:0]}
 }
 
-func newInvalidator(epoch uint64, st *state.State, sessions *sessionTable, links *linkTable, scanStep int, counts *Stats) *invalidator {
+func newInvalidator(epoch uint64, st *state.State, sessions *sessionTable, links *linkTable, roster *pb.ProxyRoster, counts *Stats) *invalidator {
 	return &invalidator{
 		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts,
 		pending: map[string]*pendingWrite{},
 		absent:  absentWatchers{byName: map[string][]read{}},
-		scans:   cacherScans{step: scanStep},
-		fanouts: fanoutQueue{maxCachers: maxCachersTold},
+		wide:    wide.New(roster, sessions.inheritedCache, sessions.longestCacheLease),
 		naming:  namingBudget{pool: share.NewPool(namedPoolBytes)},
 	}
 }
@@ -173,27 +177,26 @@ func (iv *invalidator) acknowledge(now clock.Instant, acks *pb.Acks) *ready {
 }
 
 // sessionEnded stops waiting for a session, which dropped its cache before it closed (L4).
-func (iv *invalidator) sessionEnded(now clock.Instant, sess *state.Session, pending []pendingAck) *ready {
+func (iv *invalidator) sessionEnded(now clock.Instant, pending []pendingAck) *ready {
 	iv.ready.reset()
-	iv.scans.remove(sess)
 	for _, ack := range pending {
 		iv.resolve(now, ack)
 	}
 	return &iv.ready
 }
 
-// tick goes on with the scans, and stops waiting for the cachers whose leases have lapsed.
+// tick stops waiting for the cachers whose leases have lapsed.
 func (iv *invalidator) tick(now clock.Instant) *ready {
 	iv.ready.reset()
-	iv.continueScans(now)
+	iv.wide.Tick(now)
 	for _, inv := range iv.active {
 		iv.advance(now, inv)
+		iv.advanceWide(now, inv)
 		iv.declareWait(now, inv)
 	}
 	iv.active = slices.DeleteFunc(iv.active, func(inv *invalidation) bool { return !inv.open() })
 	iv.review(now)
 	iv.wakeOverdueAbsent(now)
-	iv.fanouts.tick()
 	return &iv.ready
 }
 
@@ -248,9 +251,12 @@ func (iv *invalidator) review(now clock.Instant) {
 	}
 }
 
-// noteAnswer takes the answer to a read that asked for leave to cache.
-func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool) {
-	if w := iv.pending[name]; w != nil && w.changes == 0 && w.history.noteAnswer(cacheable) {
+// noteAnswer takes the answer to a read that asked for leave to cache, on behalf of so many sessions.
+func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool, readers int) {
+	if cacheable && readers > 1 { // they waited at their proxy, so wake did not count them
+		iv.budget.spend(now, readers, iv.proxies())
+	}
+	if w := iv.pending[name]; w != nil && w.changes == 0 && w.history.noteAnswer(cacheable, readers) {
 		iv.stats.CalmedByReads++ // mutant:C9-noteAnswer
 		iv.wake(now, w)
 	}
@@ -261,7 +267,10 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 	if len(w.watchers) == 0 { // mutant:C9-wake
 		return
 	}
-	startAt, frames := now, len(w.watchers)
+	startAt, frames := now, 0
+	for _, r := range w.watchers {
+		frames += r.readers()
+	}
 	if w.blocksCaching() {
 		frames *= uncachedAnswerFrames
 		if now < iv.budget.availableAt() {
@@ -280,9 +289,9 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 // chargeLateWatcher counts the answer to a watcher that asks only after the change that it would have waited
 // for, and returns when it is due. If those were always answered at once, the watchers of a name that changes
 // faster than they can ask would never wait, and would fill the cell with as many answers as it can make.
-func (iv *invalidator) chargeLateWatcher(now clock.Instant, w *pendingWrite) clock.Instant {
+func (iv *invalidator) chargeLateWatcher(now clock.Instant, w *pendingWrite, readers int) clock.Instant {
 	at := max(iv.budget.answerAt(now, w.history.cachers), now.Add(iv.churn.lag(&w.history)))
-	iv.budget.spend(now, uncachedAnswerFrames, iv.proxies())
+	iv.budget.spend(now, readers*uncachedAnswerFrames, iv.proxies())
 	return at
 }
 
@@ -298,7 +307,7 @@ func (iv *invalidator) proxies() int { return min(max(iv.links.withClients(), 1)
 // endTurn does one turn's part of the fan-outs. It returns the watchers to look at
 // again, and whether another turn could do more.
 func (iv *invalidator) endTurn(now clock.Instant) (watchers []read, more bool) {
-	iv.scans.registered = 0
+	iv.listed = 0
 	return iv.fanouts.turn(now, windowPerLink*iv.proxies(), func(inv *invalidation, most int) int {
 		return iv.send(now, inv, most)
 	})
@@ -308,7 +317,7 @@ func (iv *invalidator) endTurn(now clock.Instant) (watchers []read, more bool) {
 // it. Call it when there is a new link, which may reach some that could not be reached.
 func (iv *invalidator) resend() {
 	for _, inv := range iv.active {
-		if inv.open() && inv.scan == nil {
+		if len(inv.cachers) > 0 {
 			iv.fanouts.addInvalidation(inv)
 		}
 	}

@@ -159,6 +159,11 @@ func (t *sessionTable) adoptLengths() {
 	t.expiry.grace = time.Duration(committed.GetGrace())
 }
 
+// longestCacheLease bounds those that are running, and those that this master will grant.
+func (t *sessionTable) longestCacheLease() time.Duration {
+	return time.Duration(max(t.configured.Cache, t.state.Leases().GetCache()))
+}
+
 // cacheUntil returns when the session will stop trusting its cache, unless renewed.
 func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
 	lease := t.of(sess)

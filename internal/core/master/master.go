@@ -50,6 +50,7 @@ type Master struct {
 	roomAt clock.Instant // the last Flush that had room for calls
 
 	changes map[requestID]*change // clients' changes that are accepted and not yet applied
+	held    []heldUplink
 
 	links       *linkTable
 	sessions    *sessionTable
@@ -75,7 +76,7 @@ type requestID struct{ session, id uint64 }
 type Config struct {
 	Leases         *pb.Leases  // to grant
 	LeaseBounds    LeaseBounds // if zero, no session has a lease of its own
-	CacherScanStep int         // cachers to register in one step; zero, unless a test has too few for the default
+	AlwaysWideFrom int         // cachers from which every invalidation is wide; zero, unless a test has too few for the usual choice
 	FanoutRate     int         // frames a second that fan-outs may take for each proxy; zero likewise
 
 	Budget        budget.Server // for the pools of admission.go
@@ -103,7 +104,8 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	}
 	m.prefetch = prefetcher{state: st, sessions: m.sessions}
 	m.diag = newDiagnostics(now, epoch, st, m.sessions)
-	m.invalidator = newInvalidator(epoch, st, m.sessions, m.links, cmp.Or(cfg.CacherScanStep, defaultScanStep), m.diag.stats.Stats)
+	m.invalidator = newInvalidator(epoch, st, m.sessions, m.links, waits.takeRoster(), m.diag.stats.Stats)
+	m.invalidator.alwaysWideFrom = cfg.AlwaysWideFrom
 	m.invalidator.budget.rate = cfg.FanoutRate
 	m.reader = newReader(st, m.invalidator, m.admission, m.batcher)
 
@@ -113,6 +115,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	for _, wait := range m.invalidator.inherit(now, waits.takePrevious()) {
 		m.batcher.addWait(wait)
 	}
+	m.keepRoster()
 	return m
 }
 
@@ -127,12 +130,17 @@ func (m *Master) LinkUp(now clock.Instant, id LinkID) {
 }
 
 // LinkDown notes its end, which says nothing about the sessions behind it (L4).
-func (m *Master) LinkDown(id LinkID) { m.links.remove(id) }
+func (m *Master) LinkDown(id LinkID) {
+	m.invalidator.wide.LinkDown(m.links.find(id))
+	m.links.remove(id)
+}
 
 // ReplaceLink ends a link, if it is still open, whose proxy has turned to another. Its sessions are found there
 // from now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
 func (m *Master) ReplaceLink(old, next LinkID) {
+	replaced := m.links.find(old)
 	if m.links.replace(old, next) != nil {
+		m.invalidator.wide.LinkDown(replaced)
 		m.invalidator.resend()
 	}
 }
@@ -144,6 +152,11 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if l == nil || up.Epoch != m.epoch {
 		return // the proxy sends it again when it hears of us
 	}
+	m.invalidator.wide.Identify(l, up)
+	if !m.admitOrHold(from, up) {
+		return
+	}
+	m.proceed(m.invalidator.acknowledgeWide(now, up))
 	via := m.sessions.expiry.streaks.receive(now, l, up)
 	m.prefetch.uplink(up)
 	for _, acks := range up.Acks {
@@ -152,7 +165,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
 		for i, token := range ka.GetSessions() {
 			m.prefetch.keepAlives(ka.Sessions, i)
-			m.keepAlive(l, via, token, ka.Stamps[i])
+			m.keepAlive(l, via, up, token, ka.Stamps[i])
 		}
 	}
 	for _, call := range up.Calls {
@@ -247,6 +260,7 @@ func (m *Master) Tick(now clock.Instant) {
 	if m.auditor.isDue(now) {
 		m.batcher.addAudit(m.auditor.next(now))
 	}
+	m.keepRoster()
 	m.diag.tick(now)
 }
 

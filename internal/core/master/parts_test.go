@@ -46,7 +46,7 @@ func newFixture(sessions uint64) *fixture {
 }
 
 func (f *fixture) invalidator() *invalidator {
-	return newInvalidator(f.epoch, f.state, f.sessions, f.links, defaultScanStep, &Stats{})
+	return newInvalidator(f.epoch, f.state, f.sessions, f.links, nil, &Stats{})
 }
 
 func (f *fixture) ack(sess *state.Session) *pb.Acks {

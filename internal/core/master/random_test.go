@@ -43,7 +43,7 @@ type watched struct {
 func TestNoCacheIsEverStale(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newGame(t, seed, 0).playOut() })
-		t.Run(fmt.Sprint(seed, "-scanned"), func(t *testing.T) { newGame(t, seed, 1+int(seed%2)).playOut() })
+		t.Run(fmt.Sprint(seed, "-wide"), func(t *testing.T) { newGame(t, seed, 1+int(seed%2)).playOut() })
 	}
 }
 
@@ -98,9 +98,9 @@ func (g *game) playOut() {
 	g.end()
 }
 
-func newGame(t *testing.T, seed uint64, scanStep int) *game {
+func newGame(t *testing.T, seed uint64, wideFrom int) *game {
 	g := &game{cell: newCell(t), rand: rand.New(rand.NewPCG(seed, 0))}
-	g.scanStep = scanStep
+	g.wideFrom = wideFrom
 	g.cacheBytes = pick(g, 700, 1<<20) // two entries, or all
 	// Sessions come into jeopardy, and after a handover a shorter cache lease is soon committed.
 	g.leases = &pb.Leases{Session: int64(2 * time.Second), Cache: int64(400 * time.Millisecond), Grace: int64(pb.DefaultGrace)}

@@ -49,13 +49,16 @@ type read struct {
 	charge   share.Charge // while it waits
 	growth   share.Charge // what its interest will weigh, while that is on its way
 	packed   bool         // a listing may be given so
+	others   uint32       // the sessions to which the proxy will also give the answer (C11)
 	held     bool         // it is a watcher's, and has been parked with the invalidator
 	proposed bool         // its interest has been through the log
 }
 
 func newRead(from caller, call *pb.Call) read {
-	return read{Read: call.Request.Read, caller: from, session: call.Session, atProxy: call.CachedVersion, packed: call.MayPack()}
+	return read{Read: call.Request.Read, caller: from, session: call.Session, atProxy: call.CachedVersion, others: call.Others, packed: call.MayPack()}
 }
+
+func (r read) readers() int { return 1 + int(r.others) }
 
 // An answerKey tells apart all answers that can differ.
 type answerKey struct {
@@ -147,7 +150,7 @@ func (rd *reader) read(now clock.Instant, r read) {
 func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r read, pending *pendingWrite, noNews bool) bool {
 	until := now
 	if !noNews && !r.held { // mutant:C9-holdWatcher
-		until = rd.invalidator.chargeLateWatcher(now, pending)
+		until = rd.invalidator.chargeLateWatcher(now, pending, r.readers())
 	}
 	if !noNews && until <= now || !rd.park(rd.admission.pools.reads, sess, &r) {
 		return false
@@ -185,9 +188,9 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 	}
 	version := found.Version()
 	if r.Interest != 0 {
-		rd.invalidator.noteAnswer(now, r.Name, cacheable)
+		rd.invalidator.noteAnswer(now, r.Name, cacheable, r.readers())
 	}
-	if version == 0 || version == r.Known || version == r.atProxy && !r.packed {
+	if version == 0 || version == r.Known || version == r.atProxy {
 		r.caller.replyVersion(version, cacheable)
 		return
 	}

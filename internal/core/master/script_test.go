@@ -84,8 +84,8 @@ func (c *cell) run(words []string) {
 		fmt.Fprintf(&c.out, "status: %q\n", c.master.RestoreStatus(c.now))
 	case "cache-lease": // for the next master
 		c.leases = &pb.Leases{Session: c.leases.Session, Cache: int64(c.duration(args[0])), Grace: c.leases.Grace}
-	case "scan-singly": // for the next master
-		c.scanStep = 1
+	case "always-wide": // for the next master
+		c.wideFrom = 1
 	case "hold-log", "resume-log":
 		c.logHeld = words[0] == "hold-log"
 	case "skip-entries", "note-entries":

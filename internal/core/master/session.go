@@ -34,8 +34,15 @@ func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted, Epoch: m.epoch}})
 }
 
+// A renewal is what the answer to a KeepAlive says, beside the leases.
+type renewal struct {
+	owed      []*pb.Invalidation
+	epoch     uint64 // zero if the session may have missed more than that (C6)
+	interests *pb.InterestKeys
+}
+
 // keepAlive renews a session, whatever it owes, unless the cell has decided to end it (L4).
-func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp int64) {
+func (m *Master) keepAlive(from *link, via *heartbeatStreak, up *pb.Uplink, token uint64, stamp int64) {
 	from.renews = true
 	out := from.urgentBatch()
 	sess := m.state.Session(token)
@@ -50,20 +57,23 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 	if lease.expiring || sess.Evicted || sess.Ending() { // mutant:L4-keepAlive
 		return
 	}
-	m.invalidator.registerEarly(m.now, sess) // mutant:C5-keepAlive-2
-	owed := m.invalidator.unacknowledged(m.now, sess, lease)
+	r := renewal{owed: m.invalidator.unacknowledged(m.now, sess, lease), epoch: m.epoch}
+	if !up.Tracked || up.Tracker == 0 {
+		m.invalidator.completeUntracked(m.now, sess, up.Tracker, &r)
+	}
 	m.diag.stats.Renewals++
 	m.sessions.expiry.noteContact(m.now, sess, lease, via)
 	granted := m.sessions.extend(m.now, sess, lease, via)
-	if len(owed) > 0 || granted != m.sessions.granted { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
-		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed, Epoch: m.epoch}
-		from.renew(&pb.SessionRenewal{Session: token, Renewal: renewal})
+	if len(r.owed) > 0 || r.interests != nil || granted != m.sessions.granted { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
+		long := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: r.owed, Epoch: r.epoch}
+		from.renew(&pb.SessionRenewal{Session: token, Renewal: long, Interests: r.interests})
 		return
 	}
 	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
 		out.Leases = granted
 		out.RenewedEpoch = m.epoch
 	}
+	out.RenewedEpoch = min(out.RenewedEpoch, r.epoch)
 	out.Renewed.Sessions = append(out.Renewed.Sessions, token)
 	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)
 }
@@ -130,5 +140,5 @@ func (m *Master) ended(sess *state.Session) {
 		out := lease.route.urgentBatch()
 		out.Ended = append(out.Ended, sess.Token)
 	}
-	m.proceed(m.invalidator.sessionEnded(m.now, sess, lease.pendingAcks))
+	m.proceed(m.invalidator.sessionEnded(m.now, lease.pendingAcks))
 }

@@ -24,7 +24,7 @@ type slowInvalidation struct {
 	name     string
 	took     time.Duration
 	changes  int            // that waited for it
-	last     *state.Session // the last cacher that it waited for
+	last     *state.Session // the last cacher that it waited for; nil if no proxy has said
 	timedOut bool           // that one never acknowledged
 }
 
@@ -35,9 +35,9 @@ type pastSlowWrite struct {
 }
 
 func (d *diagnostics) noteSlow(now clock.Instant, s slowInvalidation) {
-	h := &pb.SlowWrite{
-		Name: s.name, WaitedSeconds: seconds(s.took), Changes: uint32(s.changes), Lapsed: s.timedOut,
-		Cachers: []*pb.SlowWrite_Cacher{{Session: d.summary(now, s.last)}},
+	h := &pb.SlowWrite{Name: s.name, WaitedSeconds: seconds(s.took), Changes: uint32(s.changes), Lapsed: s.timedOut}
+	if s.last != nil {
+		h.Cachers = []*pb.SlowWrite_Cacher{{Session: d.summary(now, s.last)}}
 	}
 	d.slowCount++
 	d.slow = append(d.slow[max(len(d.slow)-maxSlowWrites+1, 0):], pastSlowWrite{h, now})

@@ -13,6 +13,8 @@ const historySeconds = 180
 
 // A Stats counts what masters have done. No decision depends on it.
 type Stats struct {
+	CachersLeftToProxies uint64 // of CachersInvalidated, those of wide invalidations
+
 	Reads, Renewals                           uint64
 	Opened, Expired                           uint64 // sessions
 	CachersInvalidated                        uint64 // one for each cacher of each invalidation

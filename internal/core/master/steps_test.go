@@ -296,7 +296,7 @@ func writePopularFiles(r *rig, sessions, files int) (atOnce uint64) {
 	r.most = peaks{}
 	r.send(cachers[0], &pb.Request{Change: many(files, pb.Op_WRITE, nil, numbered)})
 	r.turn()
-	atOnce = counts.CachersInvalidated
+	atOnce = counts.CachersInvalidated - counts.CachersLeftToProxies
 	r.finish()
 	if counts.CachersInvalidated != uint64(sessions*files) {
 		r.t.Errorf("%d of %d copies were invalidated", counts.CachersInvalidated, sessions*files)

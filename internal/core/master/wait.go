@@ -58,6 +58,9 @@ type WaitHistory struct {
 	// By name, when all copies will have gone: as declared in that epoch, and in the one before it in the log.
 	current, previous map[string]clock.Instant
 
+	// Likewise the last roster of each, or nil (F6).
+	roster, previousRoster *pb.ProxyRoster
+
 	// restoredBy is when it first applied an entry of a restored cell that was still waiting (R1), or zero.
 	restoredBy clock.Instant
 }
@@ -69,6 +72,11 @@ func (w *WaitHistory) Observe(now clock.Instant, index, term uint64, b *pb.Batch
 	}
 	if epoch := st.Epoch(term); epoch != w.epoch {
 		w.epoch, w.previous, w.current = epoch, w.current, map[string]clock.Instant{} // mutant:F5-Observe-5
+		w.previousRoster = w.roster
+		w.roster = nil // mutant:F6-Observe
+	}
+	if b.GetRoster() != nil && b.Epoch == w.epoch {
+		w.roster = b.Roster
 	}
 	if w.restoredBy == 0 && st.LocksBlocked() { // mutant:R1-Observe
 		w.restoredBy = now // mutant:R1-Observe-2
@@ -102,6 +110,13 @@ func (w *WaitHistory) takePrevious() map[string]clock.Instant {
 	waits := w.previous
 	w.previous = nil
 	return waits
+}
+
+// takeRoster does the same for its roster.
+func (w *WaitHistory) takeRoster() *pb.ProxyRoster {
+	roster := w.previousRoster
+	w.previousRoster = nil
+	return roster
 }
 
 // inherit takes over the last master's waits: by name, when all copies will have expired.

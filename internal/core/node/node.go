@@ -35,7 +35,7 @@ type Config struct {
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
 
-	CacherScanStep, FanoutRate, SessionMemory int // see master.Config
+	AlwaysWideFrom, FanoutRate, SessionMemory int // see master.Config
 }
 
 // Effects is what a Node asks of its caller. No method may block or call back.

@@ -61,7 +61,7 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame, interests *pb.Interes
 		return
 	}
 	if f.Renewal != nil {
-		r.prepareRenewal(c, f.Renewal, interests)
+		f.Renewal = r.completeRenewal(c, f.Renewal, interests)
 	}
 	if f.Ended {
 		r.noteSessionEnded(c)

@@ -41,6 +41,9 @@ type clientCache struct {
 	askedAt  event // when the oldest of its unanswered KeepAlives came
 
 	owed []*wideCacher // the wide invalidations that it has yet to acknowledge, oldest first
+	// Unless this is zero it also owes a summary, which voids its whole cache and stands for all that came before then.
+	summaryAt event
+	epochSalt uint64 // see renewal.go
 }
 
 // find returns an interest, or nil. It is good until the next is added or removed.
@@ -148,29 +151,6 @@ func (r *Relay) allowLeave(c *client, k *call, name string, number, version uint
 	r.wide.untrackedAt = r.latest
 	return true
 }
-
-// prepareRenewal sends a client all that must reach it before a renewal does (C5). The list may be nil.
-func (r *Relay) prepareRenewal(c *client, renewal *pb.Renewal, list *pb.InterestKeys) {
-	c.cache.leasedAt = r.latest // mutant:C10-leasedAt
-	for _, cacher := range c.cache.owed {
-		r.tell(cacher) // mutant:C10-prepareRenewal
-	}
-	if c.cache.tracked {
-		return
-	}
-	// The master has added the wide invalidations that were open. But later ones overtake its renewal.
-	overtaken := r.wide.lastAt > c.cache.askedAt
-	if isNewest := c.unrenewed && renewal.KeepAlive == c.stamp; isNewest && list != nil && r.track(c, list.Keys) {
-		overtaken = r.wide.cameSince(c.cache.askedAt, list.Keys...)
-	} else {
-		r.wide.untrackedAt = r.latest // mutant:C10-untracked
-	}
-	if overtaken { // mutant:C10-overtaken
-		r.sendLeaseFrame(c, distrustAll)
-	}
-}
-
-var distrustAll = &pb.ServerFrame{Invalidations: []*pb.Invalidation{{All: true}}}
 
 // track takes the master's list of a session's interests, and reports whether there was room for them.
 func (r *Relay) track(c *client, keys []uint64) bool {

@@ -20,7 +20,7 @@ import (
 
 const (
 	// Sharing costs a read up to one more round trip, so it is only for a name in which so many here are interested.
-	defaultShareFrom = 2048
+	defaultShareFrom = 8
 	// A client with more calls than this shares none, lest others wait behind its backlog.
 	maxSharersCalls = 64
 )

@@ -33,6 +33,7 @@ type uplink struct {
 	acksOf     map[uint64]*pb.Acks // the same, by the number of the invalidation
 	forgets    []*pb.Interest      // they go with reads
 	wideAcks   []uint64
+	wideSilent []uint64 // one for each of those
 
 	sharedReads map[question]*sharedRead
 
@@ -126,9 +127,10 @@ func (u *uplink) queueAck(token uint64, ack *pb.Ack) {
 	acks.Sessions = append(acks.Sessions, token)
 }
 
-func (u *uplink) queueWideAck(of *pb.Invalidation) {
+func (u *uplink) queueWideAck(of *pb.Invalidation, silent uint64) {
 	if u.master != "" && of.Epoch == u.epoch { // mutant:C7-queueWideAck
 		u.wideAcks = append(u.wideAcks, of.Id)
+		u.wideSilent = append(u.wideSilent, silent)
 	}
 }
 
@@ -138,9 +140,10 @@ func (u *uplink) takeAcks() (batches []*pb.Uplink) {
 		batches = append(batches, &pb.Uplink{Epoch: u.epoch, Acks: acks})
 	}
 	if len(u.wideAcks) > 0 {
-		batches = append(batches, &pb.Uplink{Epoch: u.epoch, WideAcks: u.wideAcks})
+		batches = append(batches, &pb.Uplink{Epoch: u.epoch, WideAcks: u.wideAcks, WideSilent: u.wideSilent})
 	}
-	u.acks, u.acksOf, u.wideAcks = nil, nil, nil
+	u.acks, u.acksOf = nil, nil
+	u.wideAcks, u.wideSilent = nil, nil
 	return batches
 }
 

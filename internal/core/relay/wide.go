@@ -2,9 +2,8 @@ package relay
 
 // A wide invalidation names no session (C10). The relay tells the connections that may cache the name, and acknowledges
 // once each of them has, or has outlived the cache lease that it held. One that has closed counts too, since its client
-// may still be using its cache. A renewal does not prolong the wait, because the client is told first, and invalidations
-// and renewals keep their order on a connection. That is also what lets a late renewal keep the rest of a cache (C6).
-// master/wide.go has the other half, and model/wide.pml checks both.
+// may still be using its cache. A renewal does not prolong the wait, for it carries the invalidation (renewal.go).
+// Package master/wide has the other half, and model/wide.pml checks both.
 
 import (
 	"slices"
@@ -39,15 +38,18 @@ type wideInvalidation struct {
 	frame   *pb.ServerFrame
 	key     uint64
 	cameAt  event
-	cachers []wideCacher  // cut short as those at its end are settled
+	cachers []*wideCacher // cut short as those at its end are settled
 	until   clock.Instant // the end of the leases of untracked connections
 	ended   bool
+
+	began  clock.Instant
+	silent uint64 // the token of the last session whose lease it waited out, or zero
 }
 
 // A wideCacher is a connection that may have a copy of what a wideInvalidation is for.
 type wideCacher struct {
 	of     *wideInvalidation
-	client *client       // nil once it is told and settled, so that one silent client keeps no other in memory
+	client *client
 	until  clock.Instant // when that copy is certain to have expired
 	// It is settled once it has acknowledged, or that time has passed.
 	told, settled bool
@@ -84,7 +86,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	if message.Id <= ws.lastIn(message.Epoch) {
 		isOpen := func(w *wideInvalidation) bool { return !w.ended && w.is(message.Epoch, message.Id) }
 		if !slices.ContainsFunc(ws.open, isOpen) { // mutant:C10-takeWide
-			r.uplink.queueWideAck(message)
+			r.uplink.queueWideAck(message, 0)
 		}
 		return
 	}
@@ -94,7 +96,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	}
 	w := &wideInvalidation{
 		frame: &pb.ServerFrame{Invalidations: []*pb.Invalidation{message}},
-		key:   pb.InterestKey(r.id, message.Name), cameAt: r.nextEvent(),
+		key:   pb.InterestKey(r.id, message.Name), cameAt: r.nextEvent(), began: r.now,
 	}
 	ws.lastAt = w.cameAt
 	*ws.lastOf(w.key) = w.cameAt
@@ -107,7 +109,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	r.findCachers(w, scope)
 	ws.open = append(ws.open, w)
 	cachers := w.cachers
-	r.fanouts.start(len(cachers), func(i int) { r.tell(&cachers[i]) })
+	r.fanouts.start(len(cachers), func(i int) { r.tell(cachers[i]) })
 	r.advanceWide(w)
 }
 
@@ -117,37 +119,37 @@ func (r *Relay) findCachers(w *wideInvalidation, scope *pb.Wide) {
 		for _, c := range r.lists.all {
 			isRevoked := scope.Principal == pb.Everyone || scope.Principal == c.principal.GetName()
 			if isRevoked && len(c.cache.interests) > 0 { // mutant:A2-findCachers
-				w.cachers = append(w.cachers, wideCacher{client: c})
+				w.cachers = append(w.cachers, &wideCacher{client: c})
 			}
 		}
 	} else {
 		interests := r.interests.byKey[w.key]
-		w.cachers = make([]wideCacher, 0, len(interests))
+		w.cachers = make([]*wideCacher, 0, len(interests))
 		for _, in := range interests {
 			if in.leaveAt != 0 {
-				w.cachers = append(w.cachers, wideCacher{client: in.client})
+				w.cachers = append(w.cachers, &wideCacher{client: in.client})
 			}
 		}
 	}
-	for i := range w.cachers {
-		cacher := &w.cachers[i]
-		cache := &cacher.client.cache
+	for _, cacher := range w.cachers {
 		cacher.of = w
-		cacher.until = cache.leasedAt.Add(time.Duration(scope.CacheLease))
-		cache.owed = append(cache.owed, cacher)
+		cacher.until = cacher.client.cache.leasedAt.Add(time.Duration(scope.CacheLease))
+		r.owe(cacher)
 	}
 }
 
-// tell sends a cacher its invalidation, unless that has been done.
+// tell sends a cacher all that it has yet to be sent. Names that change together then share one write, and keep their order.
 func (r *Relay) tell(cacher *wideCacher) {
-	if cacher.told {
+	c := cacher.client
+	if cacher.told || c.hasLeft {
 		return
 	}
-	cacher.told = true
-	if !cacher.client.hasLeft {
-		r.sendLeaseFrame(cacher.client, cacher.of.frame)
+	for _, owed := range c.cache.owed {
+		if !owed.told {
+			owed.told = true
+			r.sendLeaseFrame(c, owed.of.frame)
+		}
 	}
-	cacher.releaseIfDone()
 }
 
 // settle stops waiting for a cacher, which can no longer use a copy from before the invalidation.
@@ -156,43 +158,24 @@ func (r *Relay) settle(cacher *wideCacher) {
 		return
 	}
 	cacher.settled = true
-	if in := r.interests.find(cacher.client, cacher.of.key); in != nil && in.leaveAt < cacher.of.cameAt { // mutant:C10-settle
-		in.leaveAt = 0
-	}
-	cacher.releaseIfDone()
-}
-
-func (cacher *wideCacher) releaseIfDone() {
-	if !cacher.told || !cacher.settled {
-		return
-	}
-	cache := &cacher.client.cache
-	if i := slices.Index(cache.owed, cacher); i == 0 && len(cache.owed) > 1 {
-		cache.owed[0] = nil
-		cache.owed = cache.owed[1:] // as is usual, and then a long list costs no more than a short one
-	} else {
-		cache.owed = slices.Delete(cache.owed, i, i+1)
-	}
-	cacher.client = nil
-}
-
-// takeWideAck takes an acknowledgement if it is of a wide invalidation, and reports whether it was.
-func (r *Relay) takeWideAck(c *client, ack *pb.Ack) bool {
-	const maxSearched = 64 // clients acknowledge in order, and one that does not is only waited for
-	for _, cacher := range c.cache.owed[:min(len(c.cache.owed), maxSearched)] {
-		if cacher.told && cacher.of.is(ack.Epoch, ack.Id) {
-			r.settle(cacher)
-			r.advanceWide(cacher.of)
-			return true
+	withdrawLeave := func(key uint64) {
+		if in := r.interests.find(cacher.client, key); in != nil && in.leaveAt < cacher.of.cameAt { // mutant:C10-settle
+			in.leaveAt = 0
 		}
 	}
-	return false
+	if !cacher.of.message().All {
+		withdrawLeave(cacher.of.key)
+		return
+	}
+	for key := range cacher.client.cache.interests {
+		withdrawLeave(key)
+	}
 }
 
 // noteSessionEnded stops waiting for a client, which has dropped its cache or outlived it (L4).
 func (r *Relay) noteSessionEnded(c *client) {
 	r.interests.removeAll(c)
-	for _, cacher := range slices.Clone(c.cache.owed) {
+	for _, cacher := range c.cache.owed {
 		r.settle(cacher)
 	}
 }
@@ -200,16 +183,20 @@ func (r *Relay) noteSessionEnded(c *client) {
 // advanceWide drops the cachers that are done with, and after the last of them acknowledges.
 func (r *Relay) advanceWide(w *wideInvalidation) {
 	for len(w.cachers) > 0 {
-		last := &w.cachers[len(w.cachers)-1]
+		last := w.cachers[len(w.cachers)-1]
 		if !last.settled && r.now < last.until { // mutant:C10-advanceWide
 			return
+		}
+		if !last.settled && last.until > w.began {
+			w.silent = last.client.token
 		}
 		r.settle(last)
 		w.cachers = w.cachers[:len(w.cachers)-1]
 	}
+	w.cachers = nil // or one client that never acknowledges would keep them all in memory
 	if !w.ended && r.now >= w.until {
 		w.ended = true
-		r.uplink.queueWideAck(w.message())
+		r.uplink.queueWideAck(w.message(), w.silent)
 	}
 }
 

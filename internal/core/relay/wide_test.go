@@ -160,7 +160,11 @@ func (f *fleet) wantHeard(id ClientID, want string) {
 func describe(frame *pb.ServerFrame) string {
 	switch {
 	case frame.Renewal != nil:
-		return "renewal"
+		text := "renewal"
+		for _, inv := range frame.Renewal.Unacknowledged {
+			text += " with " + describe(&pb.ServerFrame{Invalidations: []*pb.Invalidation{inv}})
+		}
+		return text
 	case frame.Ended:
 		return "ended"
 	case len(frame.Invalidations) > 0 && frame.Invalidations[0].All:
@@ -194,7 +198,7 @@ func TestWideInvalidationWaitsForEachCacherOrItsLease(t *testing.T) {
 	f.wantAcks()
 	f.wait(cacheLease / 2)
 	f.wantAcks(2)
-	f.wantHeard(2, "drop /f, renewal")
+	f.wantHeard(2, "drop /f, renewal with drop /f")
 
 	f.invalidate(3, "/f") // neither has read it since
 	f.wantAcks(3)
@@ -240,7 +244,7 @@ func TestLargeFanoutIsPacedButNoRenewalOvertakesIt(t *testing.T) {
 		f.FanOut()
 	}
 	f.wantHeard(last-1, "drop /f")
-	f.wantHeard(last, "drop /f, renewal")
+	f.wantHeard(last, "renewal with drop /f")
 }
 
 func TestOvertakenLeaveIsWithheld(t *testing.T) {
@@ -297,7 +301,48 @@ func TestOvertakenRenewalOfAResumedSessionVoidsItsCache(t *testing.T) {
 	f.keepAlive(1)
 	f.invalidate(1, "/f")
 	f.renew("/f")
-	f.wantHeard(1, "drop all, renewal")
+	f.wantHeard(1, "renewal with drop all")
+}
+
+func TestResumedSessionMayLoseItsFirstRenewals(t *testing.T) {
+	f := newFleet(t, 0)
+	f.resume(1)
+	for _, r := range []*pb.Renewal{{Unacknowledged: []*pb.Invalidation{{Name: "/f"}}}, {}, {Epoch: f.epoch}} {
+		f.keepAlive(1)
+		if f.lastKeepAlives.Tracked != (r.Epoch != 0) {
+			t.Fatalf("before the renewal %v, tracked is %v", r, f.lastKeepAlives.Tracked)
+		}
+		ka := f.lastKeepAlives.KeepAlives
+		r.KeepAlive = ka.Stamps[0]
+		f.say(&pb.Downlink{Renewals: []*pb.SessionRenewal{{Session: ka.Sessions[0], Renewal: r, Interests: &pb.InterestKeys{}}}})
+	}
+	if got := f.heard[1][2].Renewal.Epoch; got == f.epoch || got == 0 {
+		t.Errorf("its last renewal has the epoch %d, though it may have missed changes in %d", got, f.epoch)
+	}
+}
+
+func TestClientThatOwesTooMuchIsSentASummary(t *testing.T) {
+	for _, gap := range []time.Duration{0, cacheLease} {
+		f := newFleet(t, 1)
+		for id := range uint64(maxOwed + 1) {
+			f.poll(1)
+			f.reply(fileAt(10, 10))
+			f.invalidate(id+1, "/f")
+			f.wait(gap)
+		}
+		clear(f.heard)
+		f.keepAlive(1)
+		f.renew()
+		owed := f.heard[1][0].Renewal.Unacknowledged
+		if len(owed) == 0 || !owed[len(owed)-1].All {
+			t.Fatalf("its renewal carries %d invalidations, and no summary", len(owed))
+		}
+		f.send(1, &pb.ClientFrame{Acks: []*pb.Ack{{Id: owed[len(owed)-1].Id}}})
+		clear(f.heard)
+		f.keepAlive(1)
+		f.renew()
+		f.wantHeard(1, "renewal")
+	}
 }
 
 func TestLeaseFromAnotherProxyIsWaitedFor(t *testing.T) {

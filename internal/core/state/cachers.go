@@ -2,7 +2,6 @@ package state
 
 import (
 	"iter"
-	"math/bits"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -18,27 +17,9 @@ func newSlotSet(slots []int32, limit int) slotSet {
 	return set
 }
 
-func fullSlotSet(limit int) slotSet {
-	set := make(slotSet, limit/64+1)
-	for i := range set {
-		set[i] = 1<<min(limit-i*64, 64) - 1
-	}
-	return set
-}
-
-// A CacherScan is Cachers for those who are too many to visit in one step. It notes
-// their slots, which takes no visit, and may be kept while entries are applied.
-// Whether a session counts is judged when it is taken.
-type CacherScan struct {
-	sessions *SessionTable
-	left     slotSet
-	word     int // those of left before it are empty
-	isCacher func(*Session) bool
-}
-
 // MaxCachers returns a bound on how many Cachers would yield, in constant time.
 func (it *InterestTable) MaxCachers(of string) int {
-	if principal, ok := revokedPrincipal(of); ok {
+	if principal, ok := RevokedPrincipal(of); ok {
 		return len(it.sessionsOf(principal))
 	}
 	if t := it.topics.find(of); t != noTopic {
@@ -47,55 +28,31 @@ func (it *InterestTable) MaxCachers(of string) int {
 	return 0
 }
 
-// ScanCachers starts a scan for a name of which MaxCachers is not zero.
-func (it *InterestTable) ScanCachers(of string) *CacherScan {
-	limit := len(it.sessions.bySlot)
-	if principal, ok := revokedPrincipal(of); ok {
-		return &CacherScan{sessions: it.sessions, left: fullSlotSet(limit), isCacher: func(sess *Session) bool {
-			return sess.cachesByList() && (principal == pb.Everyone || sess.Principal() == principal) // mutant:A2-ScanCachers
-		}}
+// IsCacher reports whether Cachers would yield a session.
+func (it *InterestTable) IsCacher(sess *Session, of string) bool {
+	if principal, ok := RevokedPrincipal(of); ok {
+		return sess.cachesByList() && (principal == pb.Everyone || sess.Principal() == principal) // mutant:A2-IsCacher
 	}
-	slots, readers := it.verifiedSlots(it.topics.find(of)), it.access.readers(of)
-	return &CacherScan{sessions: it.sessions, left: newSlotSet(slots, limit), isCacher: func(sess *Session) bool { return it.access.allows(sess, readers) }}
+	_, isInterested := sess.findTopic(it.topics.find(of))
+	return isInterested && it.access.allows(sess, it.access.readers(of))
 }
 
-// Take takes a session out of turn, and reports whether it is a cacher that had yet to be taken.
-func (scan *CacherScan) Take(sess *Session) bool {
-	word, bit := sess.Slot/64, uint64(1)<<(sess.Slot%64)
-	if word >= len(scan.left) || scan.left[word]&bit == 0 {
-		return false
-	}
-	scan.left[word] &^= bit
-	return scan.isCacher(sess)
-}
-
-// Next takes slots in order, yields the cachers in them, and counts each slot off the budget.
-func (scan *CacherScan) Next(budget *int) iter.Seq[*Session] {
-	return func(yield func(*Session) bool) {
-		for *budget > 0 && !scan.Done() {
-			*budget--
-			bit := bits.TrailingZeros64(scan.left[scan.word])
-			scan.left[scan.word] &^= 1 << bit
-			if sess := scan.sessions.bySlot[scan.word*64+bit]; sess != nil && scan.isCacher(sess) && !yield(sess) {
+// Names yields those in which a session has an interest.
+func (it *InterestTable) Names(sess *Session) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, in := range sess.interests {
+			if !it.verifyInterest(sess, in) || !yield(it.topic(in).name) {
 				return
 			}
 		}
 	}
 }
 
-// Done reports whether all have been taken.
-func (scan *CacherScan) Done() bool {
-	for scan.word < len(scan.left) && scan.left[scan.word] == 0 {
-		scan.word++
-	}
-	return scan.word == len(scan.left)
-}
-
 // Cachers yields the sessions that must be told before a name that Touches
 // returned may change. A session that has lost the right to read it was told
 // then (A2): it learns nothing more, and holds nobody up.
 func (it *InterestTable) Cachers(of string) iter.Seq[*Session] {
-	if principal, ok := revokedPrincipal(of); ok {
+	if principal, ok := RevokedPrincipal(of); ok {
 		return it.cachersAmong(principal)
 	}
 	readers := it.access.readers(of)

@@ -166,7 +166,8 @@ func Revocation(list, principal string) string { return list + revocationSeparat
 // IsRevocation reports whether a name came from Revocation.
 func IsRevocation(name string) bool { return strings.Contains(name, revocationSeparator) }
 
-func revokedPrincipal(name string) (principal string, isRevocation bool) {
+// RevokedPrincipal returns whom a name from Revocation is for.
+func RevokedPrincipal(name string) (principal string, isRevocation bool) {
 	_, principal, isRevocation = strings.Cut(name, revocationSeparator)
 	return principal, isRevocation
 }

@@ -120,6 +120,7 @@ func (out scrape) proxy(v relay.Stats) {
 	out.counter("proxy_requests_total", "Requests from clients, KeepAlives and acknowledgements aside.", v.Requests)
 	out.counter("proxy_request_bytes_total", "Bytes in those requests.", v.RequestBytes)
 	out.counter("proxy_file_bytes_total", "Bytes of files sent to clients.", v.FileBytes)
+	out.counter("proxy_shared_reads_total", "Reads that were given the answer to another.", v.SharedReads)
 	out.counter("proxy_invalidations_total", "Invalidations sent to clients.", v.Invalidations)
 	for code, count := range v.Errors {
 		// The refusals are there from the start, so that an alert sees the first.
@@ -188,6 +189,7 @@ func (out scrape) master(v *replica.Metrics) {
 	out.counter("master_sessions_opened_total", "Sessions opened.", t.Opened)
 	out.counter("master_sessions_expired_total", "Sessions whose lease ran out, evicted ones included.", t.Expired)
 	out.counter("master_invalidations_total", "Invalidations, one for each cacher of each round.", t.CachersInvalidated)
+	out.counter("master_wide_invalidations_total", "Those invalidations that were left to the proxies.", t.CachersLeftToProxies)
 	out.counter("master_rounds_total", "Rounds of invalidation that have ended.", t.InvalidationsEnded)
 	out.counter("master_lapsed_rounds_total", "Those that ended only when a silent cacher's lease did.", t.InvalidationsTimedOut)
 	out.counter("master_busy_names_total", "Times that a name changed too often to be cached.", t.BecameBusy)

@@ -19,7 +19,7 @@ import (
 //   - a sick master is replaced within serviceLimit, and a healthy one is not replaced at all.
 
 const (
-	// LivenessEvery divides the liveness seeds. It shares no factor with aclEvery or smallScanEvery.
+	// LivenessEvery divides the liveness seeds. It shares no factor with aclEvery or wideEvery.
 	LivenessEvery = 11
 
 	serviceLimit = 5 * time.Second

@@ -143,7 +143,12 @@ func (f *networkFaults) impair() {
 // intercept may break a connection just as an invalidation is on its way by it (C5),
 // and have a proxy offer old acknowledgements in its place (C7).
 func (w *world) intercept(f *pb.Fanout) {
-	c := w.ledger.owners[f.Sessions[0]]
+	var c *client
+	if f.Wide != nil {
+		c = pick(w.rng, w.clients...)
+	} else {
+		c = w.ledger.owners[f.Sessions[0]]
+	}
 	if w.settings.replicaFaultsOnly || w.now >= w.settings.storm || c == nil || !w.chance(w.settings.targetedFaultChance/4) {
 		return
 	}

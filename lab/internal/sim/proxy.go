@@ -57,6 +57,7 @@ func (p *proxy) start() {
 	}
 	p.launch()
 	p.relay, p.links, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
+	p.relay.ShareReadsFrom(2 * p.settings.alwaysWideFrom)
 	p.id = p.rand.Uint64() | 1
 	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
 	p.tickLinks()

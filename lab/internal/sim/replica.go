@@ -136,7 +136,7 @@ func (r *replica) start() {
 		TimeOfDay:   r.timeOfDay,
 		RaiseAfter:  r.settings.raiseAfter,
 
-		CacherScanStep: r.settings.cacherScanStep,
+		AlwaysWideFrom: r.settings.alwaysWideFrom,
 		FanoutRate:     r.settings.fanoutRate,
 		SessionMemory:  r.settings.sessionMemory,
 	}, found, r.state, r)

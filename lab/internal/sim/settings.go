@@ -14,8 +14,8 @@ const (
 	µs = time.Microsecond
 )
 
-// In every so many seeds, an invalidation registers only one cacher at each tick.
-const smallScanEvery = 4
+// In every so many seeds, every invalidation is wide, and proxies share the reads of any two clients.
+const wideEvery = 4
 
 // settings are what one seed keeps from start to end. Leases are far shorter
 // than a real cell's, so that many run out in a few seconds.
@@ -33,7 +33,7 @@ type settings struct {
 
 	contentLimits state.ContentsLimits // so little that most reads of contents must fetch
 
-	cacherScanStep int              // see smallScanEvery
+	alwaysWideFrom int              // see wideEvery
 	fanoutRate     int              // unless zero, so low that a few clients take fan-outs over their budget
 	stepped        bool             // see steps.go
 	steps          state.StepLimits // if it is stepped
@@ -99,8 +99,8 @@ func drawSettings(d rng, seed uint64) settings {
 		fanoutRate:          pick(d, 0, 0, 0, 1),
 		withGroup:           d.chance(groupChance),
 	}
-	if seed%smallScanEvery == 0 {
-		s.cacherScanStep = 1
+	if seed%wideEvery == 0 {
+		s.alwaysWideFrom = 1
 	}
 	s.founders, s.operatorMistakes = s.replicas, !s.replicaFaultsOnly && d.chance(0.5)
 	if s.operatorMistakes {

@@ -1,0 +1,191 @@
+package master
+
+// An invalidation either lists its cachers, and then the master follows each of them, or is wide and
+// leaves that to the proxies (package wide). Either is always safe. This file chooses, and joins that package to the rest.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// rosterVersion is the cell version from which an entry may have a roster.
+	rosterVersion = 4
+
+	// If it would be prompt, an invalidation is wide from so many cachers. Just after a failover
+	// it is from fewer, since each cacher that is listed must then be offered to every proxy.
+	wideFrom              = 256
+	wideFromAfterFailover = 32
+
+	// Prompt or not, it is wide once a turn has listed maxTurnCachers cachers, which takes some milliseconds. Small ones have as
+	// much room again, so that they seldom suffer for the large. For alwaysListed or fewer a wide one would cost no less.
+	maxTurnCachers = 1 << 15
+	alwaysListed   = 8
+	// So many offers cost as much as to list a cacher.
+	offersPerCacher = 4
+
+	// With more open than this, an untracked session's renewal carries a summary.
+	maxWideChecked = 256
+
+	// A list of more than freeListedInterests may take a tenth of the master's time, and put it so far into debt.
+	freeListedInterests = 64
+	timePerInterest     = 4 * time.Microsecond
+	maxListingDebt      = 50 * time.Millisecond
+
+	// Past maxHeldUplinks KeepAlives that wait for a roster are dropped. The proxies' windows bound the rest.
+	maxHeldUplinks = 4096
+)
+
+// SendWide implements wide.Link.
+func (l *link) SendWide(f *pb.Fanout) {
+	out := l.urgentBatch()
+	out.Fanouts = append(out.Fanouts, f)
+}
+
+// shouldList reports whether an invalidation of up to so many cachers should list them, and if so counts them against the turn.
+func (iv *invalidator) shouldList(now clock.Instant, cachers int) bool {
+	if iv.alwaysWideFrom > 0 {
+		return cachers < iv.alwaysWideFrom
+	}
+	from, cost, room := wideFrom, cachers, maxTurnCachers
+	if now < iv.sessions.inheritedCache {
+		from = wideFromAfterFailover
+		cost *= max(max(len(iv.links.open), iv.wide.Proxies())/offersPerCacher, 1)
+	}
+	if cachers < wideFrom {
+		room += maxTurnCachers
+	}
+	isOverBudget := cachers > alwaysListed && iv.listed+cost > room
+	if isOverBudget || cachers >= from && iv.wide.IsPrompt(now) {
+		return false
+	}
+	iv.listed += cost
+	return true
+}
+
+// startWide is start for up to so many cachers, who are left to the proxies.
+func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock.Instant, cachers int) *invalidation {
+	principal, _ := state.RevokedPrincipal(name)
+	started := iv.wide.Start(now, iv.newMessage(name), principal, expiredBy) // mutant:A2-startWide
+	if !started.IsOpen() {
+		return nil
+	}
+	inv := iv.newInvalidation(now, started.Message(), nil)
+	inv.wide = started
+	iv.stats.CachersInvalidated += uint64(cachers)
+	iv.stats.CachersLeftToProxies += uint64(cachers)
+	iv.budget.spend(now, cachers, iv.proxies())
+	return inv
+}
+
+// acknowledgeWide takes a proxy's word that wide invalidations wait for none of its clients.
+func (iv *invalidator) acknowledgeWide(now clock.Instant, up *pb.Uplink) *ready {
+	iv.ready.reset()
+	for _, ended := range iv.wide.Acknowledge(up) {
+		i, _ := slices.BinarySearchFunc(iv.active, ended.Message().Id, func(inv *invalidation, id uint64) int { return cmp.Compare(inv.message.Id, id) })
+		iv.advanceWide(now, iv.active[i])
+	}
+	return &iv.ready
+}
+
+// advanceWide makes a wide invalidation's changes ready, if it has just ended.
+func (iv *invalidator) advanceWide(now clock.Instant, inv *invalidation) {
+	if inv.wide == nil || inv.wide.IsOpen() {
+		return
+	}
+	iv.countEnd(now, inv, iv.state.Session(inv.wide.Silent), inv.wide.Lapsed)
+	inv.wide = nil
+	iv.unblock(inv)
+}
+
+// withOpenWide adds to what an untracked session owes the wide invalidations that no proxy will tell it of (C5).
+func (iv *invalidator) withOpenWide(sess *state.Session, owed []*pb.Invalidation) []*pb.Invalidation {
+	open := iv.wide.Open()
+	if len(open) > maxWideChecked {
+		return iv.summary()
+	}
+	for _, inv := range open {
+		if inv.IsOpen() && iv.state.Interests.IsCacher(sess, inv.Message().Name) {
+			owed = append(owed, inv.Message()) // mutant:C5-withOpenWide
+		}
+	}
+	return owed
+}
+
+// listInterests returns a session's interests for a proxy that is to track it, or nil if there is no time for that now.
+func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, proxy uint64) *pb.InterestKeys {
+	n := sess.InterestCount()
+	if n > freeListedInterests {
+		if iv.listingPaidAt > now.Add(maxListingDebt) {
+			return nil
+		}
+		iv.listingPaidAt = max(iv.listingPaidAt, now).Add(time.Duration(n) * timePerInterest)
+	}
+	list := &pb.InterestKeys{Keys: make([]uint64, 0, n)}
+	for name := range iv.state.Interests.Names(sess) {
+		if iv.state.Interests.IsCacher(sess, name) {
+			list.Keys = append(list.Keys, pb.InterestKey(proxy, name))
+		}
+	}
+	return list
+}
+
+// completeUntracked adds to a renewal what is needed if the proxy does not know what the session may cache.
+func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r *renewal) {
+	if sess.InterestCount() > 0 {
+		iv.wide.NoteMoved(now)
+		r.owed = iv.withOpenWide(sess, r.owed)
+	}
+	if iv.wide.AnyEnded() { // mutant:C6-completeUntracked
+		r.epoch = 0
+	}
+	if tracker != 0 {
+		r.interests = iv.listInterests(now, sess, tracker)
+	}
+}
+
+// A heldUplink waits for the log to have a roster that allows its proxy (F6).
+type heldUplink struct {
+	from  LinkID
+	batch *pb.Uplink
+	since clock.Instant
+}
+
+// admitOrHold reports whether a batch may be served now. If not, it is received again later.
+func (m *Master) admitOrHold(from LinkID, up *pb.Uplink) bool {
+	admitted, roster := m.invalidator.wide.Admit(m.now, up)
+	m.batcher.addRoster(roster)
+	if !admitted && (up.IsBulk() || len(m.held) < maxHeldUplinks) {
+		m.held = append(m.held, heldUplink{from, up, m.now})
+	}
+	return admitted
+}
+
+// keepRoster declares the roster when that is due, in a cell that is large enough to gain by one.
+func (m *Master) keepRoster() {
+	if len(m.held) > 0 {
+		m.Lagged(m.now, m.now.Sub(m.held[0].since))
+	}
+	isLarge := m.state.Sessions.Len() >= cmp.Or(m.invalidator.alwaysWideFrom, wideFromAfterFailover)
+	if isLarge && m.batcher.version >= rosterVersion { // mutant:V2-keepRoster
+		m.batcher.addRoster(m.invalidator.wide.DueRoster(m.now))
+	}
+}
+
+// rosterCommitted takes that of an entry which has been applied, or nil.
+func (m *Master) rosterCommitted(roster *pb.ProxyRoster) {
+	if roster == nil {
+		return
+	}
+	m.invalidator.wide.Committed(roster)
+	held := m.held
+	m.held = nil
+	for _, h := range held {
+		m.Receive(m.now, h.from, h.batch)
+	}
+}

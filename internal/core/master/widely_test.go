@@ -1,0 +1,79 @@
+package master_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// newPopularCell returns a cell of version 4 whose roster is in the log, and in which many watch a file.
+func newPopularCell(t *testing.T) *watchedCell {
+	c := newWatchedCell(t, 300)
+	c.write("/f")
+	c.advance(3 * time.Second)
+	return c
+}
+
+func TestPopularWriteCostsTheMasterNothingForEachWatcher(t *testing.T) {
+	for _, before := range []string{"advance 10ms", "failover\nfailover", "handover"} {
+		c := newPopularCell(t)
+		c.script(before)
+		c.sent = nil
+		if revision := c.write("/f"); c.current(*revision) != len(c.seen) {
+			t.Fatalf("after %q, %d watchers have the change", before, c.current(*revision))
+		}
+		items := 0
+		for _, up := range c.sent {
+			items += len(up.Calls)
+			for _, acks := range up.Acks {
+				items += len(acks.Sessions)
+			}
+		}
+		if items > 4 {
+			t.Errorf("after %q, the master was sent %d calls and acknowledgements", before, items)
+		}
+	}
+}
+
+// The master in between declares no complete roster, and so may serve any proxy.
+func TestRosterIsBelievedOnlyByTheNextMaster(t *testing.T) {
+	c := newPopularCell(t)
+	c.wideFrom = 1
+	c.script("hold-log\nfailover\nfailover\nresume-log")
+	if revision := c.write("/f"); *revision != 0 {
+		t.Error("the write did not wait for leases that unknown proxies may have passed on")
+	}
+}
+
+func TestNewProxyIsServedOnceItIsInTheLog(t *testing.T) {
+	c := newPopularCell(t)
+	renewals := 0
+	c.overhear = func(d *pb.Downlink) { renewals += len(d.Renewals) }
+	const other = master.LinkID(9)
+	c.master.LinkUp(c.now, other)
+	keepAlive := &pb.KeepAlives{Sessions: []uint64{pb.Token(c.clients[0].session.Secret(), administrator)}, Stamps: []int64{1}}
+	c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, KeepAlives: keepAlive})
+	c.script("hold-log")
+	early := renewals
+	c.script("resume-log")
+	if early != 0 || renewals != 1 {
+		t.Errorf("it had %d renewals before the roster was committed, and %d after", early, renewals)
+	}
+}
+
+func TestNoRosterIsLoggedBelowVersion4(t *testing.T) {
+	c := newCell(t)
+	c.state.Apply(0, &pb.Batch{Version: 3})
+	c.script("failover")
+	for i := range 40 {
+		c.open(fmt.Sprint(i), administrator)
+	}
+	c.script("advance 20ms\nhold-log\nfailover\n0 write /f one")
+	var first pb.Batch
+	if err := first.UnmarshalVT(c.log[0]); err != nil || first.Version != 3 || first.Roster != nil {
+		t.Errorf("the first entry is %v: %v", &first, err)
+	}
+}
