@@ -107,7 +107,7 @@ func TestSeedsThatNeedAVouch(t *testing.T) {
 }
 
 func TestSeedsWithSuspensionsAndFormerMembers(t *testing.T) {
-	count := *seeds / 4
+	count := *seeds / 2
 	if testing.Short() || raceDetector {
 		count /= 10
 	}
