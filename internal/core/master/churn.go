@@ -50,7 +50,7 @@ func (t *churnTable) noteChange(now clock.Instant, of string, h *changeHistory) 
 func (t *churnTable) review(now clock.Instant, h *changeHistory) {
 	if now >= h.changedAt.Add(quietAfter) {
 		t.count(h, 0)
-		h.churn = churnHistory{}
+		h.churn.turnAt = 0
 	}
 }
 
