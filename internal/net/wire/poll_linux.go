@@ -22,9 +22,6 @@ const (
 	minSleep    = 50 * time.Microsecond
 	maxTurn     = 500 * time.Microsecond
 
-	// After a turn with a sleep, the loop keeps its thread for so long while it waits for the next frame.
-	keepThread = 4 * time.Millisecond
-
 	maxReady     = 1024 // connections visited in one turn
 	perGoroutine = 128  // of those, by one goroutine
 
@@ -82,20 +79,16 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	events := make([]unix.EpollEvent, maxReady)
 	var ready []*polled
-	var turn time.Duration
 	for {
-		var wait time.Duration
-		if turn >= minSleep && hasSpareThread() {
-			wait = keepThread
-		}
-		n := readyIn(l.set, events, wait)
+		began := time.Now()
+		n := readyIn(l.set, events)
 		if n == 0 {
 			if l.idle() != nil {
 				return
 			}
 			continue
 		}
-		began := time.Now()
+		var turn time.Duration
 		ready, turn = l.find(ready[:0], events[:n])
 		visit(ready)
 		l.afterBatch()
@@ -150,27 +143,22 @@ func (l *loop) idle() error {
 	var event [1]unix.EpollEvent
 	return wakeup.Read(func(fd uintptr) bool {
 		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, l.set, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) // both are open
-		return readyIn(int(fd), event[:], 0) > 0
+		return readyIn(int(fd), event[:]) > 0
 	})
 }
 
-// readyIn waits without telling Go, as clock.Doze does.
-func readyIn(set int, events []unix.EpollEvent, wait time.Duration) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
+func readyIn(set int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
 	return int(n)
 }
 
-// hasSpareThread reports whether the loop may wait without giving up its thread.
-// To hand that over and get it back would cost more than the rest of a turn.
-func hasSpareThread() bool { return runtime.GOMAXPROCS(0) >= 2 }
-
 // finishTurn lets clients' frames gather until a given time. It reads links meanwhile: theirs are batches already.
 func (l *loop) finishTurn(end time.Time) {
 	for left := time.Until(end); left >= minSleep; left = time.Until(end) {
-		if !hasSpareThread() {
+		if runtime.GOMAXPROCS(0) < 2 {
 			time.Sleep(left)
 		} else if ready := l.awaitLinks(left); len(ready) > 0 {
 			visit(ready)
@@ -179,7 +167,8 @@ func (l *loop) finishTurn(end time.Time) {
 	}
 }
 
-// awaitLinks returns the links that can be read, as soon as there is one, or else none. It does not tell Go that it waits.
+// awaitLinks returns the links that can be read, as soon as there is one, or else none.
+// It keeps its thread: to hand that over and get it back would cost more than the rest of a turn.
 func (l *loop) awaitLinks(wait time.Duration) (ready []*polled) {
 	const usual = 8
 	l.mu.Lock()
