@@ -226,3 +226,19 @@ func BenchmarkCacheHit(b *testing.B) {
 		}
 	}
 }
+
+// Sessions share their timers, so one whose mutex is held must not keep the others from renewing.
+func TestASessionThatIsHeldDelaysNoOtherAlarm(t *testing.T) {
+	ctx, c, _ := dial(t)
+	defer c.Freeze()()
+	rung := make(chan struct{})
+	go func() {
+		c.RingAlarm()
+		close(rung)
+	}()
+	select {
+	case <-rung:
+	case <-ctx.Done():
+		t.Error("its alarm waited for it")
+	}
+}

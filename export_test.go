@@ -29,3 +29,6 @@ func (c *Client) LocksWithContexts() int {
 
 // KnownProxies returns the proxies that a client had been told of. It must have been shut down.
 func (c *Client) KnownProxies() []string { return c.connector.book.proxies }
+
+// RingAlarm does what the client's alarm would.
+func (c *Client) RingAlarm() { c.driver.alarm.Ring() }
