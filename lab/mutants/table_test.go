@@ -211,6 +211,8 @@ var table = []mutant{
 		skip("C10-untracked")},
 	{"C5", "its renewal is passed on though an invalidation has overtaken it", catcher{"relay", "TestOvertakenRenewalOfAResumedSessionVoidsItsCache"},
 		never("C10-overtaken")},
+	{"C10", "a proxy takes a new cell's invalidation for a repeat of the last cell's", catcher{"relay", "TestAnotherCellsInvalidationIsNotTakenForARepeat"},
+		skip("C10-BelongTo")},
 	{"C10", "a lease from another proxy is not waited for", catcher{"relay", "TestLeaseFromAnotherProxyIsWaitedFor"},
 		never("C10-broughtLease")},
 	{"C10", "a session stays tracked though the index is full", catcher{"relay", "TestFullIndexLeavesASessionToTheMaster"},
@@ -227,7 +229,7 @@ var table = []mutant{
 		edit("C11-suitsAnother", "a.Stat.Instance <= confirmedAt", "true")},
 
 	{"C2", "a change does not wait for a wide invalidation", script("cache_wide"),
-		edit("C2-open", " || inv.wide != nil", "")},
+		edit("C2-startWide", "return inv", "return nil")},
 	{"C5", "an untracked session's renewal leaves out wide invalidations", script("cache_wide"),
 		skip("C5-withOpenWide")},
 	{"C6", "it lets a lapsed cache be kept", script("cache_wide_lapse"),

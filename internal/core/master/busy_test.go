@@ -72,7 +72,7 @@ func TestOneSessionsManyReadsDoNotDelayAnothersWatch(t *testing.T) {
 // A watcher that is slower than the changes always has news when it asks, and never waits for a change.
 func TestWatcherThatIsAlwaysBehindIsPutOffToo(t *testing.T) {
 	c := newWatchedCell(t, 1500)
-	for revision := c.write("/f"); c.current(*revision) == len(c.seen); {
+	for revision, writes := c.write("/f"), 1; c.current(*revision) == len(c.seen) && writes < 100; writes++ {
 		revision = c.write("/f") // until fan-outs are over their budget
 	}
 	var got uint64

@@ -44,7 +44,7 @@ type pendingAck struct {
 	at           int
 }
 
-func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.wide != nil) } // mutant:C2-open
+func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.wide != nil) }
 
 // size returns the memory that a new invalidation, which may be nil, will hold.
 func (inv *invalidation) size() int {

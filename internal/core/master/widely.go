@@ -80,7 +80,7 @@ func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock
 	iv.stats.CachersInvalidated += uint64(cachers)
 	iv.stats.CachersLeftToProxies += uint64(cachers)
 	iv.budget.spend(now, cachers, iv.proxies())
-	return inv
+	return inv // mutant:C2-startWide
 }
 
 // acknowledgeWide takes a proxy's word that wide invalidations wait for none of its clients.

@@ -13,6 +13,7 @@ import (
 func (r *Relay) BelongTo(cell uint64) {
 	if cell != r.cell.id {
 		r.past = pastSeen{}
+		r.wide = wideInvalidations{} // another cell uses the same epochs and ids // mutant:C10-BelongTo
 	}
 	r.cell.setID(cell, 0)
 	r.follow()

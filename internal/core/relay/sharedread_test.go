@@ -70,3 +70,29 @@ func TestSharedReadOutlastsItsSenderAndItsMaster(t *testing.T) {
 	f.wantHeard(2, "cache 12")
 	f.wantHeard(4, "cache 12")
 }
+
+// BenchmarkPublish is a relay's whole work for one change to a file that all its clients watch.
+func BenchmarkPublish(b *testing.B) {
+	const clients = 15_000
+	f := newFleet(b, clients)
+	finish := func() {
+		for f.FanningOut() {
+			f.FanOut()
+		}
+	}
+	id := uint64(0)
+	for b.Loop() {
+		id++
+		f.invalidate(id, "/f")
+		finish()
+		for c := range ClientID(clients) {
+			f.acknowledge(c+1, id)
+			f.poll(c + 1)
+		}
+		for len(f.calls) > 0 {
+			f.reply(fileAt(10, 11))
+		}
+		finish()
+		clear(f.heard)
+	}
+}

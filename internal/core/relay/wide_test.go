@@ -345,6 +345,16 @@ func TestClientThatOwesTooMuchIsSentASummary(t *testing.T) {
 	}
 }
 
+func TestAnotherCellsInvalidationIsNotTakenForARepeat(t *testing.T) {
+	f := newFleet(t, 0)
+	f.invalidate(1, "/other")
+	f.BelongTo(2)
+	f.FromReplica("master", &pb.Downlink{Report: &pb.Report{CellId: 2, Status: &pb.ReplicaStatus{Epoch: f.epoch}}})
+	f.open(1, "fleet")
+	f.invalidate(1, "/f")
+	f.wantHeard(1, "drop /f")
+}
+
 func TestLeaseFromAnotherProxyIsWaitedFor(t *testing.T) {
 	f := newFleet(t, 0)
 	f.wait(time.Minute)
