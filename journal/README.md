@@ -40,6 +40,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
 | [audits](audits.md) | comparing replicas' states |
 | [confirmation](confirmation.md) | answers and saves that wait for a majority's sum, and no longer rest on the master's clock |
+| [listings](listings.md) | a record of recent changes on every replica, whole listings in the cache, and turns for groups that churn |
 | [checksums](checksums.md) | a checksum for each record and their running sum; checks from the writer to the reader; what both cost |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
 | [raising](raising.md) | a version that rises by itself, a floor of 3, and which old servers are refused |
