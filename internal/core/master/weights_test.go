@@ -133,8 +133,8 @@ func TestAMillionSessionsFitTheAdvisedReplicas(t *testing.T) {
 	}
 	c.call("m0", txnIn(1, writeOp("/mallory/f", nil)))
 	each := c.state.Memory("mallory").Principal
-	each.Memory -= 13 * (96 + 45) // the names are in memory only once
-	all := state.Weight{Disk: sessions * each.Disk, Memory: sessions*each.Memory + names*(96+64)}
+	each.Memory -= 13 * (100 + 3*45) // the names are in memory only once
+	all := state.Weight{Disk: sessions * each.Disk, Memory: sessions*each.Memory + names*(100+3*45)}
 	if !master.FitsByDefault(all, state.Footprint{Disk: disk / 4, Memory: memory / 8}) {
 		t.Errorf("a session weighs %+v", each)
 	}

@@ -72,17 +72,19 @@ func (c *changeSet) quota(step int) (keys int, ready bool) {
 	return c.left() - c.unprepared, false
 }
 
-// prepare captures the present values of up to so many dirty keys, in no order.
-func (c *changeSet) prepare(limit int, capture func(key string) changedRecord) {
+// prepare returns the records of up to so many dirty keys, in no order. The caller must give them their present values.
+func (c *changeSet) prepare(limit int) []changedRecord {
+	first := len(c.prepared)
 	c.prepared = slices.Grow(c.prepared, len(c.dirty))
 	for key := range c.dirty {
 		if limit == 0 {
 			break
 		}
 		limit--
-		c.prepared = append(c.prepared, capture(key))
+		c.prepared = append(c.prepared, changedRecord{key: key})
 		delete(c.dirty, key)
 	}
+	return c.prepared[first:]
 }
 
 // prepareNodes captures up to so many nodes, and returns how much of that limit is left.

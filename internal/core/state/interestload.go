@@ -55,10 +55,10 @@ type loadedEvent struct {
 }
 
 type loadedPage struct {
-	page         *pb.InterestLogPage
-	number       uint64
-	bytes, names int
-	lastToken    uint64
+	page                       *pb.InterestLogPage
+	number                     uint64
+	bytes, names, packedEvents int
+	lastToken                  uint64
 }
 
 // load takes all the pages, after the sessions and the log's bounds. There must be no interests yet.
@@ -71,12 +71,18 @@ func (it *InterestTable) load(pages []keyed[*pb.InterestLogPage], parallel Paral
 	chunks := slices.Collect(slices.Chunk(pages, pagesPerRun))
 	l.runs = make([]eventRun, len(chunks))
 	parallel(len(chunks), func(i int) { l.runs[i] = l.read(chunks[i]) })
+	names := 0
+	for _, run := range l.runs {
+		names += len(run.names)
+	}
+	l.names = make([]string, 0, names)
 	for i, run := range l.runs {
 		if run.err != nil {
 			return run.err
 		}
 		l.runs[i].firstName = len(l.names)
 		l.names = append(l.names, run.names...)
+		l.runs[i].names = nil
 		for _, p := range run.pages {
 			it.log.restorePage(p)
 		}
@@ -115,6 +121,7 @@ func (l *interestLoader) read(pages []keyed[*pb.InterestLogPage]) eventRun {
 		if !isSound || len(number) != 8 {
 			return eventRun{err: inRecord(p.key, errPage)}
 		}
+		page.packedEvents = len(events) - len(p.value.Names)
 		page.number = binary.BigEndian.Uint64([]byte(number))
 		run.pages = append(run.pages, page)
 		for i == 0 && len(run.events) < l.groups() {

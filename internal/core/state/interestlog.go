@@ -74,7 +74,8 @@ type interestLog struct {
 	credit      int    // its work beyond its pace, since most sessions are logged all at once
 
 	// The bytes of the events of all pages from first, and of those from compactFrom. These follow from the pages.
-	bytes, compactedBytes int
+	bytes, compactedBytes   int
+	events, compactedEvents int // likewise, of packed pages only
 
 	// For packed pages. These follow from the pages too.
 	lastAlias  uint64
@@ -101,6 +102,8 @@ func (it *InterestTable) logEvent(sess *Session, t *topic, number uint64) {
 	l, bytes := &it.log, eventBytes(t.name)
 	if it.meta.version >= CompactVersion {
 		t.alias, bytes = l.appendPacked(sess.Token, t.name, t.alias, number)
+		l.events++
+		l.compactedEvents++
 	} else {
 		l.appendLoose(sess.Token, t.name, number)
 	}
@@ -131,7 +134,7 @@ func (l *interestLog) compactionGoal(by reckoning, needed [reckonings]int, inter
 	case waste > spareLogBytes:
 		return l.bytes + compactionPace*added + compactionBytes, true
 	case by == compactReckoning:
-		return 0, waste > pageEvents*minEventBytes
+		return 0, waste > pageEvents*minEventBytes || l.events > 2*interests+pageEvents // mutant:B1-compaction-events
 	}
 	return 0, int(l.last-l.first)*pageEvents > 2*interests+pageEvents
 }
@@ -148,6 +151,7 @@ func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 		if it.meta.version >= CompactVersion {
 			l.beginPackedPage()
 			l.staleAlias = l.lastAlias
+			l.compactedEvents = 0
 		}
 		l.compactFrom, l.compactedBytes = l.last, pageBytesOf(l.lastPage())
 	}
@@ -168,6 +172,7 @@ func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 	if l.isBehind(goal) { // it ran out of sessions
 		l.first, l.compactedID, l.credit, l.partID = l.compactFrom, 0, 0, 0
 		l.bytes = l.compactedBytes
+		l.events = l.compactedEvents
 	}
 }
 
@@ -245,7 +250,9 @@ func (l *interestLog) restorePage(p loadedPage) {
 	l.last = p.number
 	l.pages[0] = p.page
 	l.bytes += p.bytes
+	l.events += p.packedEvents
 	if l.last >= l.compactFrom {
+		l.compactedEvents += p.packedEvents
 		l.compactedBytes += p.bytes
 	}
 	if l.last == l.compactFrom {

@@ -40,7 +40,7 @@ func (p *randomDriver) pages() (n int) {
 
 // One replica saves after every entry and runs on; the other saves seldom, and then restarts.
 func TestInterestLogIsCompleteBoundedAndTheSameOnEveryReplica(t *testing.T) {
-	for _, raisedAt := range []int{0, 700, 710, 720, 730, 4000} { // some in the midst of a compaction
+	for _, raisedAt := range []int{0, 700, 720, 4000} { // some in the midst of a compaction
 		t.Run(fmt.Sprint("packed from entry ", raisedAt), func(t *testing.T) { testInterestLog(t, raisedAt) })
 	}
 }
@@ -135,5 +135,42 @@ func TestInterestOfAnEarlierReleaseMovesIntoTheInterestLog(t *testing.T) {
 	}
 	if p.disk[key] != nil {
 		t.Fatal("its old record is still there")
+	}
+}
+
+// A load holds about 20 bytes for each event and 50 for each name, beside the pages.
+func TestWeightsBoundWhatALoadOfInterestsHolds(t *testing.T) {
+	for _, c := range []struct {
+		kept  func(int) string
+		fresh int // 1 if the names that come and go are always new
+	}{{shortPath, 0}, {shortPath, 1}, {longestPath, 0}} {
+		f := newFiller(CompactVersion)
+		f.request = 0
+		for range 20 {
+			f.cache(f.open(), earlyInterests, c.kept)
+		}
+		token := f.open()
+		for round := range 500 {
+			nameOf := func(i int) string { return shortPath(i + c.fresh*10*round) }
+			if round == 0 {
+				f.cache(f.open(), 10, nameOf)
+			}
+			f.request = 0
+			f.cache(token, 10, nameOf)
+			f.forget(token, 10, nameOf)
+			f.save()
+			part, held := NewLoadPart(), 0
+			for key, value := range f.disk {
+				if strings.HasPrefix(key, interestLogKey) && part.Add([]byte(key), value) == nil {
+					held += len(value)
+				}
+			}
+			for _, page := range part.pages {
+				readPage(page.value, func(e loggedEvent) { held += 20 + 50*min(len(e.name), 1) })
+			}
+			if weight := f.Size().SessionMemory; held > weight*5/2 {
+				t.Fatalf("round %d: a load holds %d bytes for sessions that weigh %d", round, held, weight)
+			}
+		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	packedPageBytes = 4 << 10
 	// minEventBytes is what a shorter event counts for, so that a compaction's pace in bytes bounds its work too.
 	minEventBytes = 8
+	// minNamedBytes is the same for one that has a name, and bounds the memory that a load takes for names.
+	minNamedBytes = 40
 )
 
 const (
@@ -30,7 +32,15 @@ const (
 
 // What a compaction may write for an interest, and for a name. A session's first interest has tokenLen more.
 func packedEventBytes(number uint64) int { return minEventBytes - 1 + protowire.SizeVarint(number) }
-func packedNameBytes(name string) int    { return 2 + len(name) }
+func packedNameBytes(name string) int    { return max(2+len(name), minNamedBytes-minEventBytes) }
+
+// countedBytes returns what an event of some length counts for.
+func countedBytes(head uint64, length int) int {
+	if head&hasName != 0 { // mutant:B1-countedBytes
+		return max(length, minNamedBytes)
+	}
+	return max(length, minEventBytes)
+}
 
 func isPacked(p *pb.InterestLogPage) bool { return len(p.Names) == 0 }
 
@@ -73,7 +83,7 @@ func (l *interestLog) appendPacked(token uint64, name string, alias, number uint
 		p.Events = protowire.AppendString(p.Events, name)
 	}
 	p.Events = binary.AppendUvarint(p.Events, number)
-	return alias, max(len(p.Events)-before, minEventBytes)
+	return alias, countedBytes(head, len(p.Events)-before)
 }
 
 // A loggedEvent is one that has been read back, from either kind of page.
@@ -115,7 +125,7 @@ func readPage(p *pb.InterestLogPage, visit func(loggedEvent)) bool {
 		if !isWhole {
 			return false
 		}
-		e.bytes = max(left-len(rest), minEventBytes)
+		e.bytes = countedBytes(head, left-len(rest))
 		visit(e)
 	}
 	return true

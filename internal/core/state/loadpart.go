@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -26,7 +27,8 @@ type LoadPart struct {
 	pages    []keyed[*pb.InterestLogPage]
 	others   []keyed[[]byte] // still encoded
 
-	record pb.NodeRecord // is used again for each
+	longNames map[string]string // see addPage
+	record    pb.NodeRecord     // is used again for each
 }
 
 // keyed is a record's value and its key.
@@ -39,7 +41,7 @@ func byKey[T any](a, b keyed[T]) int { return strings.Compare(a.key, b.key) }
 
 // NewLoadPart returns one that has no records.
 func NewLoadPart() *LoadPart {
-	p := &LoadPart{accounts: newAccountTable(nil, nil)}
+	p := &LoadPart{accounts: newAccountTable(nil, nil), longNames: map[string]string{}}
 	p.nodes.writers = &p.accounts.bySlot
 	return p
 }
@@ -73,9 +75,7 @@ func (p *LoadPart) add(key, value []byte) error {
 		p.sessions = append(p.sessions, keyed[*pb.SessionRecord]{string(key), r})
 		return decode(r, value)
 	case len(key) > len(interestLogKey) && bytes.HasPrefix(key, []byte(interestLogKey)):
-		page := &pb.InterestLogPage{}
-		p.pages = append(p.pages, keyed[*pb.InterestLogPage]{string(key), page})
-		return decode(page, value)
+		return p.addPage(string(key), value)
 	case kind == kindCell:
 		if err := new(cellMeta).restore(value); err != nil {
 			return err
@@ -85,6 +85,21 @@ func (p *LoadPart) add(key, value []byte) error {
 	}
 	p.others = append(p.others, keyed[[]byte]{string(key), bytes.Clone(value)})
 	return nil
+}
+
+// addPage keeps one copy of each long name. A page that is not packed has it for every session, and no weight in memory allows for that.
+func (p *LoadPart) addPage(key string, value []byte) error {
+	const long = 48
+	page := &pb.InterestLogPage{}
+	p.pages = append(p.pages, keyed[*pb.InterestLogPage]{key, page})
+	err := decode(page, value)
+	for i, of := range page.Names {
+		if len(of) > long {
+			page.Names[i] = cmp.Or(p.longNames[of], of)
+			p.longNames[page.Names[i]] = page.Names[i]
+		}
+	}
+	return err
 }
 
 func (p *LoadPart) addNode(path string, value []byte) error {

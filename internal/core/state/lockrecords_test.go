@@ -81,9 +81,8 @@ func TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise(t *testing.T) {
 }
 
 // checkHeld has a principal with a short name make so many nodes, and returns an error if they hold more memory than their footprint.
-// The number is one at which the index has just grown, and so is at its emptiest.
-func checkHeld(makeNode func(f *filler, token uint64, i int)) error {
-	const nodes = 17_000
+// The number should dwarf a slab, and be one at which the index has just grown, and so is at its emptiest.
+func checkHeld(nodes int, makeNode func(f *filler, token uint64, i int)) error {
 	f := newFiller(New().VersionToPropose())
 	token := f.do(&pb.Command{Open: &pb.Open{Principal: &pb.Principal{Name: "alice", Role: pb.Principal_ADMIN}}}).Opened.Token
 	heapBefore := liveHeap()
@@ -101,7 +100,7 @@ func checkHeld(makeNode func(f *filler, token uint64, i int)) error {
 
 func TestFootprintsCoverTheMemoryOfLocks(t *testing.T) {
 	for _, pathLen := range []int{32, 774, name.MaxPath} { // the allocator rounds the second up to 896
-		err := checkHeld(func(f *filler, token uint64, i int) {
+		err := checkHeld(9500, func(f *filler, token uint64, i int) {
 			path := fmt.Sprintf("/%0*d", pathLen-1, i)
 			if pathLen > name.MaxComponent {
 				path = fmt.Sprintf("%s%04d", longestPath(0)[:pathLen-4], i)
@@ -121,7 +120,7 @@ func TestFootprintsCoverTheMemoryOfLocks(t *testing.T) {
 }
 
 func TestADirectoryKeepsNoPartOfAChildsPath(t *testing.T) {
-	err := checkHeld(func(f *filler, token uint64, i int) {
+	err := checkHeld(9500, func(f *filler, token uint64, i int) {
 		child := fmt.Sprintf("/%031d/%s", i, strings.Repeat("c", name.MaxComponent))
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: child, Parents: true}))
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_DELETE, Path: child}))
@@ -132,7 +131,7 @@ func TestADirectoryKeepsNoPartOfAChildsPath(t *testing.T) {
 }
 
 func TestFootprintsCoverANodesOwnACL(t *testing.T) {
-	err := checkHeld(func(f *filler, token uint64, i int) {
+	err := checkHeld(38_000, func(f *filler, token uint64, i int) {
 		path := shortPath(i)
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: path}))
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: path, Acl: &pb.ACL{Read: fmt.Sprint("a", i), Write: "b", Change: "c"}}))

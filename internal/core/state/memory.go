@@ -39,8 +39,9 @@ const (
 	topicBytes = 96 // and its name
 
 	// A session's first interests are in a small list. A long one has room to spare, and may have an index.
-	interestBytes      = 24
-	laterInterestBytes = 64
+	// Each weighs about 18 bytes more: see withLog.
+	interestBytes      = 8
+	laterInterestBytes = 48
 	earlyInterests     = 32
 )
 
@@ -65,11 +66,11 @@ func (s *State) MemoryOf(sess *Session) Memory {
 
 // memoryOf takes the principal's account, or nil.
 func (at *AccountTable) memoryOf(principal string, a *account, by reckoning) Memory {
-	m := Memory{Cell: withLog(at.sessionWeight, at.logBytes[by])}
+	m := Memory{Cell: withLog(at.sessionWeight, at.logBytes, by)}
 	if a == nil {
 		a = &account{id: payerOf(principal)}
 	}
-	m.Principal = withLog(a.weight, a.logBytes[by])
+	m.Principal = withLog(a.weight, a.logBytes, by)
 	m.Principal.add(claimWeight, at.delayedClaims[a.id])
 	return m
 }
@@ -154,9 +155,11 @@ func (at *AccountTable) chargeLog(a *account, by reckoning, bytes int) {
 	a.logBytes[by] += bytes
 }
 
-// withLog returns a weight with that of the interest log added.
-func withLog(w Weight, logBytes int) Weight {
-	w.Disk += interestLogGrowth * logBytes
+// withLog returns a weight with that of the interest log added. A load has all of the log in memory, with its
+// events decoded. It may use the memory of the budgets that are then idle, so only a part of that is weighed.
+func withLog(w Weight, logBytes [reckonings]int, by reckoning) Weight {
+	w.Disk += interestLogGrowth * logBytes[by]
+	w.Memory += 2 * logBytes[compactReckoning]
 	return w
 }
 

@@ -20,7 +20,6 @@ func TestChangeSetIsPreparedInTheEndHoweverFastKeysAreMarked(t *testing.T) {
 			marked++
 		}
 	}
-	capture := func(key string) changedRecord { return changedRecord{key: key} }
 	mark(keys)
 	for calls := 0; ; calls++ {
 		n, ready := c.quota(step)
@@ -30,10 +29,10 @@ func TestChangeSetIsPreparedInTheEndHoweverFastKeysAreMarked(t *testing.T) {
 		if calls == keys/step {
 			t.Fatalf("%d keys are still dirty", len(c.dirty))
 		}
-		c.prepare(n, capture)
+		c.prepare(n)
 		mark(3 * step)
 	}
-	c.prepare(len(c.dirty), capture)
+	c.prepare(len(c.dirty))
 	if taken := len(c.take()); taken != marked || c.len() != 0 {
 		t.Errorf("%d of %d keys were taken, and %d are left", taken, marked, c.len())
 	}

@@ -1,13 +1,18 @@
 package state
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"encoding/binary"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // A WritePrefetcher is a Prefetcher for changes: their lanes, and the nodes that their
 // first operations name. The zero value is ready, and its buffer is used again.
 type WritePrefetcher struct {
-	writes []prefetchedWrite
-	paths  []string
-	sink   int
+	sessions Prefetcher
+	writes   []prefetchedWrite
+	paths    []string
+	sink     int
 }
 
 type prefetchedWrite struct {
@@ -27,6 +32,10 @@ func (p *WritePrefetcher) Add(token uint64, c *pb.Change) {
 // Prefetch touches what has been noted.
 func (p *WritePrefetcher) Prefetch(s *State) {
 	all := p.writes
+	for i := range all {
+		p.sessions.Sessions(all[i].token)
+	}
+	p.sessions.prefetchLanes(&s.Sessions)
 	for i := range all {
 		if ops := all[i].change.Txn.GetOps(); len(ops) > 0 {
 			p.paths = append(p.paths, ops[0].GetPath())
@@ -53,4 +62,31 @@ func (s *State) prefetchCommands(commands []*pb.Command) {
 		s.writePrefetcher.Add(c.Session, c.Change)
 	}
 	s.writePrefetcher.Prefetch(s)
+}
+
+// prefetchRecords touches the sessions whose records are about to be saved.
+func (p *Prefetcher) prefetchRecords(sessions *SessionTable, records []changedRecord) {
+	for _, r := range records {
+		if r.key[0] == kindSession {
+			p.Sessions(binary.BigEndian.Uint64([]byte(r.key[1:])))
+		}
+	}
+	p.prefetchLanes(sessions)
+	for _, slot := range p.sessions {
+		lanes := sessions.bySlot[slot].lanes
+		for _, l := range lanes[:min(len(lanes), pageLanes)] {
+			p.sink += int(l.Id + l.Revision + l.Fingerprint)
+		}
+	}
+}
+
+// prefetchLanes touches the sessions that have been noted, and their first lanes.
+func (p *Prefetcher) prefetchLanes(sessions *SessionTable) {
+	p.prefetchSessions(sessions)
+	p.tokens = p.tokens[:0]
+	for _, slot := range p.sessions {
+		if lanes := sessions.bySlot[slot].lanes; len(lanes) > 0 {
+			p.sink += int(lanes[0].sum)
+		}
+	}
 }

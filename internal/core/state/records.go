@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -57,7 +58,12 @@ func (s *State) PrepareChanges() (ready bool) {
 // prepare captures the present values of up to so many dirty keys and nodes.
 func (s *State) prepare(limit int) {
 	limit = s.changes.prepareNodes(limit, s.captureNode)
-	s.changes.prepare(limit, func(key string) changedRecord { return changedRecord{key: key, value: s.record(key)} })
+	for records := range slices.Chunk(s.changes.prepare(limit), PrefetchBatch) {
+		s.savePrefetcher.prefetchRecords(&s.Sessions, records)
+		for i := range records {
+			records[i].value = s.record(records[i].key)
+		}
+	}
 }
 
 // captureNode checks all that will be saved of a node.

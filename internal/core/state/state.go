@@ -35,6 +35,7 @@ type State struct {
 	Locks     LockTable
 
 	limits          capLimits // those of the entry being applied; they are not saved
+	savePrefetcher  Prefetcher
 	writePrefetcher WritePrefetcher
 	lastDraft       draft     // its memory is used again
 	loading         *LoadPart // from the first Restore until Restored

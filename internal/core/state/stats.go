@@ -14,7 +14,7 @@ type Size struct {
 
 // Size takes constant time.
 func (s *State) Size() Size {
-	sessions := withLog(s.Accounts.sessionWeight, s.Accounts.logBytes[s.meta.reckoning()])
+	sessions := withLog(s.Accounts.sessionWeight, s.Accounts.logBytes, s.meta.reckoning())
 	return Size{s.Interests.count, s.tree.nodes.len(), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints[s.meta.reckoning()].total()}
 }
 

@@ -136,3 +136,44 @@ func BenchmarkStart(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-MiB")
 	b.Logf("%+v", st.Size())
 }
+
+// BenchmarkWrite times what a master's loop does with the state in a burst: it prefetches,
+// previews and applies 50 writes at a time, and takes a save after each hundred such entries.
+func BenchmarkWrite(b *testing.B) {
+	tuning.Start(b.Context(), tuning.Replica)
+	r := newRegion(*benchFiles, *benchSessions, func([]state.Record) {})
+	b.Run("overwrite", func(b *testing.B) { r.timeWrites(b, "") })
+	b.Run("create", func(b *testing.B) { r.timeWrites(b, fmt.Sprint(".", r.request)) })
+}
+
+func (r *region) timeWrites(b *testing.B, suffix string) {
+	const perEntry, perSave = 50, 100
+	var prefetcher state.WritePrefetcher
+	var spent time.Duration
+	for entry := range b.N/perEntry + 1 {
+		batch := &pb.Batch{Version: r.VersionToPropose(), Cap: &pb.Footprint{Disk: 8 << 30, Memory: 4 << 30}}
+		for range perEntry {
+			r.request++
+			op := &pb.Op{Kind: pb.Op_WRITE, Path: filePath(r.random.IntN(*benchFiles)) + suffix, Contents: make([]byte, int(300*math.Exp(r.random.NormFloat64())))}
+			writer := r.Sessions.Slots()[r.random.IntN(min(30_000, *benchSessions))]
+			batch.Commands = append(batch.Commands, &pb.Command{Session: writer.Token, Request: r.request, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}})
+		}
+		began := time.Now()
+		for _, c := range batch.Commands {
+			prefetcher.Add(c.Session, c.Change)
+		}
+		prefetcher.Prefetch(r.State)
+		for _, c := range batch.Commands {
+			c.Invalidated = r.Touches(c)
+		}
+		r.Apply(0, batch)
+		if entry%perSave == 0 {
+			for !r.PrepareChanges() {
+			}
+			r.TakeChanges()
+			r.Saved()
+		}
+		spent += time.Since(began)
+	}
+	b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
+}
