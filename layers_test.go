@@ -103,7 +103,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"address", "budget", "clock", "name", "pb", "survey", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
+	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "survey", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {
