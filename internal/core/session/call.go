@@ -119,7 +119,7 @@ func (t *callTable) submit(c *Call) *Call {
 	if err == nil && (t.lease.state != Jeopardy || c.window == &t.reads) {
 		err = t.lease.err()
 	}
-	if err == nil && t.shedLimit.refuses(t.lease.now, c.deadline, t.changes.taken()) {
+	if err == nil && !t.shedLimit.admit(t.lease.now, c.deadline, t.changes.taken()) {
 		err = ErrOverloaded
 	}
 	if err != nil {
@@ -212,6 +212,7 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 		if read := t.abandoned[r.Id]; read != nil {
 			t.freeLane(read)
 		}
+		t.shedLimit.noteLateReply(t.lease.now, t.changes.taken())
 		return false
 	}
 	if c.unanswered && (r.Error.GetShed() || noRoom) {
@@ -230,6 +231,7 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 	case c.listing != nil && r.Answer != nil:
 		t.takeListing(c, r.Answer)
 	default:
+		t.shedLimit.noteAnswered(t.lease.now, c)
 		if c.backoff > 0 && c.request.Change != nil {
 			t.retryNextChange()
 		}
@@ -253,7 +255,7 @@ func (t *callTable) retryLater(c *Call) {
 // shed fails a change that is sure to have had no effect.
 func (t *callTable) shed(c *Call) {
 	t.finish(c, nil, ErrOverloaded)
-	t.shedLimit = newShedLimit(t.lease.now, t.changes.taken(), c.timeout)
+	t.shedLimit.noteShed(t.lease.now, c, t.changes.taken())
 }
 
 // retryNextChange sends the oldest refused change again at once, now that another has got through.
@@ -317,6 +319,9 @@ func (t *callTable) supersede(c, next *Call, cause error) {
 
 // cancel fails a call for the given cause. A change that has been sent may still take effect (P8).
 func (t *callTable) cancel(c *Call, cause error) {
+	if c.deadline != 0 {
+		t.shedLimit.noteCancelled(t.lease.now, c)
+	}
 	if change := c.request.Change; c.mayHaveArrived() && (change.GetTxn() != nil || change.GetQuota() != nil || change.GetRelease() != 0) {
 		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -52,5 +53,46 @@ func TestAnOverloadedCellIsSentLittleMoreThanACalmOne(t *testing.T) {
 				t.Errorf("to a busy proxy that was %v late (calling: %v) it sent %d frames, and to a calm one %d", delay, calling, frames, calm)
 			}
 		}
+	}
+}
+
+// The proxy reads the connection at a quarter of the pace at which changes are offered, and makes each that it reads.
+func TestChangesDoNotPileUpInASlowConnection(t *testing.T) {
+	const step, readEvery, timeout, steps = 10 * time.Millisecond, 4, time.Second, 3000
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	var unread []*pb.ClientFrame
+	var calls []*Call
+	made := 0
+	for i := range steps {
+		now = now.Add(step)
+		s.Tick(now)
+		if ago := i - int(timeout/step); ago >= 0 {
+			s.Cancel(calls[ago], context.DeadlineExceeded)
+		}
+		txn := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}
+		calls = append(calls, s.ChangeBy(now, now.Add(timeout), txn, func(_ *pb.Reply, err error) {
+			if err == nil {
+				made++
+			}
+		}))
+		s.Flush(func(f *pb.ClientFrame, _ bool) { unread = append(unread, f) })
+		for mayRead := i%readEvery == 0; mayRead && len(unread) > 0; unread = unread[1:] {
+			f, answer := unread[0], &pb.ServerFrame{Pong: unread[0].Ping}
+			if f.KeepAlive != 0 {
+				answer.Renewal = &pb.Renewal{KeepAlive: f.KeepAlive, Leases: leases}
+			}
+			for _, r := range f.Requests {
+				answer.Replies = append(answer.Replies, &pb.Reply{Id: r.Id})
+				mayRead = false
+			}
+			s.Receive(now, answer)
+		}
+		if err := s.Err(now); err != nil {
+			t.Fatalf("after %v, with %d frames unread: %v", time.Duration(i)*step, len(unread), err)
+		}
+	}
+	if possible := steps / readEvery; made < possible/2 {
+		t.Errorf("%d changes were made in time, of %d that the proxy could read", made, possible)
 	}
 }

@@ -12,18 +12,17 @@ import (
 
 func TestAfterASheddingOnlyChangesThatWouldBeShedAreRefusedUnsent(t *testing.T) {
 	for name, c := range map[string]struct {
-		queued, answered, more int
-		later, timeout         time.Duration
-		refused                bool
+		queued, answered int
+		later, timeout   time.Duration
+		refused          bool
 	}{
-		"the queue is as long": {queued: 20, timeout: time.Second, refused: true},
-		"it has shrunk":        {queued: 20, answered: 1, timeout: time.Second},
-		"there was none":       {queued: 2, timeout: time.Second},
-		"time has passed":      {queued: 20, later: time.Second, timeout: time.Second},
-		"it is eased slowly":   {queued: 20, later: 350 * time.Millisecond, more: 7, timeout: time.Second, refused: true},
-		"but it is eased":      {queued: 20, later: 350 * time.Millisecond, more: 6, timeout: time.Second},
-		"a longer timeout":     {queued: 20, timeout: time.Minute},
-		"no deadline":          {queued: 20},
+		"the queue is as long":   {queued: 20, timeout: time.Second, refused: true},
+		"it has shrunk a little": {queued: 20, answered: 5, later: 900 * time.Millisecond, timeout: time.Second, refused: true},
+		"it has shrunk enough":   {queued: 20, answered: 6, timeout: time.Second},
+		"there was none":         {queued: 2, timeout: time.Second},
+		"time has passed":        {queued: 20, later: time.Second, timeout: time.Second},
+		"a longer timeout":       {queued: 20, timeout: time.Minute},
+		"no deadline":            {queued: 20},
 	} {
 		s := open(0)
 		var got error
@@ -46,10 +45,6 @@ func TestAfterASheddingOnlyChangesThatWouldBeShedAreRefusedUnsent(t *testing.T) 
 		s.Receive(s.now, &pb.ServerFrame{Replies: replies})
 
 		s.now = s.now.Add(c.later)
-		for range c.more {
-			write(c.timeout)
-		}
-		s.sent()
 		write(c.timeout)
 		if requests, _ = s.sent(); errors.Is(got, session.ErrOverloaded) != c.refused || (len(requests) == 0) != c.refused {
 			t.Errorf("%s: the caller was told %v, and %d requests were sent", name, got, len(requests))
