@@ -41,7 +41,7 @@ func TestAHerdWaitsAtTheProxyAndNothingIsDoneForThoseWhoGaveUp(t *testing.T) {
 		}
 		c.advance(tick)
 	}
-	if late > 0 || inTime+shed != offered || inTime < offered/4 {
+	if late > 0 || inTime+shed != offered || inTime < offered*2/5 {
 		t.Errorf("of %d writes, %d were made in time, %d were shed, and %d were answered too late", offered, inTime, shed, late)
 	}
 }

@@ -17,7 +17,7 @@ var (
 	// Only a rest as long as the burst leaves each side half. Were it longer, a hostile
 	// tenant could cut a busy one to less by keeping a single change in flight (P11).
 	principalLimits = throttleLimits{
-		light: 4 * changeOverhead, window: newLogWindow().size, windowAlone: math.MaxInt,
+		light: 4 * changeOverhead, window: 2 << 20, windowAlone: math.MaxInt,
 		lightFor: 10 * time.Millisecond, restFactor: 1, maxRest: 200 * time.Millisecond,
 	}
 )
@@ -29,14 +29,13 @@ var (
 type scheduler struct {
 	sessions   throttle[uint64]
 	principals throttle[string]
-	window     logWindow // of each principal
 	ready      []*change
 
 	wasBacklogged bool // the proxies were last told of some principal
 }
 
 func newScheduler() *scheduler {
-	return &scheduler{sessions: newThrottle[uint64](sessionLimits), principals: newThrottle[string](principalLimits), window: newLogWindow()}
+	return &scheduler{sessions: newThrottle[uint64](sessionLimits), principals: newThrottle[string](principalLimits)}
 }
 
 // add takes a change that is ready for the log. The master's own never wait.
@@ -61,36 +60,22 @@ func (s *scheduler) addToPrincipal(now clock.Instant, ch *change) {
 	var passed bool
 	ch.byPrincipal, passed = s.principals.add(now, ch.principal, ch)
 	if passed {
-		s.pass(ch)
+		s.ready = append(s.ready, ch)
 	}
-}
-
-func (s *scheduler) pass(ch *change) {
-	s.window.logged += ch.size
-	s.ready = append(s.ready, ch)
 }
 
 // release returns the waiting changes whose time has come.
 func (s *scheduler) release(now clock.Instant) []*change {
 	s.reset()
 	s.sessions.release(now, func(ch *change) { s.addToPrincipal(now, ch) })
-	s.principals.limits.window = s.window.limit()
-	s.principals.release(now, s.pass)
-	if s.principals.hasWaiting() {
-		s.window.noteWaiting(now)
-	}
+	s.principals.release(now, func(ch *change) { s.ready = append(s.ready, ch) })
 	return s.ready
 }
 
 // applied notes that a change has been through the log.
 func (s *scheduler) applied(now clock.Instant, ch *change) {
-	if ch.bySession != nil {
-		s.sessions.applied(now, ch.bySession, ch.size)
-	}
-	if ch.byPrincipal != nil {
-		s.principals.applied(now, ch.byPrincipal, ch.size)
-		s.window.applied(now, ch.size)
-	}
+	s.sessions.applied(now, ch.bySession, ch.size)
+	s.principals.applied(now, ch.byPrincipal, ch.size)
 }
 
 // takeThrottled returns what the proxies must be told at this Tick, or nil. They keep the changes of

@@ -22,8 +22,6 @@ const (
 	// After a burst that is mostly those, the rest is at least so many times as long
 	// as the burst, since the stores and the garbage collector have yet to deal with them.
 	bulkRestFactor = 3
-	// minBacklog lasts from one Tick to the next, even if a small window turns over quickly.
-	minBacklog = 512 << 10
 	// writingFor is how long after a change its writer counts as making changes.
 	writingFor = time.Second
 )
@@ -149,8 +147,11 @@ func (w *writer[K]) next() *change {
 	return ch
 }
 
-// applied notes that so much of a writer's has been through the log.
+// applied notes that so much of a writer's has been through the log. The writer may be nil.
 func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
+	if w == nil {
+		return
+	}
 	w.logged -= size
 	switch {
 	case w.logged > 0:
@@ -163,15 +164,10 @@ func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
 	}
 }
 
-func (th *throttle[K]) hasWaiting() bool {
-	return slices.ContainsFunc(th.heavy, func(w *writer[K]) bool { return len(w.waiting) > 0 })
-}
-
-// backlogged returns the writers that have so much waiting that more could come before it was gone,
-// and so gain nothing by sending more.
+// backlogged returns the writers that have a whole window waiting, and so gain nothing by sending more.
 func (th *throttle[K]) backlogged() (keys []K) {
 	for _, w := range th.heavy {
-		if w.waitingBytes >= max(2*th.limits.window, minBacklog) {
+		if w.waitingBytes >= th.limits.window {
 			keys = append(keys, w.key)
 		}
 	}
