@@ -157,9 +157,9 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 		u.creditAt = now
 	}
 	if d.Bulk {
-		u.reads.taken(int(d.Taken))
+		u.reads.taken(now, int(d.Taken))
 	} else {
-		u.priority.taken(int(d.Taken))
+		u.priority.taken(now, int(d.Taken))
 	}
 	if d.Shared {
 		u.sharedUntil = now.Add(callingFor)

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -80,5 +81,34 @@ func TestManyProxiesTogetherSendOnlySoManyChanges(t *testing.T) {
 	}
 	if sent := len(w.callers()); sent != cellCalls/proxies {
 		t.Errorf("one of %d proxies sent %d changes, want %d", proxies, sent, cellCalls/proxies)
+	}
+}
+
+// Another principal's calls wait behind all of those, so a master that is behind must not be sent more.
+func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
+	const herd, slow = 5000, 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		first       time.Duration
+		least, most int
+	}{"busy": {time.Millisecond, 20, 60}, "far": {slow, 200, maxBatchCalls}} {
+		w, now := newTenants(herd), clock.Instant(0)
+		step := func(d time.Duration, taken uint32) int {
+			now = now.Add(d)
+			w.Tick(now)
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true, Taken: taken})
+			return len(w.callers())
+		}
+		w.ask(0, writeOf(1, nil))
+		step(0, 0)
+		step(c.first, 1)
+		for id := range ClientID(herd) {
+			w.ask(id, writeOf(2, nil))
+		}
+		for range maxInflight {
+			step(sharedBatchInterval, 0)
+		}
+		if sent := step(slow, 1); sent < c.least || sent > c.most {
+			t.Errorf("a %s master was sent a batch of %d calls, want %d to %d", name, sent, c.least, c.most)
+		}
 	}
 }

@@ -27,6 +27,9 @@ const (
 	// every second since the last batch, and after sharedBatchInterval the next need not wait for credit.
 	minBytesPerSecond   = 2 << 20
 	sharedBatchInterval = 4 * time.Millisecond
+	// But a wait for a full window counts only this much, or the quickest round trip.
+	// Otherwise the slower a master became, the more it would be sent at once.
+	maxFullWait = 2 * sharedBatchInterval
 
 	// stuckAfter is longer than any round trip at which a cell still serves.
 	stuckAfter = 2 * time.Second
@@ -40,16 +43,25 @@ type batchWindow struct {
 	inflight   int                        // batches that the master has yet to take
 	sentAt     clock.Instant              // of the latest
 	inflightAt [maxInflight]clock.Instant // when each of those that are out was sent, oldest first
+	wasFilled  bool                       // by the latest
+	quickest   time.Duration              // that any batch has been out; zero until one has been taken
 	queuedAt   clock.Instant              // when the last call to be sent had come to the proxy
 }
 
 func (w *batchWindow) sent(now clock.Instant) {
 	w.inflightAt[w.inflight], w.sentAt = now, now
 	w.inflight++
+	w.wasFilled = w.inflight == maxInflight
 }
 
-func (w *batchWindow) taken(batches int) {
+func (w *batchWindow) taken(now clock.Instant, batches int) {
 	batches = min(batches, w.inflight)
+	if batches == 0 {
+		return
+	}
+	if trip := max(now.Sub(w.inflightAt[batches-1]), 1); w.quickest == 0 || trip < w.quickest {
+		w.quickest = trip
+	}
 	copy(w.inflightAt[:], w.inflightAt[batches:])
 	w.inflight -= batches
 }
@@ -75,6 +87,9 @@ func (w *batchWindow) limit(now clock.Instant, shared bool, principals int) int 
 		return maxBatchBytes
 	}
 	elapsed := min(max(now.Sub(w.sentAt), 0), time.Second) // a frame may bear an earlier time than the last Tick
+	if w.wasFilled {
+		elapsed = min(elapsed, max(maxFullWait, w.quickest))
+	}
 	assured := int(elapsed * minBytesPerSecond / time.Second)
 	return min(principals*(sharedBatchBytes+assured), maxBatchBytes)
 }
