@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/dialer"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -32,9 +34,8 @@ type Option func(*options)
 
 type options struct {
 	dial        wire.Dialer
-	lookUpAhead func(addrs []string) // nil if the dialer is the application's, and so has its own idea of names
-	lookUp      wire.LookUp          // likewise
-	certified   bool                 // dial checks the servers' certificates
+	lookUp      wire.LookUp // nil if the dialer is the application's, and so has its own idea of names
+	certified   bool        // dial checks the servers' certificates
 	cacheBytes  int
 	principal   *pb.Principal
 	credentials *trust.Credentials
@@ -48,7 +49,7 @@ type options struct {
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
 // Several goroutines may call dial at once.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
-	return func(o *options) { o.dial, o.lookUpAhead, o.lookUp = dial, nil, nil }
+	return func(o *options) { o.dial, o.lookUp = dial, nil }
 }
 
 // WithPrincipal says who the client is, to a cell that runs in the clear and
@@ -97,12 +98,12 @@ func WithIdlePing() Option { return func(o *options) { o.idlePing = true } }
 func WithVigilance() Option { return WithIdlePing() }
 
 func newOptions(opts []Option) options {
-	o := options{dial: wire.DialerFrom(nil), lookUpAhead: wire.LookUpAhead, lookUp: wire.LookUpServers, cacheBytes: 64 << 20}
+	o := options{dial: wire.DialerFrom(nil), lookUp: wire.LookUpServers, cacheBytes: 64 << 20}
 	for _, opt := range opts {
 		opt(&o)
 	}
 	o.certified = o.credentials != nil
-	o.dial = o.credentials.ClientDialer(reportingConnects(o.dial))
+	o.dial = o.credentials.ClientDialer(dialer.Paced(o.dial))
 	return o
 }
 
@@ -113,7 +114,7 @@ type Client struct {
 
 	cell      string // as given to Dial, like options
 	options   options
-	connector *connector // belongs to the connection's goroutine until that has stopped
+	connector connector
 	recovery  *recovery
 }
 
@@ -127,11 +128,10 @@ type Client struct {
 // answers at, or lists, more than half of its addresses. If none does, Dial takes none.
 func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	o := newOptions(opts)
-	connector, err := newConnector(cell, o)
+	connector, err := newConnector(dial.Caller{Cell: cell, CellID: wire.ErrandOf(ctx).CellID}, o)
 	if err != nil {
 		return nil, err
 	}
-	connector.cellID = wire.ErrandOf(ctx).CellID
 	return open(ctx, cell, o, connector)
 }
 
@@ -152,17 +152,14 @@ func (c *Client) Redial(ctx context.Context) (*Client, error) {
 	case <-ctx.Done():
 		return nil, unavailable(ctx)
 	}
-	connector, err := newConnector(c.cell, c.options)
-	if err != nil {
-		return nil, err
-	}
-	connector.dialer, connector.book = c.connector.dialer, c.connector.book.clone()
-	return open(ctx, c.cell, c.options, connector) // mutant:identity-Redial
+	connector := c.connector
+	connector.Dialer = connector.Successor()
+	return open(ctx, c.cell, c.options, connector)
 }
 
 // open returns a session that is Safe. One that took longer than a lease to open begins in
 // jeopardy, and may expire. Nobody has used it, so another can take its place.
-func open(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
+func open(ctx context.Context, cell string, o options, connector connector) (*Client, error) {
 	for {
 		c, err := openOnce(ctx, cell, o, connector)
 		if !errors.Is(err, ErrExpired) {
@@ -171,7 +168,7 @@ func open(ctx context.Context, cell string, o options, connector *connector) (*C
 	}
 }
 
-func openOnce(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
+func openOnce(ctx context.Context, cell string, o options, connector connector) (*Client, error) {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c := &Client{cell: cell, options: o, connector: connector, recovery: &recovery{}}
 	c.recovery.latest.Store(c)
@@ -192,7 +189,7 @@ func openOnce(ctx context.Context, cell string, o options, connector *connector)
 		if c.driver.awaitsVouch.Load() {
 			return nil, c.explain(err)
 		}
-		if why := connector.explain(c.driver.dialErr); why != nil {
+		if why := c.driver.dialErr; why != nil {
 			return nil, fmt.Errorf("%w (last attempt: %v)", err, why) //nolint:errorlint // only the first gives the kind
 		}
 		return nil, fmt.Errorf("%w (it may have no master)", err)

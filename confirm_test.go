@@ -2,8 +2,8 @@ package bastion
 
 import (
 	"context"
+	"fmt"
 	"net"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -54,24 +54,17 @@ type servers map[string]*pb.Welcome
 func (s servers) firstCell(t *testing.T, given string, fault wire.Dialer) (id uint64, took time.Duration, greeted int64) {
 	synctest.Test(t, func(t *testing.T) {
 		var hellos atomic.Int64
-		k, err := newConnector(given, newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		o := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			if s[addr] == nil {
 				return fault(ctx, addr)
 			}
 			hellos.Add(1)
 			return welcoming(s[addr], 0), nil
-		})}))
-		if err != nil {
-			t.Fatal(err)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		for began := time.Now(); id == 0 && took < 10*time.Second; took = time.Since(began) {
-			if l, err := k.connect(ctx, 0); err == nil {
-				l.conn.Close()
-				id = l.welcome.CellId
-			}
-		}
+		})})
+		began := time.Now()
+		w, _ := connectWithin(t, 10*time.Second, given, o)
+		id = w.GetCellId()
+		took = time.Since(began)
 		greeted = hellos.Load()
 	})
 	return id, took, greeted
@@ -155,10 +148,10 @@ func TestAnOrdinaryStartTakesOneGreeting(t *testing.T) {
 		proxies[addr] = ours
 	}
 	for range 20 {
-		if id, took, greeted := (servers{"a:1": ours, "b:1": ours}).firstCell(t, "a:1,b:1,c:1", dropPackets); id != 1 || took > connectStagger || greeted != 1 {
+		if id, took, greeted := (servers{"a:1": ours, "b:1": ours}).firstCell(t, "a:1,b:1,c:1", dropPackets); id != 1 || took > 100*time.Millisecond || greeted != 1 {
 			t.Fatalf("given the members, it used cell %d after %v and %d greetings", id, took, greeted)
 		}
-		if id, took, greeted := proxies.firstCell(t, sixProxies, dropPackets); id != 1 || took > 2*connectStagger || greeted != 1 {
+		if id, took, greeted := proxies.firstCell(t, sixProxies, dropPackets); id != 1 || took > 200*time.Millisecond || greeted != 1 {
 			t.Fatalf("given six proxies, it used cell %d after %v and %d greetings", id, took, greeted)
 		}
 	}
@@ -175,26 +168,27 @@ func TestNearStrayDoesNotBeatSlowMembers(t *testing.T) {
 	}
 }
 
-// believesStrays reports whether a client believes the first server of a name, which stands for so many strays and then so many members.
+// believesStrays reports whether a client uses the strays behind a name, which answer before the members that it also stands for.
 func believesStrays(t *testing.T, strays, members int) (believed bool) {
 	synctest.Test(t, func(t *testing.T) {
-		stray, s, first := serverOf("prod", 2, ""), servers{}, wire.Server{Others: strays + members - 1}
-		for i, w := range slices.Concat(slices.Repeat([]*pb.Welcome{stray}, strays), slices.Repeat([]*pb.Welcome{serverOf("prod", 1, "")}, members)) {
-			addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}), 1)
-			s[addr.String()], first.All = w, append(first.All, addr)
+		var all []string
+		for i := range strays + members {
+			all = append(all, fmt.Sprintf("10.0.0.%d:1", i))
 		}
-		first.Addr = first.All[0]
-		k, err := newConnector("name:1", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
-			return welcoming(s[addr], 0), nil
-		})}))
-		if err != nil {
-			t.Fatal(err)
-		}
-		a := &attempt{addr: "name:1", began: time.Now(), result: dialResult{addr: "name:1", server: first, welcome: stray}}
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		k.confirm(ctx, []*attempt{a})
-		believed = a.err == nil
+		var metStray atomic.Bool
+		o := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			switch {
+			case slices.Contains(all[:strays], addr):
+				metStray.Store(true)
+				return welcoming(serverOf("prod", 2, ""), 0), nil
+			case !metStray.Load():
+				return refuse(ctx, addr)
+			}
+			return welcoming(serverOf("prod", 1, ""), time.Millisecond), nil
+		})})
+		o.lookUp = func(context.Context, string) []string { return all }
+		w, _ := connectWithin(t, 10*time.Second, "name:1", o)
+		believed = w.GetCellId() == 2
 	})
 	return believed
 }
@@ -206,19 +200,6 @@ func TestMinorityOfStraysBehindAHostNameIsNotBelieved(t *testing.T) {
 				t.Errorf("it believed %d strays beside %d members", strays, members)
 			}
 		}
-	}
-}
-
-func TestClientKeepsNoNameFromAServerWithNoCell(t *testing.T) {
-	k, err := newConnector("a:1,x:1", newOptions(nil))
-	if err != nil {
-		t.Fatal(err)
-	}
-	k.learn(dialResult{addr: "x:1", welcome: serverOf("test", 0, "x:1")})
-	k.learn(dialResult{addr: "a:1", welcome: serverOf("prod", 1, "a:1")})
-	k.learn(dialResult{addr: "x:1", welcome: serverOf("test", 0, "x:1")})
-	if k.keepToCell(); k.cell != "prod" {
-		t.Errorf("it will talk only to cell %q", k.cell)
 	}
 }
 

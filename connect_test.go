@@ -2,105 +2,127 @@ package bastion
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A firewall drops what the client sends to any address but its proxy's. That proxy
-// is down, and when it comes back the client has only a grace period in which to find out.
-func TestAddressesThatLeadNowhereDoNotKeepAClientFromItsOwn(t *testing.T) {
-	t.Run("packets are dropped", func(t *testing.T) { dialAddressesThatLeadNowhere(t, false) })
-	t.Run("handshakes hang", func(t *testing.T) { dialAddressesThatLeadNowhere(t, true) }) // no other dial is made beside those
-}
+const sixProxies = "proxy:10,proxy:11,proxy:12,proxy:13,proxy:14,proxy:15"
 
-func dialAddressesThatLeadNowhere(t *testing.T, connects bool) {
-	synctest.Test(t, func(t *testing.T) {
-		const given = "proxy:11"
-		began := time.Now()
-		last, longest, tried := began, time.Duration(0), map[string]bool{}
-		var mu sync.Mutex // dials may overlap
-		k, err := newConnector(given, options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			mu.Lock()
-			defer mu.Unlock()
-			tried[addr] = true
-			if addr == given {
-				last = time.Now()
-				return nil, errors.New("refused")
-			}
-			if connected, ok := ctx.Value(onConnectKey{}).(context.CancelFunc); ok && connects {
-				connected()
-			}
-			mu.Unlock()
-			<-ctx.Done()
-			mu.Lock()
-			longest = max(longest, time.Since(last))
-			return nil, ctx.Err()
-		}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		welcome := &pb.Welcome{CellId: 1, Proxies: []string{"hidden:1", "hidden:2"}}
-		for i := range 5 {
-			welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: fmt.Sprint("replica:1", i)})
-		}
-		k.learn(dialResult{welcome: welcome, addr: given})
-
-		for time.Since(began) < 2*time.Minute {
-			_, _ = k.connect(t.Context(), 1) // every attempt fails
-		}
-		if longest > maxDialTimeout+maxBackoff || len(tried) != 8 {
-			t.Errorf("it neglected its own address for %v, and tried %v", longest, tried)
-		}
-	})
-}
-
-func TestWhichCellsAreRestorationsOfAnother(t *testing.T) {
-	for names, want := range map[[2]string]bool{
-		{"prod.1", "prod"}: true, {"prod.10", "prod.9"}: true, {"eu.prod.1", "eu.prod"}: true,
-		{"prod", "prod"}: false, {"prod", "prod.1"}: false, {"prod.1", "prod.2"}: false,
-		{"prod.test", "prod"}: false, {"test.1", "prod"}: false, {"7", ""}: false,
-	} {
-		if got := isRestorationOf(names[0], names[1]); got != want {
-			t.Errorf("isRestorationOf(%q, %q) = %v", names[0], names[1], got)
-		}
+func fiveReplicas() (replicas []*pb.Address) {
+	for i := range 5 {
+		replicas = append(replicas, &pb.Address{Addr: fmt.Sprint("replica:1", i)})
 	}
+	return replicas
 }
 
-// A former member that has been revoked may still run at one of the addresses given. While
-// the others are down, that says nothing of the client's own credentials.
-func TestOnlyAMajorityOfUntrustedServersIsAReasonToGiveUp(t *testing.T) {
-	for untrusted, want := range map[string]bool{"a:1": false, "a:1,b:1": true} {
+func dropPackets(ctx context.Context, _ string) (net.Conn, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func hang(context.Context, string) (net.Conn, error) {
+	near, _ := net.Pipe()
+	return near, nil
+}
+
+func refuse(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") }
+
+func hangUp(context.Context, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	return near, far.Close()
+}
+
+// connectWithin returns a new client's first Welcome, or nil, and the last reason that it had to give up.
+func connectWithin(t *testing.T, limit time.Duration, cell string, o options) (w *pb.Welcome, refusal error) {
+	k, err := newConnector(dial.Caller{Cell: cell}, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	k.Start(ctx)
+	conn, err := k.Connect(func(err error) { refusal = err })
+	if err == nil {
+		conn.Close()
+	}
+	cancel()
+	_ = k.Stop()
+	return conn.Welcome, refusal
+}
+
+// A countedConn reports when it is closed.
+type countedConn struct {
+	net.Conn
+	close func()
+}
+
+func (c countedConn) Close() error { c.close(); return c.Conn.Close() }
+
+// Each address fails in a way and after a time of its own. synctest finds any goroutine that is left.
+func TestFailingDialsLeaveNothingOpenAndEndInTheRefusal(t *testing.T) {
+	forbid := slowly(&pb.Welcome{Error: pb.Errorf(pb.Code_PERMISSION, "no")}, 0)
+	for seed := range uint64(40) {
 		synctest.Test(t, func(t *testing.T) {
-			k, err := newConnector("a:1,b:1,c:1", options{dial: func(_ context.Context, addr string) (net.Conn, error) {
-				if strings.Contains(untrusted, addr) {
-					return nil, trust.Explain(tls.RecordHeaderError{})
+			rng, faults, delays := rand.New(rand.NewPCG(seed, 0)), map[string]wire.Dialer{}, map[string]time.Duration{}
+			for i := range 6 {
+				for _, addr := range []string{fmt.Sprint("proxy:1", i), fmt.Sprint("replica:1", i)} {
+					faults[addr] = []wire.Dialer{dropPackets, hang, refuse, hangUp, forbid}[rng.IntN(5)]
+					delays[addr] = time.Duration(rng.IntN(8)) * 100 * time.Millisecond
 				}
-				return nil, errors.New("refused")
-			}})
-			if err != nil {
-				t.Fatal(err)
 			}
-			gaveUp := false
-			for range 9 {
-				_, _ = k.connect(t.Context(), 0)
-				gaveUp = gaveUp || errors.Is(k.finalRefusal(), ErrPermission)
-			}
-			if gaveUp != want {
-				t.Errorf("with %s untrusted, it gives up: %v", untrusted, gaveUp)
+			faults["proxy:13"] = forbid
+			var dials, open atomic.Int64
+			o := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				dials.Add(1)
+				time.Sleep(delays[addr])
+				nc, err := faults[addr](ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				open.Add(1)
+				return countedConn{nc, sync.OnceFunc(func() { open.Add(-1) })}, nil
+			})})
+			_, refusal := connectWithin(t, time.Minute, sixProxies+",replica:10,replica:11,replica:12,replica:13,replica:14", o)
+			if !errors.Is(refusal, ErrPermission) || open.Load() != 0 || dials.Load() > 60*25 {
+				t.Fatalf("seed %d: refused: %v; %d connections are open, of %d dials in a minute", seed, refusal, open.Load(), dials.Load())
 			}
 		})
 	}
+}
+
+// The caller sees a later revision while its first hello waits at a frozen server (R2).
+func TestAnswerToAnOldHelloIsNotUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int64
+		k, err := newConnector(dial.Caller{Cell: ourID + "@a:1"}, newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if dials.Add(1) > 1 {
+				return refuse(ctx, addr)
+			}
+			return welcoming(serverOf("prod", 1, ""), 10*time.Second), nil
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Second, func() { k.past.note(7) })
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		k.Start(ctx)
+		if conn, err := k.Connect(func(error) {}); err == nil {
+			conn.Close()
+			t.Error("it used the connection")
+		}
+		_ = k.Stop()
+	})
 }
 
 // A proxy tells every connection of a change of members, whether it has a session or not.
@@ -170,26 +192,19 @@ func TestStatusComesFromAServerThatHasJoinedACellIfAnyHas(t *testing.T) {
 
 func TestAServerThatSendsAllButTheStatusIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k, err := newConnector("a:1", options{dial: func(context.Context, string) (net.Conn, error) {
-			near, far := net.Pipe()
-			go func() {
-				defer far.Close()
-				var hello pb.Hello
-				err := errors.Join(wire.ReadMessage(far, &hello), wire.WriteMessage(far, &pb.Welcome{Cell: "cell"}), wire.ReadMessage(far, &pb.ClientFrame{}))
-				for err == nil {
-					time.Sleep(statusTimeout / 3)
-					err = wire.WriteMessage(far, &pb.ServerFrame{Pong: true})
-				}
-			}()
-			return near, nil
-		}})
-		if err != nil {
-			t.Fatal(err)
-		}
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			err := wire.ReadMessage(far, &pb.ClientFrame{})
+			for err == nil {
+				time.Sleep(statusTimeout / 3)
+				err = wire.WriteMessage(far, &pb.ServerFrame{Pong: true})
+			}
+		}()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		began := time.Now()
-		if _, err := fetchStatus(ctx, k); err == nil || time.Since(began) != statusTimeout {
+		if _, err := fetchStatus(ctx, wire.NewConn(near, wire.ClientLimits), &pb.Welcome{}); err == nil || time.Since(began) != statusTimeout {
 			t.Errorf("it returned %v after %v", err, time.Since(began))
 		}
 		time.Sleep(statusTimeout) // for the server to notice

@@ -3,7 +3,6 @@ package bastion
 import (
 	"context"
 	crand "crypto/rand"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -38,7 +37,7 @@ type driver struct {
 
 	// Guarded by mu, like the session.
 	conn        *wire.Conn // nil between connections
-	searcher    *searcher  // likewise
+	link        *link      // likewise
 	reconnects  uint64
 	alarm       clock.Alarm
 	alarmAt     clock.Instant // never after the session's deadline
@@ -83,8 +82,8 @@ func (d *driver) stepLocked(out *wire.Outbox, f func(now clock.Instant)) {
 	now := clock.Now()
 	f(now)
 	d.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(d.conn, f, urgent) })
-	if d.searcher != nil {
-		d.searcher.do(d.session.TakeSearch(), d.session.Secret())
+	if d.link != nil {
+		d.link.search(d.session.TakeSearch())
 	}
 	d.session.AlignKeepAlive()
 	at := min(d.watchLease(now), d.session.Deadline())
@@ -168,103 +167,4 @@ func (d *driver) watchLease(now clock.Instant) clock.Instant {
 func (d *driver) abandon() {
 	d.step(d.session.Abandon)
 	<-d.stopped
-}
-
-// stayConnected keeps the session on some connection until ctx ends. It
-// calls giveUp after each round that gave a reason to give up, and goes on trying.
-func (d *driver) stayConnected(ctx context.Context, k *connector, giveUp func(error)) {
-	defer close(d.stopped)
-	defer k.patient.drop()
-	for ctx.Err() == nil {
-		k.nearEnd = d.isNearEnd()
-		l, err := k.connect(ctx, d.secret())
-		if err == nil && l.welcome.CellId == 0 {
-			l.conn.Close()
-			l.conn, err = nil, fmt.Errorf("%s: this server has yet to join a cell, which takes a master", l.addr)
-		}
-		if ctx.Err() == nil {
-			d.dialErr = err
-		}
-		if err := k.finalRefusal(); err != nil {
-			giveUp(err)
-		}
-		// Only the first Welcome may send it on, or proxies could pass it round for ever.
-		for asked := l.welcome.GetMove(); l.conn != nil; asked = nil {
-			l = d.useConnection(ctx, l, k, asked)
-		}
-	}
-}
-
-// isNearEnd reports whether a few hung servers could now outlast the session.
-func (d *driver) isNearEnd() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.session.Secret() != 0 && d.session.GraceLeft(clock.Now()) < lastStretch
-}
-
-func (d *driver) secret() uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.session.Secret()
-}
-
-// useConnection uses a connection until it ends. If a move or a search ended it, it returns the next.
-func (d *driver) useConnection(ctx context.Context, l dialResult, k *connector, asked *pb.Move) dialResult {
-	defer l.conn.Close()
-	defer context.AfterFunc(ctx, l.conn.Hangup)()
-	takesFragments := l.welcome.TakesFragments
-	l.welcome = nil // which would be kept for as long as the connection
-	searcher := &searcher{connector: k, from: l}
-	l.conn.OnProgress(func() { d.step(func(now clock.Instant) { d.session.Receive(now, &pb.ServerFrame{Receiving: true}) }) })
-	d.step(func(now clock.Instant) {
-		if d.session.Secret() != 0 {
-			d.reconnects++
-		}
-		d.conn, d.searcher = l.conn, searcher
-		d.session.Connected(now)
-		if takesFragments {
-			d.session.AllowFragments()
-		}
-	})
-	moving := d.receiveFrames(ctx, l.conn, k, asked)
-	d.step(func(clock.Instant) {
-		d.session.Disconnected()
-		d.conn, d.searcher = nil, nil
-	})
-	return k.finishMove(moving, searcher.end())
-}
-
-// receiveFrames gives the session a connection's frames until it fails. It returns the latest move, if one was begun.
-func (d *driver) receiveFrames(ctx context.Context, conn *wire.Conn, k *connector, asked *pb.Move) (moving *move) {
-	for {
-		f := &pb.ServerFrame{}
-		if conn.Receive(f) != nil {
-			return moving
-		}
-		if f.Renewal != nil {
-			k.succeeded()
-		}
-		if f.Pong || f.Renewal != nil {
-			d.awaitsVouch.Store(f.AwaitsVouch)
-		}
-		var secret uint64
-		d.step(func(now clock.Instant) {
-			if len(f.Replicas) > 0 {
-				k.book.learnReplicas(f.Replicas)
-			}
-			d.searcher.unreachable = f.Unreachable
-			d.session.Receive(now, f)
-			k.past.note(d.session.Seen())
-			secret = d.session.Secret()
-			if k.cellID == 0 && secret != 0 {
-				k.keepToCell()
-			}
-		})
-		if f.Move != nil {
-			asked = f.Move
-		}
-		if asked != nil && secret != 0 { // the next hello must name the session
-			moving, asked = k.startMove(ctx, asked, moving, conn, secret), nil
-		}
-	}
 }

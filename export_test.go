@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
 )
 
 var NextBackoff = nextBackoff
@@ -27,8 +28,11 @@ func (c *Client) LocksWithContexts() int {
 	return len(c.driver.contexts.byLock)
 }
 
-// KnownProxies returns the proxies that a client had been told of. It must have been shut down.
-func (c *Client) KnownProxies() []string { return c.connector.book.proxies }
+// KnownProxies returns the proxies that a client has been told of.
+func (c *Client) KnownProxies() (proxies []string) {
+	c.connector.Tell(func(core *dial.Dialer, _ clock.Instant) { proxies = core.Proxies() })
+	return proxies
+}
 
 // RingAlarm does what the client's alarm would.
 func (c *Client) RingAlarm() { c.driver.alarm.Ring() }

@@ -32,6 +32,7 @@ var coreImports = map[string][]string{
 	"state":  {"share"},
 	"master": {"share", "state", "stats", "wide"},
 	"node":   {"state", "master", "consensus"},
+	"dial":   {"session"},
 	"relay":  {"share"},
 }
 
@@ -103,7 +104,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "survey", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
+	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "dialer", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {

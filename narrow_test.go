@@ -2,9 +2,7 @@ package bastion
 
 import (
 	"context"
-	"fmt"
 	"net"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A scriptedReplica answers a client that is opening its session.
@@ -77,21 +74,16 @@ func dialInAFailover(t *testing.T, narrow map[string]scriptedReplica) (took time
 	synctest.Test(t, func(t *testing.T) {
 		const cell = "replica:10,replica:11,replica:12,replica:13,replica:14"
 		began := time.Now()
-		o := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		o := WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			r, isNarrow := narrow[addr]
 			if !isNarrow {
 				r = scriptedReplica{cutOffAfter: 130 * time.Millisecond, masterAt: began.Add(time.Second)}
 			}
 			return r.dial(ctx, addr)
-		})})
-		k, err := newConnector(cell, o)
-		if err != nil {
-			t.Fatal(err)
-		}
-		slices.Sort(k.book.given)
+		})
 		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 		defer cancel()
-		c, err := open(ctx, cell, o, k)
+		c, err := Dial(ctx, cell, o)
 		if took = time.Since(began); err != nil {
 			t.Error(err)
 		} else {
@@ -102,21 +94,19 @@ func dialInAFailover(t *testing.T, narrow map[string]scriptedReplica) (took time
 	return took
 }
 
-// The times are from a trace of the real programs. The sound replicas send the client on just before they have a
-// master again, and it does not go back to them until each narrow one has had its turn.
-func TestKnownIssueDialWaitsAtEachNarrowReplicaInTurn(t *testing.T) {
+// The times are from a trace of the real programs. The sound replicas send the client on just before they have a master again.
+func TestDialDoesNotWaitAtEachNarrowReplicaInTurn(t *testing.T) {
 	const queue = 780 * time.Millisecond
-	if took := dialInAFailover(t, nil); took > 2*time.Second {
-		t.Fatalf("with no narrow link, Dial took %v", took)
-	}
-	took := dialInAFailover(t, map[string]scriptedReplica{
-		"replica:13": {connect: queue, hello: queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
-		"replica:14": {connect: queue, hello: 2 * queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
-	})
-	knownbug.Expect(t, func() error {
-		if took > 5*time.Second {
-			return fmt.Errorf("three replicas of five had a master after 1 s, and Dial took %v", took)
+	for range 100 { // the addresses are shuffled
+		if took := dialInAFailover(t, nil); took > 2*time.Second {
+			t.Fatalf("with no narrow link, Dial took %v", took)
 		}
-		return nil
-	})
+		took := dialInAFailover(t, map[string]scriptedReplica{
+			"replica:13": {connect: queue, hello: queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
+			"replica:14": {connect: queue, hello: 2 * queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
+		})
+		if took > 5*time.Second {
+			t.Fatalf("three replicas of five had a master after 1 s, and Dial took %v", took)
+		}
+	}
 }

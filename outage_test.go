@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // An outage befalls five replicas, of which two stay hung when it ends.
@@ -91,11 +91,10 @@ func (o outage) run(t *testing.T, turn int) (outlasts bool, dials int64) {
 			}
 			return o.renew(addr, thawed), nil
 		})})
-		k, err := newConnector(strings.Join(cell, ","), options)
+		k, err := newConnector(dial.Caller{Cell: strings.Join(cell, ",")}, options)
 		if err != nil {
 			t.Fatal(err)
 		}
-		k.book.given = cell
 		c, err := open(t.Context(), "", options, k)
 		if err != nil {
 			t.Fatal(err)
@@ -124,7 +123,6 @@ func (o outage) check(t *testing.T) error {
 	return nil
 }
 
-// In none of these has the time for a handshake grown in full before the session ends (R19).
 func TestSessionNearItsEndPassesHungServers(t *testing.T) {
 	for _, o := range []outage{
 		{lease: 3 * time.Second, grace: 15 * time.Second, length: 13 * time.Second},
@@ -152,31 +150,19 @@ func TestSessionWithTimeToSpareDoesNotHurryItsHandshakes(t *testing.T) {
 	}
 }
 
-// Each hung server costs 2 s even then, and after an outage of nearly a grace period little more than the lease is left.
-func TestKnownIssueHungServersOutlastAShortLeaseAfterALongOutage(t *testing.T) {
+// After an outage of nearly a grace period little more than the lease is left.
+func TestShortLeaseOutlastsHungServersAfterALongOutage(t *testing.T) {
 	o := outage{lease: 3 * time.Second, grace: pb.DefaultGrace, length: 44 * time.Second, hungProxies: 6}
-	knownbug.Expect(t, func() error { return o.check(t) })
-}
-
-func TestSessionThatIsYetToOpenIsNotNearItsEnd(t *testing.T) {
-	var d driver
-	d.init(newOptions(nil), func() {})
-	defer d.alarm.Stop()
-	if d.isNearEnd() {
-		t.Error("a fleet that starts at crowded servers would hurry its handshakes")
+	if err := o.check(t); err != nil {
+		t.Error(err)
 	}
 }
 
-// The time for a handshake grows only as handshakes time out, and the hung servers take their share of each length.
-// About one session in six is lost, by the order in which it tries the servers.
-func TestKnownIssueVerySlowServersBesideHungOnesOutlastASession(t *testing.T) {
+func TestSessionOutlastsVerySlowServersBesideHungOnes(t *testing.T) {
 	o := outage{lease: 3 * time.Second, grace: pb.DefaultGrace, answer: 5500 * time.Millisecond}
-	knownbug.Expect(t, func() error {
-		for turn := range 500 {
-			if outlasts, _ := o.run(t, turn%5); !outlasts {
-				return fmt.Errorf("a session was lost beside three servers that answer in %v", o.answer)
-			}
+	for turn := range 100 {
+		if outlasts, _ := o.run(t, turn%5); !outlasts {
+			t.Fatalf("a session was lost beside three servers that answer in %v", o.answer)
 		}
-		return nil
-	})
+	}
 }

@@ -163,8 +163,9 @@ func TestRedialTriesTheProxiesThatTheClientKnew(t *testing.T) {
 	var old *bastion.Client
 	expect.Eventually(t, "a client is told of the proxy", func() bool {
 		old = expect.That(bastion.Dial(ctx, "given:1", bastion.WithDialer(r.dial))).OK(t)
+		known := old.KnownProxies()
 		is(t, old.Close(), nil)
-		return slices.Contains(old.KnownProxies(), p.Addr())
+		return slices.Contains(known, p.Addr())
 	})
 	r.routes.Clear()
 	r.routes.Store(p.Addr(), p.Addr())

@@ -1,10 +1,10 @@
 package bastion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/dial"
@@ -63,75 +63,58 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 	if err != nil {
 		return Status{}, err
 	}
-	var last error
-	for {
-		status, err := fetchStatus(ctx, k)
-		switch {
-		case err == nil && status.CellID == "":
-			return preferJoined(ctx, k, status), nil
-		case err == nil:
-			return status, nil
-		case k.finalRefusal() != nil:
-			return Status{}, k.finalRefusal()
-		case ctx.Err() == nil || last == nil:
-			last = err
-		}
-		if ctx.Err() != nil {
-			return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), k.explain(last)) //nolint:errorlint // only the first gives the kind
-		}
+	dialing, stop := context.WithCancel(ctx)
+	k.Start(dialing)
+	var refusal error
+	status, last := askInTurn(ctx, k, func(err error) {
+		refusal = err
+		stop()
+	})
+	stop()
+	why := k.Stop()
+	switch {
+	case last == nil:
+		return status, nil
+	case refusal != nil:
+		return Status{}, refusal
 	}
+	return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), cmp.Or(why, last)) //nolint:errorlint // only the first gives the kind
 }
 
-func newStatusConnector(cell string, o options, errand wire.Errand) (*connector, error) {
+func newStatusConnector(cell string, o options, errand wire.Errand) (connector, error) {
 	if errand.LookUp != nil {
 		o.lookUp = errand.LookUp
 	}
 	o.certified = o.certified || errand.Certified
-	k, err := newConnector(cell, o)
-	if err != nil {
-		return nil, err
-	}
-	k.cellID = errand.CellID
-	k.takesOld = true // an operator upgrades a cell with the new program
+	caller := dial.Caller{Cell: cell, CellID: errand.CellID, Need: dial.ForStatus}
 	if !errand.NeedsMaster {
-		k.purpose = dial.ToRepair
+		caller.Purpose = dial.ToRepair
 	}
 	if errand.OnlyID {
-		raceGreetings(k)
+		caller.Need = dial.ForID
 	}
-	return k, nil
+	return newConnector(caller, o)
 }
 
-// raceGreetings lets the first greeting win each race, and not the first connection, and allows it 2.25 s from the start.
-// So neither hung servers nor slow ones are waited for in turn. It makes too many handshakes for clients, which are many.
-func raceGreetings(k *connector) {
-	dial := k.transport
-	k.transport = func(ctx context.Context, addr string) (net.Conn, error) {
-		return dial(wire.InTurn(context.WithValue(ctx, onConnectKey{}, nil)), addr)
-	}
-	k.connectTimeouts = 2
-}
-
-// preferJoined tries the rest of the round for a server that has joined a cell, since one that has not can say little.
-func preferJoined(ctx context.Context, k *connector, unjoined Status) Status {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	for len(k.round.untried) > 0 && ctx.Err() == nil {
-		if status, err := fetchStatus(ctx, k); err == nil && status.CellID != "" {
-			return status
+// askInTurn asks one server after another, for as long as the connector finds any.
+func askInTurn(ctx context.Context, k connector, refused func(error)) (status Status, last error) {
+	for {
+		conn, err := k.Connect(refused)
+		if err != nil {
+			return Status{}, cmp.Or(last, err)
+		}
+		if status, err = fetchStatus(ctx, conn.Conn, conn.Welcome); err == nil {
+			return status, nil
+		}
+		if ctx.Err() == nil {
+			last = err
 		}
 	}
-	return unjoined
 }
 
-func fetchStatus(ctx context.Context, k *connector) (Status, error) {
-	l, err := k.connect(ctx, 0)
-	if err != nil {
-		return Status{}, err
-	}
-	conn := l.conn
+func fetchStatus(ctx context.Context, conn *wire.Conn, welcome *pb.Welcome) (Status, error) {
 	defer conn.Close()
-	if id := l.welcome.CellId; id != 0 && wire.ErrandOf(ctx).OnlyID {
+	if id := welcome.CellId; id != 0 && wire.ErrandOf(ctx).OnlyID {
 		return Status{CellID: pb.CellID(id)}, nil
 	}
 	defer context.AfterFunc(ctx, conn.Hangup)()
@@ -148,9 +131,9 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 		return Status{}, errors.New("the proxy has yet to reach a replica")
 	}
 	s := f.Replies[0].Status
-	status := Status{Cell: l.welcome.Cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
+	status := Status{Cell: welcome.Cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
 	status.Succession = s.Succession
-	if id := l.welcome.CellId; id != 0 {
+	if id := welcome.CellId; id != 0 {
 		status.CellID = pb.CellID(id)
 	}
 	for _, r := range s.Replicas {

@@ -109,7 +109,11 @@ func HasName(addr string) bool {
 // Canonical returns the same text for all the spellings of one address.
 func Canonical(addr string) string {
 	if ip, err := netip.ParseAddrPort(addr); err == nil {
-		return netip.AddrPortFrom(ip.Addr().Unmap(), ip.Port()).String()
+		text := netip.AddrPortFrom(ip.Addr().Unmap(), ip.Port()).AppendTo(make([]byte, 0, 64))
+		if string(text) == addr { // as it nearly always is, and then nothing is allocated
+			return addr
+		}
+		return string(text)
 	}
 	if strings.HasPrefix(addr, ":") {
 		return "127.0.0.1" + addr

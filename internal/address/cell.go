@@ -29,7 +29,8 @@ func ParseCell(text string) (Cell, error) {
 		cell.Identity = Identity(identity)
 		list = text[at+1:]
 	}
-	for _, item := range Split(list) {
+	cell.Addrs = Split(list)
+	for i, item := range cell.Addrs {
 		if name, addr, ok := strings.Cut(item, "="); ok {
 			return Cell{}, notAnAddress(item, "leave out "+name+"=, and give only "+addr)
 		}
@@ -37,7 +38,7 @@ func ParseCell(text string) (Cell, error) {
 		if err != nil {
 			return Cell{}, err
 		}
-		cell.Addrs = append(cell.Addrs, addr)
+		cell.Addrs[i] = addr
 	}
 	if len(cell.Addrs) == 0 {
 		return Cell{}, notAnAddress(trim(text), "give that of at least one replica or proxy")
@@ -60,6 +61,9 @@ func (c Cell) WithID(id uint64) Cell { return Cell{Identity(pb.CellID(id)), c.Ad
 func (i Identity) Matches(w *pb.Welcome) bool {
 	return i == "" || string(i) == w.Cell || i.IsIDOf(w) // mutant:identity-Matches
 }
+
+// IsID reports whether it has the form of an id.
+func (i Identity) IsID() bool { return len(i) == 16 && pb.ParseCellID(string(i)) != 0 }
 
 // IsIDOf reports whether this is the id of a server's cell, or of one that it was restored from.
 func (i Identity) IsIDOf(w *pb.Welcome) bool {

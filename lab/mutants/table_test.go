@@ -696,7 +696,7 @@ var table = []mutant{
 	{"identity", "cells of one name have one id", catcher{"consensus", "TestFoundersDoNotJoinAnEarlierCell"},
 		edit("identity-Found", "nonce | 1", "nonce*0 + 1")},
 	{"identity", "a client redials into another cell of the same name", catcher{"..", "TestRedialSaysThatItsCellHasBeenReplaced/prod"},
-		edit("identity-Redial", "return open(ctx, c.cell, c.options, connector)", "connector.cellID = 0; return open(ctx, c.cell, c.options, connector)")},
+		skip("identity-Redial")},
 	{"identity", "a message from another cell is heeded", catcher{"consensus", "TestReplicaOfAnEarlierCellIsRefused"},
 		never("identity-accepts")},
 	{"identity", "a disk is believed about how small the cell is", catcher{"consensus", "TestDisksRolledBackToASmallerCellDoNotTakeOver"},

@@ -1,4 +1,6 @@
-// Package dial decides which cell a caller's addresses mean (P13).
+package dial
+
+// A Census decides which cell a caller's addresses mean (P13).
 //
 // Any address may have passed to another cell, so a caller does not simply believe the first server that answers.
 //
@@ -11,7 +13,6 @@
 //
 // Without a name, no cell is meant because the others were slow, unless it lists their addresses as its own.
 // With one, a second cell of that name is meant if it alone answers in the first round. Only an id rules out both.
-package dial
 
 import (
 	"cmp"
@@ -32,6 +33,8 @@ type Config struct {
 	Certified bool
 	// Pinned forbids a greeting of any address but those given.
 	Pinned bool
+	// Offset is where in the list its greetings begin. It is drawn at random, so that a fleet's are spread evenly.
+	Offset uint
 }
 
 // A Census records who has answered where. It is not safe for concurrent use.
@@ -39,6 +42,7 @@ type Config struct {
 type Census struct {
 	cfg      Config
 	given    []string
+	servers  []string               // that those stand for
 	resolved map[string][]string    // the servers of each name whose look-up has ended; none if it failed
 	answers  map[string]uint64      // the cell that last answered at each server, which stands while that is silent
 	tried    map[string]bool        // the servers that have had a round to answer in, since the last cell was found
@@ -58,7 +62,7 @@ type cell struct {
 // NewCensus returns one in which nobody has answered.
 func NewCensus(cfg Config) *Census {
 	c := &Census{
-		cfg: cfg, resolved: map[string][]string{}, answers: map[string]uint64{},
+		cfg: cfg, given: make([]string, 0, len(cfg.Cell.Addrs)), resolved: map[string][]string{}, answers: map[string]uint64{},
 		tried: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
 	}
 	for _, addr := range cfg.Cell.Addrs {
@@ -66,6 +70,7 @@ func NewCensus(cfg Config) *Census {
 			c.given = append(c.given, addr)
 		}
 	}
+	c.servers = c.given
 	return c
 }
 
@@ -74,6 +79,7 @@ func (c *Census) Resolved(name string, servers []string) {
 	name = address.Canonical(name)
 	if len(servers) > 0 || c.resolved[name] == nil {
 		c.resolved[name] = servers
+		c.servers = c.serversAt(c.given...)
 	}
 	if id := c.answers[name]; id != 0 && len(servers) == 1 {
 		c.answers[servers[0]] = id
@@ -125,15 +131,17 @@ func (c *Census) Lookups() []string {
 	return slices.DeleteFunc(slices.Compact(names), func(addr string) bool { return !address.HasName(addr) })
 }
 
-// BeginRound returns whom to greet next, all at once: the given servers that have had no turn, or else those
+// BeginRound returns whom to greet next, up to so many at once: the given servers that have had no turn, or else those
 // that have waited longest for another. The members that a cell has listed are among the latter, since one may have a master.
-func (c *Census) BeginRound() []string {
+func (c *Census) BeginRound(most int) []string {
 	targets := c.unheard(c.given)
 	if len(targets) == 0 {
 		targets = c.serversAt(c.givenAndLeads()...)
 	}
+	first := int(c.cfg.Offset % uint(len(targets)))
+	targets = slices.Concat(targets[first:], targets[:first])
 	slices.SortStableFunc(targets, func(a, b string) int { return cmp.Compare(c.askedIn[a], c.askedIn[b]) })
-	targets = targets[:min(len(targets), maxTargets)]
+	targets = targets[:min(len(targets), most)]
 	c.rounds++
 	for _, server := range targets {
 		c.askedIn[server] = c.rounds
@@ -171,7 +179,7 @@ func (c *Census) unheard(addrs []string) []string {
 
 // serversAt returns the servers that some addresses stand for, each once.
 func (c *Census) serversAt(addrs ...string) (servers []string) {
-	seen := map[string]bool{}
+	servers = make([]string, 0, len(addrs))
 	for _, addr := range addrs {
 		addr = address.Canonical(addr)
 		behind := c.resolved[addr]
@@ -179,8 +187,7 @@ func (c *Census) serversAt(addrs ...string) (servers []string) {
 			behind = []string{addr}
 		}
 		for _, server := range behind {
-			if !seen[server] {
-				seen[server] = true
+			if !slices.Contains(servers, server) {
 				servers = append(servers, server)
 			}
 		}
@@ -190,7 +197,7 @@ func (c *Census) serversAt(addrs ...string) (servers []string) {
 
 // answering returns the cells that answer at the given addresses, in order of id.
 func (c *Census) answering() (ids []uint64) {
-	for _, server := range c.serversAt(c.given...) {
+	for _, server := range c.servers {
 		if id := c.answers[server]; id != 0 {
 			ids = append(ids, id)
 		}

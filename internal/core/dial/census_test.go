@@ -53,7 +53,7 @@ func (w world) survey(t *testing.T, rng *rand.Rand, check func(*Census)) *Census
 			c.Resolved(name, w.Hosts[address.Canonical(name)])
 			check(c)
 		}
-		targets := c.BeginRound()
+		targets := c.BeginRound(maxTargets)
 		for _, i := range rng.Perm(len(targets)) {
 			c.Answered(targets[i], w.welcomeAt(targets[i]))
 			check(c)
@@ -120,7 +120,7 @@ func TestNoSilenceOrOldListGivesAMinorityTheCaller(t *testing.T) {
 
 func TestSilenceFromBeforeACellAnsweredDoesNotCount(t *testing.T) {
 	c := NewCensus(Config{Cell: address.Cell{Identity: "prod", Addrs: []string{"10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"}}})
-	c.EndRound(c.BeginRound())
+	c.EndRound(c.BeginRound(maxTargets))
 	c.Answered("10.0.0.3:1", &pb.Welcome{Cell: "prod", CellId: 2})
 	if c.Means(2, ToUse) {
 		t.Error("the first server to answer after an outage was believed")

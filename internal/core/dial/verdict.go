@@ -54,9 +54,15 @@ func (c *Census) accountsForAll(id uint64) bool {
 	if known := c.cells[id]; known.hasMaster() {
 		listed = c.serversAt(slices.Concat(known.members(), known.liveProxies())...)
 	}
+	owns := func(server string) bool {
+		return c.answers[server] == id || c.answers[server] == 0 && slices.Contains(listed, server)
+	}
+	if !slices.ContainsFunc(c.servers, func(server string) bool { return !owns(server) }) {
+		return true // as at nearly every login, which need not pay for what follows
+	}
 	owned := map[string]bool{}
-	for _, server := range c.serversAt(c.given...) {
-		owned[server] = c.answers[server] == id || c.answers[server] == 0 && slices.Contains(listed, server)
+	for _, server := range c.servers {
+		owned[server] = owns(server)
 	}
 	share := c.shareOf(owned)
 	return share.owned == share.servers
@@ -76,7 +82,7 @@ func (c *Census) ownedBy(id uint64, listsCount bool) map[string]bool {
 		}
 	}
 	owned := map[string]bool{}
-	for _, server := range c.serversAt(c.given...) {
+	for _, server := range c.servers {
 		switch {
 		case c.answers[server] != 0:
 			owned[server] = c.answers[server] == id
@@ -193,7 +199,7 @@ func (c *Census) Doubt(purpose Purpose) error {
 
 // whereIs lists a few of the given servers at which a cell, or with zero no cell, has answered.
 func (c *Census) whereIs(id uint64) string {
-	servers := slices.DeleteFunc(c.serversAt(c.given...), func(server string) bool { return c.answers[server] != id })
+	servers := slices.DeleteFunc(slices.Clone(c.servers), func(server string) bool { return c.answers[server] != id })
 	if len(servers) > maxTargets {
 		servers = append(servers[:maxTargets], fmt.Sprintf("and %d more", len(servers)-maxTargets))
 	}

@@ -146,9 +146,6 @@ func (s *Session) Granted() time.Duration { return s.lease.granted }
 // Grace returns the length of the grace period that the cell has granted.
 func (s *Session) Grace() time.Duration { return s.lease.grace }
 
-// GraceLeft returns how much longer an open session looks for its cell, if no renewal comes.
-func (s *Session) GraceLeft(now clock.Instant) time.Duration { return s.lease.graceUntil.Sub(now) }
-
 // Err returns nil if the session is Safe at now, and so may act as a holder.
 func (s *Session) Err(now clock.Instant) error {
 	s.advance(now)

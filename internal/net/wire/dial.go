@@ -17,11 +17,6 @@ const nextIPAfter = 300 * time.Millisecond
 // process at a single address, unless they are of the other family of addresses.
 func DialerFrom(local net.Addr) Dialer { return dialerWith(local, hosts) }
 
-// DialerForHost returns a TCP dialer to which every host name has these addresses. It is for tests.
-func DialerForHost(ips ...netip.Addr) Dialer {
-	return dialerWith(nil, newHostCache(func(context.Context, string) ([]netip.Addr, error) { return ips, nil }))
-}
-
 func dialerWith(local net.Addr, hosts *hostCache) Dialer {
 	var from netip.Addr
 	if a, ok := local.(*net.TCPAddr); ok && !a.IP.IsUnspecified() {
@@ -87,7 +82,6 @@ func dialAny(ctx context.Context, from netip.Addr, addrs []netip.AddrPort) (foun
 	if found != nil {
 		return found, nil
 	}
-	noteNoneReached(ctx, addrs)
 	return nil, failure
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/net/fair"
@@ -31,7 +32,11 @@ type Dialer = trust.Dialer
 
 // Dial connects and says hello. A refusal comes back as a *pb.Error, with its Welcome.
 func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
-	nc, welcome, _, err := DialServer(ctx, dial, addr, hello)
+	var reached netip.AddrPort
+	nc, welcome, err := dialAndGreet(context.WithValue(ctx, reachedKey{}, &reached), dial, addr, hello)
+	if reached.IsValid() && (err != nil || welcome.NoMaster) {
+		order.putLast(reached)
+	}
 	return nc, welcome, err
 }
 

@@ -7,17 +7,12 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/dial"
-	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/dialer"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/survey"
 )
-
-// searchEvery is more often than a client's survey, since proxies are few and many clients wait for each.
-const searchEvery = 200 * time.Millisecond
 
 var (
 	errNoMaster = errors.New("no server that answers is in touch with a master")
@@ -26,7 +21,7 @@ var (
 
 // A cellSearch is a new proxy's survey of the addresses that it was given.
 type cellSearch struct {
-	*survey.Survey
+	*dial.Census
 	identity address.Identity
 	local    net.Addr         // our end of the latest connection that a server let in
 	unjoined *pb.Welcome      // the latest answer from a replica that has joined no cell
@@ -42,25 +37,32 @@ type finding struct {
 	local   net.Addr // nil until a server has let us in
 }
 
-func newCellSearch(cfg dial.Config, dialer wire.Dialer, lookUp wire.LookUp) *cellSearch {
-	return &cellSearch{
-		Survey:   &survey.Survey{Census: dial.NewCensus(cfg), Dial: dialer, LookUp: lookUp, Every: searchEvery},
-		identity: cfg.Cell.Identity,
-		failures: map[string]error{},
-	}
-}
-
-// run reports its finding after every greeting, until the proxy may join or the context ends.
-func (s *cellSearch) run(ctx context.Context, report func(finding)) {
-	s.Run(ctx, func(g survey.Greeting) bool {
+// searchForCell reports its finding after every step, until the proxy may join or the context ends.
+// The transport needs only its Dial and LookUp.
+func searchForCell(ctx context.Context, cell address.Cell, certified bool, t dialer.Transport, report func(finding)) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	s := &cellSearch{identity: cell.Identity, failures: map[string]error{}}
+	t.Hello = func() *pb.Hello { return &pb.Hello{} }
+	t.Observe = func(core *dial.Dialer, g dialer.Greeting) {
+		s.Census = core.Census()
 		s.take(g)
 		f := s.finding()
 		report(f)
-		return f.mayJoin
-	})
+		if f.mayJoin {
+			stop()
+		}
+	}
+	d, err := dialer.New(dial.Caller{Cell: cell.String(), Need: dial.ForCensus, Certified: certified}, t)
+	if err != nil {
+		panic("proxy: an address that was read cannot be read again: " + err.Error())
+	}
+	d.Start(ctx)
+	_, _ = d.Connect(func(error) {}) // it uses no connection, and each finding says why it waits
+	_ = d.Stop()
 }
 
-func (s *cellSearch) take(g survey.Greeting) {
+func (s *cellSearch) take(g dialer.Greeting) {
 	if g.Err != nil {
 		s.failures[g.Addr] = g.Err
 		return

@@ -12,8 +12,8 @@ import (
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/dialer"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -43,14 +43,15 @@ func (w world) dialer() wire.Dialer {
 const ourID = "0000000000000001"
 
 // search takes an address whose hosts have no ports.
-func (w world) search(t *testing.T, given string) *cellSearch {
+func (w world) search(ctx context.Context, t *testing.T, given string, report func(finding)) {
 	cell, err := address.ParseCell(strings.ReplaceAll(given+" ", " ", ":1 "))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newCellSearch(dial.Config{Cell: cell}, w.dialer(), func(_ context.Context, addr string) []string {
+	lookUp := func(_ context.Context, addr string) []string {
 		return map[string][]string{"name:1": {"10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"}}[addr]
-	})
+	}
+	searchForCell(ctx, cell, false, dialer.Transport{Dial: dialer.Paced(w.dialer()), LookUp: lookUp}, report)
 }
 
 // join returns the cell that a new proxy joins within 20 s, or zero, and when.
@@ -59,7 +60,7 @@ func (w world) join(t *testing.T, given string) (id uint64, took time.Duration) 
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		w.search(t, given).run(ctx, func(f finding) {
+		w.search(ctx, t, given, func(f finding) {
 			if f.mayJoin {
 				id = f.welcome.CellId
 			}
@@ -343,7 +344,7 @@ func TestNewProxyGivesOutNoStraysNameOrMembers(t *testing.T) {
 						return nil, time.Millisecond
 					}
 					return ours, 500 * time.Millisecond
-				}).search(t, given).run(ctx, func(f finding) {
+				}).search(ctx, t, given, func(f finding) {
 					if shown = f.welcome; shown != nil && shown.CellId != 1 {
 						t.Errorf("given %s, it gives out the members of cell %d", given, shown.CellId)
 					}

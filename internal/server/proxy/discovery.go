@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/dial"
+	"github.com/tallowmere/bastion/internal/dialer"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -15,9 +15,9 @@ import (
 // as it runs (P13), so it waits for an answer from a server that has a master,
 // and whose cell the given addresses mean. Until then it serves only status.
 func (p *Proxy) discover(cell address.Cell, advertise string) {
-	search := newCellSearch(dial.Config{Cell: cell, Certified: p.creds != nil}, p.dialer, wire.LookUpServers)
+	transport := dialer.Transport{Dial: p.creds.ServerDialer(dialer.Paced(wire.DialerFrom(p.addr))), LookUp: wire.LookUpServers}
 	quietSince, logged := time.Now(), ""
-	search.run(p.ctx, func(f finding) {
+	searchForCell(p.ctx, cell, p.creds != nil, transport, func(f finding) {
 		p.step(func() { p.takeFinding(f, advertise) })
 		if f.why != nil && time.Since(quietSince) > warnAfter && f.why.Error() != logged {
 			p.log.Warn("cannot reach the cell; still trying", "error", f.why, "given", cell.String())

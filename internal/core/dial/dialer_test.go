@@ -1,0 +1,161 @@
+package dial
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/expect"
+)
+
+// greetings does all that is due, with every connection made at once, and returns the handshakes that begin and the attempts that are closed.
+func greetings(d *Dialer, now clock.Instant) (begun []Action, closed []ID) {
+	addrs := map[ID]string{}
+	for a, ok := d.Next(now); ok; a, ok = d.Next(now) {
+		switch a.Verb {
+		case Connect:
+			addrs[a.Attempt] = a.Addr
+			d.Connected(now, a.Attempt, a.Addr)
+		case Greet:
+			a.Addr = addrs[a.Attempt]
+			begun = append(begun, a)
+		case Close:
+			closed = append(closed, a.Attempt)
+		case LookUp, Use:
+		}
+	}
+	return begun, closed
+}
+
+// A hello that was sent before there was a session names no cell, so its answer may be from any (P13).
+func TestHandshakeFromBeforeASessionIsNotUsedForIt(t *testing.T) {
+	d := expect.That(New(Caller{Cell: pb.CellID(1) + "@a:1,b:1"}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	now := clock.Instant(turn)
+	second, _ := greetings(d, now)
+	d.Answered(now, second[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1, NoMaster: true})
+	if _, closed := greetings(d, now); len(closed) != 0 {
+		t.Fatal("the first handshake did not go on beside a server with no master")
+	}
+	d.Opened(now, "prod", 1)
+	if _, closed := greetings(d, now); !slices.Contains(closed, first[0].Attempt) {
+		t.Error("it goes on")
+	}
+	d.Disconnected(now)
+	for _, next := range []*Dialer{d, d.Successor(0)} {
+		if begun, _ := greetings(next, 2*now); begun[0].Cell != "prod" || begun[0].CellID != 1 {
+			t.Errorf("a later hello is %+v", begun[0])
+		}
+	}
+}
+
+func TestNothingIsLearnedFromAServerWithNoCellOrOfAnother(t *testing.T) {
+	for _, id := range []uint64{0, 2} {
+		d := expect.That(New(Caller{Cell: "a:1,b:1,c:1"}, 0)).OK(t)
+		begun, _ := greetings(d, 0)
+		d.Answered(0, begun[0].Attempt, &pb.Welcome{Cell: "test", CellId: id, Replicas: []*pb.Address{{Addr: "x:1"}}, Proxies: []string{"y:1"}})
+		if names := d.Names(); len(names) != 3 || d.isConnected() {
+			t.Errorf("after an answer from cell %d it may dial %v", id, names)
+		}
+	}
+}
+
+func TestVoteWaitsForSlowerServersAndThenUsesTheFirstConnection(t *testing.T) {
+	d := expect.That(New(Caller{Cell: "prod@a:1,b:1"}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	d.Answered(0, first[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1})
+	greetings(d, 0)
+	if greetings(d, clock.Instant(turn-1)); d.isConnected() {
+		t.Fatal("the other server, which may be of a second cell of that name, did not have its turn")
+	}
+	if more, _ := greetings(d, clock.Instant(turn)); len(more) > 0 || d.present.server != first[0].Addr {
+		t.Errorf("it uses %q, and greets %v", d.present.server, more)
+	}
+}
+
+func TestLearnedAddressMustLeadToTheCellThatNamedIt(t *testing.T) {
+	d := expect.That(New(Caller{Cell: "a:1"}, 0)).OK(t)
+	begun, _ := greetings(d, 0)
+	d.Answered(0, begun[0].Attempt, &pb.Welcome{CellId: 1, Replicas: []*pb.Address{{Addr: "b:1"}}, Error: &pb.Error{Code: pb.Code_OVERLOADED}})
+	if begun, _ = greetings(d, 0); begun[0].Addr != "b:1" || begun[0].CellID != 1 {
+		t.Errorf("the next hello is %+v", begun[0])
+	}
+}
+
+func TestEveryNameThatMayBeDialledIsListed(t *testing.T) {
+	for placement, want := range map[Placement]string{Spread: "given:1 proxy:1 new:1 old:1", Sticky: "given:1 new:1 old:1", Pinned: "given:1"} {
+		d := expect.That(New(Caller{Cell: "prod@given:1,10.0.0.1:1", Placement: placement}, 0)).OK(t)
+		d.learn(&pb.Welcome{Replicas: []*pb.Address{{Addr: "old:1"}}, Proxies: []string{"proxy:1"}})
+		d.LearnReplicas([]*pb.Address{{Addr: "new:1"}})
+		if got := strings.Join(d.Names(), " "); got != want {
+			t.Errorf("with placement %d it lists %s", placement, got)
+		}
+	}
+}
+
+func TestWhichCellsAreRestorationsOfAnother(t *testing.T) {
+	for names, want := range map[[2]string]bool{
+		{"prod.1", "prod"}: true, {"prod.10", "prod.9"}: true, {"eu.prod.1", "eu.prod"}: true,
+		{"prod", "prod"}: false, {"prod", "prod.1"}: false, {"prod.1", "prod.2"}: false,
+		{"prod.test", "prod"}: false, {"test.1", "prod"}: false, {"7", ""}: false,
+	} {
+		if got := isRestorationOf(names[0], names[1]); got != want {
+			t.Errorf("isRestorationOf(%q, %q) = %v", names[0], names[1], got)
+		}
+	}
+}
+
+// region returns the address of a cell of eighty proxies, and what each of them answers.
+func region() (string, *pb.Welcome) {
+	w := &pb.Welcome{Cell: "prod", CellId: 1}
+	for i := range 80 {
+		w.LiveProxies = append(w.LiveProxies, fmt.Sprintf("10.0.0.%d:7400", i))
+	}
+	for i := range 5 {
+		w.Replicas = append(w.Replicas, &pb.Address{Addr: fmt.Sprintf("10.0.1.%d:7400", i)})
+	}
+	w.Proxies = w.LiveProxies[:6]
+	return strings.Join(w.LiveProxies, ","), w
+}
+
+// With no master each client greets a second server, for its vote.
+func TestFleetSpreadsItsGreetingsEvenly(t *testing.T) {
+	cell, w := region()
+	w.NoMaster = true
+	counts := map[string]int{}
+	for seed := range uint64(4000) {
+		d := expect.That(New(Caller{Cell: cell}, seed)).OK(t)
+		first, _ := greetings(d, 0)
+		d.Answered(0, first[0].Attempt, w)
+		second, _ := greetings(d, 0)
+		counts[first[0].Addr]++
+		counts[second[0].Addr]++
+	}
+	for _, addr := range w.LiveProxies {
+		if n := counts[addr]; n < 60 || n > 140 {
+			t.Errorf("%s had %d greetings, where the mean is 100", addr, n)
+		}
+	}
+}
+
+func BenchmarkLogin(b *testing.B) {
+	cell, w := region()
+	for name, cell := range map[string]string{"bare": cell, "id": pb.CellID(1) + "@" + cell} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				d, _ := New(Caller{Cell: cell, LooksUp: true}, 0)
+				begun, _ := greetings(d, 0)
+				d.Answered(0, begun[0].Attempt, w)
+				greetings(d, 0)
+				d.Names()
+				if d.Opened(0, "prod", 1); !d.isConnected() || d.effort != nil {
+					b.Fatal("it is not at rest")
+				}
+			}
+		})
+	}
+}

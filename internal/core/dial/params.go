@@ -1,0 +1,48 @@
+package dial
+
+import "time"
+
+// The Python client has the same values in _core/dial_params.py.
+const (
+	// turn is how long a server that is well may take to answer. A crowded one lets a hello wait for 0.7 s, and then hangs up.
+	turn = time.Second
+	// stagger is how long a connection has to be made before the next is begun beside it.
+	stagger = turn / 10
+	// redialAfter is when a silent address is dialled afresh, since TCP's own retries grow too far apart.
+	redialAfter = 2 * turn
+
+	// The first quickHandshakes that are open each hold up the next for a turn. That gets past two hung proxies and two
+	// hung replicas within P10's 5 s. Each later one does so for half as long again, up to longestWait.
+	quickHandshakes = 4
+	longestWait     = 3 * turn
+
+	// A connection has connectTimeout to be made. It has only a turn if it is a second to its server, or beyond maxSlowConnects.
+	connectTimeout  = 8 * turn
+	maxSlowConnects = 12
+	// handshakeTimeout and longestWait together bound the handshakes that are open, at eleven.
+	handshakeTimeout = 20 * turn
+	// LongestAttempt is more than any lasts before it is closed.
+	LongestAttempt = connectTimeout + 2*longestWait + handshakeTimeout
+
+	// A pause doubles from minPause. It is at most a turn at one server, and half of that between any two.
+	minPause = turn / 40
+	// reconnectJitter spreads out the clients of a dead proxy, who all find out at one moment.
+	reconnectJitter = 2 * minPause
+
+	// The replicas come first after so many misses. Proxies may all be lost together, but a cell that serves has most of its replicas.
+	// A silent address or a useless answer is one miss, and a handshake that has had its turn is stalledMisses.
+	missesBeforeReplicas = 5
+	stalledMisses        = 3
+
+	// fewProxies is how many are tried in one search, since a whole fleet may search at once. It is also how many
+	// are tried on the cell's word alone, since from behind NAT their addresses lead nowhere.
+	fewProxies = 2
+	// maxReplicas bounds the present and former members that are remembered.
+	maxReplicas = 32
+	// moveCooldown is how long a client that could not move stays where it is.
+	moveCooldown = 30 * turn
+
+	// maxRedraws is how many rounds of a vote follow with no pause while only other cells have answered.
+	// An address may be a load balancer, whose next choice is right.
+	maxRedraws = 4
+)
