@@ -15,18 +15,17 @@ type client struct {
 	place int // in world.clients
 	who   *pb.Principal
 
-	session   *session.Session
-	state     session.State
-	conn      *end // nil between connections
-	nextProxy int
-	searches  int    // that have been started or stopped
-	cellID    uint64 // of the cell that opened its session; zero until then
-	metID     uint64 // of the cell whose proxy last welcomed it
-	timerAt   clock.Instant
+	session *session.Session
+	state   session.State
+	conn    *end   // nil between connections
+	cellID  uint64 // of the cell that opened its session; zero until then
+	metID   uint64 // of the cell whose proxy last welcomed it
+	timerAt clock.Instant
 
 	mute     bool          // it never acknowledges
 	deafTill time.Duration // it reads nothing until then
 
+	dialling
 	application
 	leaseView leaseView
 }
@@ -34,7 +33,7 @@ type client struct {
 func newClient(w *world, m *machine, place int) *client {
 	c := &client{process: process{world: w, machine: m}, place: place, who: w.drawPrincipal(place), timerAt: clock.Never}
 	c.mute = !w.settings.replicaFaultsOnly && !w.settings.liveness && w.chance(0.1)
-	c.nextProxy = w.rand.IntN(w.settings.proxies)
+	c.dialling = w.newDialling()
 	c.launch()
 	c.leaseView.openedAt = c.clockAt(c.now)
 	c.session = session.New(c.leaseView.openedAt, session.Config{
@@ -45,7 +44,7 @@ func newClient(w *world, m *machine, place int) *client {
 		Notify:     c.notify,
 	})
 	c.drawActions()
-	c.connect()
+	c.actAfter(0, func(clock.Instant) {}) // it begins to dial
 	c.scheduleNextAction()
 	return c
 }
@@ -66,11 +65,12 @@ func (c *client) actAfter(d time.Duration, in input) { c.later(d, func() { c.act
 // flush ends each use of the session, and does what it asks.
 func (c *client) flush(now clock.Instant) {
 	c.checkClient(now)
+	c.dialer.Search(c.session.TakeSearch(), nil)
+	c.runDialer(now)
 	c.session.Flush(c.send)
-	c.search(c.session.TakeSearch())
 	if c.session.Finished() {
 		c.later(0, func() { c.exit(false) })
-	} else if at := c.session.Deadline(); at < c.timerAt {
+	} else if at := min(c.session.Deadline(), c.dialer.Deadline()); at < c.timerAt {
 		c.timerAt = at
 		c.actAfter(c.trueTime(at)-c.now+1, func(now clock.Instant) { c.tick(now, at) })
 	}
@@ -84,7 +84,7 @@ func (c *client) tick(now, timer clock.Instant) {
 	if c.session.Tick(now) {
 		c.reach(LeftSilentProxy)
 		c.conn.hangUp()
-		c.disconnected()
+		c.disconnected(now)
 	}
 }
 
@@ -102,78 +102,10 @@ func (c *client) send(f *pb.ClientFrame, urgent bool) {
 	c.conn.send(f, urgent)
 }
 
-func (c *client) takeNextProxy() *proxy {
-	p := c.proxies[c.nextProxy]
-	c.nextProxy = (c.nextProxy + 1) % len(c.proxies)
-	return p
-}
-
-func (c *client) connect() {
-	p, secret := c.takeNextProxy(), c.session.Secret()
-	if other := c.neighbour; other != nil && len(other.proxies) > 0 && c.cellID != 0 && c.chance(0.2) {
-		p = other.someProxy()
-	}
-	c.dial(&p.process, func(near, far *end) {
-		if near == nil || !p.welcomes(c) {
-			near.abandon()
-			c.later(c.about(redialPause), c.connect)
-			return
-		}
-		c.act(c.adopt(p, near, far, secret))
-	})
-}
-
-// adopt sets up a connection that a proxy has welcomed, and returns the input that begins to use it.
-func (c *client) adopt(p *proxy, near, far *end, secret uint64) input {
-	c.metID = p.relay.Cell()
-	p.checkPast(c.session.Seen())
-	near.receive = c.receive
-	near.broken = func(now clock.Instant) {
-		c.disconnected()
-		c.flush(now)
-	}
-	p.accept(far, c.who, secret)
-	return func(now clock.Instant) {
-		c.note("%s is connected to %s", c.name, p.name)
-		c.conn = near
-		c.session.Connected(now)
-	}
-}
-
-// search dials some proxy while the connection is kept, and turns to it unless the search has been stopped by then.
-func (c *client) search(search session.Search) {
-	if search == session.NoSearch {
-		return
-	}
-	c.searches++
-	p, from, number := c.someProxy(), c.conn, c.searches
-	reconnect := search == session.SearchNewConnection
-	if reconnect {
-		p = c.takeNextProxy()
-	}
-	if search == session.StopSearch || from == nil || from.peer.owner == &p.process && !reconnect {
-		return
-	}
-	c.dial(&p.process, func(near, far *end) {
-		if near == nil || c.paused || c.busy || c.conn != from || c.searches != number || !p.welcomes(c) ||
-			search != session.SearchAnyServer && !reconnect && p.relay.NoMaster() {
-			near.abandon()
-			return
-		}
-		c.reach(FoundAnotherProxy)
-		from.hangUp()
-		connected := c.adopt(p, near, far, c.session.Secret())
-		c.act(func(now clock.Instant) {
-			c.session.Disconnected()
-			connected(now)
-		})
-	})
-}
-
-func (c *client) disconnected() {
+func (c *client) disconnected(now clock.Instant) {
 	c.session.Disconnected()
 	c.conn = nil
-	c.connect()
+	c.dialer.Disconnected(now)
 }
 
 func (c *client) receive(now clock.Instant, frame []byte) {
@@ -189,6 +121,10 @@ func (c *client) receive(now clock.Instant, frame []byte) {
 	c.session.Receive(now, f)
 	if c.cellID == 0 && c.session.Secret() != 0 {
 		c.cellID = c.metID
+		c.dialer.Opened(now, "", c.cellID)
+	}
+	if f.Renewal != nil {
+		c.dialer.Renewed()
 	}
 	c.observeFrame(f) // only now: a renewal that is read after the grace period comes too late
 	c.flush(now)

@@ -150,7 +150,7 @@ func (l *ledger) checkChange(members membership) {
 	}
 }
 
-// welcomes is the handshake of a proxy with a replica. An embedded proxy names no
+// welcome is the handshake of a proxy with a replica. An embedded proxy names no
 // cell in it, and leaves it to its relay to tell whose the replica is.
 func (r *replica) welcomes(p *proxy) bool {
 	hello := &pb.Hello{}
@@ -167,19 +167,20 @@ func (r *replica) welcomes(p *proxy) bool {
 	return true
 }
 
-// welcomes is the handshake of a client with a proxy. One that has no session yet
-// could rightly open it in either cell, but is kept to its own for the oracles' sake.
-func (p *proxy) welcomes(c *client) bool {
-	switch id := p.relay.Cell(); {
-	case id == 0:
-		return false
-	case wire.CheckCell(&pb.Welcome{CellId: id}, &pb.Hello{CellId: c.cellID}) != nil:
+// welcomes answers a client's hello, which names a cell by its id or is zero.
+func (p *proxy) welcome(c *client, named uint64) *pb.Welcome {
+	w := &pb.Welcome{CellId: p.relay.Cell(), NoMaster: p.relay.NoMaster()}
+	switch w.Error = wire.CheckCell(w, &pb.Hello{CellId: named}); {
+	case w.CellId == 0:
+		w.Error = refusal
+	case w.Error != nil:
 		p.reach(SessionRefused)
-		return false
-	case p.serves != c.world && c.cellID != 0:
+	case p.serves == c.world:
+		w.Ancestors = []uint64{simulatedAncestor}
+	case c.cellID != 0:
 		p.fail("P13", "%s takes the session of %s, which another cell opened", p.name, c.name)
 	}
-	return p.serves == c.world
+	return w
 }
 
 // checkServes holds a proxy to passing its clients' traffic to its own cell only.

@@ -27,6 +27,7 @@ type proxy struct {
 	savedBatches []*pb.Uplink
 	acks         []*pb.Acks    // the first that it passed on in each epoch
 	refusingTill time.Duration // it acts as if it were full
+	greetingTill time.Duration // it is working on handshakes
 
 	serves     *world // by mistake, the other cell; nil until it has found one
 	id         uint64
