@@ -349,5 +349,6 @@ func (d *Dialer) slowDown(now clock.Instant, p *endpoint) {
 // noteUseless follows an answer that came to nothing.
 func (d *Dialer) noteUseless(now clock.Instant, p *endpoint) {
 	d.effort.misses++
+	d.effort.noteZoneMiss(p.zone)
 	d.slowDown(now, p)
 }

@@ -31,8 +31,8 @@ const (
 
 	// The replicas come first after so many misses. Proxies may all be lost together, but a cell that serves has most of its replicas.
 	// A silent address or a useless answer is one miss, and a handshake that has had its turn is stalledMisses.
-	missesBeforeReplicas = 5
-	stalledMisses        = 3
+	missesBeforeReplicas = 4
+	stalledMisses        = 2
 
 	// fewProxies is how many are tried in one search, since a whole fleet may search at once. It is also how many
 	// are tried on the cell's word alone, since from behind NAT their addresses lead nowhere.

@@ -53,7 +53,7 @@ type table struct {
 	left, leftRemote string // the server that was last in use, as in a connection
 
 	misses     int            // see missesBeforeReplicas
-	zoneMisses map[string]int // how many servers of each zone have been silent or lost
+	zoneMisses map[string]int // how many servers of each zone have been silent, lost or of no use
 }
 
 // A hostName is an address that must be looked up.
@@ -163,7 +163,7 @@ func (t *table) noteZoneMiss(zone string) {
 	t.zoneMisses[zone]++
 }
 
-// tierOf suspects a whole zone once one of its servers has been silent or lost. For the caller's own it takes two.
+// tierOf suspects a whole zone once one of its servers has failed us. For the caller's own it takes two.
 func (t *table) tierOf(p *endpoint, ownZone string) tier {
 	misses := t.zoneMisses[p.zone]
 	isSuspect := misses > 1 || misses == 1 && p.zone != ownZone
