@@ -25,9 +25,10 @@ const (
 	slackClients = 2
 	slackShare   = 0.05
 
-	balanceGain = 0.25 // of the surplus, each second
-	balanceRate = 1000 // clients a second at most, in the whole cell
-	drainRate   = 4000 // clients a second, from one proxy
+	balanceGain  = 0.25 // of the surplus, each second
+	balanceRate  = 1000 // clients a second at most, in the whole cell
+	homewardRate = 50   // clients a second from one proxy, if that is more than its part of balanceRate
+	drainRate    = 4000 // clients a second, from one proxy
 
 	// askAgain spares the clients that cannot move, or will not.
 	askAgain = 10 * time.Second
@@ -37,11 +38,16 @@ const (
 
 // A balancer chooses which clients to ask to move, where to, and when.
 type balancer struct {
-	rng        *rand.Rand
-	dueAt      clock.Instant
-	budget     float64    // moves that are due; at most one is carried over
-	unasked    []ClientID // in this pass over the clients
-	nextPassAt clock.Instant
+	rng    *rand.Rand
+	dueAt  clock.Instant
+	passes [flows]pass
+}
+
+// A pass goes once over the clients of one flow.
+type pass struct {
+	budget  float64 // moves that are due; at most one is carried over
+	unasked []ClientID
+	nextAt  clock.Instant // when the next may begin
 }
 
 // loads is all that a balancer goes by.
@@ -64,25 +70,6 @@ type plan struct {
 	rate    float64 // clients a second
 	targets []string
 	weights []float64 // cumulative: targets are drawn in proportion to what they lack
-}
-
-// fillWelcome names a few other proxies. It sends a newcomer on at once from
-// a replica, or from a proxy so crowded that it must be everyone's first address.
-func (b *balancer) fillWelcome(w *pb.Welcome, l loads) {
-	if l.self.Hidden {
-		return
-	}
-	w.Addr = l.self.Addr
-	rng, others, total := b.random(l), l.others(), 0
-	for i := range min(len(others), sampleSize) {
-		j := i + rng.IntN(len(others)-i)
-		others[i], others[j] = others[j], others[i]
-		w.Proxies, total = append(w.Proxies, others[i].Addr), total+int(others[i].Clients)
-	}
-	const minSurplus = 64 // fewer prove nothing, and can wait to be asked
-	if n := len(w.Proxies); n > 0 && (l.self.Addr == "" || l.ownCount() > minSurplus+2*total/n) {
-		w.Move = &pb.Move{To: w.Proxies[0]}
-	}
 }
 
 // peers draws other proxies at random, and takes those that are ready first. In an outage none is.
@@ -120,26 +107,54 @@ func (b *balancer) tick(now clock.Instant, clients *clientTable, l loads) (moves
 		return nil
 	}
 	b.dueAt = now.Add(balanceEvery)
-	p := l.plan()
-	b.budget += p.rate * balanceEvery.Seconds()
-	if b.budget >= 1 && len(b.unasked) == 0 && now >= b.nextPassAt && !l.draining {
-		b.unasked, b.nextPassAt = clients.ids(), now.Add(askAgain)
-	}
-	for ; b.budget >= 1 && len(b.unasked) > 0; b.unasked = b.unasked[1:] {
-		if id := b.unasked[0]; clients.byID[id] != nil {
-			b.budget--
-			moves = append(moves, move{id, p.pickTarget(b.random(l))})
+	withRoom := l.zonesWithRoom()
+	for f := range flows {
+		general := l.plan(f)
+		isOfFlow := func(c *client) bool { return l.draining || l.flowOf(c.zone, withRoom) == f }
+		byZone := map[string]plan{}
+		for _, c := range b.passes[f].take(now, general.rate, clients, isOfFlow, !l.draining) {
+			p, isPlanned := byZone[c.zone]
+			if !isPlanned {
+				p = general
+				if f != withinZone && slices.Contains(withRoom, c.zone) {
+					p = planDrain(l.othersIn(c.zone), l.clients, 0)
+				}
+				byZone[c.zone] = p
+			}
+			moves = append(moves, move{c.id, p.pickTarget(b.random(l))})
 		}
 	}
-	b.budget = min(b.budget, 1)
 	return moves
 }
 
-// others returns the other proxies that clients may be sent to.
+// take returns the clients that are due to be asked, at so many a second.
+func (p *pass) take(now clock.Instant, rate float64, clients *clientTable, isOfFlow func(*client) bool, mayBeginAgain bool) (due []*client) {
+	p.budget += rate * balanceEvery.Seconds()
+	if rate == 0 {
+		p.budget = 0
+	}
+	if p.budget >= 1 && len(p.unasked) == 0 && now >= p.nextAt && mayBeginAgain {
+		p.unasked = clients.ids()
+		p.nextAt = now.Add(askAgain)
+	}
+	for ; p.budget >= 1 && len(p.unasked) > 0; p.unasked = p.unasked[1:] {
+		if c := clients.byID[p.unasked[0]]; c != nil && isOfFlow(c) {
+			p.budget--
+			due = append(due, c)
+		}
+	}
+	p.budget = min(p.budget, 1)
+	return due
+}
+
+// isTarget reports whether clients may be sent to a proxy.
+func (l loads) isTarget(p *pb.ProxyStatus) bool {
+	return p.State == pb.ProxyReady && p.Addr != l.self.Addr
+}
+
+// others returns the proxies that they may be sent to.
 func (l loads) others() []*pb.ProxyStatus {
-	return slices.DeleteFunc(slices.Clone(l.proxyList), func(p *pb.ProxyStatus) bool {
-		return p.State != pb.ProxyReady || p.Addr == l.self.Addr
-	})
+	return slices.DeleteFunc(slices.Clone(l.proxyList), func(p *pb.ProxyStatus) bool { return !l.isTarget(p) })
 }
 
 // ownCount returns how many clients this proxy has, for comparing with others.
@@ -153,9 +168,12 @@ func (l loads) ownCount() int {
 	return 0
 }
 
-func (l loads) plan() plan {
+func (l loads) plan(f flow) plan {
 	others := l.others()
+	isLeftByAll := l.draining || l.self.Addr == ""
 	switch {
+	case isLeftByAll && f != anywhere:
+		return plan{}
 	case l.draining && l.self.Hidden:
 		return plan{rate: drainRate}
 	case l.draining:
@@ -164,6 +182,12 @@ func (l loads) plan() plan {
 		return plan{}
 	case l.self.Addr == "": // a replica's share is none, and there are about five of them
 		return planDrain(others, l.clients, balanceRate/5)
+	case f == homeward && slices.ContainsFunc(others, func(p *pb.ProxyStatus) bool { return p.Zone != l.self.Zone }):
+		return plan{rate: max(homewardRate, balanceRate/float64(len(others)+1))}
+	case f == homeward:
+		return plan{}
+	case f == withinZone:
+		others = l.othersIn(l.self.Zone)
 	}
 	return planRebalance(others, float64(l.ownCount()))
 }

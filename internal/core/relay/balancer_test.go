@@ -42,10 +42,13 @@ func newProxyGroup(counts ...int) *proxyGroup {
 	return f
 }
 
-func (p *testProxy) admit(clients int) {
+func (p *testProxy) admit(clients int) { p.admitFrom("", clients) }
+
+func (p *testProxy) admitFrom(zone string, clients int) {
 	for range clients {
 		p.group.last++
 		p.Connect(p.group.last, nil, 0)
+		p.SetClientZone(p.group.last, zone)
 	}
 }
 
@@ -58,8 +61,8 @@ func (p *testProxy) ToReplica(_ string, up *pb.Uplink) { p.said = up.Proxy }
 func (p *testProxy) ToClient(id ClientID, frame *pb.ServerFrame, _ bool) {
 	if p.group.asks++; !p.group.stubborn {
 		p.group.asked = append(p.group.asked, func() {
+			p.group.byAddr[frame.Move.To].admitFrom(p.clients.byID[id].zone, 1)
 			p.Disconnect(id)
-			p.group.byAddr[frame.Move.To].admit(1)
 		})
 	}
 }
@@ -136,7 +139,7 @@ func TestNobodyMovesWhileAFleetArrivesEvenly(t *testing.T) {
 		for _, p := range f.proxies {
 			p.admit(1000)
 			w := &pb.Welcome{}
-			if p.FillWelcome(w); w.Move != nil {
+			if p.FillWelcome(w, ""); w.Move != nil {
 				t.Fatalf("a newcomer was sent on, at counts of %v", f.counts())
 			}
 		}
@@ -175,7 +178,7 @@ func TestWelcomeNamesAFewProxiesThatHaveRoom(t *testing.T) {
 	named := map[string]bool{}
 	for range 1000 {
 		w := &pb.Welcome{}
-		if f.proxies[0].FillWelcome(w); len(w.Proxies) != sampleSize || w.Move.GetTo() != w.Proxies[0] {
+		if f.proxies[0].FillWelcome(w, ""); len(w.Proxies) != sampleSize || w.Move.GetTo() != w.Proxies[0] {
 			t.Fatalf("the crowded proxy said %v", w)
 		}
 		for _, addr := range w.Proxies {

@@ -32,6 +32,7 @@ type client struct {
 	id        ClientID
 	principal *pb.Principal
 	addr      netip.AddrPort
+	zone      string // empty if it names none
 	token     uint64 // 0 until its session is open, and then never changed
 	opening   *call  // its unanswered Open, if it has one
 

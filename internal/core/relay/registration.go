@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -65,7 +66,7 @@ func (r *Relay) announce() {
 func (r *Relay) Drain() {
 	if !r.self.draining {
 		r.self.draining = true
-		r.balancer.unasked = r.clients.ids()
+		r.balancer.passes = [flows]pass{anywhere: {unasked: r.clients.ids()}}
 	}
 }
 
@@ -73,10 +74,19 @@ func (r *Relay) Drain() {
 func (r *Relay) Draining() bool { return r.self.draining }
 
 // Remaining returns how many clients are here, and how many Drain has yet to tell.
-func (r *Relay) Remaining() (clients, untold int) { return r.clients.len(), len(r.balancer.unasked) }
+func (r *Relay) Remaining() (clients, untold int) {
+	return r.clients.len(), len(r.balancer.passes[anywhere].unasked)
+}
 
-// FillWelcome fills in what a Welcome says of proxies.
-func (r *Relay) FillWelcome(w *pb.Welcome) { r.balancer.fillWelcome(w, r.loads()) }
+// FillWelcome fills in what a Welcome says of proxies, to a client of that zone or of none.
+func (r *Relay) FillWelcome(w *pb.Welcome, zone string) { r.balancer.fillWelcome(w, zone, r.loads()) }
+
+// SetClientZone records the zone that a client has named. One that no proxy could have is not kept (P11).
+func (r *Relay) SetClientZone(id ClientID, zone string) {
+	if len(zone) <= address.MaxZone {
+		r.clients.byID[id].zone = zone
+	}
+}
 
 // Peers returns up to so many other proxies, to ask whether they have a master.
 func (r *Relay) Peers(most int) []string { return r.balancer.peers(r.loads(), most) }

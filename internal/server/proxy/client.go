@@ -42,7 +42,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = p.relay.WentBack(hello.Seen)
 		w.WentBack = w.Error != nil
 	}
-	p.relay.FillWelcome(w)
+	p.relay.FillWelcome(w, hello.Zone)
 	p.relay.Identify(w, hello)
 	return w
 }
@@ -58,6 +58,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
 		p.relay.SetClientSeen(id, hello.Seen)
+		p.relay.SetClientZone(id, hello.Zone)
 		p.relay.SetClientAddr(id, remoteAddr(nc))
 	})
 	fragments := &wire.Assembler{Conn: conn}
