@@ -5,18 +5,16 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 
 from . import _threads, _tls
 from ._core import checksums, codec, messages
 from ._core.address import join_address, split_address
-from ._core.addresses import ONLY_SERVER, Server
-from ._core.protocol import MAX_FRAME, NEVER
+from ._core.dial_params import HANDSHAKE_TIMEOUT
+from ._core.protocol import MAX_FRAME, SECOND
 from ._steps import Steps, Wait, when_ready, when_thread_is_free
 
 Dialer = Callable[[tuple[str, int], float], socket.socket]
 
-DIAL_TIMEOUT = 6.0  # seconds, for each part of making a connection
 CHUNK = 256 << 10  # the most that is read in one step, so that a KeepAlive never waits long
 # More than the session's windows hold. Changes that time out leave their windows, but not this queue.
 MAX_UNSENT = 64 << 20
@@ -28,9 +26,8 @@ class Connection:
     """Its socket never blocks. Its methods raise OSError or Malformed when it fails."""
 
     def __init__(self, sock: socket.socket, address: str) -> None:
-        host, port = sock.getpeername()[:2]
         self.sock, self.welcome = sock, messages.Welcome()
-        self.address, self.remote = address, join_address(host, port)  # as dialled, and as resolved
+        self.address = address  # as dialled
         self._received = bytearray()  # the start of a frame
         self._sending = memoryview(b"")  # the rest of a frame
         self._urgent: deque[bytes] = deque()
@@ -106,38 +103,29 @@ class Connection:
         self.sock.close()
 
 
-@dataclass(eq=False)
-class Attempt:
-    """One attempt to connect. Exactly one of connection and error is set once run has returned."""
-
-    address: str
-    hello: messages.Hello
-    connection: Connection | None = None
-    error: Exception | None = None
-    # The link sets the rest.
-    server: Server = ONLY_SERVER
-    gives_way_at: int = NEVER  # to the other servers of its name
-    gave_way: bool = False
-
-    def run(self, dial: Callable[[tuple[str, int], float], Steps[socket.socket]], credentials: _tls.Credentials | None) -> Steps[None]:
-        """Connect and say hello."""
-        sock = None
-        try:
-            sock = yield from dial(split_address(self.address), DIAL_TIMEOUT)
-            sock.setblocking(False)
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if sock.getsockname() == sock.getpeername():  # TCP lets a socket meet itself on a port that nobody holds
-                raise ConnectionRefusedError("connection refused")
-            if credentials:
-                sock = yield from credentials.secure(sock, DIAL_TIMEOUT)
-            connection = Connection(sock, self.address)
-            yield from connection.greet(self.hello, DIAL_TIMEOUT)
-            self.connection = connection
-        except Exception as e:  # the dialer is the application's, and may raise anything
-            self.error = _tls.explain(e)
-        finally:
-            if sock and not self.connection:
-                sock.close()
+def open_connection(
+    address: str, dial: Steps[socket.socket], await_hello: Callable[[str], Steps[messages.Hello]], credentials: _tls.Credentials | None
+) -> Steps[Connection | Exception]:
+    """Connect, wait until the handshake may begin, and say hello. await_hello is told where the connection leads."""
+    sock = None
+    try:
+        sock = yield from dial
+        sock.setblocking(False)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if sock.getsockname() == sock.getpeername():  # TCP lets a socket meet itself on a port that nobody holds
+            raise ConnectionRefusedError("connection refused")
+        hello = yield from await_hello(join_address(*sock.getpeername()[:2]))
+        if credentials:
+            sock = yield from credentials.secure(sock, HANDSHAKE_TIMEOUT / SECOND)
+        connection = Connection(sock, address)
+        yield from connection.greet(hello, HANDSHAKE_TIMEOUT / SECOND)
+        sock = None  # it is now the caller's to close
+        return connection
+    except Exception as e:  # the dialer is the application's, and may raise anything
+        return _tls.explain(e)
+    finally:
+        if sock:
+            sock.close()
 
 
 def call_dialer(dialer: Dialer, target: tuple[str, int], timeout: float, wake: Callable[[], None]) -> Steps[socket.socket]:

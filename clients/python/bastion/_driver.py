@@ -116,7 +116,7 @@ class Driver:
 
         rand = random.SystemRandom()
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
-        self.connector = Connector(book, rand, certified=transport.credentials is not None)
+        self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None)
         self.link = Link(self.session, self.connector, transport, self._selector, lambda: self.post(lambda: None))
         try:
             _threads.start(self._run, "bastion")
@@ -278,5 +278,5 @@ class Driver:
         self.link.flush()
         self._steps += 1
 
-        if self.connector.refusal:
+        if self.link.refusal:
             self.changed.notify()

@@ -6,15 +6,20 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import _hosts, _tls
-from ._connection import Attempt, Connection, Dialer, call_dialer
+from . import _hosts, _tls, errors
+from ._connection import Connection, Dialer, call_dialer, open_connection
 from ._core import codec, messages
-from ._core.connector import HANDSHAKE_WAIT, Connector
-from ._core.protocol import NEVER
+from ._core.address import split_address
+from ._core.connector import Connector
+from ._core.pace import Attempt, Verb
+from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
 from ._steps import Steps, Wait
 
 log = logging.getLogger("bastion")
+
+# A server checks what a hello says has been seen of the cell (R2). For so long that stands, though the client has since seen more.
+FRESH_HELLO = 4 * SECOND
 
 
 @dataclass(frozen=True)
@@ -37,17 +42,20 @@ class Link:
     ) -> None:
         """Any thread may call wake, to have the driver take a step."""
         self.reconnects = 0
+        self.refusal: errors.Error | None = None  # the connector's, for any thread to read
         self._session, self._connector, self._transport = session, connector, transport
         self._selector, self._wake = selector, wake
-        self._attempts: dict[Attempt, tuple[Steps[None], Wait]] = {}  # oldest first. The selector has the sockets of each Wait.
+        # Attempts, and names that are being looked up, oldest first. The selector has the sockets of each Wait.
+        self._tasks: dict[Attempt | str, tuple[Steps[None], Wait]] = {}
+        self._answered: dict[Attempt, Connection] = {}  # that the connector has yet to use or close
+        self._news: list[str] = []  # to log
         self._connection: Connection | None = None
-        self._present_server: _hosts.Target | None = None  # where that leads, if it was made by a name with several addresses
-        self._asked: messages.Move | None = None  # it waits for the session to open, since the next hello must name that
+        self._has_session = False  # as the connector knows it
         self._unreachable: list[str] = []  # as of the latest frame
 
     def deadline(self) -> int:
         """Return when resume_attempts is next due, if no socket is ready before."""
-        return min((wait.until for _, wait in self._attempts.values()), default=NEVER)
+        return min((wait.until for _, wait in self._tasks.values()), default=NEVER)
 
     def read(self) -> list[messages.ServerFrame]:
         try:
@@ -66,19 +74,23 @@ class Link:
         except codec.Malformed as e:
             self.hang_up(str(e))
             return
+        if self._session.secret and not self._has_session:
+            self._has_session = True
+            self._connector.opened(self._session.leases.now, self._connection.welcome)
         if self._session.secret:
-            self._connector.book.keep_to(self._connection.welcome)
             self._connector.book.seen = max(self._connector.book.seen, self._session.seen)
         if frame.renewal:
             self._connector.renewed()
         if frame.replicas:
-            self._connector.book.learn_replicas(frame.replicas)
+            self._connector.learn_replicas(frame.replicas)
             self._look_up_ahead()
-        self._asked, self._unreachable = frame.move or self._asked, frame.unreachable
+        if frame.move:
+            self._connector.move(self._session.leases.now, frame.move)
+        self._unreachable = frame.unreachable
 
     def flush(self) -> None:
         """End a step: send what the session has to send, and dial whatever is due."""
-        session, now = self._session, self._session.leases.now
+        session = self._session
         session.flush(self._send)
         self._write()
         if session.finished:
@@ -86,13 +98,7 @@ class Link:
         search, session.monitor.search_request = session.monitor.search_request, None
         if search and self._connection:
             self._connector.search(search, self._unreachable)
-        if self._asked and session.secret:
-            self._connector.move(now, self._asked)
-            self._asked = None
-        self._resolve_for_census()
-        address = self._connector.next_address(now, has_session=session.secret != 0)
-        if address:
-            self._dial(address)
+        self._act()
 
     def _send(self, frame: messages.ClientFrame, urgent: bool) -> None:
         assert self._connection
@@ -108,112 +114,105 @@ class Link:
             return
         self._selector.modify(self._connection.sock, selectors.EVENT_READ | (selectors.EVENT_WRITE if unsent else 0))
 
-    def _dial(self, address: str) -> None:
-        """Begin an attempt, which the next step takes up."""
-        attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
-        attempt.hello.seen = self._connector.book.seen
-        attempt.hello.principal = self._transport.principal
-        if self._connection and self._present_server:
-            _hosts.put_last(self._present_server)  # so that its name leads to another
+    def _act(self) -> None:
+        """Do what the connector asks. The next step takes up the tasks that this begins."""
+        while action := self._connector.next_action(self._session.leases.now):
+            if isinstance(action, str):
+                self._tasks.setdefault(action, (self._look_up(action), Wait(until=0)))
+                continue
+            verb, attempt = action
+            if verb is Verb.CONNECT:
+                self._tasks[attempt] = self._attempt(attempt), Wait(until=0)
+            elif verb is Verb.GREET and attempt in self._tasks:
+                steps, wait = self._tasks[attempt]
+                self._tasks[attempt] = steps, wait._replace(until=0)
+            elif verb is Verb.CLOSE:
+                self._end_task(attempt)
+            elif verb is Verb.USE:
+                self._use(self._answered.pop(attempt))
+        self.refusal = self._connector.refusal()
 
-        def dial(target: tuple[str, int], timeout: float) -> Steps[socket.socket]:
-            if self._transport.dialer:
-                sock = yield from call_dialer(self._transport.dialer, target, timeout, self._wake)
-                peer = None  # it may reach every server through one relay
-            else:
-                sock, peer = yield from _hosts.dial(target, timeout, lambda others: self._connector.resolved(address, others), self._wake)
-                attempt.server = _hosts.server_of(target, sock)
-                if attempt.server.others:
-                    attempt.gives_way_at = self._session.leases.now + HANDSHAKE_WAIT
-            self._connector.reached(self._session.leases.now, address, peer)
-            return sock
+    def _look_up(self, name: str) -> Steps[None]:
+        servers = yield from _hosts.look_up(name, self._wake)
+        self._connector.resolved(self._session.leases.now, name, servers)
 
-        self._attempts[attempt] = attempt.run(dial, self._transport.credentials), Wait(until=0)
+    def _dial(self, attempt: Attempt) -> Steps[socket.socket]:
+        target = split_address(attempt.address)
+        if self._transport.dialer:
+            return (yield from call_dialer(self._transport.dialer, target, (attempt.ends_at - attempt.since) / SECOND, self._wake))
+        return (yield from _hosts.dial(target, self._wake))
+
+    def _attempt(self, attempt: Attempt) -> Steps[None]:
+        def await_hello(remote: str) -> Steps[messages.Hello]:
+            self._connector.connected(self._session.leases.now, attempt, remote)
+            while not attempt.hello:
+                yield Wait()
+            attempt.hello.session = self._session.secret
+            attempt.hello.principal = self._transport.principal
+            return attempt.hello
+
+        outcome = yield from open_connection(attempt.address, self._dial(attempt), await_hello, self._transport.credentials)
+        now = self._session.leases.now
+        is_outdated = attempt.hello and attempt.hello.seen < self._connector.book.seen and now - attempt.since > FRESH_HELLO
+        if isinstance(outcome, Exception):
+            self._connector.failed(now, attempt, outcome)
+            self._news.append(f"cannot connect to {attempt.address}: {outcome}")
+        elif is_outdated:
+            outcome.close()
+            self._connector.failed(now, attempt, ConnectionError("the server answered a hello that is out of date"))
+        else:
+            self._answered[attempt] = outcome
+            self._session.refused(outcome.welcome)
+            self._connector.answered(now, attempt, outcome.welcome)
 
     def resume_attempts(self) -> None:
-        """Take each attempt as far as it can go without blocking."""
-        ended = []
-        for attempt, (steps, earlier) in list(self._attempts.items()):
+        """Take each task as far as it can go without blocking."""
+        for key, (steps, earlier) in list(self._tasks.items()):
             self._unregister(earlier)  # first, since it may close them
-            del self._attempts[attempt]
-            wait = next(steps, None)
-            if wait is None:
-                ended.append(attempt)
-                continue
-            for sock in wait.socks:
-                self._selector.register(sock, wait.event)
-            if self._session.leases.now >= attempt.gives_way_at:
-                self._give_way(attempt)
-            self._attempts[attempt] = steps, wait._replace(until=min(wait.until, attempt.gives_way_at))
-        for attempt in ended:  # last, since this logs, which lets a green thread fork
-            self._attempt_ended(attempt)
-
-    def _give_way(self, attempt: Attempt) -> None:
-        assert attempt.server.resolved
-        attempt.gave_way, attempt.gives_way_at = True, NEVER
-        _hosts.put_last(attempt.server.resolved)
-        self._connector.gave_way(attempt.address, attempt.server)
+            del self._tasks[key]
+            if (wait := next(steps, None)) is not None:
+                for sock in wait.socks:
+                    self._selector.register(sock, wait.event)
+                self._tasks[key] = steps, wait
+        self._act()
+        while self._news:  # last, since logging lets a green thread fork
+            log.info("%s", self._news.pop(0))
 
     def _unregister(self, wait: Wait) -> None:
         for sock in wait.socks:
             self._selector.unregister(sock)
 
-    def _attempt_ended(self, attempt: Attempt) -> None:
-        connection = attempt.connection
-        if attempt.server.resolved and (connection is None or connection.welcome.error or connection.welcome.no_master):
-            _hosts.put_last(attempt.server.resolved)
-        if connection is None:
-            assert attempt.error
-            self._connector.failed(attempt.address, attempt.error, attempt.server, gave_way=attempt.gave_way)
-            log.info("cannot connect to %s", self._connector.last_failure)
-            return
-        outdated = attempt.hello.session != self._session.secret
-        server, welcome = attempt.server, connection.welcome
-        if welcome.error:
-            self._session.refused(welcome)
-        self._resolve_for_census()
-        if not self._connector.answered(attempt.address, connection.remote, welcome, outdated=outdated, server=server, gave_way=attempt.gave_way):
-            connection.close()
-            if self._connector.is_new() and not self._transport.dialer:
-                _hosts.look_up_ahead(self._connector.census.lookups())
-            return
-        # Only the first Welcome may send us on, or proxies could pass us round for ever.
-        self._asked = None if self._connection else connection.welcome.move
+    def _end_task(self, key: Attempt | str) -> None:
+        if key in self._tasks:
+            steps, wait = self._tasks.pop(key)
+            self._unregister(wait)
+            steps.close()
+        if isinstance(key, Attempt) and key in self._answered:
+            self._answered.pop(key).close()
+
+    def _use(self, connection: Connection) -> None:
         self._close_connection()
-        self._connection, self._present_server = connection, server.resolved
+        self._connection = connection
         self._selector.register(connection.sock, selectors.EVENT_READ)
         self.reconnects += self._session.secret != 0
         self._session.connected(connection.welcome.takes_fragments)
         self._look_up_ahead()
-        log.info("connected to %s", connection.address)
-
-    def _resolve_for_census(self) -> None:
-        census = self._connector.census
-        for name in census.lookups() if self._connector.is_new() else []:
-            if self._transport.dialer:  # it has its own idea of names
-                census.resolved(name, [])
-            elif servers := _hosts.known_servers(name):
-                census.resolved(name, servers)
+        self._news.append(f"connected to {connection.address}")
 
     def _look_up_ahead(self) -> None:
         if not self._transport.dialer:  # the application's dialer has its own idea of names
-            _hosts.look_up_ahead(self._connector.book.round())
+            _hosts.look_up_ahead(self._connector.book.addresses())
 
     def hang_up(self, reason: str) -> None:
         if self._connection:
             log.info("left %s: %s", self._connection.address, reason)
         self._close_connection()
-        self._asked = None
         self._session.disconnected()
-        self._connector.disconnected()
+        self._connector.disconnected(self._session.leases.now)
 
     def close(self) -> None:
-        while self._attempts:
-            attempt, (steps, wait) = self._attempts.popitem()
-            self._unregister(wait)
-            steps.close()
-            if attempt.server.resolved:  # so that a program whose timeout is short comes to the name's other servers
-                _hosts.put_last(attempt.server.resolved)
+        for key in [*self._tasks, *self._answered]:
+            self._end_task(key)
         self._close_connection()
 
     def _close_connection(self) -> None:

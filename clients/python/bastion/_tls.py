@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from urllib import parse
 
 from . import errors
-from ._core.connector import Untrusted
+from ._core.endpoints import Untrusted
 from ._steps import Steps, when_ready
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")

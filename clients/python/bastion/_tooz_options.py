@@ -16,6 +16,7 @@ _FOR_OTHER_DRIVERS = {"lock_timeout", "membership_timeout", "leader_timeout"}
 class Options:
     certs: str | None = None
     principal: str | None = None
+    zone: str | None = None
     lease: float = 0.0
     grace: float = 0.0
     timeout: float = 10.0

@@ -2,7 +2,6 @@
 
 import functools
 import os
-import random
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
@@ -31,6 +30,7 @@ def connect(
     principal: str | None = None,
     lease: float | None = None,
     grace: float | None = None,
+    zone: str | None = None,
     cache_bytes: int = 64 << 20,
     placement: Placement = Placement.SPREAD,
     dialer: Dialer | None = None,
@@ -46,12 +46,13 @@ def connect(
                  how long it may stall before it loses them. The cell grants the nearest that it allows.
     grace        The grace period to ask for, likewise: how much longer they do if the master dies too, and so how long
                  an outage the session outlasts beyond its lease. It is from 5 up to the cell's own, by default 45.
+    zone         The zone that this machine is in. The client prefers its proxies, and uses others while those are full or gone.
     cache_bytes  Bounds the cache, watched names aside.
     dialer       Makes TCP connections, given (host, port) and a timeout. Unlike the default, it needs a thread for each.
     """
     if grace is not None and not 0 <= grace < NEVER / SECOND:
         raise errors.Invalid(f"the grace period ({grace}) must be a number of seconds, and not negative")
-    book = AddressBook(cell, placement, random.SystemRandom())
+    book = AddressBook(cell, placement, "" if zone is None else zone)
     # TLS gains a principal that cannot be forged, which is not a gain that we measured. It is off because it needs a
     # certificate. Give certs whenever the cell runs in TLS. See journal/tls.md.
     credentials = None if certs is None else _tls.Credentials(certs)
@@ -72,7 +73,7 @@ def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
     while True:
         driver = Driver(book, options.transport, cache_bytes=options.cache_bytes, lease=options.lease, grace=options.grace)
         try:
-            driver.wait(driver.changed, lambda: driver.state() is State.SAFE or driver.connector.refusal, deadline)
+            driver.wait(driver.changed, lambda: driver.state() is State.SAFE or driver.link.refusal, deadline)
         except BaseException:
             driver.abandon()
             raise
@@ -81,7 +82,7 @@ def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
             _exit.end_at_exit(driver)
             return Client(driver, options)
         driver.abandon()
-        refusal = driver.session.refusal or driver.connector.refusal
+        refusal = driver.session.refusal or driver.link.refusal
         if refusal:
             raise refusal
         # A session that took longer than a lease to open begins in jeopardy, and

@@ -1,4 +1,4 @@
-"""A driver for OpenStack's tooz: bastion://HOST:PORT,HOST:PORT/PREFIX?certs=DIR&lease=SECONDS&grace=SECONDS&timeout=SECONDS.
+"""A driver for OpenStack's tooz: bastion://HOST:PORT,HOST:PORT/PREFIX?certs=DIR&lease=SECONDS&grace=SECONDS&zone=NAME&timeout=SECONDS.
 
 Under the prefix, which is /tooz by default, a group is a directory in "groups", and a member is an
 ephemeral file there that holds its capabilities. A lock is that of a file in "locks", and each group
@@ -98,6 +98,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             principal=settings.principal,
             lease=settings.lease,
             grace=settings.grace,
+            zone=settings.zone,
             timeout=self.timeout,
         )
         self._client: Client | None = None

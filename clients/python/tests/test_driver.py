@@ -21,9 +21,9 @@ from unittest import mock
 import bastion
 from bastion import _clock, _connection, _hosts, _threads, election, op
 from bastion._connection import Connection, _framed, _size
-from bastion._core import codec, connector
+from bastion._core import codec, pace
 from bastion._core import messages as m
-from bastion._core.addresses import AddressBook
+from bastion._core.endpoints import Table
 from bastion._core.protocol import SECOND, OpKind
 from bastion._driver import Driver
 
@@ -174,11 +174,12 @@ class DriverTest(unittest.TestCase):
         self.reconnect(by_name)
 
     def test_a_hung_server_keeps_no_thread_from_the_dial_of_a_sound_one(self):
-        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
-        self.patch(connector, "HANDSHAKE_WAIT", SECOND // 100)
+        self.patch(pace, "HANDSHAKE_TIMEOUT", 10 * PATIENCE * SECOND)
+        self.patch(_connection, "HANDSHAKE_TIMEOUT", 10 * PATIENCE * SECOND)
+        self.patch(pace, "TURN", SECOND // 100)
         with socket.create_server(("127.0.0.1", 0)) as hung:
             addresses = ["127.0.0.1:%d" % address[1] for address in (hung.getsockname(), self.cell.listener.address)]
-            self.patch(AddressBook, "round", lambda book: addresses)
+            self.patch(Table, "preference", lambda _, p: addresses.index(p.address))
             for dialer in None, socket.create_connection:
                 self.refuse_threads(spares=1, reserved=1)  # for the session, and for the dialer
                 self.connect("fake@" + ",".join(addresses), dialer=dialer)

@@ -7,12 +7,11 @@ import unittest
 from unittest import mock
 
 import bastion
-from bastion import _connection, _hosts, _link
+from bastion import _hosts
 from bastion._core import messages as m
-from bastion._core import connector
+from bastion._core import pace
 from bastion._core.protocol import SECOND
 
-from . import knownbug
 from .cell import PATIENCE, eventually
 from .test_driver import FakeCell, Listener
 
@@ -59,7 +58,6 @@ class HostsTest(unittest.TestCase):
 
     @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
     def test_silent_addresses_of_a_name_do_not_hide_one_that_answers(self):
-        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.socket() as filler, socket.socket() as refusing:
             filler.connect(full.getsockname())
             refusing.bind(("127.0.0.1", 0))
@@ -72,14 +70,10 @@ class HostsTest(unittest.TestCase):
         return listener.address
 
     def test_servers_of_a_name_that_are_hung_or_fail_the_handshake_do_not_hide_a_sound_one(self):
-        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
-        self.patch(_hosts, "_failed_at", {})
         with socket.create_server(("127.0.0.1", 0)) as hung:
             self.connect(BY_ID + self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.address))
 
     def test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled(self):
-        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
-        self.patch(_hosts, "_failed_at", {})
         cell, accepted = self.cell(), []
 
         def answer_the_first_once_there_are_two(sock):
@@ -95,10 +89,7 @@ class HostsTest(unittest.TestCase):
 
     def connect_by_a_name_of_two_servers(self, take, identity=""):
         """Connect a new client. The servers give each connection to a function, one at a time."""
-        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
-        self.patch(_hosts, "_failed_at", {})
-        for module in _link, connector:
-            self.patch(module, "HANDSHAKE_WAIT", SECOND // 20)
+        self.patch(pace, "TURN", SECOND // 20)
         mutex = threading.Lock()
 
         def take_in_turn(sock):
@@ -140,7 +131,6 @@ class HostsTest(unittest.TestCase):
 
     @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
     def test_a_slow_answer_joins_the_dial_of_an_old_address_that_is_silent(self):
-        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         begin_connecting = _hosts._begin_connecting
 
         def answer_once_dialling(*address):

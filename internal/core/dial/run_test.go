@@ -80,6 +80,9 @@ func (r *run) caller() Caller {
 	if r.has("id") {
 		c.Cell = pb.CellID(1) + "@" + c.Cell
 	}
+	if r.has("sticky") {
+		c.Placement = Sticky
+	}
 	if r.has("pinned") {
 		c.Placement = Pinned
 	}
@@ -109,7 +112,7 @@ func (r *run) begin(event string, addrs []string) {
 	map[string]func(){
 		"lost":          func() { r.dialer.Disconnected(r.now) },
 		"move":          func() { r.dialer.Move(r.now, &pb.Move{To: addrs[0]}) },
-		"drain":         func() { r.dialer.Move(r.now, &pb.Move{Draining: true}) },
+		"drain":         func() { r.dialer.Move(r.now, &pb.Move{To: strings.Join(addrs, ""), Draining: true}) },
 		"search-any":    func() { repeat(session.SearchAnyServer, time.Hour) },
 		"search-new":    func() { repeat(session.SearchNewConnection, time.Hour) },
 		"search-master": func() { repeat(session.SearchMaster, time.Second) },

@@ -45,6 +45,16 @@ def parse_cell(cell: str | Iterable[str]) -> Cell:
     return Cell(identity, addresses)
 
 
+def parse_zone(text: str) -> str:
+    """Check the name of a zone, and return it in lower case, in which names are compared. It is empty for none."""
+    if not isinstance(text, str):
+        raise TypeError(f"give the zone as a string, not {text!r}")
+    zone = text.lstrip("\ufeff").strip()
+    if not re.fullmatch(r"[\w./-]{0,63}", zone, re.ASCII):
+        raise errors.Invalid(f"{zone!a} cannot name a zone: use at most 63 ASCII letters, digits and any of . _ / -, as in eu-west-1a")
+    return zone.lower()
+
+
 def split_address(address: str) -> tuple[str, int]:
     """Check a HOST:PORT to dial, and return its parts. An empty host is this machine."""
     if "=" in address:

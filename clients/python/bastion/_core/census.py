@@ -40,7 +40,8 @@ class _Known:
 class Census:
     """Records who has answered where. A server is an IP address and port, or a name that has yet to be resolved."""
 
-    def __init__(self, cell: Cell, *, certified: bool, pinned: bool) -> None:
+    def __init__(self, cell: Cell, *, certified: bool, pinned: bool, offset: int = 0) -> None:
+        self._offset = offset  # where in the list its greetings begin, so that a fleet's are spread evenly
         self._cell = cell
         self._is_named = certified or bool(cell.identity)
         self._pinned = pinned
@@ -89,14 +90,15 @@ class Census:
         listed = [address for cell_id in self._candidates() for address in self._cells[cell_id].listed()]
         return list(filter(has_name, dict.fromkeys(self._given + listed)))
 
-    def begin_round(self) -> list[str]:
+    def begin_round(self, most: int = MAX_TARGETS) -> list[str]:
         """Return whom to greet next: the given servers that have had no turn, or else those that have waited longest for another.
 
         The members that a cell has listed are among the latter, since one may have a master.
         """
         leads = [] if self._pinned else [address for cell_id in self._candidates() for address in sorted(self._cells[cell_id].leads)]
         due = self._unheard() or self._servers_at(self._given + leads)
-        targets = sorted(due, key=lambda server: self._asked_in.get(server, 0))[:MAX_TARGETS]
+        first = self._offset % len(due)
+        targets = sorted(due[first:] + due[:first], key=lambda server: self._asked_in.get(server, 0))[:most]
         self._rounds += 1
         self._asked_in.update(dict.fromkeys(targets, self._rounds))
         return targets

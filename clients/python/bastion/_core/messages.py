@@ -247,6 +247,7 @@ class Hello:
     cell_id: int = scalar(10, "fixed64")
     seen: int = scalar(50, "uint")
     wants_all_proxies: bool = scalar(60, "bool")
+    zone: str = scalar(70, "string")
 
 
 @dataclass(slots=True)
@@ -264,6 +265,8 @@ class Welcome:
     ancestors: list[int] = repeated(60, "fixed64")
     live_proxies: list[str] = repeated(61, "string")
     former_proxies: list[str] = repeated(62, "string")
+    zone: str = scalar(70, "string")
+    proxy_zones: list[str] = repeated(71, "string")
     went_back: bool = scalar(90, "bool")
 
 

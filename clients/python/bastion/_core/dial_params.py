@@ -1,0 +1,23 @@
+"""The parameters of dialling. They are those of internal/core/dial/params.go, which gives the reason for each."""
+
+from .protocol import SECOND
+
+TURN = SECOND  # how long a server that is well may take to answer
+STAGGER = TURN // 10  # how long a connection has to be made before the next is begun beside it
+REDIAL_AFTER = 2 * TURN
+
+QUICK_HANDSHAKES = 4  # each holds up the next for a turn, and later ones for half as long again
+LONGEST_WAIT = 3 * TURN
+CONNECT_TIMEOUT = 8 * TURN
+MAX_SLOW_CONNECTS = 12  # others have only a turn
+HANDSHAKE_TIMEOUT = 20 * TURN
+
+MIN_PAUSE = TURN // 40
+RECONNECT_JITTER = 2 * MIN_PAUSE
+
+MISSES_BEFORE_REPLICAS = 4
+STALLED_MISSES = 2  # for a handshake that has had its turn
+
+FEW_PROXIES = 2
+MAX_REPLICAS = 32
+MOVE_COOLDOWN = 30 * TURN

@@ -1,0 +1,248 @@
+"""Begins and ends attempts to connect. It follows pace.go in internal/core/dial.
+
+A slow handshake goes on, and one with another server begins beside it after a wait that grows with the number that are open.
+"""
+
+import enum
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from . import messages
+from .address import canonical, has_name
+from .addresses import AddressBook
+from .calls import jitter
+from .dial_params import (
+    CONNECT_TIMEOUT,
+    HANDSHAKE_TIMEOUT,
+    LONGEST_WAIT,
+    MAX_SLOW_CONNECTS,
+    MIN_PAUSE,
+    MISSES_BEFORE_REPLICAS,
+    QUICK_HANDSHAKES,
+    REDIAL_AFTER,
+    STAGGER,
+    STALLED_MISSES,
+    TURN,
+)
+from .endpoints import LONG_AGO, OUT_OF_TURN, Endpoint, HostName, Table
+from .protocol import NEVER
+
+
+class Stage(enum.Enum):
+    CONNECTING = enum.auto()
+    QUEUED = enum.auto()  # it has a connection, and waits until another handshake may begin
+    GREETING = enum.auto()
+    HELD = enum.auto()  # it has an answer, and waits for the vote
+
+
+@dataclass(eq=False)
+class Attempt:
+    """One connection, from when it is begun until it is used or closed."""
+
+    server: str
+    address: str  # to dial
+    since: int  # when its stage began
+    ends_at: int
+    stage: Stage = Stage.CONNECTING
+    remote: str = ""
+    round_trip: int = 0  # how long it took to connect
+    is_late: bool = False  # its silence in this stage has been counted
+    hello: messages.Hello | None = None  # once it may be sent
+    welcome: messages.Welcome | None = None
+
+    def distance(self) -> int:
+        """Return the time that a handshake is allowed for its two round trips."""
+        return min(2 * self.round_trip, TURN)
+
+    def late_at(self) -> int:
+        waits = {Stage.CONNECTING: STAGGER, Stage.GREETING: TURN + self.distance()}
+        return self.since + waits[self.stage] if self.stage in waits and not self.is_late else NEVER
+
+
+class Verb(enum.Enum):
+    """What the driver is asked to do with an attempt. Each ends with one CLOSE or one USE."""
+
+    CONNECT = enum.auto()  # and call connected or failed
+    GREET = enum.auto()  # and call answered or failed
+    CLOSE = enum.auto()
+    USE = enum.auto()  # in place of any other connection
+
+
+Action = tuple[Verb, Attempt] | str  # the latter is a name to look up, before a call of resolved
+
+
+class Effort:
+    """All the dialling since a connection was last of use."""
+
+    def __init__(self, book: AddressBook, rand: random.Random, ask: Callable[[Action], None], *, looks_up: bool) -> None:
+        self._book = book
+        self._rand = rand
+        self._ask = ask
+        self.looks_up = looks_up  # or else names are dialled as they are
+        self.table = Table(book, rand)
+        self.attempts: list[Attempt] = []  # oldest first
+        self.is_voting = False
+        self.expects_silence = False  # it searches among replicas that the proxy cannot reach, of which most may be hung
+        self.useless = 0  # handshakes that have ended, and come to nothing
+        self.pause_until = LONG_AGO  # no connection is begun before then
+        self.wake_at = NEVER
+        self._awaited = ""  # the name whose look-up ends that pause
+        self._stalls = 0  # handshakes that have been silent for a turn
+
+    def is_due(self, now: int, at: int) -> bool:
+        """Report whether a time has come. If not, the connector is woken then."""
+        if at > now:
+            self.wake_at = min(self.wake_at, at)
+        return at <= now
+
+    def in_stage(self, stage: Stage, server: str = "") -> list[Attempt]:
+        return [a for a in self.attempts if a.stage is stage and server in ("", a.server, a.remote)]
+
+    def note_silences(self, now: int) -> None:
+        for a in list(self.attempts):
+            p = self.table.find(a.server)
+            if self.is_due(now, a.late_at()):
+                self._note_late(a, p)
+            if self.is_due(now, a.since + TURN):
+                p.has_had_turn = self.table.find(a.remote).has_had_turn = True
+            if self.is_due(now, a.ends_at):
+                p.tried_at = now if a.stage is Stage.GREETING else p.tried_at
+                self.end(a)
+
+    def _note_late(self, a: Attempt, p: Endpoint) -> None:
+        a.is_late = True
+        self.table.zone_misses[p.zone] += 1
+        if a.stage is Stage.CONNECTING:
+            p.is_down = p.is_member
+            self.table.misses += 1
+            return
+        self.table.misses += STALLED_MISSES
+        # To try those that were down costs little beside another such wait, and they may be back.
+        # The server that was left has its turn once the waits grow, since a firewall may allow no other.
+        self._stalls += 1
+        for other in self.table.endpoints.values():
+            if other.is_down or (other.server in self.table.left[:1] and self._stalls == QUICK_HANDSHAKES + 1):
+                other.tried_at = OUT_OF_TURN
+
+    def _next_handshake_at(self) -> int:
+        """Return when one may begin with a server that has none open."""
+        greeting = self.in_stage(Stage.GREETING)
+        if not greeting or self.is_voting:
+            return LONG_AGO
+        latest = max(greeting, key=lambda a: a.since)
+        if self.expects_silence:
+            return latest.since + STAGGER
+        return latest.since + min(int(TURN * 1.5 ** max(len(greeting) - QUICK_HANDSHAKES, 0)), LONGEST_WAIT) + latest.distance()
+
+    def _repeat_handshake_at(self) -> int:
+        """Return when a second may begin at one address, which may be a load balancer's."""
+        greeting = self.in_stage(Stage.GREETING)
+        latest = max(greeting, key=lambda a: a.since)
+        return latest.since + min(len(greeting) * TURN, len({a.server for a in greeting}) * LONGEST_WAIT) + latest.distance()
+
+    def try_best(self, now: int, wants: Callable[[Endpoint], bool]) -> None:
+        """Take the next step with the best server that is due, if there is one."""
+        table = self.table
+
+        def may_try(p: Endpoint) -> bool:
+            is_ready = self.in_stage(Stage.QUEUED, p.server) or (wants(p) and not table.is_being_looked_up(p) and self.is_due(now, p.due_at))
+            return bool(is_ready) and (not self.in_stage(Stage.GREETING, p.server) or self.is_due(now, self._repeat_handshake_at()))
+
+        def rank(p: Endpoint) -> tuple[bool, bool, bool, tuple[int, int, tuple[float, ...]]]:
+            is_repeat = bool(self.in_stage(Stage.GREETING, p.server))
+            return is_repeat, not table.is_urgent(p), not self.in_stage(Stage.QUEUED, p.server), table.preference(p)
+
+        if not self.is_due(now, self._next_handshake_at()) or not (due := list(filter(may_try, table.endpoints.values()))):
+            return
+        best = min(due, key=rank)
+        if queued := self.in_stage(Stage.QUEUED, best.server):
+            self.greet(now, queued[0])
+        elif self.is_due(now, max([self.pause_until, *(a.since + STAGGER for a in self.in_stage(Stage.CONNECTING))])):
+            self._look_up_or_connect(now, best)
+
+    def _look_up_or_connect(self, now: int, p: Endpoint) -> None:
+        if self.looks_up and has_name(p.address):
+            self.look_up(now, p.address)  # again and again, so that a name that moves is followed
+        if self.table.is_being_looked_up(p):
+            self._awaited = p.server
+            self.pause_until = now + STAGGER
+        else:
+            self.connect(now, p)
+
+    def look_up(self, now: int, address: str) -> None:
+        """Ask for a name's servers, unless that has been done lately."""
+        host = self.table.names.setdefault(canonical(address), HostName())
+        if not host.is_pending and now >= host.ask_at:
+            host.is_pending = True
+            self._ask(canonical(address))
+
+    def resolved(self, now: int, name: str, servers: list[str]) -> None:
+        self.table.names[name] = HostName(servers or self.table.names.get(name, HostName()).servers, ask_at=now + TURN)
+        self.table.fill()
+        if self._awaited == name:
+            self._awaited = ""
+            self.pause_until = now
+
+    def connect(self, now: int, p: Endpoint) -> Attempt:
+        slow = [a.server for a in self.in_stage(Stage.CONNECTING) if a.ends_at - a.since == CONNECT_TIMEOUT]
+        timeout = TURN if p.server in slow or len(slow) >= MAX_SLOW_CONNECTS else CONNECT_TIMEOUT
+        a = Attempt(p.server, p.address if canonical(p.address) == p.server else p.server, now, now + timeout)
+        self.attempts.append(a)
+        p.tried_at = now
+        p.due_at = now + REDIAL_AFTER
+        p.is_wanted = False
+        self._ask((Verb.CONNECT, a))
+        return a
+
+    def connected(self, now: int, a: Attempt, remote: str) -> None:
+        a.remote = canonical(remote)
+        a.round_trip = now - a.since
+        a.stage = Stage.QUEUED
+        a.ends_at = now + LONGEST_WAIT + TURN  # within the time for which a server waits for a handshake
+        p = self.table.find(a.server)
+        p.is_down = False
+        p.due_at = now
+        is_unranked = self.is_voting or a.server not in self.table.endpoints
+        if is_unranked or (now >= self._next_handshake_at() and not self.in_stage(Stage.GREETING, a.server)):
+            self.greet(now, a)
+
+    def greet(self, now: int, a: Attempt) -> None:
+        a.stage = Stage.GREETING
+        a.since = now
+        a.ends_at = now + HANDSHAKE_TIMEOUT
+        a.is_late = False
+        a.hello = self._book.hello(may_be_any_cell=self.is_voting or self.table.find(a.server).is_given)
+        self._ask((Verb.GREET, a))
+
+    def end(self, a: Attempt, verb: Verb = Verb.CLOSE) -> None:
+        self.attempts.remove(a)
+        self._ask((verb, a))
+
+    def close_all(self) -> None:
+        while self.attempts:
+            self.end(self.attempts[0])
+
+    def pause(self, failures: int, longest: int) -> int:
+        """Return how long to wait after so many failures in a row."""
+        return jitter(self._rand, min(MIN_PAUSE << min(failures - 1, 8), longest))
+
+    def back_off(self, now: int, p: Endpoint) -> None:
+        p.has_had_turn = True
+        p.failures += 1
+        p.due_at = now + self.pause(p.failures, TURN)
+
+    def slow_down(self, now: int, p: Endpoint, *, pauses: bool) -> None:
+        """Follow a handshake that cost its server some work, and came to nothing."""
+        if self.useless and pauses:
+            self.pause_until = now + self.pause(self.useless, TURN // 2)
+        self.useless += 1
+        if p.is_member:  # it is no better than the proxies, so one of those is next
+            self.table.misses = min(self.table.misses, MISSES_BEFORE_REPLICAS - STALLED_MISSES)
+
+    def note_useless(self, now: int, p: Endpoint, *, pauses: bool) -> None:
+        """Follow an answer that came to nothing."""
+        self.table.misses += 1
+        self.table.zone_misses[p.zone] += 1
+        self.back_off(now, p)
+        self.slow_down(now, p, pauses=pauses)

@@ -1,0 +1,63 @@
+"""Greets a new client's servers in rounds, so that its census can tell which cell they mean. It follows vote.go in internal/core/dial."""
+
+from . import messages
+from .census import MAX_TARGETS, Census
+from .dial_params import LONGEST_WAIT, MIN_PAUSE, TURN
+from .pace import Attempt, Effort, Stage
+
+
+class Vote:
+    def __init__(self, now: int, census: Census, effort: Effort) -> None:
+        self._census = census
+        self._effort = effort
+        self._rounds = 0
+        self._targets: list[str] = []  # of the round that is under way, if any
+        self._ends_at = now
+        self._next_at = now + 2 * MIN_PAUSE  # look-ups have a head start, since they may spare all greetings
+        self._has_master = False  # some cell that may be meant has one; until then no session could be opened anyway
+        self._look_up(now)
+
+    def _look_up(self, now: int) -> None:
+        for name in self._census.lookups():
+            if self._effort.looks_up:
+                self._effort.look_up(now, name)
+            else:
+                self._census.resolved(name, [])
+
+    def hold(self, now: int, a: Attempt, welcome: messages.Welcome) -> bool:
+        """Keep an answer's connection unless one as good is kept, and report whether it did. That spares another handshake afterwards."""
+        self._has_master |= not welcome.no_master
+        kept = [b.welcome for b in self._effort.in_stage(Stage.HELD) if b.welcome and b.welcome.cell_id == welcome.cell_id]
+        if welcome.error or any(welcome.no_master or not other.no_master for other in kept):
+            return False
+        a.stage = Stage.HELD
+        a.ends_at = now + LONGEST_WAIT  # after which its answer is too old to go by
+        return True
+
+    def advance(self, now: int) -> bool:
+        """Do what is due, and report whether the cell is known."""
+        e = self._effort
+        is_awaited = any(a.stage is not Stage.HELD and a.server in self._targets for a in e.attempts)
+        if self._targets and (not is_awaited or e.is_due(now, self._ends_at)):
+            self._census.end_round(self._targets)
+            self._targets = []
+            self._look_up(now)
+        if self._census.meant_servers():
+            return True
+        may_begin_early = not self._rounds and not any(host.is_pending for host in e.table.names.values())
+        if not self._targets and (may_begin_early or e.is_due(now, self._next_at)):
+            self._begin_round(now)
+        return False
+
+    def _begin_round(self, now: int) -> None:
+        e = self._effort
+        self._rounds += 1
+        self._targets = self._census.begin_round(MAX_TARGETS if self._has_master else min((self._rounds + 1) // 2, MAX_TARGETS))
+        self._ends_at = now + TURN
+        self._next_at = now + e.pause(self._rounds + 1, TURN)
+        e.is_due(now, self._ends_at)
+        for server in self._targets:
+            if queued := e.in_stage(Stage.QUEUED, server):
+                e.greet(now, queued[0])
+            elif not any(a.server == server and now - a.since < LONGEST_WAIT for a in e.in_stage(Stage.GREETING)):
+                e.connect(now, e.table.find(server))
