@@ -25,6 +25,8 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	mayHaveBeenKilled := a.isLate && p.failures == 0
 	if a.stage == greeting && !wasQuick && !mayHaveBeenKilled { // so it is crowded
 		d.slowDown(now, p)
+		e.crowdings++
+		e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait())))
 	}
 	e.noteFailure(p, err, untrusted)
 	d.backOff(now, p)
