@@ -11,7 +11,8 @@ import (
 // Silence has four causes, and a fleet that moves for the wrong one is a storm
 // that keeps itself going.
 //
-//   - The proxy is dead or hung: it does not answer a ping. Leave at once.
+//   - The proxy is dead or hung: it does not answer a ping. Leave as soon as another connection has been
+//     made, and no sooner. All servers may only be starved, and then a pong comes long before a handshake ends.
 //   - The master is slow, or being replaced. The proxy answers. Stay, unless it
 //     says for much longer than a failover takes that it has no master, for then
 //     it may be cut off; and even then stay longer if others have none either.
@@ -121,7 +122,7 @@ func (m *connMonitor) connected(now clock.Instant, renewalTimeout time.Duration,
 
 // deadline returns when tick is next needed.
 func (m *connMonitor) deadline(d demand) clock.Instant {
-	return min(m.pingAt(), m.leaveAt(), m.searchAt(d), m.lastChanceAt())
+	return min(m.pingAt(), m.leaveAt(), m.replaceAt(), m.searchAt(d), m.lastChanceAt())
 }
 
 // tick does what has fallen due on a connection that is up.
@@ -132,6 +133,9 @@ func (m *connMonitor) tick(now clock.Instant, d demand) connAction {
 	}
 	if now >= m.lastChanceAt() {
 		m.lastChance = 0
+		m.search.begin(now, SearchNewConnection)
+		m.search.untilRenewed = true
+	} else if now >= m.replaceAt() {
 		m.search.begin(now, SearchNewConnection)
 	}
 	action := noAction
@@ -150,7 +154,7 @@ func (m *connMonitor) tick(now clock.Instant, d demand) connAction {
 }
 
 func (m *connMonitor) mustLeave(now clock.Instant) bool {
-	if now >= min(m.leaveAt(), m.lastChanceAt()) && m.hasUnread() { // the renewal or the pong may be among those bytes
+	if now >= min(m.leaveAt(), m.replaceAt(), m.lastChanceAt()) && m.hasUnread() { // the renewal or the pong may be among those bytes
 		m.stalledAt = now
 		if m.pingedAt != 0 {
 			m.pinged(now)
@@ -288,7 +292,15 @@ func (m *connMonitor) leaveAt() clock.Instant { // mutant:P10-leaveAt
 	}
 	unrenewed = max(unrenewed, m.stalledAt.Add(m.minWait()))
 	// A frame can shorten the timeout, and a deadline before it came would be taken for a late timer.
-	return max(min(after(m.pingedAt, pongTimeout<<m.moves+slack-m.pingHoldback()), unrenewed), m.receivedAt)
+	return max(unrenewed, m.receivedAt)
+}
+
+// replaceAt returns when a connection has been silent for so long that any new one is better, or Never.
+func (m *connMonitor) replaceAt() clock.Instant {
+	if m.search.active == SearchNewConnection { // mutant:P10-replaceAt
+		return clock.Never
+	}
+	return max(after(m.pingedAt, pongTimeout<<m.moves+m.slack()-m.pingHoldback()), m.receivedAt)
 }
 
 // lastChanceAt returns when to try a new connection to save the lease, or Never. The present one is kept until

@@ -10,6 +10,25 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// leaves ticks a session, and reports whether it hangs up or will now take any other connection.
+func leaves(s *Session, now clock.Instant) bool {
+	return s.Tick(now) || s.TakeSearch() == SearchNewConnection
+}
+
+// If every server is starved, a fleet that hung up would need handshakes for which there is no time.
+func TestALatePongKeepsAClientThatHasFoundNoOtherConnection(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	for end := now.Add(5 * time.Second); now < end; now = s.Deadline() {
+		if s.Tick(now) {
+			t.Fatal("it hung up")
+		}
+	}
+	before := s.TakeSearch()
+	if s.Receive(now, &pb.ServerFrame{Pong: true}); before != SearchNewConnection || s.TakeSearch() != StopSearch {
+		t.Errorf("it had asked for search %d, and did not stop that", before)
+	}
+}
+
 // stay opens a session whose master then falls silent, and returns how long
 // after its first unanswered KeepAlive it leaves the proxy. Its timers are late
 // by lag. The proxy's pong, unless nil, takes delay to be noticed.
@@ -25,7 +44,7 @@ func stay(lag, delay time.Duration, pong *pb.ServerFrame) time.Duration {
 		if now = s.Deadline().Add(lag); pongAt <= now {
 			now, pongAt = pongAt, clock.Never
 			s.Receive(now, pong)
-		} else if s.Tick(now) {
+		} else if leaves(s, now) {
 			return now.Sub(asked)
 		}
 		s.Flush(func(f *pb.ClientFrame, _ bool) {
@@ -66,7 +85,7 @@ func TestAClientDoesNotLeaveForAPongThatItHasYetToRead(t *testing.T) {
 		s := New(began, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}, Unread: func() bool { return unread }})
 		s.Connected(began)
 		now := s.Deadline()
-		for !s.Tick(now) {
+		for !leaves(s, now) {
 			now = s.Deadline()
 		}
 		if stayed := now.Sub(began); (stayed > maxRenewalTimeout) != unread || stayed > withMasterFactor*maxRenewalTimeout {
@@ -233,7 +252,7 @@ func idle(cfg Config, busy bool, frames int) time.Duration {
 	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
 	heard := now
-	for now = s.Deadline(); !s.Tick(now); now = s.Deadline() {
+	for now = s.Deadline(); !leaves(s, now); now = s.Deadline() {
 		answer := &pb.ServerFrame{Busy: busy}
 		s.Flush(func(f *pb.ClientFrame, _ bool) {
 			answer.Busy = busy || f.Ping && !f.Routine // as it would be with a fleet of these

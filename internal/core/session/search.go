@@ -35,7 +35,7 @@ const (
 	SearchMaster                      // it is cut off from the cell, or congested: find a server that has a master
 	SearchReplicas                    // other proxies have none either: find a replica that has one
 	SearchFewReplicas                 // likewise, but no call waits and it has long been so: try only enough to meet any majority
-	SearchNewConnection               // the lease is nearly over: connect as after a break, if need be to the same server
+	SearchNewConnection               // it has long been silent, or the lease is nearly over: connect as after a break, if need be to the same server
 )
 
 // A searchState is what the caller has been asked to search for, on one connection.
@@ -43,6 +43,8 @@ type searchState struct {
 	request Search        // that the caller has yet to take
 	active  Search        // the one that was last begun, unless it has been stopped
 	began   clock.Instant // when that was
+	// untilRenewed says that it is to save the lease, so that only a renewal stops it.
+	untilRenewed bool
 
 	fewAt clock.Instant // when SearchFewReplicas may next begin; it outlasts a connection
 }
@@ -57,6 +59,7 @@ func (s *searchState) take() Search {
 func (s *searchState) begin(now clock.Instant, search Search) {
 	if search != s.active || now.Sub(s.began) >= searchAgain {
 		s.request, s.active, s.began = search, search, now
+		s.untilRenewed = false
 	}
 }
 
@@ -73,7 +76,7 @@ func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, d demand, p
 		s.fewAt = now.Add(idleSearchAgain)
 	case (f.CutOff || d.congested) && d.opened:
 		s.begin(now, SearchMaster)
-	case s.active == SearchNewConnection && f.Renewal == nil: // a pong does not save the lease
+	case s.active == SearchNewConnection && s.untilRenewed && f.Renewal == nil:
 	case s.active != NoSearch:
 		s.request, s.active = StopSearch, NoSearch
 	}

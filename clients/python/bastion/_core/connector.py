@@ -109,6 +109,7 @@ class Connector:
         may_have_been_killed = a.is_late and not p.failures
         if a.stage is Stage.GREETING and not was_quick and not may_have_been_killed:  # so it is crowded
             e.slow_down(now, p, pauses=self._pauses())
+            e.note_crowd(now)
         self._note_failure(p, error)
         e.back_off(now, p)
         e.end(a)

@@ -15,6 +15,7 @@ from .calls import jitter
 from .dial_params import (
     CONNECT_TIMEOUT,
     HANDSHAKE_TIMEOUT,
+    LONGEST_CROWD_WAIT,
     LONGEST_WAIT,
     MAX_SLOW_CONNECTS,
     MIN_PAUSE,
@@ -88,6 +89,7 @@ class Effort:
         self.pause_until = LONG_AGO  # no connection is begun before then
         self.wake_at = NEVER
         self._awaited = ""  # the name whose look-up ends that pause
+        self._crowd_wait = 0  # a turn for each handshake that a server has let wait, and then ended
         self._stalls = 0  # handshakes that have been silent for a turn
 
     def is_due(self, now: int, at: int) -> bool:
@@ -133,7 +135,8 @@ class Effort:
         latest = max(greeting, key=lambda a: a.since)
         if self.expects_silence:
             return latest.since + STAGGER
-        return latest.since + min(int(TURN * 1.5 ** max(len(greeting) - QUICK_HANDSHAKES, 0)), LONGEST_WAIT) + latest.distance()
+        wait = min(int(TURN * 1.5 ** max(len(greeting) - QUICK_HANDSHAKES, 0)), LONGEST_WAIT)
+        return latest.since + max(wait, self._crowd_wait) + latest.distance()
 
     def _repeat_handshake_at(self) -> int:
         """Return when a second may begin at one address, which may be a load balancer's."""
@@ -239,6 +242,11 @@ class Effort:
         self.useless += 1
         if p.is_member:  # it is no better than the proxies, so one of those is next
             self.table.misses = min(self.table.misses, MISSES_BEFORE_REPLICAS - STALLED_MISSES)
+
+    def note_crowd(self, now: int) -> None:
+        """A crowded server spends time even on the hellos that it drops."""
+        self._crowd_wait = min(self._crowd_wait + TURN, LONGEST_CROWD_WAIT)
+        self.pause_until = max(self.pause_until, now + self._rand.randrange(self._crowd_wait))
 
     def note_useless(self, now: int, p: Endpoint, *, pauses: bool) -> None:
         """Follow an answer that came to nothing."""
