@@ -95,7 +95,7 @@ func (d *driver) useConnection(ctx context.Context, l *link, conn *wire.Conn, ta
 			d.session.AllowFragments()
 		}
 	})
-	for f := new(pb.ServerFrame); conn.Receive(f) == nil; f = new(pb.ServerFrame) {
+	for f := new(pb.ServerFrame); conn.Receive(f) == nil; f.Reset() {
 		d.receive(f)
 	}
 	d.step(func(clock.Instant) {

@@ -23,10 +23,12 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	wasQuick := now.Sub(a.since) < stagger
 	p.isDown = wasQuick || p.isMember
 	mayHaveBeenKilled := a.isLate && p.failures == 0
-	if a.stage == greeting && !wasQuick && !mayHaveBeenKilled { // so it is crowded
+	// A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
+	isCrowded := wasQuick && e.crowdWait > 0 || !wasQuick && !mayHaveBeenKilled
+	if a.stage == greeting && isCrowded {
 		d.slowDown(now, p)
-		e.crowdings++
-		e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait())))
+		e.crowdWait = min(max(2*e.crowdWait, turn), longestCrowdWait)
+		e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait)))
 	}
 	e.noteFailure(p, err, untrusted)
 	d.backOff(now, p)

@@ -125,7 +125,7 @@ type effort struct {
 	attempts []*attempt // oldest first
 	vote     *vote      // takes the place of the table while there is no telling which cell is meant
 
-	crowdings  int           // handshakes that a server has let wait, and then ended
+	crowdWait  time.Duration // between handshakes, once servers have shown that they have too many
 	stalls     int           // handshakes that have been silent for a turn
 	useless    int           // handshakes that have ended, and come to nothing
 	pauseUntil clock.Instant // no connection is begun before then

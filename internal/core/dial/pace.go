@@ -153,12 +153,7 @@ func (d *Dialer) nextHandshakeAt() clock.Instant {
 	for ; open > quickHandshakes && wait < longestWait; open-- {
 		wait = min(wait*3/2, longestWait)
 	}
-	return latest.since.Add(max(wait, d.effort.crowdWait()) + latest.distance())
-}
-
-// crowdWait returns how long to keep from another handshake, given how often servers have shown that they have too many.
-func (e *effort) crowdWait() time.Duration {
-	return min(time.Duration(e.crowdings)*turn, longestCrowdWait)
+	return latest.since.Add(max(wait, d.effort.crowdWait) + latest.distance())
 }
 
 // repeatHandshakeAt returns when a second may begin at one address. That is of use only if the address

@@ -15,7 +15,7 @@ const (
 	// hung replicas within P10's 5 s. Each later one does so for half as long again, up to longestWait.
 	quickHandshakes = 4
 	longestWait     = 3 * turn
-	// A crowded server spends time even on the hellos that it drops. Each that does so adds a turn to the waits, up to this.
+	// A crowded server spends time even on the hellos that it drops. Each that does so doubles the waits, up to this.
 	longestCrowdWait = 8 * turn
 
 	// A connection has connectTimeout to be made. It has only a turn if it is a second to its server, or beyond maxSlowConnects.

@@ -107,7 +107,9 @@ class Connector:
         p, was_quick = e.table.find(a.server), now - a.since < STAGGER
         p.is_down = was_quick or p.is_member
         may_have_been_killed = a.is_late and not p.failures
-        if a.stage is Stage.GREETING and not was_quick and not may_have_been_killed:  # so it is crowded
+        # A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
+        is_crowded = e.crowd_wait > 0 if was_quick else not may_have_been_killed
+        if a.stage is Stage.GREETING and is_crowded:
             e.slow_down(now, p, pauses=self._pauses())
             e.note_crowd(now)
         self._note_failure(p, error)

@@ -89,7 +89,7 @@ class Effort:
         self.pause_until = LONG_AGO  # no connection is begun before then
         self.wake_at = NEVER
         self._awaited = ""  # the name whose look-up ends that pause
-        self._crowd_wait = 0  # a turn for each handshake that a server has let wait, and then ended
+        self.crowd_wait = 0  # between handshakes, once servers have shown that they have too many
         self._stalls = 0  # handshakes that have been silent for a turn
 
     def is_due(self, now: int, at: int) -> bool:
@@ -136,7 +136,7 @@ class Effort:
         if self.expects_silence:
             return latest.since + STAGGER
         wait = min(int(TURN * 1.5 ** max(len(greeting) - QUICK_HANDSHAKES, 0)), LONGEST_WAIT)
-        return latest.since + max(wait, self._crowd_wait) + latest.distance()
+        return latest.since + max(wait, self.crowd_wait) + latest.distance()
 
     def _repeat_handshake_at(self) -> int:
         """Return when a second may begin at one address, which may be a load balancer's."""
@@ -245,8 +245,8 @@ class Effort:
 
     def note_crowd(self, now: int) -> None:
         """A crowded server spends time even on the hellos that it drops."""
-        self._crowd_wait = min(self._crowd_wait + TURN, LONGEST_CROWD_WAIT)
-        self.pause_until = max(self.pause_until, now + self._rand.randrange(self._crowd_wait))
+        self.crowd_wait = min(max(2 * self.crowd_wait, TURN), LONGEST_CROWD_WAIT)
+        self.pause_until = max(self.pause_until, now + self._rand.randrange(self.crowd_wait))
 
     def note_useless(self, now: int, p: Endpoint, *, pauses: bool) -> None:
         """Follow an answer that came to nothing."""
