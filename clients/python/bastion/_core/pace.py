@@ -87,7 +87,7 @@ class Effort:
         self.expects_silence = False  # it searches among replicas that the proxy cannot reach, of which most may be hung
         self.useless = 0  # handshakes that have ended, and come to nothing
         self.pause_until = LONG_AGO  # no connection is begun before then
-        self.wake_at = NEVER
+        self.wake_at = LONG_AGO
         self._awaited = ""  # the name whose look-up ends that pause
         self.crowd_wait = 0  # between handshakes, once servers have shown that they have too many
         self._stalls = 0  # handshakes that have been silent for a turn
