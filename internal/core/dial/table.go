@@ -208,13 +208,14 @@ func (d *Dialer) lookUp(now clock.Instant, addr string) {
 	}
 	if !host.isPending && now >= host.askAt {
 		host.isPending = true
-		d.ask(Action{Verb: LookUp, Addr: name})
+		d.ask(Action{Verb: LookUp, Addr: addr})
 	}
 }
 
 // Resolved takes the result of a LookUp. If that failed there are no servers, and an earlier result stands.
 // With none, the name is dialled as it is, which says what is wrong with it.
 func (d *Dialer) Resolved(now clock.Instant, name string, servers []string) {
+	name = address.Canonical(name)
 	if d.effort == nil || d.effort.names[name] == nil {
 		return
 	}

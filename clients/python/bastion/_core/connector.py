@@ -93,6 +93,7 @@ class Connector:
 
     def resolved(self, now: int, name: str, servers: list[str]) -> None:
         """Take the result of a look-up. If that failed there are no servers, and an earlier result stands."""
+        name = canonical(name)
         self._effort.resolved(now, name, list(dict.fromkeys(map(canonical, servers))))
         self.census.resolved(name, self._effort.table.names[name].servers)
 

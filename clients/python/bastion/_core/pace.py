@@ -178,7 +178,7 @@ class Effort:
         host = self.table.names.setdefault(canonical(address), HostName())
         if not host.is_pending and now >= host.ask_at:
             host.is_pending = True
-            self._ask(canonical(address))
+            self._ask(address)
 
     def resolved(self, now: int, name: str, servers: list[str]) -> None:
         self.table.names[name] = HostName(servers or self.table.names.get(name, HostName()).servers, ask_at=now + TURN)
