@@ -141,23 +141,25 @@ func TestInterestOfAnEarlierReleaseMovesIntoTheInterestLog(t *testing.T) {
 // A load holds about 20 bytes for each event and 50 for each name, beside the pages.
 func TestWeightsBoundWhatALoadOfInterestsHolds(t *testing.T) {
 	for _, c := range []struct {
-		kept  func(int) string
-		fresh int // 1 if the names that come and go are always new
-	}{{shortPath, 0}, {shortPath, 1}, {longestPath, 0}} {
+		sessions int
+		kept     func(int) string
+		fresh    int // 1 if the names that come and go are always new
+		most     int // times the weight
+	}{{100, shortPath, 0, 2}, {100, shortPath, 1, 2}, {1, longestPath, 0, 1}} {
 		f := newFiller(CompactVersion)
 		f.request = 0
-		for range 20 {
+		for range c.sessions {
 			f.cache(f.open(), earlyInterests, c.kept)
 		}
-		token := f.open()
-		for round := range 500 {
+		for round := range 1000 {
 			nameOf := func(i int) string { return shortPath(i + c.fresh*10*round) }
 			if round == 0 {
 				f.cache(f.open(), 10, nameOf)
 			}
 			f.request = 0
+			token := f.open()
 			f.cache(token, 10, nameOf)
-			f.forget(token, 10, nameOf)
+			f.expire(token)
 			f.save()
 			part, held := NewLoadPart(), 0
 			for key, value := range f.disk {
@@ -168,7 +170,7 @@ func TestWeightsBoundWhatALoadOfInterestsHolds(t *testing.T) {
 			for _, page := range part.pages {
 				readPage(page.value, func(e loggedEvent) { held += 20 + 50*min(len(e.name), 1) })
 			}
-			if weight := f.Size().SessionMemory; held > weight*5/2 {
+			if weight := f.Size().SessionMemory; held > c.most*weight {
 				t.Fatalf("round %d: a load holds %d bytes for sessions that weigh %d", round, held, weight)
 			}
 		}
