@@ -135,39 +135,23 @@ func (r *recovery) read(id segmentID) (segmentImage, error) {
 
 // replay follows the chain of segments to its end.
 func (r *recovery) replay() error {
-	for id := r.oldest; ; id++ {
-		segment, err := r.read(id)
-		if err != nil {
-			return err
+	var last segmentImage
+	for segment := range r.parsedSegments() {
+		if segment.err != nil {
+			return segment.err
 		}
-		ended, err := r.replaySegment(segment)
-		if err != nil {
-			return err
+		r.summary.segments = append(r.summary.segments, segmentSpan{id: segment.id})
+		for i := range segment.changes {
+			r.summary.apply(&segment.changes[i])
+			r.applyToEntries(&segment.changes[i])
 		}
-		if !ended {
-			return r.checkTail(segment)
+		last = segment.segmentImage
+		r.end = segment.end
+		if !segment.ended {
+			break
 		}
 	}
-}
-
-func (r *recovery) replaySegment(segment segmentImage) (ended bool, err error) {
-	r.summary.segments = append(r.summary.segments, segmentSpan{id: segment.id})
-	for r.end = 0; ; {
-		payload, ok := segment.frame(r.end)
-		if !ok {
-			return false, nil
-		}
-		c, ok := parseChange(payload)
-		if !ok {
-			return false, damaged("%s has a malformed frame at offset %d", r.dir.join(segment.id.name()), r.end)
-		}
-		if c.flags&endsSegment != 0 {
-			return true, nil
-		}
-		r.summary.apply(&c)
-		r.applyToEntries(&c)
-		r.end += frameHeaderLen + int64(len(payload))
-	}
+	return r.checkTail(last)
 }
 
 func (r *recovery) applyToEntries(c *change) {
