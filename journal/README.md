@@ -203,6 +203,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [muster](muster.md) | the longest step in a write to a name that a million cache |
 | [fill](fill.md) | what one cache entry costs the master and the stores |
 | [memory](memory.md) | where a server's memory goes, how much log to keep, a replica's start, and a killed master's sockets |
+| [catching-up](catching-up.md) | a log that is kept by need, snapshots from followers, and a store that keeps up with a burst |
 | [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
