@@ -93,20 +93,3 @@ func TestFollowerSendsALargeSnapshotUnlessOneHasJustFailedTo(t *testing.T) {
 		master.node.SnapshotSent(master.clock(), r.name, false)
 	}
 }
-
-func TestOldEntriesAreSentAtAPace(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
-	r := rest[0]
-	r.kill()
-	const entries = 5 * maxInflightBytes / maxMessageBytes
-	c.padding = maxMessageBytes - 2*entryOverhead
-	c.write(master, entries)
-	r.start()
-	began := c.now
-	c.await("it has them all", func() bool { return r.node.log.tail.bytes() > entries*c.padding })
-	// A tick takes 5 to 10 ms here, and the last window is not paced.
-	const ticks = 4 * maxInflightBytes / catchUpBytesPerTick
-	if took := c.now - began; took < ticks*5*time.Millisecond || took > ticks*20*time.Millisecond {
-		c.fail("that took %v", took)
-	}
-}

@@ -50,9 +50,6 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 		n.leader.listLaggards(now)
 		n.raft.Tick()
 	}
-	for _, f := range n.leader.tracker.sorted() {
-		f.pacer.tick(n.log.tail.end, n.leader.isHeldUp(now), n.out)
-	}
 	n.leader.renewLease(now)
 	n.leader.tracker.advanceDue(now, n.cfg.lagTimeout()+n.peers.exchangeTime())
 	n.admitRuns(now)

@@ -23,7 +23,6 @@ type progress struct {
 	match          uint64 // the last entry that this run has acknowledged
 	membersFlushed uint64 // see raftLog.membersFlushed
 
-	pacer  catchUpPacer
 	polled pollAnswer // the latest poll that this run has answered
 
 	// presumed is an entry that it probably holds, or will once it has installed the last snapshot asked for.

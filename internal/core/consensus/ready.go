@@ -93,20 +93,11 @@ func (n *Node) drain(now clock.Instant) {
 			case raftpb.MsgSnap:
 				// requestSnapshots sends one when the follower is ready for it.
 			default:
-				if msg := n.fromRaft(m); msg != nil {
-					n.sendForRaft(now, msg)
+				if msg := n.fromRaft(m); msg != nil && (n.leader == nil || !n.leader.isRedundant(now, msg)) {
+					n.out.send(msg)
 				}
 			}
 		}
-	}
-}
-
-func (n *Node) sendForRaft(now clock.Instant, msg *pb.PeerMessage) {
-	switch {
-	case n.leader == nil:
-		n.out.send(msg)
-	case !n.leader.isRedundant(now, msg):
-		n.leader.sendPaced(msg)
 	}
 }
 
