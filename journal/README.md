@@ -209,5 +209,6 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
 | [separate-machines](separate-machines.md) | the main job over a network |
 | [region-lab](region-lab.md) | what the lab costs at the size of a region, and what gives way first |
+| [packed-state](packed-state.md) | ten million names: nodes in slabs, a start on all the cores, and the caps |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
