@@ -34,6 +34,7 @@ const (
 	opOverhead     = 192
 	nameOverhead   = 192 // a pendingWrite, for a name that a change touches
 	cacherOverhead = 32  // a session's place in an invalidation
+	entryOverhead  = 96  // of a revalidation
 	readOverhead   = 256
 )
 
@@ -49,7 +50,7 @@ type pools struct {
 	changes *share.Pool // accepted and not yet applied, with their invalidations
 	reserve *share.Pool // the same, for those that free something or set a quota, when changes has no room
 	reads   *share.Pool // that wait for a commit or a change; and removals of interests
-	fetches *share.Pool // reads that wait for contents
+	fetches *share.Pool // reads that wait for contents, or for their turn
 	// restoring has the ephemeral files that wait after a restore. A fleet's would otherwise keep its other changes out for minutes.
 	restoring *share.Pool
 
@@ -63,7 +64,7 @@ func newPools(b budget.Server) pools {
 		restoring:      share.NewPool(size),
 		errChangesFull: poolFull(size, "changes in progress"),
 		errReadsFull:   poolFull(size, "reads and watches that wait"),
-		errFetchesFull: poolFull(size, "reads that wait for the disk"),
+		errFetchesFull: poolFull(size, "reads that wait for the disk or for their turn"),
 	}
 }
 

@@ -4,7 +4,7 @@ package master
 // an Inspect, a Revalidate, and a change that touches much. A batch of them
 // would keep the master from its heartbeats until it was deposed, and then the
 // proxy would send the same batch to its successor (F3). So the master does only
-// so much of such work between Flushes, and tells the rest to ask again. That
+// so much of such work between Flushes, and puts off the rest (deferred.go). That
 // work is a pool like any other, so one principal cannot spend it all.
 //
 // That keeps the master in office, but another principal's every call would still wait for
@@ -22,6 +22,8 @@ const (
 	maxTurnCost = 3 << 15
 	// listedCost is the cost of an entry in a listing, or a claim in an Inspect.
 	listedCost = 3
+	// deferredCost is that of looking at a call again, even if its answer turns out to be at hand.
+	deferredCost = 16
 	// touchCost is the cost of a unit of state.TouchWork, such as a directory that a change makes without naming it.
 	touchCost = 16
 
@@ -44,9 +46,15 @@ func newCPUBudget() cpuBudget {
 	return cpuBudget{turn: share.NewPool(maxTurnCost)}
 }
 
+// allowsRead reports whether a principal may make an expensive read now. Reads that wait are always
+// first in line, so they leave a part of the budget for changes, which cannot wait but must be sent again.
+func (b *cpuBudget) allowsRead(now clock.Instant, principal string) bool {
+	return b.allows(now, principal, maxTurnCost/8, maxTimeOwed)
+}
+
 // allows reports whether a principal may do so much now.
-func (b *cpuBudget) allows(now clock.Instant, principal string, n int) bool {
-	return b.turn.Fits(principal, n) && b.time.Debt(now, principal) <= maxTimeOwed // mutant:B3-allows
+func (b *cpuBudget) allows(now clock.Instant, principal string, n int, maxDebt time.Duration) bool {
+	return b.turn.Fits(principal, n) && b.time.Debt(now, principal) <= maxDebt // mutant:B3-allows
 }
 
 func (b *cpuBudget) charge(now clock.Instant, principal string, n int) {
@@ -63,9 +71,9 @@ func (b *cpuBudget) noteCall(now clock.Instant, principal string) {
 	b.callers.Note(principal, now.Add(callingFor))
 }
 
-// admit charges a cost, unless the principal must wait.
+// admit charges a change's cost, unless the principal must wait.
 func (b *cpuBudget) admit(now clock.Instant, principal string, n int) bool {
-	if n > 0 && !b.allows(now, principal, n) {
+	if n > 0 && !b.allows(now, principal, n, 2*maxTimeOwed) {
 		return false
 	}
 	b.charge(now, principal, n)

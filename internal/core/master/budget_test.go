@@ -49,8 +49,12 @@ func TestSmallButExpensiveRequestsAreSpreadOverTurns(t *testing.T) {
 				}
 			})
 		}
+		c.mostAnswers = 0
 		c.settle()
-		atOnce := done
+		atOnce := c.mostAnswers
+		if kind == "deep changes" {
+			atOnce = done // they are answered only later, as the log has room
+		}
 		if c.advance(5 * time.Second); atOnce > requests/2 || done != requests {
 			t.Errorf("of %d %s, %d were done in one turn and %d in the end", requests, kind, atOnce, done)
 		}
@@ -91,18 +95,23 @@ func BenchmarkAcknowledgeABacklog(b *testing.B) {
 
 // askForListings has mallory ask for one listing of 1,024 names in each turn, for 100 ms. It returns how many she got.
 func (c *tenants) askForListings(eachTurn func()) (answered int) {
+	var asked []uint64
 	for i := range 1000 {
 		eachTurn()
-		if c.call("m0", &pb.Request{Read: &pb.Read{Name: "/mallory/", After: fmt.Sprint("+", i)}}).GetAnswer() != nil {
+		asked = append(asked, c.send(fmt.Sprint("m", i%300), &pb.Request{Read: &pb.Read{Name: "/mallory/", After: fmt.Sprint("+", i)}}))
+		c.settle()
+		c.now = c.now.Add(100 * time.Microsecond)
+	}
+	for _, id := range asked {
+		if c.replies[id].GetAnswer() != nil {
 			answered++
 		}
-		c.now = c.now.Add(100 * time.Microsecond)
 	}
 	return answered
 }
 
 func TestExpensiveWorkIsPacedOnlyWhileOthersAreCalling(t *testing.T) {
-	c := newTenants(t, 1)
+	c := newTenants(t, 300)
 	for i := range 1024 {
 		c.call("m0", txnIn(0, writeOp(fmt.Sprint("/mallory/", i), nil)))
 	}

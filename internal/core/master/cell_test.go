@@ -63,6 +63,7 @@ type cell struct {
 	clients          []*client
 	lastConn         relay.ClientID
 	overhear         func(*pb.Downlink) // takes what is sent on links other than the relay's
+	mostAnswers      int                // that any one turn has made
 	diagReply        *pb.Reply          // the last that the operator was sent
 }
 
@@ -294,6 +295,7 @@ func (c *cell) runClient(cl *client) (busy bool) {
 }
 
 func (c *cell) runMaster() (busy bool) {
+	answers := 0
 	if c.master == nil || c.stalled {
 		return false
 	}
@@ -310,6 +312,12 @@ func (c *cell) runMaster() (busy bool) {
 	}
 	busy = c.runStore() || busy
 	c.master.Flush(func(to master.LinkID, d *pb.Downlink) {
+		for _, r := range d.Replies {
+			if r.Reply.Error == nil {
+				answers++
+			}
+		}
+		c.mostAnswers = max(c.mostAnswers, answers)
 		busy = true
 		if to != link && c.overhear != nil {
 			c.overhear(d)

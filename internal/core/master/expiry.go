@@ -23,17 +23,11 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
 	// stall is a gap between Ticks, or a wait in a queue, in which KeepAlives may have piled up unread.
 	stall = 250 * time.Millisecond
-	// sweepTicks is how many Ticks it takes to look at every session.
-	sweepTicks = 50
-	// When many sessions die together, these leave time and room for clients' changes.
-	maxExpiring = 4096
-	expiryWork  = 1500 // sessions, and things that they leave, for each Tick
 )
 
 // expiry decides when a session that is not renewed may be expired.
@@ -128,14 +122,9 @@ func (e *expiry) heardAt(streak *heartbeatStreak) clock.Instant {
 	return streak.heardAt
 }
 
-// isDue reports whether a session may be expired now. The sweep asks it of each
-// one whose lease may have ended, and so it also counts those that are being kept.
-func (e *expiry) isDue(now clock.Instant, sess *state.Session, lease *sessionLease) bool {
-	d := e.deadlines(now, sess, lease)
-	if d.inGrace(now) && sess.HasClaims() {
-		e.counting = graceCount{e.counting.sessions + 1, max(e.counting.until, d.grace)}
-	}
-	return now >= d.expire
+// noteKept counts a session that the sweep has found to be in a grace period with claims.
+func (e *expiry) noteKept(until clock.Instant) {
+	e.counting = graceCount{e.counting.sessions + 1, max(e.counting.until, until)}
 }
 
 // endSweep notes that the sweep has looked at every session.
@@ -146,43 +135,6 @@ func (t *sessionTable) lagged(now clock.Instant, gap time.Duration) {
 	if gap > stall { // mutant:L5-lagged
 		t.expiry.suspendedUntil = max(t.expiry.suspendedUntil, now.Add(min(8*gap, time.Duration(t.granted.Session))))
 	}
-}
-
-// An expiration is the command that ends a session which will be renewed no more.
-type expiration struct {
-	command   *pb.Command
-	principal string
-	expensive bool // it must be paced as a step; if not, it is counted in the table's expiring
-}
-
-// sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
-func (t *sessionTable) sweep(now clock.Instant) (due []expiration) {
-	t.lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
-	t.sweptAt = now
-	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
-
-	slots, work := t.state.Sessions.Slots(), 0
-	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && t.expiring < maxExpiring && work < expiryWork; n-- {
-		t.sweepSlot = (t.sweepSlot + 1) % len(slots)
-		if t.sweepSlot == 0 {
-			t.expiry.endSweep()
-		}
-		// The leases lie in order, and nearly always say enough. The sessions are all over the heap.
-		sess, lease := slots[t.sweepSlot], t.leases.at(t.sweepSlot)
-		if sess == nil || lease.expiring || now < lease.sessionUntil || !t.expiry.isDue(now, sess, lease) { // mutant:L4-sweep
-			continue
-		}
-		lease.expiring = true
-		command := &pb.Command{Session: sess.Token, Expire: true}
-		cost := t.state.Work(command)
-		due = append(due, expiration{command, sess.Principal(), cost > smallExpiry})
-		work++
-		if cost <= smallExpiry {
-			t.expiring++
-			work += cost
-		}
-	}
-	return due
 }
 
 // GraceStatus says how many locks a grace period is keeping for silent sessions, or returns "".

@@ -57,9 +57,10 @@ type sessionTable struct {
 	inheritedCache clock.Instant // the cache leases of earlier masters may run until then (F1)
 	expiry         expiry
 
-	sweepSlot int // the last that the sweep looked at
-	sweptAt   clock.Instant
-	expiring  int // expiries on their way that are not paced as steps
+	sweepSlot   int // the last that the sweep looked at
+	holdersSlot int // likewise, for the sweep that goes ahead of it
+	sweptAt     clock.Instant
+	expiring    int // expiries on their way that are not paced as steps
 }
 
 // A sessionLease is what this master knows of one session. The zero value is
@@ -67,6 +68,7 @@ type sessionTable struct {
 type sessionLease struct {
 	sessionUntil clock.Instant
 	cacheUntil   clock.Instant    // zero until this master renews it
+	skipUntil    clock.Instant    // for the sweep; zero unless it has been found overdue, and without claims, since it was renewed
 	expiring     bool             // it will be renewed no more (L4)
 	listed       bool             // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
 	streak       *heartbeatStreak // through which it was last renewed; nil if that is not known
@@ -192,6 +194,7 @@ func (t *sessionTable) lengthsFor(sess *state.Session) *pb.Leases {
 // extend renews a session through a proxy, and returns the leases that it has granted.
 // It counts them from now, which is after the client asked (L2).
 func (t *sessionTable) extend(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) *pb.Leases {
+	lease.skipUntil = 0
 	granted := t.lengthsFor(sess)
 	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))
 	lease.cacheUntil = max(lease.cacheUntil, now.Add(time.Duration(granted.Cache)))

@@ -269,8 +269,9 @@ func (m *Master) Tick(now clock.Instant) {
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	watchers, more := m.invalidator.endTurn(m.now)
 	m.reader.resume(m.now, watchers)
-	m.reader.endTurn()
 	m.admission.cpu.endTurn()
+	more = m.reader.beginTurn(m.now) || more
+	m.reader.endTurn()
 	m.diag.endTurn()
 	reads, calls := m.batcher.hasRoom()
 	if calls {

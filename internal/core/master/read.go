@@ -24,6 +24,7 @@ type reader struct {
 	parked   int                      // reads, wherever they are
 	listings map[answerKey]*pb.Answer // made in this turn; they are expensive to make
 	fetches  fetchQueue
+	deferred share.Queue[uint64, deferredCall]
 	prefetch state.Prefetcher
 }
 
@@ -210,8 +211,8 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 	}
 	a := rd.listings[key]
 	if a == nil {
-		if found.IsListing() && !rd.admission.cpu.allows(now, sess.Principal(), 1) {
-			r.caller.fail(errOverloaded)
+		if found.IsListing() && !rd.admission.cpu.allowsRead(now, sess.Principal()) {
+			rd.deferRead(sess, r)
 			return
 		}
 		if found.IsDirListing() {
@@ -251,8 +252,8 @@ func (rd *reader) inspect(now clock.Instant, from caller, sess *state.Session, p
 		from.fail(err)
 		return
 	}
-	if !rd.admission.cpu.allows(now, sess.Principal(), 1) {
-		from.fail(errOverloaded)
+	if !rd.admission.cpu.allowsRead(now, sess.Principal()) {
+		rd.deferCall(from, sess, len(path), func(now clock.Instant, sess *state.Session) { rd.inspect(now, from, sess, path) })
 		return
 	}
 	info, err := rd.state.Locks.Inspect(path)

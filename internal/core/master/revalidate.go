@@ -12,11 +12,12 @@ const entryCost = 4
 // absenceCost is what it costs besides to check that an entry's name is absent (S5).
 const absenceCost = 16
 
-// revalidate says which of a session's entries are still good (C8). It never
-// waits and changes nothing: the client reads the others in the ordinary way.
+// revalidate says which of a session's entries are still good (C8). It waits for
+// nothing but its turn, and changes nothing: the client reads the others in the ordinary way.
 func (rd *reader) revalidate(now clock.Instant, from caller, sess *state.Session, entries []*pb.Revalidate_Entry) {
-	if !rd.admission.cpu.allows(now, sess.Principal(), 1) {
-		from.fail(errOverloaded)
+	if !rd.admission.cpu.allowsRead(now, sess.Principal()) {
+		size := (&pb.Revalidate{Entries: entries}).SizeVT() + entryOverhead*len(entries)
+		rd.deferCall(from, sess, size, func(now clock.Instant, sess *state.Session) { rd.revalidate(now, from, sess, entries) })
 		return
 	}
 	rd.admission.cpu.charge(now, sess.Principal(), entryCost*len(entries))

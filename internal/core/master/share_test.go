@@ -72,6 +72,11 @@ func (c *tenants) send(client string, r *pb.Request) uint64 {
 	return r.Id
 }
 
+// endTurn takes the master's replies, and reports whether it has more to do.
+func (c *tenants) endTurn() bool {
+	return c.master.Flush(func(_ master.LinkID, d *pb.Downlink) { c.overhear(d) })
+}
+
 // call is send, and returns the reply if one comes before any time passes.
 func (c *tenants) call(client string, r *pb.Request) *pb.Reply {
 	id := c.send(client, r)
@@ -183,8 +188,10 @@ func TestOneTenantCannotSpendATurnsWholeBudget(t *testing.T) {
 	for range 200 {
 		last = c.send("m0", &pb.Request{Revalidate: &pb.Revalidate{Entries: entries}})
 	}
-	if r := c.call("a", &pb.Request{Revalidate: &pb.Revalidate{Entries: entries}}); r.Error != nil || c.replies[last].Error == nil {
-		t.Errorf("the bystander got %v, and the last of the flood %v", r.Error, c.replies[last].Error)
+	own := c.send("a", &pb.Request{Revalidate: &pb.Revalidate{Entries: entries}})
+	c.endTurn()
+	if r := c.replies[own]; r.GetRevalidated() == nil || c.replies[last] != nil {
+		t.Errorf("in the same turn the bystander got %v, and the last of the flood %v", r, c.replies[last])
 	}
 }
 

@@ -1,0 +1,64 @@
+package master
+
+// A listing, an Inspect or a Revalidate that is over its principal's budget of time (budget.go) waits here
+// for a later turn. To refuse it would cost the proxy and the client more than to answer it, and it would only come back.
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
+)
+
+// deferredFlows is how many flows a principal's sessions are spread over. One session's
+// flood then holds up few of the others, and yet a turn takes no time for each session that waits.
+const deferredFlows = 8
+
+// A deferredCall is decided afresh when its turn comes.
+type deferredCall struct {
+	caller    caller
+	session   uint64
+	principal string
+	charge    share.Charge
+	decide    func(now clock.Instant, sess *state.Session)
+}
+
+// deferCall keeps a call that takes so many bytes, or refuses it if there is no room.
+func (rd *reader) deferCall(from caller, sess *state.Session, size int, decide func(clock.Instant, *state.Session)) {
+	charge, ok := rd.admission.pools.fetches.Take(sess.Principal(), size+2*readOverhead)
+	if !ok {
+		from.fail(rd.admission.pools.errFetchesFull)
+		return
+	}
+	rd.deferred.Push(sess.Principal(), sess.Token%deferredFlows, deferredCall{from, sess.Token, sess.Principal(), charge, decide})
+}
+
+// deferRead is a function of its own so that only a read which waits is moved to the heap.
+func (rd *reader) deferRead(sess *state.Session, r read) {
+	rd.deferCall(r.caller, sess, r.SizeVT(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
+}
+
+// beginTurn gives the deferred calls the first use of a turn's budget. It reports whether the next turn could do more of them.
+func (rd *reader) beginTurn(now clock.Instant) (more bool) {
+	if rd.deferred.IsEmpty() {
+		return false
+	}
+	cpu := &rd.admission.cpu
+	rd.deferred.Pause(func(d deferredCall) bool { return !cpu.allowsRead(now, d.principal) })
+	more = rd.deferred.Len() > 0
+	for rd.deferred.Len() > 0 {
+		rd.deferred.Pop(func(d deferredCall) (cost int) {
+			before := cpu.turn.Used()
+			d.charge.Release()
+			switch sess := rd.state.Session(d.session); {
+			case d.caller.gone():
+			case sess == nil:
+				d.caller.fail(state.ErrExpired)
+			default:
+				d.decide(now, sess)
+			}
+			cpu.charge(now, d.principal, deferredCost)
+			return cpu.turn.Used() - before
+		})
+	}
+	return more
+}

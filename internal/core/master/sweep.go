@@ -1,0 +1,96 @@
+package master
+
+// The sweep looks at every session twice a second, and starts the end of those that may be expired (expiry.go).
+//
+// When a zone is lost, a third of the sessions are overdue at once. They are expired at a pace that leaves
+// most of the time to the living, which can take half a minute. Others are waiting for the
+// locks of a few of them, so meanwhile a second sweep goes ahead, and expires only those.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// sweepTicks is how many Ticks it takes to look at every session.
+	sweepTicks = 50
+	// When many sessions die together, these leave time and room for clients' changes.
+	maxExpiring = 4096
+	expiryWork  = 1500 // sessions, and things that they leave, for each sweep at each Tick
+	// maxSkip is the longest that the sweep goes by what it has found of a session's grace period.
+	maxSkip = 5 * time.Second
+)
+
+// An expiration is the command that ends a session which will be renewed no more.
+type expiration struct {
+	command   *pb.Command
+	principal string
+	expensive bool // it must be paced as a step; if not, it is counted in the table's expiring
+}
+
+// sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
+func (t *sessionTable) sweep(now clock.Instant) []expiration {
+	t.lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
+	t.sweptAt = now
+	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
+
+	due, isBehind := t.sweepOn(now, &t.sweepSlot, false)
+	if !isBehind {
+		t.holdersSlot = t.sweepSlot
+		return due
+	}
+	holders, _ := t.sweepOn(now, &t.holdersSlot, true)
+	return append(holders, due...)
+}
+
+// sweepOn goes on from a slot, and reports whether it had to stop short of its share.
+func (t *sessionTable) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (due []expiration, isBehind bool) {
+	slots, work := t.state.Sessions.Slots(), 0
+	mostExpiring := maxExpiring
+	if holdersOnly {
+		mostExpiring += maxExpiring / 4
+	}
+	for range min(len(slots), max(len(slots)/sweepTicks, 256)) {
+		if t.expiring >= mostExpiring || work >= expiryWork {
+			return due, true
+		}
+		*slot = (*slot + 1) % len(slots)
+		if *slot == 0 && !holdersOnly {
+			t.expiry.endSweep()
+		}
+		// The leases lie in order, and nearly always say enough. The sessions are all over the heap.
+		sess, lease := slots[*slot], t.leases.at(*slot)
+		if sess == nil || lease.expiring || now < lease.sessionUntil || !t.isDue(now, sess, lease, holdersOnly) { // mutant:L4-sweep
+			continue
+		}
+		lease.expiring = true
+		command := &pb.Command{Session: sess.Token, Expire: true}
+		cost := t.state.Work(command)
+		due = append(due, expiration{command, sess.Principal(), cost > smallExpiry})
+		work++
+		if cost <= smallExpiry {
+			t.expiring++
+			work += cost
+		}
+	}
+	return due, false
+}
+
+// isDue reports whether a sweep should expire a session whose lease may have ended.
+func (t *sessionTable) isDue(now clock.Instant, sess *state.Session, lease *sessionLease, holdersOnly bool) bool {
+	if now < lease.skipUntil || holdersOnly && lease.skipUntil != 0 {
+		return false
+	}
+	d := t.expiry.deadlines(now, sess, lease)
+	if !sess.HasClaims() {
+		lease.skipUntil = max(min(d.expire, now.Add(maxSkip)), now)
+		return now >= d.expire && !holdersOnly
+	}
+	if d.inGrace(now) && !holdersOnly {
+		t.expiry.noteKept(d.grace)
+	}
+	return now >= d.expire
+}
