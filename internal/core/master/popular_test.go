@@ -17,11 +17,12 @@ import (
 // Every call into its master is timed.
 type fleet struct {
 	*cell
-	tokens  []uint64 // in the order in which they renew
-	renewed int      // of those
-	writes  uint64
-	written bool       // the last of them
-	acks    []*pb.Acks // for the next tick
+	tokens   []uint64 // in the order in which they renew
+	renewed  int      // of those
+	writes   uint64
+	written  bool       // the last of them
+	acks     []*pb.Acks // for the next tick
+	wideAcks []uint64   // likewise
 
 	longest map[string]time.Duration // by kind of step
 	total   time.Duration
@@ -54,6 +55,8 @@ func (f *fleet) step(kind string, do func()) {
 
 func (f *fleet) receive(kind string, up *pb.Uplink) {
 	up.Epoch = f.master.Epoch()
+	up.Tracker = 1
+	up.Tracked = true
 	f.step(kind, func() { f.master.Receive(f.now, link, up) })
 }
 
@@ -70,6 +73,9 @@ func (f *fleet) hear(d *pb.Downlink) {
 		f.acks = append(f.acks, &pb.Acks{Ack: &pb.Ack{Epoch: inv.Epoch, Id: inv.Id}, Sessions: sessions})
 	}
 	for _, fanout := range d.Fanouts {
+		if fanout.Wide != nil {
+			f.wideAcks = append(f.wideAcks, fanout.Invalidation.Id)
+		}
 		for part := range slices.Chunk(fanout.Sessions, 256) {
 			ack(fanout.Invalidation, part...)
 		}
@@ -85,13 +91,14 @@ func (f *fleet) pass(alive bool) {
 	f.now = f.now.Add(tick)
 	if alive {
 		f.renew(len(f.tokens) / int(2*time.Second/tick))
+		f.receive("ack", &pb.Uplink{WideAcks: f.wideAcks})
 		for len(f.acks) > 0 {
 			n := min(len(f.acks), 1+255/len(f.acks[0].Sessions))
 			f.receive("ack", &pb.Uplink{Acks: f.acks[:n]})
 			f.acks = f.acks[n:]
 		}
 	}
-	f.acks = nil
+	f.acks, f.wideAcks = nil, nil
 	f.step("tick", func() { f.master.Tick(f.now) })
 	f.step("apply", func() {
 		f.master.Propose(f.now, func(entry []byte) bool {

@@ -70,6 +70,7 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame, interests *pb.Interes
 }
 
 func (r *Relay) sendLeaseFrame(c *client, f *pb.ServerFrame) {
+	r.fanouts.unacknowledged += len(f.Invalidations)
 	r.stats.Invalidations += uint64(len(f.Invalidations))
 	c.noteLeaseFrame(r.now, f)
 	if f.Renewal != nil { // which, unlike an invalidation, has a frame of its own

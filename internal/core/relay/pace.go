@@ -3,17 +3,21 @@ package relay
 // A fan-out is one frame for each of many clients. Sent all at once, 15,000 would keep the proxy from all else for a
 // fifth of a second. So a fan-out goes a part at a time, and those under way take turns. A small one is a single part,
 // and so never waits for a large one. The caller sets the pace, by asking for a part when it has written the last.
+// Invalidations also wait for their acknowledgements, or those would pile up unread ahead of other clients' calls.
 
 const (
 	// fanoutPart is how many frames can be written in about a millisecond.
 	fanoutPart = 96
+	// No part is sent while so many invalidations are unacknowledged, but for one at each Tick.
+	fanoutWindow = 4 * fanoutPart
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
 )
 
 type fanoutQueue struct {
-	turns  []fanout
-	unsent int // frames, in all of them
+	turns          []fanout
+	unsent         int // frames, in all of them
+	unacknowledged int // about; those of silent clients are soon forgotten
 }
 
 type fanout struct {
@@ -41,12 +45,27 @@ func (q *fanoutQueue) sendPart(f fanout, most int) {
 	}
 }
 
-// FanningOut reports whether FanOut has anything to send.
-func (r *Relay) FanningOut() bool { return len(r.fanouts.turns) > 0 }
+func (q *fanoutQueue) noteAck() { q.unacknowledged = max(q.unacknowledged-1, 0) }
 
-// FanOut sends the next part of a fan-out, if there is one. So does each Tick.
+// tick keeps silent clients from holding up the rest.
+func (q *fanoutQueue) tick() {
+	q.unacknowledged = q.unacknowledged * 7 / 8
+	q.sendNext()
+}
+
+// FanningOut reports whether FanOut has anything to send now.
+func (r *Relay) FanningOut() bool {
+	return len(r.fanouts.turns) > 0 && r.fanouts.unacknowledged < fanoutWindow
+}
+
+// FanOut sends the next part of a fan-out, if one may go.
 func (r *Relay) FanOut() {
-	q := &r.fanouts
+	if r.FanningOut() {
+		r.fanouts.sendNext()
+	}
+}
+
+func (q *fanoutQueue) sendNext() {
 	if len(q.turns) == 0 {
 		return
 	}

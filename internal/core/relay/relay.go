@@ -84,7 +84,7 @@ func (r *Relay) HoldReads(of func(principal string) bool) { r.holdsReads = of }
 func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
 	r.sendKeepAlives()
-	r.FanOut()
+	r.fanouts.tick()
 	r.tickWide()
 	r.lists.forgetDeparted(now, &r.interests)
 	r.toMaster(r.uplink.takeLocations())

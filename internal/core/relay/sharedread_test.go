@@ -84,8 +84,8 @@ func BenchmarkPublish(b *testing.B) {
 	for b.Loop() {
 		id++
 		f.invalidate(id, "/f")
-		finish()
 		for c := range ClientID(clients) {
+			finish()
 			f.acknowledge(c+1, id)
 			f.poll(c + 1)
 		}

@@ -68,6 +68,7 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	}
 	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
 		c.pendingAcks--
+		r.fanouts.noteAck()
 		if !r.takeWideAck(c, ack) {
 			r.uplink.queueAck(c.token, ack)
 		}

@@ -247,6 +247,28 @@ func TestLargeFanoutIsPacedButNoRenewalOvertakesIt(t *testing.T) {
 	f.wantHeard(last, "renewal with drop /f")
 }
 
+func TestFanoutGoesNoFasterThanItIsAcknowledged(t *testing.T) {
+	const clients = 3 * fanoutWindow
+	f := newFleet(t, clients)
+	wantTold := func(want int) {
+		t.Helper()
+		for f.FanningOut() {
+			f.FanOut()
+		}
+		if len(f.heard) != want {
+			t.Fatalf("%d have been told, want %d", len(f.heard), want)
+		}
+	}
+	f.invalidate(1, "/f")
+	wantTold(fanoutWindow)
+	f.acknowledge(1, 1)
+	wantTold(fanoutWindow + fanoutPart)
+	for range clients / fanoutPart {
+		f.wait(10 * time.Millisecond)
+	}
+	wantTold(clients)
+}
+
 func TestOvertakenLeaveIsWithheld(t *testing.T) {
 	f := newFleet(t, 1)
 	f.ask(1, &pb.Request{Read: &pb.Read{Name: "/g", Interest: 6}})
