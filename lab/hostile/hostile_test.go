@@ -98,7 +98,7 @@ func (c *cell) checkFull() {
 	metrics := must(c.metrics(c.master()))
 	used, limit := figure(metrics, `bastion_footprint_bytes{resource="memory"}`), figure(metrics, `bastion_cap_bytes{resource="memory"}`)
 	c.t.Logf("the files take %d MiB, with a cap of %d; the sessions, %d MiB", used>>20, limit>>20, figure(metrics, "bastion_session_memory_bytes")>>20)
-	if limit != c.memory/8 || used < limit || used > limit+limit/4 {
+	if reserve := c.memory / 32; limit != c.memory/16*3 || used < limit || used > limit+reserve {
 		c.t.Errorf("the files take %d bytes, with a cap of %d", used, limit)
 	}
 }
