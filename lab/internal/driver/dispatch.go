@@ -29,6 +29,12 @@ const (
 	maxMissed = 2_400_000
 )
 
+// A driver with over manyReads a second does them every gatherReads, and so wakes less often.
+const (
+	manyReads   = 10_000
+	gatherReads = time.Millisecond
+)
+
 // A sink takes arrivals from a dispatcher, and never waits for the cell.
 type sink interface {
 	// submit also gives those that it holds a turn, so it is called with none too.
@@ -43,11 +49,17 @@ type lane struct {
 	sink    sink
 	room    int       // how many the sink may hold
 	batch   []arrival // only for its memory
+	// gather is how long arrivals are left to gather between turns. Their waits include it.
+	gather    time.Duration
+	restUntil history.Time
 }
 
 // handOn submits what is due, unless the sink is full. It returns when to come again, or Never.
 func (l *lane) handOn() (next history.Time) {
 	now, room := history.Now(), l.sink.holding() < l.room
+	if now < l.restUntil {
+		return l.restUntil
+	}
 	next = history.Never
 	l.batch = l.batch[:0]
 	for _, src := range l.sources {
@@ -63,7 +75,8 @@ func (l *lane) handOn() (next history.Time) {
 	case l.sink.holding() > 0:
 		return now
 	}
-	return next
+	l.restUntil = now.Add(l.gather)
+	return max(next, l.restUntil)
 }
 
 // atOnce asks a dispatcher not to sleep at all.

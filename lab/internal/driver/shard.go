@@ -144,7 +144,15 @@ func (sh *Shard) readLane(reads []source, fillers *pool) *lane {
 		// A peer's stall is long enough for the misses of one server to take every place.
 		r.unlimited = sh.begin
 	}
-	return &lane{sources: reads, sink: r, room: maxMissed}
+	l := &lane{sources: reads, sink: r, room: maxMissed}
+	var rate float64
+	for _, src := range reads {
+		rate += src.rate
+	}
+	if rate > manyReads {
+		l.gather = gatherReads
+	}
+	return l
 }
 
 // measure takes the figures that are read at the edges of the timed part.
