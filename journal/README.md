@@ -14,6 +14,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [addresses](addresses.md) | which cell an address means, and why silence counts for none |
+| [dialling](dialling.md) | one dialler for every caller, hung servers against storms, and zones |
 | [settings](settings.md) | config files, empty values and published addresses |
 | [old-disks](old-disks.md) | former members' disks: expiry, announcement and overlap |
 | [suspension](suspension.md) | restarting without a voter that is long dead |
