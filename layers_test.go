@@ -38,6 +38,9 @@ var coreImports = map[string][]string{
 
 var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/rand", "syscall"}
 
+// excused has the one lock that shards share, by which they report a corrupt state.
+var excused = map[string]string{"internal/core/state/corruption.go": "imports sync"}
+
 func TestGroupsImportOneWay(t *testing.T) {
 	out, err := exec.Command("go", "list", "-f", "{{range .Imports}}{{$.ImportPath}} {{.}}\n{{end}}", "./internal/...").Output()
 	is(t, err, nil)
@@ -68,7 +71,7 @@ func TestEverythingUnderCoreIsPure(t *testing.T) {
 		checked++
 		allowed := slices.Concat(shared, coreImports[tree.Name.Name])
 		ast.Inspect(tree, func(n ast.Node) bool {
-			if sin := impurity(n, allowed); sin != "" {
+			if sin := impurity(n, allowed); sin != "" && sin != excused[filepath.ToSlash(file)] {
 				t.Errorf("%s %s", file, sin)
 			}
 			return true

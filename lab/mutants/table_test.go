@@ -419,9 +419,9 @@ var table = []mutant{
 		edit("F5-blocker", " && iv.inheritedRevocations == 0", "")},
 
 	{"A1", "reads are not checked", script("acl"),
-		edit("A1-permitRead", "return rd.invalidator.blocker(sess, name, list), err", "_ = err; return rd.invalidator.blocker(sess, name, list), nil")},
+		edit("A1-permitRead", "return fd.pending.blocker(sess, name, list), err", "_ = err; return fd.pending.blocker(sess, name, list), nil")},
 	{"A1", "a first read gains an interest with no right", script("acl_absent"),
-		edit("A1-parkFirst", "return rd.state.Access.MayReadNear(sess, r.Name) &&", "return true &&")},
+		edit("A1-parkFirst", "return ", "return true || ")},
 	{"A1", "so does any other", script("acl_absent"),
 		never("A1-read")},
 	{"A1", "a watcher with no interest is not told of a change", script("acl_absent"),
@@ -621,7 +621,9 @@ var table = []mutant{
 	{"revocation", "a proxy's key opens an administrator's session", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
 		edit("revocation-RefuseAdministrators", "needsAdministrator(call.Request) || ", "")},
 	{"revocation", "a proxy's key uses an administrator's session", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
-		edit("revocation-RefuseAdministrators", " || isAdmin(call.Session)", "")},
+		edit("revocation-RefuseAdministrators", "isAdmin(call.Session)", "false")},
+	{"revocation", "or reads and renews in it", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
+		never("revocation-identify")},
 	{"revocation", "a revoked name keeps its role", catcher{"trust", "TestARevokedNameLosesItsRole"},
 		edit("revocation-Issue", "ok && !revoked[latest.Serial]", "ok || len(revoked) < 0")},
 

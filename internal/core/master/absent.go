@@ -53,10 +53,10 @@ func (iv *invalidator) wakeOverdueAbsent(now clock.Instant) {
 }
 
 // readWithoutInterest answers a read of an absent name that the session may not cache, or parks it once if it is a watch with no news.
-func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r read, found state.Lookup, noNews bool) {
+func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r read, f *finding, noNews bool) {
 	switch {
 	case !noNews || r.held:
-		rd.answer(now, sess, r, found, false)
+		rd.answer(now, sess, r, f)
 	case rd.park(rd.admission.pools.reads, sess, &r):
 		r.held = true
 		rd.invalidator.absent.add(now, r)

@@ -15,11 +15,13 @@ var errAdminByProxy = pb.Errorf(pb.Code_PERMISSION, "an administrator must conne
 
 // RefuseAdministrators removes from a batch all that is done as an administrator, and fails
 // those calls. Call it before Receive for a link that was made with a proxy's certificate.
+// Reads, KeepAlives and acknowledgements are refused later, when a shard finds their session.
 func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	l := m.links.find(from)
 	if l == nil || up.Epoch != m.epoch {
 		return
 	}
+	l.standalone = true
 	m.prefetch.uplink(up)
 	isAdmin := func(token uint64) bool {
 		sess := m.state.Session(token)
@@ -27,7 +29,7 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	}
 	wasBulk := up.IsBulk()
 	up.Calls = slices.DeleteFunc(up.Calls, func(call *pb.Call) bool {
-		refused := needsAdministrator(call.Request) || isAdmin(call.Session) // mutant:revocation-RefuseAdministrators
+		refused := needsAdministrator(call.Request) || call.Request.GetRead() == nil && isAdmin(call.Session) // mutant:revocation-RefuseAdministrators
 		if refused {
 			caller{l, call.Client, call.Request.GetId()}.fail(errAdminByProxy)
 		}
@@ -38,16 +40,6 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 		l.takenCalls++ // Receive gives no credit for what is left
 	}
 	up.Locations = slices.DeleteFunc(up.Locations, func(a *pb.SessionLocation) bool { return isAdmin(a.Session) })
-	for _, acks := range up.Acks {
-		acks.Sessions = slices.DeleteFunc(acks.Sessions, isAdmin)
-	}
-	renewing := up.KeepAlives.GetSessions()
-	for i, token := range renewing {
-		m.prefetch.keepAlives(renewing, i)
-		if isAdmin(token) {
-			renewing[i] = 0 // no session has this token, and the stamps keep their places
-		}
-	}
 }
 
 // needsAdministrator reports whether a request is an administrator's, whichever session it names.

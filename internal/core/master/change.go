@@ -130,13 +130,16 @@ func (m *Master) enqueue(ch *change) {
 	m.batcher.add(m.scheduler.add(m.now, ch))
 }
 
-// ProposeAt returns when Propose will next have something to offer, unless
+// ProposeAt returns when Propose will next have something to do, unless
 // something happens first.
-func (m *Master) ProposeAt() clock.Instant { return m.batcher.proposeAt() }
+func (m *Master) ProposeAt() clock.Instant { return min(m.batcher.proposeAt(), m.phaseAt()) }
 
 // Propose offers the log what is ready, in order, until the log refuses. The log must not keep the data.
 func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
 	m.now = now
+	if now >= m.ProposeAt() {
+		m.runPhase(false)
+	}
 	m.batcher.add(m.scheduler.release(now))
 	m.batcher.propose(now, func(data []byte) bool { return m.isNextEntrySound() && appendToLog(data) })
 }
@@ -163,7 +166,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 		}
 	}
 	m.reader.resumeRemovals(now, p.removals)
-	m.reader.resume(now, p.reads)
+	m.resume(p.reads)
 	m.rosterCommitted(p.batch.Roster)
 	m.batcher.recycle(p)
 }

@@ -30,6 +30,8 @@ const maxHandedOver = 1024
 // HandoverState returns the note for a successor. It looks at every session, which takes
 // some milliseconds for a million. No renewal that is made afterwards may be sent.
 func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
+	m.now = now
+	m.runPhase(true)
 	note := m.sessions.handOver(now)
 	note.Delays = m.delays.handOver(now) // mutant:handover-HandoverState
 	return note

@@ -33,6 +33,8 @@ type heartbeatStreak struct {
 	leasesUntil clock.Instant // the end of the last session lease that was granted through it
 }
 
+func (c *heartbeatStreak) noteLease(until clock.Instant) { c.leasesUntil = max(c.leasesUntil, until) }
+
 // A streakTable holds the heartbeatStreaks of a master's proxies.
 type streakTable struct {
 	timeout time.Duration

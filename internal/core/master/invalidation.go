@@ -2,6 +2,7 @@ package master
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/wide"
@@ -138,14 +139,31 @@ func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sen
 	return sent
 }
 
-// resolve stops waiting for one cacher.
-func (iv *invalidator) resolve(now clock.Instant, a pendingAck) {
-	if a.settled() {
-		return
+// settle stops waiting for a session in some invalidations. It adds those to settled, for the caller to advance.
+func settle(acks []pendingAck, settled []*invalidation) []*invalidation {
+	for _, a := range acks {
+		if a.settled() {
+			continue
+		}
+		a.invalidation.cachers[a.at].until = 0
+		if n := len(settled); n == 0 || settled[n-1] != a.invalidation {
+			settled = append(settled, a.invalidation)
+		}
 	}
-	inv := a.invalidation
-	inv.cachers[a.at].until = 0
-	iv.advance(now, inv)
+	return settled
+}
+
+// acknowledge takes the session's word that it has dropped a name, or all. It adds to settled as settle does.
+func (l *sessionLease) acknowledge(id uint64, settled []*invalidation) []*invalidation {
+	if id&summaryBit != 0 {
+		return settleSummary(l, id, settled)
+	}
+	l.settleMissed(id, id)
+	// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
+	if i, ok := slices.BinarySearchFunc(l.pendingAcks, id, pendingAck.compare); ok {
+		return settle(l.pendingAcks[i:i+1], settled)
+	}
+	return settled
 }
 
 // advance drops the cachers that are done with, and after the last of them

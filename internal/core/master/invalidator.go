@@ -151,38 +151,18 @@ func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 	return w
 }
 
-// acknowledge takes sessions' word that they have dropped a name.
-func (iv *invalidator) acknowledge(now clock.Instant, acks *pb.Acks) *ready {
+// acknowledged takes invalidations in which cachers have been settled.
+func (iv *invalidator) acknowledged(now clock.Instant, settled []*invalidation) *ready {
 	iv.ready.reset()
-	if acks.Ack.GetEpoch() != iv.epoch { // mutant:C7-acknowledge
-		return &iv.ready // C7
-	}
-	for _, token := range acks.Sessions {
-		sess := iv.state.Session(token)
-		if sess == nil {
-			continue
-		}
-		lease := iv.sessions.of(sess)
-		if acks.Ack.Id&summaryBit != 0 {
-			iv.resolveSummary(now, lease, acks.Ack.Id)
-			continue
-		}
-		lease.settleMissed(acks.Ack.Id, acks.Ack.Id)
-		// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
-		if i, ok := slices.BinarySearchFunc(lease.pendingAcks, acks.Ack.Id, pendingAck.compare); ok {
-			iv.resolve(now, lease.pendingAcks[i])
-		}
+	for _, inv := range settled {
+		iv.advance(now, inv)
 	}
 	return &iv.ready
 }
 
 // sessionEnded stops waiting for a session, which dropped its cache before it closed (L4).
 func (iv *invalidator) sessionEnded(now clock.Instant, pending []pendingAck) *ready {
-	iv.ready.reset()
-	for _, ack := range pending {
-		iv.resolve(now, ack)
-	}
-	return &iv.ready
+	return iv.acknowledged(now, settle(pending, nil))
 }
 
 // tick stops waiting for the cachers whose leases have lapsed.
@@ -334,6 +314,8 @@ func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingW
 	}
 	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)]) // mutant:A2-blocker
 }
+
+func (iv *invalidator) isPending(name string) bool { return iv.pending[name] != nil }
 
 // addWatcher keeps a watcher until the next of the changes is applied.
 func (w *pendingWrite) addWatcher(r read) { w.watchers = append(w.watchers, r) }

@@ -89,6 +89,13 @@ func (l *sessionLease) reachable() bool {
 	return l.route != nil && !l.route.closed
 }
 
+// noteCall takes the link by which a call has come for the route, if there is no better.
+func (l *sessionLease) noteCall(by *link) {
+	if !l.reachable() {
+		l.route = by
+	}
+}
+
 // newSessionTable assumes the most that earlier masters can have promised, unless a handover says what they did.
 func newSessionTable(now clock.Instant, st *state.State, cfg Config, handover *pb.HandoverState) *sessionTable {
 	want, old := cfg.Leases, st.Leases()
@@ -116,7 +123,10 @@ func (t *sessionTable) of(sess *state.Session) *sessionLease { return t.leases.a
 func (t *sessionTable) add(now clock.Instant, sess *state.Session, by *link) *pb.Leases {
 	lease := t.of(sess)
 	lease.route = by
-	return t.extend(now, sess, lease, t.expiry.streaks.with(now, by.proxy()))
+	via := t.expiry.streaks.with(now, by.proxy())
+	granted := t.extend(now, sess, lease, via)
+	via.noteLease(lease.sessionUntil)
+	return granted
 }
 
 // remove clears the slot of a session that has ended, and returns what was in it.
@@ -192,12 +202,12 @@ func (t *sessionTable) lengthsFor(sess *state.Session) *pb.Leases {
 }
 
 // extend renews a session through a proxy, and returns the leases that it has granted.
-// It counts them from now, which is after the client asked (L2).
+// It counts them from now, which is after the client asked (L2). The caller must pass their end to noteLease.
 func (t *sessionTable) extend(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) *pb.Leases {
 	lease.skipUntil = 0
 	granted := t.lengthsFor(sess)
 	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))
 	lease.cacheUntil = max(lease.cacheUntil, now.Add(time.Duration(granted.Cache)))
-	lease.streak, via.leasesUntil = via, max(via.leasesUntil, lease.sessionUntil)
+	lease.streak = via
 	return granted
 }

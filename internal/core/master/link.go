@@ -18,10 +18,11 @@ type LinkID uint64
 
 // A link gathers what is to be sent to one proxy.
 type link struct {
-	id      LinkID
-	proxyID uint64 // zero until the proxy gives it
-	closed  bool
-	renews  bool // a KeepAlive has come by it
+	id         LinkID
+	proxyID    uint64 // zero until the proxy gives it
+	closed     bool
+	renews     bool // a KeepAlive has come by it
+	standalone bool // it was made with a proxy's certificate
 	// successor is the link that its proxy uses instead, if it is closed for that reason.
 	successor *link
 
@@ -128,19 +129,11 @@ func (t *linkTable) flush(epoch, revision uint64, shared bool, send func(to Link
 			send(l.id, batch)
 		}
 		l.full, l.bulk = slices.Delete(l.full, 0, len(l.full)), nil
-		l.forgetAnswers()
+		l.answers = emptiedMap(l.answers)
 	}
 }
 
-// forgetAnswers keeps the map's room only while it is well used, since clearing costs as much as the room.
-func (l *link) forgetAnswers() {
-	const wellUsed = 16
-	if len(l.answers) >= wellUsed {
-		clear(l.answers)
-	} else if len(l.answers) > 0 {
-		l.answers = map[answerKey]*pb.Replies{}
-	}
-}
+func (l *link) sender(token uint64) sender { return sender{token: token, standalone: l.standalone} }
 
 // invalidate adds a session to the invalidation's one message for this proxy.
 func (l *link) invalidate(message *pb.Invalidation, token uint64) {

@@ -5,6 +5,7 @@
 // replicated state, but changes it only through the log. It is made of parts that
 // own their data. A part uses only parts in the rows below it, and never the Master:
 //
+//	shard         shard.go        renews and looks up for its share of the sessions, beside the others (phase.go)
 //	reader        read.go         answers reads, and parks those that must wait
 //	diagnostics   diag.go         counts what happens, and answers operators
 //
@@ -67,6 +68,8 @@ type Master struct {
 	restore  restoreWait
 	auditor  auditor
 	prefetch prefetcher
+	renewer  renewer
+	shards   shardSet
 }
 
 // A requestID names one request of one session.
@@ -81,6 +84,8 @@ type Config struct {
 
 	Budget        budget.Server // for the pools of admission.go
 	SessionMemory int           // bytes for the pool of memory.go; zero, unless a test needs it smaller
+
+	Shards Shards
 
 	// AuditedSession is the ID of the last session that was audited, if that is known. The audits go on from there.
 	AuditedSession uint64
@@ -102,12 +107,14 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 		delays:    newLockDelays(now, st, handover.GetDelays()),
 		auditor:   auditor{state: st, lastSession: cfg.AuditedSession},
 	}
-	m.prefetch = prefetcher{state: st, sessions: m.sessions}
+	m.prefetch = prefetcher{state: st}
 	m.diag = newDiagnostics(now, epoch, st, m.sessions)
 	m.invalidator = newInvalidator(epoch, st, m.sessions, m.links, waits.takeRoster(), m.diag.stats.Stats)
 	m.invalidator.alwaysWideFrom = cfg.AlwaysWideFrom
 	m.invalidator.budget.rate = cfg.FanoutRate
 	m.reader = newReader(st, m.invalidator, m.admission, m.batcher)
+	m.renewer = renewer{epoch, m.sessions, m.invalidator}
+	m.shards = m.newShards(cfg.Shards)
 
 	m.commitLeases(m.sessions.initialLengths())
 	m.delays.inherit(now, st)
@@ -160,23 +167,29 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	via := m.sessions.expiry.streaks.receive(now, l, up)
 	m.prefetch.uplink(up)
 	for _, acks := range up.Acks {
-		m.proceed(m.invalidator.acknowledge(now, acks))
+		m.dealAcks(l, acks)
 	}
-	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
-		for i, token := range ka.GetSessions() {
-			m.prefetch.keepAlives(ka.Sessions, i)
-			m.keepAlive(l, via, up, token, ka.Stamps[i])
-		}
-	}
+	m.dealKeepAlives(l, via, up)
 	for _, call := range up.Calls {
 		m.call(l, call)
 	}
+	m.runPhaseUnlessGathering()
 	m.sessions.locate(up.Locations)
 	m.reader.forget(up.Forgets)
 	if up.Reads {
 		l.takenReads++
 	} else if up.IsBulk() {
 		l.takenCalls++
+	}
+}
+
+// dealAcks gives acknowledgements to their sessions' shards.
+func (m *Master) dealAcks(from *link, acks *pb.Acks) {
+	if acks.Ack.GetEpoch() != m.epoch { // mutant:C7-acknowledge
+		return // C7
+	}
+	for _, token := range acks.Sessions {
+		m.shards.addAck(ack{from.sender(token), acks.Ack.GetId()})
 	}
 }
 
@@ -194,33 +207,36 @@ func (m *Master) call(l *link, call *pb.Call) {
 		m.open(from, r.Open)
 	case call.Session == 0:
 		from.fail(errUnopened)
+	case r.Read != nil:
+		m.shards.addQuery(l.sender(call.Session), r, newRead(from, call))
 	default:
 		m.sessionCall(from, call)
 	}
 }
 
-// sessionCall takes a valid request that is made in the name of a session.
+// noteCall counts a valid request that is made in the name of a session, which is nil if it has ended.
+func (m *Master) noteCall(sess *state.Session, r *pb.Request) {
+	m.diag.countCall(sess, r)
+	if sess != nil {
+		m.admission.cpu.noteCall(m.now, sess.Principal())
+	}
+}
+
+// sessionCall takes such a request, other than a read.
 func (m *Master) sessionCall(from caller, call *pb.Call) {
 	token, r := call.Session, call.Request
 	sess := m.state.Session(token)
-	m.diag.countCall(sess, r)
+	m.noteCall(sess, r)
 	if sess == nil {
 		from.fail(state.ErrExpired)
 		return
 	}
-	m.admission.cpu.noteCall(m.now, sess.Principal())
-	if isFirst(r.Read) && m.reader.parkFirst(m.now, sess, newRead(from, call)) {
-		return
-	}
-	if lease := m.sessions.of(sess); !lease.reachable() {
-		lease.route = from.link
-	}
+	m.sessions.of(sess).noteCall(from.link)
 	switch {
-	case r.Read != nil:
-		m.reader.read(m.now, newRead(from, call))
 	case r.Revalidate != nil:
-		m.reader.revalidate(m.now, from, sess, r.Revalidate.Entries)
+		m.revalidate(from, sess, r)
 	case len(r.Forgets) > 0:
+		m.runPhase(false) // or it could overtake the read that brings the interest
 		m.reader.removeInterests(m.now, removal{caller: from, session: token, forgets: r.Forgets})
 	case r.Change != nil:
 		m.change(from, sess, r)
@@ -240,6 +256,7 @@ func (m *Master) sessionCall(from caller, call *pb.Call) {
 // Tick does what has fallen due. Call it every few milliseconds.
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
+	m.runPhase(true) // before any lease is found to have ended
 	m.proceed(m.invalidator.tick(now))
 	m.delays.inherit(now, m.state)
 	m.delays.queueEnded(now, &m.steps)
@@ -268,7 +285,7 @@ func (m *Master) Tick(now clock.Instant) {
 // A turn is the time from one Flush to the next. Several parts bound their work by it.
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	watchers, more := m.invalidator.endTurn(m.now)
-	m.reader.resume(m.now, watchers)
+	m.resume(watchers)
 	m.admission.cpu.endTurn()
 	more = m.reader.beginTurn(m.now) || more
 	m.reader.endTurn()

@@ -17,3 +17,11 @@ func (p *paged[T]) at(slot int) *T {
 	}
 	return &p.pages[page][slot%pageLen]
 }
+
+// find is at for those who may not make a page. It returns nil if there is none.
+func (p *paged[T]) find(slot int) *T {
+	if page := slot / pageLen; page < len(p.pages) && p.pages[page] != nil {
+		return &p.pages[page][slot%pageLen]
+	}
+	return nil
+}

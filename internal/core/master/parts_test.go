@@ -49,8 +49,8 @@ func (f *fixture) invalidator() *invalidator {
 	return newInvalidator(f.epoch, f.state, f.sessions, f.links, nil, &Stats{})
 }
 
-func (f *fixture) ack(sess *state.Session) *pb.Acks {
-	return &pb.Acks{Ack: &pb.Ack{Epoch: f.epoch, Id: 1}, Sessions: []uint64{sess.Token}}
+func (f *fixture) ack(sess *state.Session) []*invalidation {
+	return f.sessions.of(sess).acknowledge(1, nil)
 }
 
 func expectChanges(t *testing.T, when string, got []*change, want ...*change) {
@@ -73,9 +73,9 @@ func TestInvalidatorReturnsChangesAtTheLastAcknowledgement(t *testing.T) {
 	if sent := f.links.find(1).urgent.Fanouts; len(sent) != 1 || len(sent[0].Sessions) != 2 {
 		t.Errorf("two changes should share one invalidation of two cachers, but this was sent: %v", sent)
 	}
-	expectChanges(t, "after one acknowledgement", iv.acknowledge(start, f.ack(f.opened[0])).changes)
-	expectChanges(t, "after both", iv.acknowledge(start, f.ack(f.opened[1])).changes, first, second)
-	expectChanges(t, "after a repeat", iv.acknowledge(start, f.ack(f.opened[1])).changes)
+	expectChanges(t, "after one acknowledgement", iv.acknowledged(start, f.ack(f.opened[0])).changes)
+	expectChanges(t, "after both", iv.acknowledged(start, f.ack(f.opened[1])).changes, first, second)
+	expectChanges(t, "after a repeat", iv.acknowledged(start, f.ack(f.opened[1])).changes)
 
 	iv.end(start, "/f")
 	if iv.blocker(f.opened[0], "/f", "") == nil {

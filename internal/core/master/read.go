@@ -20,6 +20,7 @@ type reader struct {
 	invalidator *invalidator
 	admission   *admission
 	batcher     *batcher
+	finder      finder
 
 	parked   int                      // reads, wherever they are
 	listings map[answerKey]*pb.Answer // made in this turn; they are expensive to make
@@ -30,7 +31,7 @@ type reader struct {
 
 func newReader(st *state.State, iv *invalidator, a *admission, b *batcher) *reader {
 	return &reader{
-		state: st, invalidator: iv, admission: a, batcher: b,
+		state: st, invalidator: iv, admission: a, batcher: b, finder: newFinder(st, iv),
 		listings: map[answerKey]*pb.Answer{},
 		fetches:  fetchQueue{waiting: map[string][]read{}},
 	}
@@ -59,7 +60,7 @@ func newRead(from caller, call *pb.Call) read {
 	return read{Read: call.Request.Read, caller: from, session: call.Session, atProxy: call.CachedVersion, others: call.Others, packed: call.MayPack()}
 }
 
-func (r read) readers() int { return 1 + int(r.others) }
+func (r *read) readers() int { return 1 + int(r.others) }
 
 // An answerKey tells apart all answers that can differ.
 type answerKey struct {
@@ -82,10 +83,9 @@ func (rd *reader) park(pool *share.Pool, sess *state.Session, r *read) (ok bool)
 	return ok
 }
 
-// parkFirst parks a read of which isFirst is true, and reports whether it had the right and the room.
+// parkFirst parks a read of which isFirst and mayParkFirst are true, and reports whether there was room.
 func (rd *reader) parkFirst(now clock.Instant, sess *state.Session, r read) bool {
-	return rd.state.Access.MayReadNear(sess, r.Name) && // mutant:A1-parkFirst
-		rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
+	return rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
 }
 
 // awaitInterest parks a read until its interest is committed, or returns why there is no room.
@@ -101,29 +101,38 @@ func (rd *reader) awaitInterest(now clock.Instant, sess *state.Session, r read) 
 	return nil
 }
 
-// read answers a read, or parks it.
+// read answers a read, or parks it, without the help of a shard.
 func (rd *reader) read(now clock.Instant, r read) {
 	sess := rd.state.Session(r.session)
 	if sess == nil {
 		r.caller.fail(state.ErrExpired)
 		return
 	}
-	found := rd.state.Lookup(r.Name)
-	pending, err := rd.permitRead(sess, r.Name, found)
-	if err != nil {
-		r.caller.reply(&pb.Reply{Error: err, Unreadable: rd.state.Access.DescribeUnreadable(sess, found)})
+	var f finding
+	rd.finder.find(sess, &r, &f)
+	rd.decide(now, sess, r, &f)
+}
+
+// decide answers a read that has been looked up, or parks it.
+func (rd *reader) decide(now clock.Instant, sess *state.Session, r read, f *finding) {
+	if f.blocker != nil && !f.blocker.blocksCaching() { // an answer since then has ended its being busy
+		rd.finder.find(sess, &r, f)
+	}
+	if f.refusal != nil {
+		r.caller.reply(&pb.Reply{Error: f.refusal, Unreadable: rd.state.Access.DescribeUnreadable(sess, f.found)})
 		return
 	}
-	cacheable := mayCache(sess, r.Interest, found, pending)
-	if cacheable || r.Interest == 0 {
-		rd.answer(now, sess, r, found, cacheable)
+	if f.cacheable || r.Interest == 0 {
+		rd.answer(now, sess, r, f)
 		return
 	}
+	pending := f.blocker
+
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4). Any other read can do without.
-	noNews := r.Wait && found.Version() == r.Known
+	noNews := r.Wait && f.found.Version() == r.Known
 	if pending == nil && !rd.state.Access.MayReadNear(sess, r.Name) { // mutant:A1-read
-		rd.readWithoutInterest(now, sess, r, found, noNews)
+		rd.readWithoutInterest(now, sess, r, f, noNews)
 		return
 	}
 	noRoom := rd.admission.memory.refuseInterest(rd.state, sess, r.Name)
@@ -143,7 +152,7 @@ func (rd *reader) read(now clock.Instant, r read) {
 		r.caller.fail(noRoom)
 		return
 	}
-	rd.answer(now, sess, r, found, false)
+	rd.answer(now, sess, r, f)
 }
 
 // holdWatcher parks the read of a watcher whose name cannot be cached, and reports whether it did.
@@ -165,44 +174,42 @@ func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r read, pe
 	return true
 }
 
-// permitRead refuses a read that the session has no right to (A1). It comes
-// before all else, and again whenever a read that waited goes on, so neither a
-// known version nor another caller's answer is a way round it.
-//
-// It returns the pending write, if any, that keeps the answer out of the session's cache (C3, A2).
-func (rd *reader) permitRead(sess *state.Session, name string, found state.Lookup) (*pendingWrite, *pb.Error) {
-	list, err := rd.state.Access.PermitRead(sess, found)
-	return rd.invalidator.blocker(sess, name, list), err // mutant:A1-permitRead
+// needsBytes reports whether a version is one that neither the client nor its proxy has.
+func (r *read) needsBytes(version uint64) bool {
+	return version != 0 && version != r.Known && version != r.atProxy
 }
 
-// mayCache is the one place where leave to cache is given, to a session that has the right to read.
-func mayCache(sess *state.Session, interest uint64, found state.Lookup, pending *pendingWrite) bool {
-	return interest != 0 && found.HasInterest(sess, interest) && // C1 // mutant:C1-mayCache
-		pending == nil // C3, A2 // mutant:C3-mayCache
-}
-
-// answer sends a proxy no bytes that it or its client has, and each distinct
-// answer once, however many ask for it.
-func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found state.Lookup, cacheable bool) {
-	if r.caller.gone() {
-		return
-	}
-	version := found.Version()
-	if r.Interest != 0 {
-		rd.invalidator.noteAnswer(now, r.Name, cacheable, r.readers())
-	}
-	if version == 0 || version == r.Known || version == r.atProxy {
-		r.caller.replyVersion(version, cacheable)
-		return
-	}
-	key := answerKey{name: r.Name, version: version, statOnly: r.StatOnly, cacheable: cacheable}
-	if found.IsListing() { // of a file it means nothing, and must not get a caller a copy of its own
+func (r *read) answerKey(f *finding) answerKey {
+	key := answerKey{name: r.Name, version: f.found.Version(), statOnly: r.StatOnly, cacheable: f.cacheable}
+	if f.found.IsListing() { // of a file it means nothing, and must not get a caller a copy of its own
 		key.after = r.After
 		key.since = r.ListedVersion(r.packed)
 		key.packed = r.packed
 	}
+	return key
+}
+
+// answer sends a proxy no bytes that it or its client has, and each distinct
+// answer once, however many ask for it.
+func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, f *finding) {
+	if r.caller.gone() {
+		return
+	}
+	found := &f.found
+	if r.Interest != 0 && f.isPending {
+		rd.invalidator.noteAnswer(now, r.Name, f.cacheable, r.readers())
+	}
+	if version := found.Version(); !r.needsBytes(version) {
+		r.caller.replyVersion(version, f.cacheable)
+		return
+	}
+	key := r.answerKey(f)
 	if same := r.caller.link.answers[key]; same != nil {
 		r.caller.join(same)
+		return
+	}
+	if f.reply != nil {
+		r.caller.link.answers[key] = r.caller.reply(f.reply)
 		return
 	}
 	if !r.StatOnly && found.Spilled() {
@@ -217,21 +224,26 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 		}
 		if found.IsDirListing() {
 			var work int
-			a, work = rd.state.List(found, r.Read, r.packed)
+			a, work = rd.state.List(*found, r.Read, r.packed)
 			rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
 			rd.listings[key] = a
 		} else {
 			a = rd.state.Read(r.Read)
 		}
-		a.Cacheable = key.cacheable
-		a.Checksum = a.ComputeChecksum(r.Name) // mutant:S4-answer
+		sealAnswer(a, key)
 	}
 	r.caller.link.answers[key] = r.caller.reply(&pb.Reply{Answer: a})
 }
 
-// resume looks again at reads that were parked.
+// unpark gives back what a parked read was charged.
+func (rd *reader) unpark(r *read) {
+	rd.parked--
+	r.charge.Release()
+	r.growth.Release()
+}
+
+// resume looks again at reads that were parked, and cannot wait for the shards.
 func (rd *reader) resume(now clock.Instant, reads []read) {
-	rd.parked -= len(reads)
 	for part := range slices.Chunk(reads, state.PrefetchBatch) {
 		for _, r := range part {
 			rd.prefetch.Sessions(r.session)
@@ -239,8 +251,7 @@ func (rd *reader) resume(now clock.Instant, reads []read) {
 		}
 		rd.prefetch.Prefetch(rd.state)
 		for _, r := range part {
-			r.charge.Release()
-			r.growth.Release()
+			rd.unpark(&r)
 			rd.read(now, r)
 		}
 	}

@@ -58,6 +58,20 @@ func (b *namingBudget) admit(now clock.Instant, principal string, size int) bool
 	return ok
 }
 
+// owesLittle reports whether the session's renewal is sure to take nothing from the namingBudget.
+func (l *sessionLease) owesLittle() bool {
+	if l.missed != nil || len(l.pendingAcks)*scanBytes > freeNamedBytes {
+		return false
+	}
+	size := 0
+	for _, a := range l.pendingAcks {
+		if !a.settled() {
+			size += a.invalidation.message.SizeVT()
+		}
+	}
+	return size <= freeNamedBytes
+}
+
 // unacknowledged returns what a session's renewal must carry (C5).
 func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, lease *sessionLease) []*pb.Invalidation {
 	if len(lease.pendingAcks) == 0 && lease.missed == nil {
@@ -92,14 +106,13 @@ func (iv *invalidator) summary() []*pb.Invalidation {
 	return []*pb.Invalidation{{Epoch: iv.epoch, Id: summaryBit | iv.lastID, All: true}} // mutant:C5-summary
 }
 
-// resolveSummary stops waiting for a session in the invalidations that a summary stood for.
-func (iv *invalidator) resolveSummary(now clock.Instant, lease *sessionLease, id uint64) {
+// settleSummary stops waiting for a session in the invalidations that a summary stood for.
+func settleSummary(lease *sessionLease, id uint64, settled []*invalidation) []*invalidation {
 	covered, _ := slices.BinarySearchFunc(lease.pendingAcks, id&^summaryBit+1, pendingAck.compare) // mutant:C5-resolveSummary
-	for _, a := range lease.pendingAcks[:covered] {
-		iv.resolve(now, a)
-	}
+	settled = settle(lease.pendingAcks[:covered], settled)
 	lease.dropPendingAcks(covered)
 	lease.settleMissed(0, id&^summaryBit)
+	return settled
 }
 
 // dropPendingAcks drops the oldest n.

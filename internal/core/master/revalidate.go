@@ -12,29 +12,49 @@ const entryCost = 4
 // absenceCost is what it costs besides to check that an entry's name is absent (S5).
 const absenceCost = 16
 
-// revalidate says which of a session's entries are still good (C8). It waits for
+// A revalidation says which of a session's entries are still good (C8). It waits for
 // nothing but its turn, and changes nothing: the client reads the others in the ordinary way.
-func (rd *reader) revalidate(now clock.Instant, from caller, sess *state.Session, entries []*pb.Revalidate_Entry) {
-	if !rd.admission.cpu.allowsRead(now, sess.Principal()) {
-		size := (&pb.Revalidate{Entries: entries}).SizeVT() + entryOverhead*len(entries)
-		rd.deferCall(from, sess, size, func(now clock.Instant, sess *state.Session) { rd.revalidate(now, from, sess, entries) })
+type revalidation struct {
+	reply  *pb.Reply
+	absent int // how many of the names were
+}
+
+// revalidate deals a revalidation to its shard, once its principal has the time.
+func (m *Master) revalidate(from caller, sess *state.Session, r *pb.Request) {
+	cpu, entries := &m.admission.cpu, len(r.Revalidate.Entries)
+	if !cpu.allowsRead(m.now, sess.Principal()) {
+		size := r.Revalidate.SizeVT() + entryOverhead*entries
+		m.reader.deferCall(from, sess, size, func(_ clock.Instant, sess *state.Session) { m.revalidate(from, sess, r) })
 		return
 	}
-	rd.admission.cpu.charge(now, sess.Principal(), entryCost*len(entries))
+	cpu.charge(m.now, sess.Principal(), entryCost*entries)
+	m.shards.addQuery(sender{token: sess.Token}, r, read{caller: from})
+	if !m.IsLarge() {
+		m.runPhase(false) // which charges for the rest of its cost
+	}
+}
+
+func (fd *finder) revalidate(sess *state.Session, entries []*pb.Revalidate_Entry) (r revalidation) {
 	good := make([]bool, len(entries))
 	for i, e := range entries {
-		found := rd.state.Lookup(e.Name)
+		found := fd.state.Lookup(e.Name)
 		if found.Version() == 0 {
-			rd.admission.cpu.charge(now, sess.Principal(), absenceCost)
+			r.absent++
 		}
-		good[i] = rd.stillGood(sess, e, found)
+		good[i] = fd.stillGood(sess, e, found)
 	}
-	from.reply(&pb.Reply{Revalidated: &pb.Revalidated{Good: good}})
+	r.reply = &pb.Reply{Revalidated: &pb.Revalidated{Good: good}}
+	return r
+}
+
+func (rd *reader) answerRevalidation(now clock.Instant, from caller, sess *state.Session, r revalidation) {
+	rd.admission.cpu.charge(now, sess.Principal(), absenceCost*r.absent)
+	from.reply(r.reply)
 }
 
 // stillGood reports whether a read of the entry would be answered, at this
 // moment, "unchanged and cacheable".
-func (rd *reader) stillGood(sess *state.Session, e *pb.Revalidate_Entry, found state.Lookup) bool {
-	pending, err := rd.permitRead(sess, e.Name, found)
+func (fd *finder) stillGood(sess *state.Session, e *pb.Revalidate_Entry, found state.Lookup) bool {
+	pending, err := fd.permitRead(sess, e.Name, found)
 	return err == nil && mayCache(sess, e.Interest, found, pending) && found.Version() == e.Version // mutant:C8-stillGood
 }

@@ -34,50 +34,6 @@ func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted, Epoch: m.epoch}})
 }
 
-// A renewal is what the answer to a KeepAlive says, beside the leases.
-type renewal struct {
-	owed      []*pb.Invalidation
-	epoch     uint64 // zero if the session may have missed more than that (C6)
-	interests *pb.InterestKeys
-}
-
-// keepAlive renews a session, whatever it owes, unless the cell has decided to end it (L4).
-func (m *Master) keepAlive(from *link, via *heartbeatStreak, up *pb.Uplink, token uint64, stamp int64) {
-	from.renews = true
-	out := from.urgentBatch()
-	sess := m.state.Session(token)
-	if sess == nil {
-		out.Ended = append(out.Ended, token)
-		return
-	}
-	lease := m.sessions.of(sess)
-	if pb.Supersedes(stamp, lease.stamp) {
-		lease.route, lease.stamp = from, stamp
-	}
-	if lease.expiring || sess.Evicted || sess.Ending() { // mutant:L4-keepAlive
-		return
-	}
-	r := renewal{owed: m.invalidator.unacknowledged(m.now, sess, lease), epoch: m.epoch}
-	if !up.Tracked || up.Tracker == 0 {
-		m.invalidator.completeUntracked(m.now, sess, up.Tracker, &r)
-	}
-	m.diag.stats.Renewals++
-	m.sessions.expiry.noteContact(m.now, sess, lease, via)
-	granted := m.sessions.extend(m.now, sess, lease, via)
-	if len(r.owed) > 0 || r.interests != nil || granted != m.sessions.granted { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
-		long := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: r.owed, Epoch: r.epoch}
-		from.renew(&pb.SessionRenewal{Session: token, Renewal: long, Interests: r.interests})
-		return
-	}
-	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
-		out.Leases = granted
-		out.RenewedEpoch = m.epoch
-	}
-	out.RenewedEpoch = min(out.RenewedEpoch, r.epoch)
-	out.Renewed.Sessions = append(out.Renewed.Sessions, token)
-	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)
-}
-
 // commitLeases logs lengths of leases, unless they are nil or the log has them already.
 func (m *Master) commitLeases(l *pb.Leases) {
 	if l == nil {

@@ -73,7 +73,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 	}
 	cfg := master.Config{
 		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession, Budget: n.cfg.Budget, // mutant:V4-becomeMaster
-		AlwaysWideFrom: n.cfg.AlwaysWideFrom, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory,
+		AlwaysWideFrom: n.cfg.AlwaysWideFrom, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory, Shards: n.cfg.Shards,
 	}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note, n.state), &n.waits)
 	if n.cfg.TimeOfDay != nil {
@@ -101,6 +101,9 @@ func (n *Node) dropMaster(now clock.Instant) {
 	n.polls = poller{}
 	n.isAnnounced = false
 }
+
+// IsLargeMaster reports whether this is a master that gains by passing work to other threads.
+func (n *Node) IsLargeMaster() bool { return n.master != nil && n.master.IsLarge() }
 
 // Busy says that the process has used much of the CPU that it can, for a period: see consensus.Busy.
 func (n *Node) Busy(now clock.Instant, period time.Duration) { n.consensus.Busy(now, period) }

@@ -36,6 +36,8 @@ type Config struct {
 	Disputed error
 
 	AlwaysWideFrom, FanoutRate, SessionMemory int // see master.Config
+
+	Shards master.Shards
 }
 
 // Effects is what a Node asks of its caller. No method may block or call back.

@@ -46,6 +46,7 @@ func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
 		admin, client := m.state.Sessions.Slots()[0].Token, m.state.Sessions.Slots()[1].Token
 		usage := &pb.Request{Id: 2, Usage: &pb.UsageQuery{}}
 		ofAdministrators := []*pb.Call{{Request: open(pb.Principal_ADMIN)}, {Request: &pb.Request{Question: &pb.Question{SlowWrites: true}}}, {Session: admin, Request: usage}}
+		ofAdministrators = append(ofAdministrators, &pb.Call{Session: admin, Request: &pb.Request{Id: 3, Read: &pb.Read{Name: "/"}}})
 		ofClients := []*pb.Call{{Request: open(pb.Principal_CLIENT)}, {Request: &pb.Request{Question: &pb.Question{Stats: true}}}, {Session: client, Request: usage}}
 		for i, call := range slices.Concat(ofAdministrators, ofClients) {
 			want := heard{credit: 1}
@@ -59,15 +60,46 @@ func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
 		for token, want := range map[uint64]bool{admin: false, client: true} {
 			up := &pb.Uplink{
 				KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}},
-				Acks:       []*pb.Acks{{Ack: &pb.Ack{}, Sessions: []uint64{token}}},
 				Forgets:    []*pb.Interest{{Session: token}},
 				Locations:  []*pb.SessionLocation{{Session: token}},
 			}
 			renewed := m.fromStandalone(up).renewed
-			kept := len(up.Acks[0].Sessions) + len(up.Forgets) + len(up.Locations)
+			kept := len(up.Forgets) + len(up.Locations)
 			if renewed != want || (kept > 0) != want {
 				t.Errorf("version %d, administrator=%v: renewed=%v, and %d other parts were kept", version, token == admin, renewed, kept)
 			}
 		}
+	}
+}
+
+func TestAStandaloneProxyAcknowledgesNothingForAnAdministrator(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	atReplica := func(up *pb.Uplink) {
+		up.Epoch = m.epoch()
+		m.node.FromProxy(c.now, link, up)
+		c.run(100 * time.Millisecond)
+	}
+	call := func(session uint64, r *pb.Request) {
+		atReplica(&pb.Uplink{Calls: []*pb.Call{{Session: session, Request: r}}})
+	}
+	call(0, &pb.Request{Id: 1, Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}})
+	admin := m.state.Sessions.Slots()[0].Token
+	call(admin, &pb.Request{Id: 2, Read: &pb.Read{Name: "/f", Interest: 1}})
+	call(admin, &pb.Request{Id: 3, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}}})
+	ack := func() *pb.Uplink {
+		return &pb.Uplink{Acks: []*pb.Acks{{Ack: &pb.Ack{Epoch: m.epoch(), Id: 1}, Sessions: []uint64{admin}}}}
+	}
+	m.fromStandalone(ack())
+	if m.state.Lookup("/f").Version() != 0 {
+		t.Fatal("the write went ahead on a standalone proxy's word")
+	}
+	byReplica := ack()
+	byReplica.Epoch = m.epoch()
+	m.node.LinkUp(c.now, link+1)
+	m.node.FromProxy(c.now, link+1, byReplica)
+	c.run(100 * time.Millisecond)
+	if m.state.Lookup("/f").Version() == 0 {
+		t.Error("the write still waits, after the same acknowledgement by a replica")
 	}
 }

@@ -24,7 +24,6 @@ package state
 
 import (
 	"errors"
-	"fmt"
 )
 
 // SumVersion is the first cell version whose record has the sum, and the chain of outcomes.
@@ -51,15 +50,6 @@ func (s *State) Damage() error {
 
 // ReportDamage is for a master that finds other memory of its process altered. It sets Damage.
 func (s *State) ReportDamage(what string) { s.corruption.report("%s", what) }
-
-// corruption remembers the first check that failed.
-type corruption struct{ first error }
-
-func (c *corruption) report(format string, args ...any) {
-	if c.first == nil {
-		c.first = fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, args...))
-	}
-}
 
 // verifyLoaded holds the records that have been restored to the sum that was saved with them.
 func (s *State) verifyLoaded() {

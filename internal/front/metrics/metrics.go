@@ -147,6 +147,11 @@ func (out scrape) replica(v *replica.Metrics) {
 	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.ElectionsWon)
 	out.counter("replica_audit_disagreements_total", "Audits in which another replica's hash was not this one's.", v.Disagreements)
 	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
+	const busyHelp = "Time that a part has spent working. The coordinator's includes the time for which its shards ran."
+	out.seconds("busy_seconds_total", busyHelp, v.LoopBusy, "part", "coordinator")
+	for shard, busy := range v.ShardsBusy {
+		out.seconds("busy_seconds_total", busyHelp, busy, "part", "shard"+strconv.Itoa(shard))
+	}
 	for peer, trip := range v.RoundTrips {
 		gauge(out, "replica_round_trip_seconds", "How long another replica has lately taken to answer this one's pings.", trip.Seconds(), "peer", peer)
 	}

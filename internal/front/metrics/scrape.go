@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallowmere/bastion/internal/core/stats"
@@ -23,6 +25,10 @@ func gauge[N int | int64 | uint64 | float64](out scrape, name, help string, valu
 
 func (out scrape) counter(name, help string, value uint64, labels ...string) {
 	out <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+func (out scrape) seconds(name, help string, total time.Duration, labels ...string) {
+	out <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, total.Seconds())
 }
 
 func (out scrape) histogram(name, help string, h *stats.Histogram) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -22,6 +23,7 @@ const (
 	tick = 10 * time.Millisecond
 	// If a pass of the loop takes this long, and more is waiting, another goroutine
 	// writes to the proxies. Otherwise waking a thread costs more than it saves.
+	// The master of a large cell has no time to write at all.
 	longPass = 250 * time.Microsecond
 )
 
@@ -33,7 +35,7 @@ func (r *Replica) loop() {
 	defer close(r.writer.saves)
 	alarm, alarmAt := time.NewTimer(tick), clock.Never
 	defer alarm.Stop()
-	for began := clock.Now(); r.ctx.Err() == nil; {
+	for began := time.Now(); r.ctx.Err() == nil; {
 		now := clock.Now()
 		more := r.node.Process(now)
 		r.publishCell() // before any report says that this replica has joined
@@ -44,13 +46,14 @@ func (r *Replica) loop() {
 			alarmAt = clock.Never
 			alarm.Stop()
 		}
-		r.flush(clock.Now().Sub(began))
+		r.flush(time.Since(began))
+		r.busy += time.Since(began)
 		var first input
 		if !more {
 			first = r.await(ticker, alarm)
 		}
-		if began = clock.Now(); first != nil {
-			first(began)
+		if began = time.Now(); first != nil {
+			first(clock.Now())
 		}
 		r.inputs.runUrgent()
 		r.inputs.takeTurns()
@@ -79,13 +82,20 @@ func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer) (in input) {
 
 // flush writes what a pass of the loop has sent.
 func (r *Replica) flush(pass time.Duration) {
-	r.peers.out.Flush()
-	if pass < longPass || r.inputs.waiting() == 0 || r.toProxies.Empty() {
-		r.toProxies.Flush()
+	isLarge := r.node.IsLargeMaster()
+	flushOutbox(&r.peers.out, isLarge)
+	flushOutbox(&r.toProxies, isLarge || pass >= longPass && r.inputs.waiting() > 0)
+	r.peers.writesAside = isLarge
+}
+
+// flushOutbox encodes and writes in the caller's goroutine, or aside in another.
+func flushOutbox(out *wire.Outbox, aside bool) {
+	if !aside || out.Empty() {
+		out.Flush()
 		return
 	}
-	out := r.toProxies.Take()
-	go out.Flush()
+	taken := out.Take()
+	go taken.Flush()
 }
 
 func (r *Replica) tick(now clock.Instant) {

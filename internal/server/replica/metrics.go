@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/relay"
@@ -14,10 +17,13 @@ type Metrics struct {
 	Taken     clock.Instant
 	LogWrites stats.Histogram // each group, with its sync
 	Disk      *DiskMetrics    // nil if it has not been measured
+
+	LoopBusy   time.Duration // with the time for which it has run shards, or waited for them
+	ShardsBusy []time.Duration
 }
 
 func (r *Replica) publishMetrics(now clock.Instant) {
-	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load()})
+	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, slices.Clone(r.shards.Busy())})
 }
 
 // Metrics returns the latest snapshot.

@@ -19,6 +19,8 @@ type peerNetwork struct {
 
 	callers map[uint64][]*wire.Conn // peers' connections to us, by the run that speaks on each
 	out     wire.Outbox
+
+	writesAside bool // see flushOutbox
 }
 
 // newPeerNetwork returns a network that dials from an address, and has listen read each connection that it makes.
@@ -74,7 +76,7 @@ func (p *peerNetwork) send(m *pb.PeerMessage, toMember bool) {
 		p.sendBy(p.connTo(m.To, which), m, toMember)
 	}
 	if m.Kind == pb.PeerMessage_POLL {
-		p.out.Flush() // now, so that the follower applies what is committed while the master does
+		flushOutbox(&p.out, p.writesAside) // now, so that the follower applies what is committed while the master does
 	}
 }
 

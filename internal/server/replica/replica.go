@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/server/workers"
 )
 
 var errStopped = errors.New("the replica has been stopped")
@@ -63,6 +64,8 @@ type Replica struct {
 	cpu       cpuMeter
 	refreshAt clock.Instant
 	logWrites stats.Histogram
+	shards    *workers.Pool
+	busy      time.Duration // all the time in which it was not waiting for an input
 }
 
 func start(cfg Config) (r *Replica, err error) {
@@ -75,6 +78,7 @@ func start(cfg Config) (r *Replica, err error) {
 	}
 	cfg.ElectionTimeout = consensusConfig.ElectionTimeout
 	r = &Replica{cfg: cfg, refusals: trust.NewRefusalLog(cfg.Logger), done: make(chan struct{}), links: map[master.LinkID]*wire.Conn{}}
+	r.shards = workers.New()
 	if r.disk, err = lockDisk(cfg); errors.Is(err, syscall.EIO) { // the kernel may go on showing what it could not write
 		return nil, errors.Join(err, eraseWitness(cfg))
 	} else if err != nil {
@@ -133,6 +137,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Zone:        r.cfg.Zone,
 			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,
+			Shards:      master.Shards{Count: r.shards.Shards(), Run: r.shards.Run},
 		}, found, st, effects{r})
 	}
 	if err != nil {

@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/core/master"
 )
 
 // A Violation is a broken promise.
@@ -52,6 +54,8 @@ type Result struct {
 
 // A simulation is all that one seed simulates, which may include a second cell.
 type simulation struct {
+	shards master.Shards // of every master
+
 	schedule
 	rng
 	Result
@@ -94,12 +98,14 @@ type world struct {
 }
 
 // Run simulates one seed. If trace is not nil, it is told all that happens.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result { return runSharded(seed, trace, shardsFor(seed)) }
+
+func runSharded(seed uint64, trace io.Writer, shards master.Shards) (result Result) {
 	u := &simulation{
 		runs:   map[uint64]*world{},
 		rng:    rng{rand.New(rand.NewPCG(seed, 0))},
 		Result: Result{Faults: map[string]int{}, Reached: map[Path]int{}},
-		seed:   seed, trace: trace, hash: xxhash.New(),
+		seed:   seed, trace: trace, hash: xxhash.New(), shards: shards,
 	}
 	defer func() {
 		switch p := recover().(type) {
