@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 )
 
 const (
@@ -77,18 +78,18 @@ func (h *changeHistory) noteAnswer(cacheable bool, readers int) (calmed bool) {
 
 // A fanoutBudget counts the frames of all fan-outs against the time that proxies have for them.
 type fanoutBudget struct {
-	rate   int           // frames a second for each proxy; zero for framesPerLink
-	paidAt clock.Instant // when all that were spent will have been earned
+	rate   int // frames a second for each proxy; zero for framesPerLink
+	bucket share.Bucket
 }
 
 func (b *fanoutBudget) spend(now clock.Instant, frames, links int) {
-	cost := time.Duration(frames) * time.Second / time.Duration(links*cmp.Or(b.rate, framesPerLink))
-	b.paidAt = min(max(b.paidAt, now).Add(cost), now.Add(fanoutSavings+maxWatchersLag))
+	cost := share.Cost(frames, links*cmp.Or(b.rate, framesPerLink))
+	b.bucket.Charge(now, min(cost, fanoutSavings+maxWatchersLag-b.bucket.Debt(now)))
 }
 
 // answerAt returns when to answer the watchers of a name that has so many, which may have passed.
 func (b *fanoutBudget) answerAt(now clock.Instant, watchers int) clock.Instant {
-	return min(b.availableAt(), now.Add(time.Duration(watchers)*maxLagPerWatcher))
+	return now.Add(min(b.overdraft(now), time.Duration(watchers)*maxLagPerWatcher))
 }
 
 // sessionsAmong counts the sessions that the watchers belong to, as far as more would add to their lag.
@@ -104,5 +105,7 @@ func sessionsAmong(watchers []read) int {
 	return len(sessions)
 }
 
-// availableAt returns when there will be some left, which may have passed.
-func (b *fanoutBudget) availableAt() clock.Instant { return b.paidAt.Add(-fanoutSavings) }
+// overdraft returns how long it will be until there is some left. It is not positive if there is now.
+func (b *fanoutBudget) overdraft(now clock.Instant) time.Duration {
+	return b.bucket.Debt(now) - fanoutSavings
+}

@@ -42,9 +42,9 @@ type invalidator struct {
 	absent  absentWatchers
 
 	wide           *wide.Table
-	alwaysWideFrom int           // see Config
-	listed         int           // cachers, in this turn
-	listingPaidAt  clock.Instant // see timePerInterest
+	alwaysWideFrom int          // see Config
+	listed         int          // cachers, in this turn
+	listingBudget  share.Bucket // see timePerInterest
 
 	fanouts fanoutQueue
 	budget  fanoutBudget
@@ -119,7 +119,7 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 		}
 		w := iv.pendingWrite(name)
 		if !w.blocksCaching() { // mutant:C9-begin-2
-			w.history.noteChange(now < iv.budget.availableAt() || iv.churn.merges(&w.history))
+			w.history.noteChange(iv.budget.overdraft(now) > 0 || iv.churn.merges(&w.history))
 			if w.history.busy {
 				iv.stats.BecameBusy++
 			}
@@ -253,7 +253,7 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 	}
 	if w.blocksCaching() {
 		frames *= uncachedAnswerFrames
-		if now < iv.budget.availableAt() {
+		if iv.budget.overdraft(now) > 0 {
 			startAt = iv.budget.answerAt(now, sessionsAmong(w.watchers))
 		}
 		startAt = max(startAt, now.Add(iv.churn.lag(&w.history)))

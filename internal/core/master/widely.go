@@ -121,10 +121,10 @@ func (iv *invalidator) withOpenWide(sess *state.Session, owed []*pb.Invalidation
 func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, proxy uint64) *pb.InterestKeys {
 	n := sess.InterestCount()
 	if n > freeListedInterests {
-		if iv.listingPaidAt > now.Add(maxListingDebt) {
+		if iv.listingBudget.Debt(now) > maxListingDebt {
 			return nil
 		}
-		iv.listingPaidAt = max(iv.listingPaidAt, now).Add(time.Duration(n) * timePerInterest)
+		iv.listingBudget.Charge(now, time.Duration(n)*timePerInterest)
 	}
 	list := &pb.InterestKeys{Keys: make([]uint64, 0, n)}
 	for name := range iv.state.Interests.Names(sess) {
