@@ -31,6 +31,7 @@ type link struct {
 	via    string     // the follower that carries it; empty if it is direct
 	report *pb.Report // the latest; nil until the replica has spoken
 
+	pingsOut      int // that have yet to have a pong of their own
 	unanswered    int // pings since it last showed that it works both ways
 	healthyRounds int // rounds since it was last overdue, or was put to use
 }
@@ -42,6 +43,9 @@ func isAnswer(d *pb.Downlink) bool {
 }
 
 func (l *link) receive(d *pb.Downlink) {
+	if d.Pong && !d.Receiving {
+		l.pingsOut = max(l.pingsOut-1, 0)
+	}
 	if d.Report != nil {
 		l.report = d.Report
 	}

@@ -180,9 +180,13 @@ func (r *Router) follows(rt *route, master string) bool {
 // pingRoute is one round's work on a route. While a race is on, each round enters one more follower.
 // Followers are pinged only while the master is silent, to learn whether anyone hears this proxy.
 func (r *Router) pingRoute(rt *route, isMaster bool) {
+	if rt.active != nil && rt.to.Name == r.relay.Master() {
+		r.relay.uplink.pingDelay = time.Duration(rt.active.pingsOut) * pingEvery
+	}
 	for _, l := range rt.links {
 		if l.countRound(isMaster || r.relay.connectivity.stalled) {
 			r.net.Send(l.id, &pb.Uplink{Ping: true})
+			l.pingsOut++
 		}
 	}
 	rt.countRound(isMaster)

@@ -252,7 +252,7 @@ func (u *uplink) seal(now clock.Instant, batch *pb.Uplink, q *callQueue) *pb.Upl
 func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCache, proxies int) (calls []*pb.Call, shed []callRef) {
 	shared := u.shared(now)
 	most := min(max(cellCalls/maxInflight/max(proxies, 1), minBatchCalls), maxBatchCalls)
-	limit := q.limit(now, shared, q.turns.Principals())
+	limit := q.limit(now, shared, q.turns.Principals(), u.pingDelay)
 	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
 		q.turns.Pop(func(t turn) (cost int) {
 			c, k := t.client, t.call()

@@ -112,3 +112,29 @@ func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
 		}
 	}
 }
+
+func TestANetworkThatTurnsSlowIsNotTakenForABusyMaster(t *testing.T) {
+	const calls = 4000 // what a principal may send in about two seconds, beside others
+	w := newWorld()
+	w.relay.uplink.sharedUntil = clock.Never
+	send := func(id uint64) {
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{writeOf(id, make([]byte, 500))}})
+	}
+	allSent := func() bool {
+		for _, id := range w.calls {
+			w.answer(id, w.conns[id], &pb.Downlink{Epoch: 1, Taken: 1})
+		}
+		w.calls = nil
+		return w.relay.uplink.priority.turns.IsEmpty()
+	}
+	send(1)
+	w.until(allSent)
+	w.run(time.Second)
+	w.delay = 120 * time.Millisecond
+	for id := range uint64(calls) {
+		send(2 + id)
+	}
+	if took := w.until(allSent); took > 3*time.Second {
+		t.Errorf("%d calls took %v to send", calls, took)
+	}
+}

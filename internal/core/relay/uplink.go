@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/share"
@@ -25,6 +26,7 @@ type uplink struct {
 	epoch     uint64
 	number    uint64 // rises with each that a relay makes
 	startedAt clock.Instant
+	pingDelay time.Duration // at least so long a ping to it has now been out; pings wait behind no calls
 	creditAt  clock.Instant // when the master last gave credit
 
 	keepAlives []*client

@@ -27,7 +27,7 @@ const (
 	// every second since the last batch, and after sharedBatchInterval the next need not wait for credit.
 	minBytesPerSecond   = 2 << 20
 	sharedBatchInterval = 4 * time.Millisecond
-	// But a wait for a full window counts only this much, or the quickest round trip.
+	// But a wait for a full window counts only this much, or as long as the network is known to take.
 	// Otherwise the slower a master became, the more it would be sent at once.
 	maxFullWait = 2 * sharedBatchInterval
 
@@ -82,13 +82,13 @@ func (w *batchWindow) open(now clock.Instant, shared bool, principals int) bool 
 }
 
 // limit returns the size at which the next batch is full, if so many principals have calls for it.
-func (w *batchWindow) limit(now clock.Instant, shared bool, principals int) int {
+func (w *batchWindow) limit(now clock.Instant, shared bool, principals int, pingDelay time.Duration) int {
 	if !shared {
 		return maxBatchBytes
 	}
 	elapsed := min(max(now.Sub(w.sentAt), 0), time.Second) // a frame may bear an earlier time than the last Tick
 	if w.wasFilled {
-		elapsed = min(elapsed, max(maxFullWait, w.quickest))
+		elapsed = min(elapsed, max(maxFullWait, w.quickest, pingDelay))
 	}
 	assured := int(elapsed * minBytesPerSecond / time.Second)
 	return min(principals*(sharedBatchBytes+assured), maxBatchBytes)
