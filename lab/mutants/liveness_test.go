@@ -41,6 +41,7 @@ var weaknesses = []struct {
 	{"a client stays with a silent proxy", []mutation{
 		edit("P10-leaveAt", "func (m *connMonitor) leaveAt() clock.Instant {", "func (m *connMonitor) leaveAt() clock.Instant { return clock.Never }\nfunc (m *connMonitor) unused() clock.Instant {"),
 		always("P10-replaceAt"),
+		always("P10-searchAt"),
 	}},
 	{"followers help any candidate against a live master", []mutation{
 		never("P10-handleVoteRequest"),

@@ -94,7 +94,7 @@ func (m *connMonitor) isPatient(now clock.Instant, d demand) bool {
 
 // searchAt returns when a search is due, or Never.
 func (m *connMonitor) searchAt(d demand) clock.Instant {
-	if m.search.active != NoSearch || !d.opened || !m.inHurry(d.replyDue) {
+	if m.search.active != NoSearch || !d.opened || !m.inHurry(d.replyDue) { // mutant:P10-searchAt
 		return clock.Never
 	}
 	// A deadline in the past would be taken for a late timer.
