@@ -20,12 +20,12 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	}
 	e := d.exert()
 	p := e.find(a.server)
-	wasQuick := now.Sub(a.since) < stagger
-	p.isDown = wasQuick || p.isMember
+	p.isDown = now.Sub(a.since) < stagger || p.isMember
+	hasWaited := now.Sub(a.since) >= turn/2+a.distance()
 	mayHaveBeenKilled := a.isLate && p.failures == 0
 	// A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
-	isCrowded := wasQuick && e.crowdWait > 0 || !wasQuick && !mayHaveBeenKilled
-	if a.stage == greeting && isCrowded {
+	isCrowded := !hasWaited && e.crowdWait > 0 || hasWaited && !mayHaveBeenKilled
+	if a.stage == greeting && isCrowded && !isDenial(err) {
 		d.slowDown(now, p)
 		e.crowdWait = min(max(2*e.crowdWait, turn), longestCrowdWait)
 		e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait)))

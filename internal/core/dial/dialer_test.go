@@ -85,6 +85,19 @@ func TestLearnedAddressMustLeadToTheCellThatNamedIt(t *testing.T) {
 	}
 }
 
+func TestDialerRestsAfterAMoveThatFailed(t *testing.T) {
+	d := expect.That(New(Caller{Cell: "a:1"}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	d.Answered(0, first[0].Attempt, &pb.Welcome{CellId: 1})
+	d.Opened(0, "", 1)
+	d.Move(0, &pb.Move{To: "b:1"})
+	move, _ := greetings(d, 0)
+	d.Failed(0, move[0].Attempt, errSilent, false)
+	if greetings(d, 0); d.effort != nil {
+		t.Error("it keeps its table, whose counts would be old at the next fault")
+	}
+}
+
 func TestEveryNameThatMayBeDialledIsListed(t *testing.T) {
 	for placement, want := range map[Placement]string{Spread: "given:1 proxy:1 new:1 old:1", Sticky: "given:1 new:1 old:1", Pinned: "given:1"} {
 		d := expect.That(New(Caller{Cell: "prod@given:1,10.0.0.1:1", Placement: placement}, 0)).OK(t)

@@ -65,6 +65,7 @@ func (e *effort) isDue(now, at clock.Instant) bool {
 func (d *Dialer) advance(now clock.Instant) {
 	if d.isConnected() && d.goal.isNone() && len(d.effort.attempts) == 0 {
 		d.effort.wakeAt = clock.Never
+		d.restIfDone()
 		return
 	}
 	e := d.exert()

@@ -13,7 +13,7 @@ from .. import errors
 from . import messages
 from .address import canonical
 from .addresses import AddressBook, Placement
-from .dial_params import FEW_PROXIES, MOVE_COOLDOWN, RECONNECT_JITTER, STAGGER
+from .dial_params import FEW_PROXIES, MOVE_COOLDOWN, RECONNECT_JITTER, STAGGER, TURN
 from .endpoints import LAST_RESORT, LONG_AGO, Endpoint, Untrusted
 from .monitor import Search
 from .pace import Action, Attempt, Effort, Stage, Verb
@@ -105,12 +105,13 @@ class Connector:
         e = self._effort
         if a not in e.attempts:
             return
-        p, was_quick = e.table.find(a.server), now - a.since < STAGGER
-        p.is_down = was_quick or p.is_member
+        p = e.table.find(a.server)
+        p.is_down = now - a.since < STAGGER or p.is_member
+        has_waited = now - a.since >= TURN // 2 + a.distance()
         may_have_been_killed = a.is_late and not p.failures
         # A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
-        is_crowded = e.crowd_wait > 0 if was_quick else not may_have_been_killed
-        if a.stage is Stage.GREETING and is_crowded:
+        is_crowded = not may_have_been_killed if has_waited else e.crowd_wait > 0
+        if a.stage is Stage.GREETING and is_crowded and not isinstance(error, errors.PermissionDenied):
             e.slow_down(now, p, pauses=self._pauses())
             e.note_crowd(now)
         self._note_failure(p, error)
@@ -217,7 +218,7 @@ class Connector:
 
     def renewed(self) -> None:
         """Note that the connection has been of use."""
-        if self._present and not self._present.was_of_use:
+        if self._present and not self._effort.is_fresh:
             self._present.was_of_use = True
             self._rest_if_done()
 

@@ -83,6 +83,7 @@ class Effort:
         self.looks_up = looks_up  # or else names are dialled as they are
         self.table = Table(book, rand)
         self.attempts: list[Attempt] = []  # oldest first
+        self.is_fresh = True  # it has made no attempt
         self.is_voting = False
         self.expects_silence = False  # it searches among replicas that the proxy cannot reach, of which most may be hung
         self.useless = 0  # handshakes that have ended, and come to nothing
@@ -192,6 +193,7 @@ class Effort:
         timeout = TURN if p.server in slow or len(slow) >= MAX_SLOW_CONNECTS else CONNECT_TIMEOUT
         a = Attempt(p.server, p.address if canonical(p.address) == p.server else p.server, now, now + timeout)
         self.attempts.append(a)
+        self.is_fresh = False
         p.tried_at = now
         p.due_at = now + REDIAL_AFTER
         p.is_wanted = False
