@@ -41,8 +41,10 @@ func checkQuotedNames(t *testing.T, file string) {
 
 // inInternal returns the path of a file or package in internal, which the page names without its group.
 func inInternal(path string) string {
-	if found, _ := filepath.Glob(filepath.Join("internal", "*", path)); len(found) > 0 {
-		return found[0]
+	for _, group := range []string{"*", "core/master"} {
+		if found, _ := filepath.Glob(filepath.Join("internal", group, path)); len(found) > 0 {
+			return found[0]
+		}
 	}
 	return filepath.Join("internal", path)
 }

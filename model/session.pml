@@ -1,5 +1,5 @@
 /*
- * When a session may be expired (the rules F2, contact, handover and own grace), as in internal/core/master/expiry.go,
+ * When a session may be expired (the rules F2, contact, handover and own grace), as in internal/core/master/lease/expiry.go,
  * heartbeat.go and handover.go.
  *
  * There is one session, which has chosen its lease and perhaps its grace period, and two proxies:

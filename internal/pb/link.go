@@ -104,7 +104,7 @@ const (
 var replyLinkBehind = &Reply{Error: Errorf(Code_OVERLOADED, "too many answers are on their way to this proxy, which may have %d MiB at most; try again", answersBacklog>>20)}
 
 // SummaryBit marks the id of a summary, an invalidation of the whole cache that stands for many of
-// single names. The other bits are the id of the newest of those. See master/renewal.go.
+// single names. The other bits are the id of the newest of those. See master/lease/renewal.go.
 const SummaryBit = 1 << 62
 
 // Split yields batches that say the same as d, in the same order, and each fit in a frame. The last is d

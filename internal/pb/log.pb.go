@@ -441,7 +441,7 @@ func (x *Audit) GetSessions() []uint64 {
 }
 
 // A HandoverState is the note that a master gives its successor in a planned handover: see
-// internal/core/master/handover.go. Times are nanoseconds from when it was written, and
+// internal/core/master/lease/handover.go. Times are nanoseconds from when it was written, and
 // are negative if they had passed. One without a failover counts as no note.
 type HandoverState struct {
 	state           protoimpl.MessageState   `protogen:"open.v1"`

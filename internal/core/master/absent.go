@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
 )
 
@@ -20,7 +21,7 @@ const absentWait = 5 * time.Second
 
 // absentWatchers has the watchers of absent names who may not cache that.
 type absentWatchers struct {
-	byName map[string][]read
+	byName map[string][]shard.Read
 	due    []absentDue // in order of time
 }
 
@@ -29,7 +30,7 @@ type absentDue struct {
 	at   clock.Instant
 }
 
-func (a *absentWatchers) add(now clock.Instant, r read) {
+func (a *absentWatchers) add(now clock.Instant, r shard.Read) {
 	if a.byName[r.Name] == nil {
 		a.due = append(a.due, absentDue{r.Name, now.Add(absentWait)})
 	}
@@ -53,15 +54,15 @@ func (iv *invalidator) wakeOverdueAbsent(now clock.Instant) {
 }
 
 // readWithoutInterest answers a read of an absent name that the session may not cache, or parks it once if it is a watch with no news.
-func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r read, f *finding, noNews bool) {
+func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r shard.Read, f *shard.Finding, noNews bool) {
 	switch {
-	case !noNews || r.held:
+	case !noNews || r.Held:
 		rd.answer(now, sess, r, f)
 	case rd.park(rd.admission.pools.reads, sess, &r):
-		r.held = true
+		r.Held = true
 		rd.invalidator.absent.add(now, r)
 	default:
-		r.caller.fail(rd.admission.pools.errReadsFull)
+		r.Caller.Fail(rd.admission.pools.errReadsFull)
 	}
 }
 

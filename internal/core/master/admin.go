@@ -17,11 +17,11 @@ var errAdminByProxy = pb.Errorf(pb.Code_PERMISSION, "an administrator must conne
 // those calls. Call it before Receive for a link that was made with a proxy's certificate.
 // Reads, KeepAlives and acknowledgements are refused later, when a shard finds their session.
 func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
-	l := m.links.find(from)
+	l := m.links.Find(from)
 	if l == nil || up.Epoch != m.epoch {
 		return
 	}
-	l.standalone = true
+	l.Standalone = true
 	m.prefetch.uplink(up)
 	isAdmin := func(token uint64) bool {
 		sess := m.state.Session(token)
@@ -31,13 +31,13 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	up.Calls = slices.DeleteFunc(up.Calls, func(call *pb.Call) bool {
 		refused := needsAdministrator(call.Request) || call.Request.GetRead() == nil && isAdmin(call.Session) // mutant:revocation-RefuseAdministrators
 		if refused {
-			caller{l, call.Client, call.Request.GetId()}.fail(errAdminByProxy)
+			l.CallerOf(call).Fail(errAdminByProxy)
 		}
 		return refused
 	})
 	up.Forgets = slices.DeleteFunc(up.Forgets, func(i *pb.Interest) bool { return isAdmin(i.Session) })
 	if wasBulk && !up.IsBulk() && !up.Reads {
-		l.takenCalls++ // Receive gives no credit for what is left
+		l.TakenCalls++ // Receive gives no credit for what is left
 	}
 	up.Locations = slices.DeleteFunc(up.Locations, func(a *pb.SessionLocation) bool { return isAdmin(a.Session) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -45,10 +46,10 @@ const (
 // A proposal is one log entry, with those who wait for it.
 type proposal struct {
 	batch    pb.Batch
-	changes  []*change // one for each of batch.Commands
-	deferred []*change // claims that were taken out of it, and are added again once it is applied: see claims.go
-	reads    []read    // whose interests become batch.AddedInterests
-	removals []removal // answered, or looked at again, once it is applied
+	changes  []*change    // one for each of batch.Commands
+	deferred []*change    // claims that were taken out of it, and are added again once it is applied: see claims.go
+	reads    []shard.Read // whose interests become batch.AddedInterests
+	removals []removal    // answered, or looked at again, once it is applied
 	size     int
 	contents int // of that size
 	stepWork int // of its paced changes, in the unit of state.Work
@@ -84,8 +85,8 @@ type batcher struct {
 	stepWork             int                  // the sum of all those proposals'
 	removing             map[interestKey]bool // those that removeInterest has put in them
 
-	encoding   []byte // of the last
-	spareReads []read // room for the next that has any
+	encoding   []byte       // of the last
+	spareReads []shard.Read // room for the next that has any
 }
 
 // An interestKey names one session's interest in one name.
@@ -131,7 +132,7 @@ func interestSize(name string) int {
 }
 
 // addInterest logs the interest of a read, which then waits for the entry.
-func (b *batcher) addInterest(r read) {
+func (b *batcher) addInterest(r shard.Read) {
 	p := b.reserve(interestSize(r.Name))
 	if p.reads == nil {
 		p.reads, b.spareReads = b.spareReads, nil
@@ -291,10 +292,10 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 }
 
 // interestsOf returns the interests of reads, all in two allocations.
-func interestsOf(reads []read) []*pb.Interest {
+func interestsOf(reads []shard.Read) []*pb.Interest {
 	room, all := make([]pb.Interest, len(reads)), make([]*pb.Interest, len(reads))
 	for i, r := range reads {
-		room[i] = pb.Interest{Session: r.session, Name: r.Name, Number: r.Interest}
+		room[i] = pb.Interest{Session: r.Session, Name: r.Name, Number: r.Interest}
 		all[i] = &room[i]
 	}
 	return all

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 )
 
@@ -94,10 +95,10 @@ func (b *fanoutBudget) answerAt(now clock.Instant, watchers int) clock.Instant {
 
 // sessionsAmong counts the sessions that the watchers belong to, as far as more would add to their lag.
 // One session can leave any number of reads waiting, and must not thereby put off the others (P11).
-func sessionsAmong(watchers []read) int {
+func sessionsAmong(watchers []shard.Read) int {
 	sessions := map[uint64]bool{}
 	for _, r := range watchers {
-		sessions[r.session] = true
+		sessions[r.Session] = true
 		if len(sessions) == int(maxWatchersLag/maxLagPerWatcher) {
 			break
 		}

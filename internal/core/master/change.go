@@ -13,6 +13,7 @@ package master
 
 import (
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -22,7 +23,7 @@ import (
 // the log, to its reply.
 type change struct {
 	command  *pb.Command
-	caller   caller
+	caller   link.Caller
 	checksum uint32 // of its request, if the client gave one
 
 	accepted, enqueued clock.Instant
@@ -45,10 +46,10 @@ type change struct {
 }
 
 // change takes a client's change, unless it is one that we have seen (P8).
-func (m *Master) change(from caller, sess *state.Session, r *pb.Request) {
+func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
 	c := &pb.Command{Session: sess.Token, Request: r.Id, Change: r.Change}
 	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
-		from.reply(reply)
+		from.Reply(reply)
 		return
 	}
 	id := requestID{c.Session, c.Request}
@@ -56,19 +57,19 @@ func (m *Master) change(from caller, sess *state.Session, r *pb.Request) {
 		ch.takeDuplicate(from, c.Change)
 		return
 	}
-	if m.sessions.of(sess).expiring {
-		from.fail(errOverloaded) // when it asks again it will have expired
+	if m.sessions.Of(sess).Expiring {
+		from.Fail(errOverloaded) // when it asks again it will have expired
 		return
 	}
 	ch := &change{command: c, caller: from, checksum: r.Checksum, accepted: m.now}
 	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), commandWeight(c)) {
-		from.fail(errOverloaded)
+		from.Fail(errOverloaded)
 		return
 	}
 	touches, retry := m.admission.admit(m.now, sess, ch, m.invalidator.deletesPendingName(c.Change))
 	if retry != nil {
 		m.diag.stats.countRetry(retry)
-		from.fail(retry)
+		from.Fail(retry)
 		return
 	}
 	m.changes[id] = ch
@@ -78,13 +79,23 @@ func (m *Master) change(from caller, sess *state.Session, r *pb.Request) {
 // takeDuplicate takes a request that has the number of a change on its way. If it is
 // the same change, its caller is the one to get the reply. If not, the caller
 // must ask again, and then the state will decide between the two.
-func (ch *change) takeDuplicate(from caller, c *pb.Change) {
+func (ch *change) takeDuplicate(from link.Caller, c *pb.Change) {
 	first := ch.command.Change
 	if c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() { // mutant:F3-takeDuplicate
-		from.fail(errOverloaded)
+		from.Fail(errOverloaded)
 		return
 	}
-	ch.caller = ch.caller.replaceWith(from)
+	ch.caller = replaceCaller(ch.caller, from)
+}
+
+// replaceCaller gives up a caller's wait for a reply to another with the same request.
+// The later need not be the live one: a proxy repeats the calls of connections
+// that it does not know to be dead. So the earlier is told to ask again.
+func replaceCaller(c, to link.Caller) link.Caller {
+	if c != to {
+		c.Fail(errOverloaded)
+	}
+	return to
 }
 
 // accept starts on its way a command that nothing may refuse, such as the master's own.
@@ -177,7 +188,7 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 	m.admission.release(ch)
 	delete(m.changes, requestID{c.Session, c.Request})
 	if c.Expire && !ch.paced {
-		m.sessions.expiring--
+		m.sessions.Expired()
 	}
 	if out.Ending == nil {
 		m.diag.stats.countChange(m.now, ch)
@@ -185,7 +196,7 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 
 	switch {
 	case c.Leases != nil:
-		m.sessions.adoptLengths()
+		m.sessions.AdoptLengths()
 	case c.UnblockWrites:
 		for _, held := range m.restore.release() {
 			m.invalidate(held, m.state.Touches(held.command))
@@ -197,7 +208,7 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 	case out.Opened != nil:
 		m.opened(out.Opened, out.Secret, ch.caller)
 	case out.Reply != nil:
-		ch.caller.reply(out.Reply)
+		ch.caller.Reply(out.Reply)
 	}
 	if out.Ended != nil {
 		m.ended(out.Ended)

@@ -5,6 +5,8 @@ package master
 
 import (
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 )
@@ -15,7 +17,7 @@ const deferredFlows = 8
 
 // A deferredCall is decided afresh when its turn comes.
 type deferredCall struct {
-	caller    caller
+	caller    link.Caller
 	session   uint64
 	principal string
 	charge    share.Charge
@@ -23,18 +25,18 @@ type deferredCall struct {
 }
 
 // deferCall keeps a call that takes so many bytes, or refuses it if there is no room.
-func (rd *reader) deferCall(from caller, sess *state.Session, size int, decide func(clock.Instant, *state.Session)) {
+func (rd *reader) deferCall(from link.Caller, sess *state.Session, size int, decide func(clock.Instant, *state.Session)) {
 	charge, ok := rd.admission.pools.fetches.Take(sess.Principal(), size+2*readOverhead)
 	if !ok {
-		from.fail(rd.admission.pools.errFetchesFull)
+		from.Fail(rd.admission.pools.errFetchesFull)
 		return
 	}
 	rd.deferred.Push(sess.Principal(), sess.Token%deferredFlows, deferredCall{from, sess.Token, sess.Principal(), charge, decide})
 }
 
 // deferRead is a function of its own so that only a read which waits is moved to the heap.
-func (rd *reader) deferRead(sess *state.Session, r read) {
-	rd.deferCall(r.caller, sess, r.SizeVT(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
+func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
+	rd.deferCall(r.Caller, sess, r.SizeVT(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
 }
 
 // beginTurn gives the deferred calls the first use of a turn's budget. It reports whether the next turn could do more of them.
@@ -50,9 +52,9 @@ func (rd *reader) beginTurn(now clock.Instant) (more bool) {
 			before := cpu.turn.Used()
 			d.charge.Release()
 			switch sess := rd.state.Session(d.session); {
-			case d.caller.gone():
+			case d.caller.Gone():
 			case sess == nil:
-				d.caller.fail(state.ErrExpired)
+				d.caller.Fail(state.ErrExpired)
 			default:
 				d.decide(now, sess)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -55,14 +56,14 @@ func (d *lockDelays) handOver(now clock.Instant) (note []*pb.HandoverState_Delay
 	for _, grant := range slices.Sorted(maps.Keys(d.over)) {
 		note = append(note, &pb.HandoverState_Delay{Grant: grant})
 	}
-	if len(note) >= maxHandedOver {
-		return note[:maxHandedOver]
+	if len(note) >= lease.MaxHandedOver {
+		return note[:lease.MaxHandedOver]
 	}
 	d.running.Ascend(func(delay lockDelay) bool {
 		if grant := delay.end.EndDelay; grant != nil {
 			note = append(note, &pb.HandoverState_Delay{Grant: grant.Number, Left: int64(delay.until.Sub(now))})
 		}
-		return len(note) < maxHandedOver
+		return len(note) < lease.MaxHandedOver
 	})
 	return note
 }

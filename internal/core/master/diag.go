@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -26,7 +27,7 @@ const (
 type diagnostics struct {
 	epoch    uint64
 	state    *state.State
-	sessions *sessionTable
+	sessions *lease.Table
 
 	stats     statsRecorder
 	busiest   busiest
@@ -35,7 +36,7 @@ type diagnostics struct {
 	questions int             // in this turn
 }
 
-func newDiagnostics(now clock.Instant, epoch uint64, st *state.State, sessions *sessionTable) *diagnostics {
+func newDiagnostics(now clock.Instant, epoch uint64, st *state.State, sessions *lease.Table) *diagnostics {
 	return &diagnostics{
 		epoch: epoch, state: st, sessions: sessions,
 		stats:   statsRecorder{Stats: &Stats{}, secondAt: now.Add(time.Second)},
@@ -102,8 +103,10 @@ func (d *diagnostics) cellStats() *pb.CellStats {
 
 func (d *diagnostics) summary(now clock.Instant, sess *state.Session) *pb.SessionSummary {
 	s := sess.Summary()
-	times := d.sessions.expiry.deadlines(now, sess, d.sessions.of(sess))
-	s.Address, s.ExpiresInSeconds, s.InGrace = d.sessions.address(sess), seconds(max(times.expire.Sub(now), 0)), times.inGrace(now)
+	expiresAt, inGrace := d.sessions.ExpiresAt(now, sess)
+	s.Address = d.sessions.Address(sess)
+	s.ExpiresInSeconds = seconds(max(expiresAt.Sub(now), 0))
+	s.InGrace = inGrace
 	return s
 }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 // A fanout is an invalidation that is being sent, or else watchers who are being answered.
 type fanout struct {
 	invalidation *invalidation
-	watchers     []read
+	watchers     []shard.Read
 	startAt      clock.Instant
 }
 
@@ -41,7 +42,7 @@ type fanout struct {
 type fanoutQueue struct {
 	running []fanout // in the order of their next turns
 	delayed delayedFanouts
-	woken   []read // in the last turn; kept only for its memory
+	woken   []shard.Read // in the last turn; kept only for its memory
 }
 
 // addInvalidation starts to send an invalidation that has all its cachers, from the first of them.
@@ -54,7 +55,7 @@ func (q *fanoutQueue) addInvalidation(inv *invalidation) {
 }
 
 // addWatchers has watchers looked at again, no sooner than startAt.
-func (q *fanoutQueue) addWatchers(now, startAt clock.Instant, watchers []read) {
+func (q *fanoutQueue) addWatchers(now, startAt clock.Instant, watchers []shard.Read) {
 	switch f := (fanout{watchers: watchers, startAt: startAt}); {
 	case len(watchers) == 0:
 	case startAt > now:
@@ -67,7 +68,7 @@ func (q *fanoutQueue) addWatchers(now, startAt clock.Instant, watchers []read) {
 // turn gives each fan-out its share of a window. It calls send to have up to so many more cachers
 // told, and learns how many were. It returns the watchers to look at again, which are good until
 // the next turn, and whether that turn could do more.
-func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalidation, most int) int) (watchers []read, more bool) {
+func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalidation, most int) int) (watchers []shard.Read, more bool) {
 	for len(q.delayed) > 0 && q.delayed[0].startAt <= now {
 		q.running = append(q.running, heap.Pop(&q.delayed).(fanout))
 	}
@@ -82,7 +83,7 @@ func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalid
 		f := &q.running[served]
 		if inv := f.invalidation; inv != nil {
 			room -= send(inv, share)
-			inv.sending = inv.sent < len(inv.cachers)
+			inv.sending = inv.sent < len(inv.Cachers)
 			more = more || inv.sending
 			continue
 		}

@@ -6,6 +6,7 @@ package master
 
 import (
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 )
@@ -15,17 +16,17 @@ const fetchCost = 4 << 10
 
 // A fetchQueue is the reads that wait for contents.
 type fetchQueue struct {
-	waiting map[string][]read           // by path
+	waiting map[string][]shard.Read     // by path
 	wanted  share.Queue[uint64, string] // paths that have yet to be asked for, by session
 }
 
-func (rd *reader) awaitContents(sess *state.Session, r read) {
+func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
 	f, pool := &rd.fetches, rd.admission.pools.fetches
 	// This bounds the paths that stay queued after a write has answered their reads.
 	// Those that reads still wait for are fewer, for they are bounded by the pool.
 	maxWanted := pool.Size() / readOverhead
 	if f.wanted.Len() >= maxWanted || !rd.park(pool, sess, &r) {
-		r.caller.fail(rd.admission.pools.errFetchesFull)
+		r.Caller.Fail(rd.admission.pools.errFetchesFull)
 		return
 	}
 	if f.waiting[r.Name] == nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -11,7 +12,7 @@ import (
 
 // A removal is a request to forget some of a session's interests.
 type removal struct {
-	caller   caller
+	caller   link.Caller
 	session  uint64
 	forgets  []*pb.Forget
 	charge   share.Charge // while it waits for the log
@@ -24,12 +25,12 @@ type removal struct {
 func (rd *reader) removeInterests(now clock.Instant, r removal) {
 	sess := rd.state.Session(r.session)
 	if sess == nil {
-		r.caller.fail(state.ErrExpired)
+		r.caller.Fail(state.ErrExpired)
 		return
 	}
 	remains := func(f *pb.Forget) bool { return rd.state.Interests.WouldForget(sess, f.Name, f.Interest) }
 	if r.proposed && !slices.ContainsFunc(r.forgets, remains) { // mutant:C1-removeInterests
-		r.caller.reply(&pb.Reply{})
+		r.caller.Reply(&pb.Reply{})
 		return
 	}
 	size := readOverhead
@@ -40,11 +41,11 @@ func (rd *reader) removeInterests(now clock.Instant, r removal) {
 	r.charge, ok = rd.admission.pools.reads.Take(sess.Principal(), size)
 	switch {
 	case !ok:
-		r.caller.fail(rd.admission.pools.errReadsFull)
+		r.caller.Fail(rd.admission.pools.errReadsFull)
 		return
 	case !slices.ContainsFunc(r.forgets, remains) && !rd.admission.rates.admitsNoOpRemoval(now, sess.Principal(), rd.state.Accounts.Quota(sess)):
 		r.charge.Release()
-		r.caller.fail(errNoOpRemovalRate)
+		r.caller.Fail(errNoOpRemovalRate)
 		return
 	}
 	for _, f := range r.forgets {

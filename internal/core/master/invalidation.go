@@ -1,10 +1,8 @@
 package master
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/wide"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,10 +15,8 @@ import (
 // carries the invalidation with it (C5). A session whose lease has lapsed is
 // told only by its next renewal (missed.go).
 type invalidation struct {
-	message *pb.Invalidation
-	// cachers is cut short as those at its end are done with, so the invalidation
-	// is open exactly while any are left, or it has a wide one in their place.
-	cachers []cacher
+	// It is open exactly while any cachers are left, or it has a wide one in their place.
+	lease.CacherList
 	wide    *wide.Invalidation
 	blocked []*change
 	began   clock.Instant
@@ -33,33 +29,14 @@ type invalidation struct {
 	inheritedUntil clock.Instant // when the wait of an earlier master ends; zero unless this is one
 }
 
-// A cacher is a session that may have a copy of the name.
-type cacher struct {
-	session *state.Session
-	until   clock.Instant // when that copy is certain to have expired; zero once it has acknowledged
-}
-
-// A pendingAck is a session's place among the cachers of an invalidation.
-type pendingAck struct {
-	invalidation *invalidation
-	at           int
-}
-
-func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.wide != nil) }
+func (inv *invalidation) open() bool { return inv != nil && (len(inv.Cachers) > 0 || inv.wide != nil) }
 
 // size returns the memory that a new invalidation, which may be nil, will hold.
 func (inv *invalidation) size() int {
 	if inv == nil {
 		return 0
 	}
-	return cap(inv.cachers) * cacherOverhead
-}
-
-func (a pendingAck) compare(id uint64) int { return cmp.Compare(a.invalidation.message.Id, id) }
-
-// settled reports whether the session has acknowledged the invalidation, or is noted to have missed it.
-func (a pendingAck) settled() bool {
-	return a.at >= len(a.invalidation.cachers) || a.invalidation.cachers[a.at].until == 0
+	return cap(inv.Cachers) * cacherOverhead
 }
 
 // start starts an invalidation, or returns nil if no cache can hold the name. It
@@ -71,10 +48,10 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	case !iv.shouldList(now, most):
 		return iv.startWide(now, name, expiredBy, most)
 	}
-	var cachers []cacher
-	message := iv.newMessage(name)
+	var cachers []lease.Cacher
+	message := iv.ledger.NewMessage(name)
 	for sess := range iv.state.Interests.Cachers(name) {
-		if c, ok := iv.waitFor(now, message, sess, expiredBy); ok {
+		if c, ok := iv.sessions.WaitFor(now, message, sess, expiredBy); ok {
 			cachers = append(cachers, c)
 		}
 	}
@@ -83,34 +60,14 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	}
 	inv := iv.newInvalidation(now, message, cachers)
 	iv.stats.CachersInvalidated += uint64(len(cachers))
-	for i, c := range cachers {
-		lease := iv.sessions.of(c.session)
-		lease.pendingAcks = append(lease.pendingAcks, pendingAck{inv, i})
-	}
+	iv.sessions.Register(&inv.CacherList)
 	iv.budget.spend(now, len(cachers), iv.proxies())
 	iv.fanouts.addInvalidation(inv)
 	return inv
 }
 
-// waitFor returns when the session's cached copy is certain to have expired. If that
-// time has passed the write need not wait: it notes that the session has missed it, and reports false.
-func (iv *invalidator) waitFor(now clock.Instant, message *pb.Invalidation, sess *state.Session, expiredBy clock.Instant) (cacher, bool) {
-	until := min(iv.sessions.cacheUntil(sess), expiredBy)
-	if now >= until {
-		iv.sessions.of(sess).noteMissed(sess, message.Id) // mutant:C6-waitFor
-	}
-	return cacher{sess, until}, now < until
-}
-
-func (iv *invalidator) newMessage(name string) *pb.Invalidation {
-	iv.lastID++
-	message := &pb.Invalidation{Epoch: iv.epoch, Id: iv.lastID, Name: name, All: state.IsRevocation(name)}
-	iv.recent.add(message)
-	return message
-}
-
-func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidation, cachers []cacher) *invalidation {
-	inv := &invalidation{message: message, cachers: cachers, began: now}
+func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidation, cachers []lease.Cacher) *invalidation {
+	inv := &invalidation{CacherList: lease.CacherList{Message: message, Cachers: cachers}, began: now}
 	iv.active = append(iv.active, inv)
 	return inv
 }
@@ -120,18 +77,18 @@ func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidati
 // A cacher whose route is not known is offered to every proxy. That is all
 // of them just after a failover, and spares us a roll call.
 func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sent int) {
-	for ; inv.sent < len(inv.cachers) && sent < most; inv.sent++ {
-		c := inv.cachers[inv.sent]
-		if now >= c.until {
+	for ; inv.sent < len(inv.Cachers) && sent < most; inv.sent++ {
+		c := inv.Cachers[inv.sent]
+		if now >= c.Until {
 			continue
 		}
-		switch lease := iv.sessions.of(c.session); {
-		case lease.reachable():
-			lease.route.invalidate(inv.message, c.session.Token)
+		switch lease := iv.sessions.Of(c.Session); {
+		case lease.Reachable():
+			lease.Route.Invalidate(inv.Message, c.Session.Token)
 		case inv.offers < maxOffers:
-			inv.offers += len(iv.links.open)
-			for _, l := range iv.links.open {
-				l.invalidate(inv.message, c.session.Token)
+			inv.offers += len(iv.links.Open)
+			for _, l := range iv.links.Open {
+				l.Invalidate(inv.Message, c.Session.Token)
 			}
 		}
 		sent++
@@ -139,50 +96,18 @@ func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sen
 	return sent
 }
 
-// settle stops waiting for a session in some invalidations. It adds those to settled, for the caller to advance.
-func settle(acks []pendingAck, settled []*invalidation) []*invalidation {
-	for _, a := range acks {
-		if a.settled() {
-			continue
-		}
-		a.invalidation.cachers[a.at].until = 0
-		if n := len(settled); n == 0 || settled[n-1] != a.invalidation {
-			settled = append(settled, a.invalidation)
-		}
-	}
-	return settled
-}
-
-// acknowledge takes the session's word that it has dropped a name, or all. It adds to settled as settle does.
-func (l *sessionLease) acknowledge(id uint64, settled []*invalidation) []*invalidation {
-	if id&summaryBit != 0 {
-		return settleSummary(l, id, settled)
-	}
-	l.settleMissed(id, id)
-	// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
-	if i, ok := slices.BinarySearchFunc(l.pendingAcks, id, pendingAck.compare); ok {
-		return settle(l.pendingAcks[i:i+1], settled)
-	}
-	return settled
-}
-
 // advance drops the cachers that are done with, and after the last of them
 // makes the invalidation's changes ready.
 func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
-	if len(inv.cachers) == 0 {
+	if len(inv.Cachers) == 0 {
 		return
 	}
-	last := inv.cachers[len(inv.cachers)-1]
-	for len(inv.cachers) > 0 && now >= inv.cachers[len(inv.cachers)-1].until {
-		if c := inv.cachers[len(inv.cachers)-1]; c.until != 0 {
-			iv.sessions.of(c.session).noteMissed(c.session, inv.message.Id) // mutant:C6-advance
-		}
-		inv.cachers = inv.cachers[:len(inv.cachers)-1]
-	}
+	last := inv.Cachers[len(inv.Cachers)-1]
+	iv.sessions.DropDone(now, &inv.CacherList)
 	if inv.open() {
 		return
 	}
-	iv.countEnd(now, inv, last.session, last.until != 0)
+	iv.countEnd(now, inv, last.Session, last.Until != 0)
 	iv.unblock(inv)
 }
 
@@ -193,7 +118,7 @@ func (iv *invalidator) countEnd(now clock.Instant, inv *invalidation, last *stat
 		iv.stats.InvalidationsTimedOut++
 	}
 	if took := now.Sub(inv.began); took >= slowAfter {
-		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.message.Name, took, len(inv.blocked), last, timedOut})
+		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.Message.Name, took, len(inv.blocked), last, timedOut})
 	}
 }
 
@@ -205,5 +130,5 @@ func (iv *invalidator) unblock(inv *invalidation) {
 			iv.ready.changes = append(iv.ready.changes, ch)
 		}
 	}
-	inv.cachers, inv.blocked = nil, nil
+	inv.Cachers, inv.blocked = nil, nil
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
+	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/master/wide"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -15,7 +18,7 @@ import (
 // and keeps it out of them until that change is applied (C3).
 //
 // It finds the cachers in the state, and their leases and routes in the session table.
-// It queues its messages on the links, and notes in each sessionLease what that session
+// It queues its messages on the links, and notes in each lease.Record what that session
 // has yet to acknowledge. It keeps changes and watchers while they wait, and does nothing
 // else with them: each method returns those that may go on.
 //
@@ -25,13 +28,12 @@ import (
 type invalidator struct {
 	epoch    uint64
 	state    *state.State
-	sessions *sessionTable
-	links    *linkTable
+	sessions *lease.Table
+	links    *link.Table
 	stats    *Stats
 
 	pending map[string]*pendingWrite // by name
 	active  []*invalidation          // open, or ended since the last tick; oldest first
-	lastID  uint64                   // of the newest invalidation
 	blocked int                      // changes that wait for an open invalidation
 
 	// inheritedRevocations counts the pending writes that are revocations and came from the last master (F5).
@@ -49,8 +51,7 @@ type invalidator struct {
 	fanouts fanoutQueue
 	budget  fanoutBudget
 	churn   churnTable
-	naming  namingBudget
-	recent  recentInvalidations
+	ledger  *lease.Ledger
 
 	ready ready // made so by the present call
 }
@@ -62,7 +63,7 @@ type pendingWrite struct {
 	name         string
 	changes      int
 	invalidation *invalidation // nil if nobody had to be told
-	watchers     []read        // waiting for the next version, or for leave to cache
+	watchers     []shard.Read  // waiting for the next version, or for leave to cache
 
 	hasHistory bool // and so it is among the invalidator's reviews
 	history    changeHistory
@@ -98,13 +99,13 @@ func (r *ready) reset() {
 	*r = ready{changes: r.changes[:0]}
 }
 
-func newInvalidator(epoch uint64, st *state.State, sessions *sessionTable, links *linkTable, roster *pb.ProxyRoster, counts *Stats) *invalidator {
+func newInvalidator(epoch uint64, st *state.State, sessions *lease.Table, links *link.Table, roster *pb.ProxyRoster, counts *Stats) *invalidator {
 	return &invalidator{
 		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts,
 		pending: map[string]*pendingWrite{},
-		absent:  absentWatchers{byName: map[string][]read{}},
-		wide:    wide.New(roster, sessions.inheritedCache, sessions.longestCacheLease),
-		naming:  namingBudget{pool: share.NewPool(namedPoolBytes)},
+		absent:  absentWatchers{byName: map[string][]shard.Read{}},
+		wide:    wide.New(roster, sessions.InheritedCacheUntil(), sessions.LongestCacheLease),
+		ledger:  lease.NewLedger(epoch),
 	}
 }
 
@@ -151,18 +152,19 @@ func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 	return w
 }
 
-// acknowledged takes invalidations in which cachers have been settled.
-func (iv *invalidator) acknowledged(now clock.Instant, settled []*invalidation) *ready {
+// acknowledged takes the ids of invalidations in which cachers have been settled.
+func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready {
 	iv.ready.reset()
-	for _, inv := range settled {
-		iv.advance(now, inv)
+	for _, id := range settled {
+		iv.advance(now, iv.findActive(id))
 	}
 	return &iv.ready
 }
 
-// sessionEnded stops waiting for a session, which dropped its cache before it closed (L4).
-func (iv *invalidator) sessionEnded(now clock.Instant, pending []pendingAck) *ready {
-	return iv.acknowledged(now, settle(pending, nil))
+// findActive returns an invalidation that has been open since the last tick.
+func (iv *invalidator) findActive(id uint64) *invalidation {
+	i, _ := slices.BinarySearchFunc(iv.active, id, func(inv *invalidation, id uint64) int { return cmp.Compare(inv.Message.Id, id) })
+	return iv.active[i]
 }
 
 // tick stops waiting for the cachers whose leases have lapsed.
@@ -186,7 +188,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 	w.changes--
 	w.inherited, w.redeclared = false, notInLog
 	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
-	hadCachers := w.invalidation != nil && !w.invalidation.message.All // mutant:C9-end
+	hadCachers := w.invalidation != nil && !w.invalidation.Message.All // mutant:C9-end
 	if hadCachers && !w.hasHistory && len(iv.reviews) < maxHistories {
 		iv.keepHistory(now, w)
 	}
@@ -249,7 +251,7 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 	}
 	startAt, frames := now, 0
 	for _, r := range w.watchers {
-		frames += r.readers()
+		frames += r.Readers()
 	}
 	if w.blocksCaching() {
 		frames *= uncachedAnswerFrames
@@ -276,17 +278,17 @@ func (iv *invalidator) chargeLateWatcher(now clock.Instant, w *pendingWrite, rea
 }
 
 // putOff keeps a watcher until a given time, when endTurn returns it.
-func (iv *invalidator) putOff(now, until clock.Instant, r read) {
+func (iv *invalidator) putOff(now, until clock.Instant, r shard.Read) {
 	iv.stats.WatchersDelayed++
-	iv.fanouts.addWatchers(now, until, []read{r})
+	iv.fanouts.addWatchers(now, until, []shard.Read{r})
 }
 
 // proxies returns how many proxies' worth of frames fan-outs may take.
-func (iv *invalidator) proxies() int { return min(max(iv.links.withClients(), 1), maxLinksCounted) }
+func (iv *invalidator) proxies() int { return min(max(iv.links.WithClients(), 1), maxLinksCounted) }
 
 // endTurn does one turn's part of the fan-outs. It returns the watchers to look at
 // again, and whether another turn could do more.
-func (iv *invalidator) endTurn(now clock.Instant) (watchers []read, more bool) {
+func (iv *invalidator) endTurn(now clock.Instant) (watchers []shard.Read, more bool) {
 	iv.listed = 0
 	return iv.fanouts.turn(now, windowPerLink*iv.proxies(), func(inv *invalidation, most int) int {
 		return iv.send(now, inv, most)
@@ -297,7 +299,7 @@ func (iv *invalidator) endTurn(now clock.Instant) (watchers []read, more bool) {
 // it. Call it when there is a new link, which may reach some that could not be reached.
 func (iv *invalidator) resend() {
 	for _, inv := range iv.active {
-		if len(inv.cachers) > 0 {
+		if len(inv.Cachers) > 0 {
 			iv.fanouts.addInvalidation(inv)
 		}
 	}
@@ -315,10 +317,16 @@ func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingW
 	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)]) // mutant:A2-blocker
 }
 
-func (iv *invalidator) isPending(name string) bool { return iv.pending[name] != nil }
+// Blocks implements shard.PendingNames.
+func (iv *invalidator) Blocks(sess *state.Session, name, list string) bool {
+	return iv.blocker(sess, name, list) != nil
+}
+
+// IsPending implements shard.PendingNames.
+func (iv *invalidator) IsPending(name string) bool { return iv.pending[name] != nil }
 
 // addWatcher keeps a watcher until the next of the changes is applied.
-func (w *pendingWrite) addWatcher(r read) { w.watchers = append(w.watchers, r) }
+func (w *pendingWrite) addWatcher(r shard.Read) { w.watchers = append(w.watchers, r) }
 
 // deletesPendingName reports whether a change deletes a name to which another is already on its way.
 func (iv *invalidator) deletesPendingName(c *pb.Change) bool {

@@ -1,6 +1,7 @@
 package master
 
 import (
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -9,25 +10,25 @@ import (
 // The queue of claims is replicated; this is only where to send the news.
 type lockWaiters struct {
 	state   *state.State
-	byClaim map[requestID]caller
+	byClaim map[requestID]link.Caller
 }
 
 // await answers when a claim has been granted or withdrawn.
-func (w *lockWaiters) await(from caller, claim requestID) {
+func (w *lockWaiters) await(from link.Caller, claim requestID) {
 	sess := w.state.Session(claim.session)
 	if sess == nil || sess.Ending() {
-		from.fail(state.ErrExpired)
+		from.Fail(state.ErrExpired)
 		return
 	}
 	switch c := w.state.Locks.Awaited(sess, claim.id); {
 	case c == nil && sess.Evicted:
-		from.fail(state.ErrEvicted)
+		from.Fail(state.ErrEvicted)
 	case c == nil:
-		from.fail(pb.Errorf(pb.Code_STALE, "the claim has been withdrawn: it was released, or lost the right to write as it waited"))
+		from.Fail(pb.Errorf(pb.Code_STALE, "the claim has been withdrawn: it was released, or lost the right to write as it waited"))
 	case c.Granted():
-		from.reply(&pb.Reply{Grant: c.Sequencer()})
+		from.Reply(&pb.Reply{Grant: c.Sequencer()})
 	default:
-		w.byClaim[claim] = w.byClaim[claim].replaceWith(from)
+		w.byClaim[claim] = replaceCaller(w.byClaim[claim], from)
 	}
 }
 

@@ -5,7 +5,6 @@
 // replicated state, but changes it only through the log. It is made of parts that
 // own their data. A part uses only parts in the rows below it, and never the Master:
 //
-//	shard         shard.go        renews and looks up for its share of the sessions, beside the others (phase.go)
 //	reader        read.go         answers reads, and parks those that must wait
 //	diagnostics   diag.go         counts what happens, and answers operators
 //
@@ -14,8 +13,10 @@
 //	scheduler     scheduler.go    divides the log fairly among sessions and principals
 //	batcher       batcher.go      packs changes into log entries
 //
-//	sessionTable  lease.go        each session's leases and route, and when it may expire
-//	linkTable     link.go         the connections from proxies, and what is to be sent on each
+//	shard.Set     shard/          renews sessions and looks up their reads, on many cores (phase.go)
+//
+//	lease.Table   lease/          each session's leases and route, and when it may expire
+//	link.Table    link/           the connections from proxies, and what is to be sent on each
 //
 // Smaller ones keep the lock-delays, the callers who wait for locks, the pace of
 // the master's own work, the audits, and the waits of a restored cell.
@@ -36,6 +37,9 @@ import (
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
+	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -53,8 +57,8 @@ type Master struct {
 	changes map[requestID]*change // clients' changes that are accepted and not yet applied
 	held    []heldUplink
 
-	links       *linkTable
-	sessions    *sessionTable
+	links       *link.Table
+	sessions    *lease.Table
 	admission   *admission
 	invalidator *invalidator
 	scheduler   *scheduler
@@ -68,9 +72,18 @@ type Master struct {
 	restore  restoreWait
 	auditor  auditor
 	prefetch prefetcher
-	renewer  renewer
-	shards   shardSet
+
+	renewer     shard.Renewer
+	shards      shard.Set
+	shardConfig Shards
+	lastPhaseAt clock.Instant // that had more than KeepAlives
 }
+
+// A LinkID names one connection from a proxy.
+type LinkID = link.ID
+
+// LeaseBounds limit what a session may choose.
+type LeaseBounds = lease.Bounds
 
 // A requestID names one request of one session.
 type requestID struct{ session, id uint64 }
@@ -98,12 +111,12 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	m := &Master{
 		epoch: epoch, state: st, now: now,
 		changes:   map[requestID]*change{},
-		links:     &linkTable{},
-		sessions:  newSessionTable(now, st, cfg, handover),
+		links:     &link.Table{},
+		sessions:  lease.NewTable(now, st, cfg.Leases, cfg.LeaseBounds, handover),
 		admission: newAdmission(st, cfg.Budget, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
 		scheduler: newScheduler(),
 		batcher:   newBatcher(epoch, st),
-		waiters:   lockWaiters{state: st, byClaim: map[requestID]caller{}},
+		waiters:   lockWaiters{state: st, byClaim: map[requestID]link.Caller{}},
 		delays:    newLockDelays(now, st, handover.GetDelays()),
 		auditor:   auditor{state: st, lastSession: cfg.AuditedSession},
 	}
@@ -113,10 +126,10 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	m.invalidator.alwaysWideFrom = cfg.AlwaysWideFrom
 	m.invalidator.budget.rate = cfg.FanoutRate
 	m.reader = newReader(st, m.invalidator, m.admission, m.batcher)
-	m.renewer = renewer{epoch, m.sessions, m.invalidator}
-	m.shards = m.newShards(cfg.Shards)
+	m.renewer = shard.Renewer{Epoch: epoch, Sessions: m.sessions, Ledger: m.invalidator.ledger, CompleteUntracked: m.invalidator.completeUntracked}
+	m.shards = shard.NewSet(cfg.Shards, st, m.invalidator, m.renewer)
 
-	m.commitLeases(m.sessions.initialLengths())
+	m.commitLeases(m.sessions.InitialLengths())
 	m.delays.inherit(now, st)
 	m.restore = newRestoreWait(cmp.Or(waits.restoredBy, now), st, &m.delays)
 	for _, wait := range m.invalidator.inherit(now, waits.takePrevious()) {
@@ -132,21 +145,21 @@ func (m *Master) Epoch() uint64 { return m.epoch }
 // LinkUp notes a new connection from a proxy.
 func (m *Master) LinkUp(now clock.Instant, id LinkID) {
 	m.now = now
-	m.links.add(id)
+	m.links.Add(id)
 	m.invalidator.resend()
 }
 
 // LinkDown notes its end, which says nothing about the sessions behind it (L4).
 func (m *Master) LinkDown(id LinkID) {
-	m.invalidator.wide.LinkDown(m.links.find(id))
-	m.links.remove(id)
+	m.invalidator.wide.LinkDown(m.links.Find(id))
+	m.links.Remove(id)
 }
 
 // ReplaceLink ends a link, if it is still open, whose proxy has turned to another. Its sessions are found there
 // from now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
 func (m *Master) ReplaceLink(old, next LinkID) {
-	replaced := m.links.find(old)
-	if m.links.replace(old, next) != nil {
+	replaced := m.links.Find(old)
+	if m.links.Replace(old, next) != nil {
 		m.invalidator.wide.LinkDown(replaced)
 		m.invalidator.resend()
 	}
@@ -155,7 +168,7 @@ func (m *Master) ReplaceLink(old, next LinkID) {
 // Receive takes a batch from a proxy.
 func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	m.now = now
-	l := m.links.find(from)
+	l := m.links.Find(from)
 	if l == nil || up.Epoch != m.epoch {
 		return // the proxy sends it again when it hears of us
 	}
@@ -164,7 +177,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 		return
 	}
 	m.proceed(m.invalidator.acknowledgeWide(now, up))
-	via := m.sessions.expiry.streaks.receive(now, l, up)
+	via := m.sessions.Receive(now, l, up)
 	m.prefetch.uplink(up)
 	for _, acks := range up.Acks {
 		m.dealAcks(l, acks)
@@ -174,41 +187,41 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 		m.call(l, call)
 	}
 	m.runPhaseUnlessGathering()
-	m.sessions.locate(up.Locations)
+	m.sessions.Locate(up.Locations)
 	m.reader.forget(up.Forgets)
 	if up.Reads {
-		l.takenReads++
+		l.TakenReads++
 	} else if up.IsBulk() {
-		l.takenCalls++
+		l.TakenCalls++
 	}
 }
 
 // dealAcks gives acknowledgements to their sessions' shards.
-func (m *Master) dealAcks(from *link, acks *pb.Acks) {
+func (m *Master) dealAcks(from *link.Link, acks *pb.Acks) {
 	if acks.Ack.GetEpoch() != m.epoch { // mutant:C7-acknowledge
 		return // C7
 	}
 	for _, token := range acks.Sessions {
-		m.shards.addAck(ack{from.sender(token), acks.Ack.GetId()})
+		m.shards.AddAck(shard.Ack{Sender: shard.SenderOf(from, token), ID: acks.Ack.GetId()})
 	}
 }
 
 // call takes one request.
-func (m *Master) call(l *link, call *pb.Call) {
-	from, r := caller{l, call.Client, call.Request.GetId()}, call.Request
+func (m *Master) call(l *link.Link, call *pb.Call) {
+	from, r := l.CallerOf(call), call.Request
 	switch err := r.Validate(); {
 	case r.IsAltered(): // mutant:S4-call
-		from.fail(pb.ErrAltered)
+		from.Fail(pb.ErrAltered)
 	case err != nil:
-		from.fail(err)
+		from.Fail(err)
 	case r.Question != nil:
-		from.reply(m.diagnose(r.Question))
+		from.Reply(m.diagnose(r.Question))
 	case r.Open != nil:
 		m.open(from, r.Open)
 	case call.Session == 0:
-		from.fail(errUnopened)
+		from.Fail(errUnopened)
 	case r.Read != nil:
-		m.shards.addQuery(l.sender(call.Session), r, newRead(from, call))
+		m.shards.AddQuery(shard.SenderOf(l, call.Session), r, shard.NewRead(from, call))
 	default:
 		m.sessionCall(from, call)
 	}
@@ -223,15 +236,15 @@ func (m *Master) noteCall(sess *state.Session, r *pb.Request) {
 }
 
 // sessionCall takes such a request, other than a read.
-func (m *Master) sessionCall(from caller, call *pb.Call) {
+func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 	token, r := call.Session, call.Request
 	sess := m.state.Session(token)
 	m.noteCall(sess, r)
 	if sess == nil {
-		from.fail(state.ErrExpired)
+		from.Fail(state.ErrExpired)
 		return
 	}
-	m.sessions.of(sess).noteCall(from.link)
+	m.sessions.Of(sess).NoteCall(from.Link)
 	switch {
 	case r.Revalidate != nil:
 		m.revalidate(from, sess, r)
@@ -243,13 +256,13 @@ func (m *Master) sessionCall(from caller, call *pb.Call) {
 	case r.Await != nil:
 		m.waiters.await(from, requestID{token, r.Await.Claim})
 	case r.Check != nil:
-		from.reply(&pb.Reply{Error: m.state.Locks.Check(r.Check)})
+		from.Reply(&pb.Reply{Error: m.state.Locks.Check(r.Check)})
 	case r.Inspect != nil:
 		m.reader.inspect(m.now, from, sess, r.Inspect.Path)
 	case r.Usage != nil:
-		from.reply(m.diag.usage(sess, r.Usage.Principal))
+		from.Reply(m.diag.usage(sess, r.Usage.Principal))
 	default:
-		from.fail(pb.Errorf(pb.Code_INVALID, "status is for a proxy to answer"))
+		from.Fail(pb.Errorf(pb.Code_INVALID, "status is for a proxy to answer"))
 	}
 }
 
@@ -268,10 +281,10 @@ func (m *Master) Tick(now clock.Instant) {
 	for _, ch := range m.steps.start(m.state, m.batcher.stepWork) {
 		m.accept(ch)
 	}
-	m.commitLeases(m.sessions.shorterLengths(now))
+	m.commitLeases(m.sessions.ShorterLengths(now))
 	if throttled := m.scheduler.takeThrottled(); throttled != nil {
-		for _, l := range m.links.open {
-			l.urgentBatch().Throttled = throttled
+		for _, l := range m.links.Open {
+			l.UrgentBatch().Throttled = throttled
 		}
 	}
 	if m.auditor.isDue(now) {
@@ -294,8 +307,8 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	if calls {
 		m.roomAt = m.now
 	}
-	m.links.grantCredit(reads, calls)
-	m.links.flush(m.epoch, m.state.Revision(), m.admission.cpu.callers.Several(m.now), send)
+	m.links.GrantCredit(reads, calls)
+	m.links.Flush(m.epoch, m.state.Revision(), m.admission.cpu.callers.Several(m.now), send)
 	return more
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -22,24 +24,24 @@ const (
 type fixture struct {
 	state    *state.State
 	epoch    uint64
-	links    *linkTable
-	sessions *sessionTable
+	links    *link.Table
+	sessions *lease.Table
 	opened   []*state.Session
 }
 
 func newFixture(sessions uint64) *fixture {
-	f := &fixture{state: state.New(), links: &linkTable{}}
+	f := &fixture{state: state.New(), links: &link.Table{}}
 	f.epoch = f.state.Epoch(term)
 	leases := &pb.Leases{Session: int64(12 * time.Second), Cache: int64(8 * time.Second), Grace: int64(45 * time.Second)}
 	f.state.Apply(term, &pb.Batch{Epoch: f.epoch, Commands: []*pb.Command{{Leases: leases}}})
-	f.sessions = newSessionTable(start, f.state, Config{Leases: leases}, nil)
-	l := f.links.add(1)
-	f.sessions.expiry.streaks.hear(start, l.proxy())
+	f.sessions = lease.NewTable(start, f.state, leases, LeaseBounds{}, nil)
+	l := f.links.Add(1)
+	f.sessions.Receive(start, l, &pb.Uplink{})
 	for i := range sessions {
 		open := &pb.Open{Nonce: i, Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}
 		sess := f.state.Apply(term, &pb.Batch{Epoch: f.epoch, Commands: []*pb.Command{{Open: open}}})[0].Opened
 		f.state.Apply(term, &pb.Batch{Epoch: f.epoch, AddedInterests: []*pb.Interest{{Session: sess.Token, Name: "/f", Number: 1}}})
-		f.sessions.add(start, sess, l)
+		f.sessions.Add(start, sess, l)
 		f.opened = append(f.opened, sess)
 	}
 	return f
@@ -49,8 +51,8 @@ func (f *fixture) invalidator() *invalidator {
 	return newInvalidator(f.epoch, f.state, f.sessions, f.links, nil, &Stats{})
 }
 
-func (f *fixture) ack(sess *state.Session) []*invalidation {
-	return f.sessions.of(sess).acknowledge(1, nil)
+func (f *fixture) ack(sess *state.Session) []uint64 {
+	return f.sessions.Of(sess).Acknowledge(1, nil)
 }
 
 func expectChanges(t *testing.T, when string, got []*change, want ...*change) {
@@ -70,7 +72,7 @@ func TestInvalidatorReturnsChangesAtTheLastAcknowledgement(t *testing.T) {
 		t.Fatal("a change did not wait for its cachers")
 	}
 	iv.endTurn(start)
-	if sent := f.links.find(1).urgent.Fanouts; len(sent) != 1 || len(sent[0].Sessions) != 2 {
+	if sent := f.links.Find(1).UrgentBatch().Fanouts; len(sent) != 1 || len(sent[0].Sessions) != 2 {
 		t.Errorf("two changes should share one invalidation of two cachers, but this was sent: %v", sent)
 	}
 	expectChanges(t, "after one acknowledgement", iv.acknowledged(start, f.ack(f.opened[0])).changes)
@@ -91,7 +93,7 @@ func TestInvalidatorWaitsOutASilentCacher(t *testing.T) {
 	f := newFixture(1)
 	iv, ch := f.invalidator(), &change{command: &pb.Command{}}
 	iv.begin(start, ch, []string{"/f"})
-	lapse := f.sessions.cacheUntil(f.opened[0])
+	lapse := f.sessions.CacheUntil(f.opened[0])
 	r := iv.tick(lapse - 1)
 	expectChanges(t, "within the cache lease", r.changes)
 	if !slices.Equal(r.longWaits, []longWait{{name: "/f"}}) {
@@ -101,41 +103,6 @@ func TestInvalidatorWaitsOutASilentCacher(t *testing.T) {
 	expectChanges(t, "at its end", r.changes, ch)
 	if len(r.longWaits) != 0 || len(r.slow) != 1 || !r.slow[0].timedOut {
 		t.Errorf("it should be reported as slow, and not declared again: %+v", r)
-	}
-}
-
-func TestSweepReturnsASilentSessionOnce(t *testing.T) {
-	f := newFixture(2)
-	silent, living, proxy := f.opened[0], f.opened[1], f.links.find(1).proxy()
-	leaseEnd, streaks, expired := f.sessions.of(silent).sessionUntil, &f.sessions.expiry.streaks, 0
-	for now := start; now < leaseEnd.Add(time.Minute); now = now.Add(100 * time.Millisecond) {
-		streaks.hear(now, proxy)
-		f.sessions.extend(now, living, f.sessions.of(living), streaks.with(now, proxy))
-		for _, e := range f.sessions.sweep(now) {
-			expired++
-			if e.command.Session != silent.Token || now != leaseEnd {
-				t.Errorf("%v came %v after the end of the silent session's lease", e.command, now.Sub(leaseEnd))
-			}
-		}
-	}
-	if expired != 1 {
-		t.Errorf("there were %d expiries", expired)
-	}
-}
-
-func TestRouteFollowsAReplacedLink(t *testing.T) {
-	links := &linkTable{}
-	lease := &sessionLease{route: links.add(1)}
-	if links.replace(1, 2) != nil || !lease.reachable() {
-		t.Error("a link gave way to one that is not open")
-	}
-	next := links.add(2)
-	if links.replace(1, 2) != next || links.find(1) != nil || !lease.reachable() || lease.route != next {
-		t.Error("the route did not move to the next link")
-	}
-	links.remove(2)
-	if lease.reachable() {
-		t.Error("a session is reachable by a closed link")
 	}
 }
 

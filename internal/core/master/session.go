@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -11,27 +12,26 @@ import (
 // A session begins and ends by a log entry (L4). This file has its life in order.
 // lease.go has the table that keeps it alive, and expiry.go says when it may be expired.
 
-func (m *Master) open(from caller, o *pb.Open) {
+func (m *Master) open(from link.Caller, o *pb.Open) {
 	if o.Principal == nil {
-		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
+		from.Fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
 		return
 	}
-	o.Lease = int64(m.sessions.bounds.grant(time.Duration(o.Lease)))
-	o.Grace = int64(m.sessions.bounds.grantGrace(time.Duration(o.Grace), time.Duration(m.sessions.configured.Grace)))
+	m.sessions.BoundChoices(o)
 	if m.batcher.version < state.OwnGraceVersion { // mutant:own-grace-open
 		o.Grace = 0 // the field would halt a replica of an earlier release (V2)
 	}
 	ch := &change{command: &pb.Command{Open: o}, caller: from}
 	if err := m.admission.admitOpen(ch); err != nil {
-		from.fail(err)
+		from.Fail(err)
 		return
 	}
 	m.accept(ch)
 }
 
-func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
-	granted := m.sessions.add(m.now, sess, by.link)
-	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted, Epoch: m.epoch}})
+func (m *Master) opened(sess *state.Session, secret uint64, by link.Caller) {
+	granted := m.sessions.Add(m.now, sess, by.Link)
+	by.Reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted, Epoch: m.epoch}})
 }
 
 // commitLeases logs lengths of leases, unless they are nil or the log has them already.
@@ -46,13 +46,13 @@ func (m *Master) commitLeases(l *pb.Leases) {
 
 // Lagged notes that KeepAlives may have gone unread for so long. Silence counts
 // against a client only if we were listening (L5).
-func (m *Master) Lagged(now clock.Instant, gap time.Duration) { m.sessions.lagged(now, gap) }
+func (m *Master) Lagged(now clock.Instant, gap time.Duration) { m.sessions.Lagged(now, gap) }
 
 // Evict starts to be rid of a session, and reports whether that is now certain:
 // the log has marked it, or it has ended. Until then, ask again.
 //
 // An eviction takes away nothing that the session holds. It ends the renewals
-// (keepAlive) and the granting of further locks, so the session expires as one
+// (shard.KeepAlive) and the granting of further locks, so the session expires as one
 // that had fallen silent would: after every lease that it may hold, an earlier
 // master's too (F2), and with its lock-delay. That is why it can break no
 // promise. The mark is replicated so that a successor does not renew the session again.
@@ -68,11 +68,11 @@ func (m *Master) Evict(now clock.Instant, id uint64) (certain bool) {
 
 // expireSessions starts one Tick's expiries. One that is expensive waits for its turn, and so delays no other.
 func (m *Master) expireSessions() {
-	for _, e := range m.sessions.sweep(m.now) {
-		if e.expensive {
-			m.steps.push(stepOwner{principal: e.principal}, &change{command: e.command})
+	for _, e := range m.sessions.Sweep(m.now) {
+		if e.Expensive {
+			m.steps.push(stepOwner{principal: e.Principal}, &change{command: e.Command})
 		} else {
-			m.accept(&change{command: e.command})
+			m.accept(&change{command: e.Command})
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (m *Master) expireSessions() {
 // continueEnd queues the next step in the end of a session, given the one that was just applied.
 // If that was a client's Close, the last step answers it.
 func (m *Master) continueEnd(sess *state.Session, last *change) {
-	m.sessions.of(sess).expiring = true
+	m.sessions.Of(sess).Expiring = true
 	c := last.command
 	next := &change{caller: last.caller, command: &pb.Command{Session: c.Session, Request: c.Request, Change: c.Change, Expire: c.Expire}}
 	if c.Change != nil {
@@ -91,10 +91,23 @@ func (m *Master) continueEnd(sess *state.Session, last *change) {
 
 // ended tells a client of its session's end, now that the log has it (L4).
 func (m *Master) ended(sess *state.Session) {
-	lease := m.sessions.remove(sess)
-	if lease.reachable() {
-		out := lease.route.urgentBatch()
+	lease := m.sessions.Remove(sess)
+	if lease.Reachable() {
+		out := lease.Route.UrgentBatch()
 		out.Ended = append(out.Ended, sess.Token)
 	}
-	m.proceed(m.invalidator.sessionEnded(m.now, lease.pendingAcks))
+	m.proceed(m.invalidator.acknowledged(m.now, lease.SettleAll())) // it dropped its cache before it closed (L4)
+}
+
+// GraceStatus says how many locks a grace period is keeping for silent sessions, or returns "".
+func (m *Master) GraceStatus(now clock.Instant) string { return m.sessions.GraceStatus(now) }
+
+// HandoverState returns the note for a successor. It looks at every session, which takes
+// some milliseconds for a million. No renewal that is made afterwards may be sent.
+func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
+	m.now = now
+	m.runPhase(true)
+	note := m.sessions.HandOver(now)
+	note.Delays = m.delays.handOver(now) // mutant:handover-HandoverState
+	return note
 }

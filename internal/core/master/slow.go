@@ -66,16 +66,16 @@ func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.
 }
 
 func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWrite {
-	h := &pb.SlowWrite{Name: inv.message.Name, WaitedSeconds: seconds(now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
-	h.MoreSilent = len(inv.cachers) > maxCounted
+	h := &pb.SlowWrite{Name: inv.Message.Name, WaitedSeconds: seconds(now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
+	h.MoreSilent = len(inv.Cachers) > maxCounted
 	// From the end, where there is always one that has not answered.
-	for _, c := range slices.Backward(inv.cachers[max(len(inv.cachers)-maxCounted, 0):]) {
-		if now >= c.until {
+	for _, c := range slices.Backward(inv.Cachers[max(len(inv.Cachers)-maxCounted, 0):]) {
+		if now >= c.Until {
 			continue
 		}
 		h.Silent++
 		if h.Silent <= maxNamed {
-			h.Cachers = append(h.Cachers, &pb.SlowWrite_Cacher{Session: d.summary(now, c.session), LapsesInSeconds: seconds(c.until.Sub(now))})
+			h.Cachers = append(h.Cachers, &pb.SlowWrite_Cacher{Session: d.summary(now, c.Session), LapsesInSeconds: seconds(c.Until.Sub(now))})
 		}
 	}
 	return h

@@ -18,8 +18,6 @@ const (
 	stepWork = 1024
 	// maxLoggedSteps is how much may be in the log before a Tick starts no more.
 	maxLoggedSteps = 4 * stepWork
-	// smallExpiry is the most that an expiry may cost and not wait for a turn.
-	smallExpiry = 256
 )
 
 // The stepPacer holds the master's own work until it is time to start it.

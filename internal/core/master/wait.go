@@ -170,10 +170,10 @@ func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
 	if inv.declared || len(inv.blocked) == 0 { // mutant:F5-declareWait-2
 		return
 	}
-	wait := longWait{name: inv.message.Name}
+	wait := longWait{name: inv.Message.Name}
 	if inv.inheritedUntil != 0 {
 		wait.left = restOf(now, inv.inheritedUntil) // mutant:F5-declareWait
-	} else if now.Sub(inv.began) < time.Duration(iv.sessions.granted.Cache)/declareAfter {
+	} else if now.Sub(inv.began) < time.Duration(iv.sessions.Lengths().Cache)/declareAfter {
 		return
 	}
 	inv.declared = true

@@ -5,10 +5,10 @@ package master
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -41,21 +41,15 @@ const (
 	maxHeldUplinks = 4096
 )
 
-// SendWide implements wide.Link.
-func (l *link) SendWide(f *pb.Fanout) {
-	out := l.urgentBatch()
-	out.Fanouts = append(out.Fanouts, f)
-}
-
 // shouldList reports whether an invalidation of up to so many cachers should list them, and if so counts them against the turn.
 func (iv *invalidator) shouldList(now clock.Instant, cachers int) bool {
 	if iv.alwaysWideFrom > 0 {
 		return cachers < iv.alwaysWideFrom
 	}
 	from, cost, room := wideFrom, cachers, maxTurnCachers
-	if now < iv.sessions.inheritedCache {
+	if now < iv.sessions.InheritedCacheUntil() {
 		from = wideFromAfterFailover
-		cost *= max(max(len(iv.links.open), iv.wide.Proxies())/offersPerCacher, 1)
+		cost *= max(max(len(iv.links.Open), iv.wide.Proxies())/offersPerCacher, 1)
 	}
 	if cachers < wideFrom {
 		room += maxTurnCachers
@@ -71,7 +65,7 @@ func (iv *invalidator) shouldList(now clock.Instant, cachers int) bool {
 // startWide is start for up to so many cachers, who are left to the proxies.
 func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock.Instant, cachers int) *invalidation {
 	principal, _ := state.RevokedPrincipal(name)
-	started := iv.wide.Start(now, iv.newMessage(name), principal, expiredBy) // mutant:A2-startWide
+	started := iv.wide.Start(now, iv.ledger.NewMessage(name), principal, expiredBy) // mutant:A2-startWide
 	if !started.IsOpen() {
 		return nil
 	}
@@ -87,8 +81,7 @@ func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock
 func (iv *invalidator) acknowledgeWide(now clock.Instant, up *pb.Uplink) *ready {
 	iv.ready.reset()
 	for _, ended := range iv.wide.Acknowledge(up) {
-		i, _ := slices.BinarySearchFunc(iv.active, ended.Message().Id, func(inv *invalidation, id uint64) int { return cmp.Compare(inv.message.Id, id) })
-		iv.advanceWide(now, iv.active[i])
+		iv.advanceWide(now, iv.findActive(ended.Message().Id))
 	}
 	return &iv.ready
 }
@@ -107,7 +100,7 @@ func (iv *invalidator) advanceWide(now clock.Instant, inv *invalidation) {
 func (iv *invalidator) withOpenWide(sess *state.Session, owed []*pb.Invalidation) []*pb.Invalidation {
 	open := iv.wide.Open()
 	if len(open) > maxWideChecked {
-		return iv.summary()
+		return iv.ledger.Summary()
 	}
 	for _, inv := range open {
 		if inv.IsOpen() && iv.state.Interests.IsCacher(sess, inv.Message().Name) {
@@ -136,17 +129,18 @@ func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, pro
 }
 
 // completeUntracked adds to a renewal what is needed if the proxy does not know what the session may cache.
-func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r *renewal) {
+func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r shard.Renewal) shard.Renewal {
 	if sess.InterestCount() > 0 {
 		iv.wide.NoteMoved(now)
-		r.owed = iv.withOpenWide(sess, r.owed)
+		r.Owed = iv.withOpenWide(sess, r.Owed)
 	}
 	if iv.wide.AnyEnded() { // mutant:C6-completeUntracked
-		r.epoch = 0
+		r.Epoch = 0
 	}
 	if tracker != 0 {
-		r.interests = iv.listInterests(now, sess, tracker)
+		r.Interests = iv.listInterests(now, sess, tracker)
 	}
+	return r
 }
 
 // A heldUplink waits for the log to have a roster that allows its proxy (F6).

@@ -93,7 +93,7 @@ func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
 func TestTrialsCatchAnOutageAndAnImpatientMaster(t *testing.T) {
 	for _, c := range []struct{ promise, trial, file, line, instead string }{
 		{"P10", "cut_master_from_clients", "internal/core/relay/router.go", "\tif !rt.isRacing() {", "\tif true {"},
-		{"P6", "cut_off_proxy", "internal/core/master/contact.go", "v.grace = latest", ""},
+		{"P6", "cut_off_proxy", "internal/core/master/lease/contact.go", "v.grace = latest", ""},
 	} {
 		t.Run(c.trial, func(t *testing.T) {
 			t.Parallel()

@@ -1,4 +1,4 @@
-package master
+package lease
 
 // The sweep looks at every session twice a second, and starts the end of those that may be expired (expiry.go).
 //
@@ -20,20 +20,22 @@ const (
 	// When many sessions die together, these leave time and room for clients' changes.
 	maxExpiring = 4096
 	expiryWork  = 1500 // sessions, and things that they leave, for each sweep at each Tick
+	// smallExpiry is the most that an expiry may cost and not wait for a turn.
+	smallExpiry = 256
 	// maxSkip is the longest that the sweep goes by what it has found of a session's grace period.
 	maxSkip = 5 * time.Second
 )
 
 // An expiration is the command that ends a session which will be renewed no more.
 type expiration struct {
-	command   *pb.Command
-	principal string
-	expensive bool // it must be paced as a step; if not, it is counted in the table's expiring
+	Command   *pb.Command
+	Principal string
+	Expensive bool // it must be paced as a step; if not, it is counted in the table's expiring
 }
 
-// sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
-func (t *sessionTable) sweep(now clock.Instant) []expiration {
-	t.lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
+// Sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
+func (t *Table) Sweep(now clock.Instant) []expiration {
+	t.Lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
 	t.sweptAt = now
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
 
@@ -47,7 +49,7 @@ func (t *sessionTable) sweep(now clock.Instant) []expiration {
 }
 
 // sweepOn goes on from a slot, and reports whether it had to stop short of its share.
-func (t *sessionTable) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (due []expiration, isBehind bool) {
+func (t *Table) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (due []expiration, isBehind bool) {
 	slots, work := t.state.Sessions.Slots(), 0
 	mostExpiring := maxExpiring
 	if holdersOnly {
@@ -63,10 +65,10 @@ func (t *sessionTable) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (
 		}
 		// The leases lie in order, and nearly always say enough. The sessions are all over the heap.
 		sess, lease := slots[*slot], t.leases.at(*slot)
-		if sess == nil || lease.expiring || now < lease.sessionUntil || !t.isDue(now, sess, lease, holdersOnly) { // mutant:L4-sweep
+		if sess == nil || lease.Expiring || now < lease.sessionUntil || !t.isDue(now, sess, lease, holdersOnly) { // mutant:L4-sweep
 			continue
 		}
-		lease.expiring = true
+		lease.Expiring = true
 		command := &pb.Command{Session: sess.Token, Expire: true}
 		cost := t.state.Work(command)
 		due = append(due, expiration{command, sess.Principal(), cost > smallExpiry})
@@ -80,7 +82,7 @@ func (t *sessionTable) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (
 }
 
 // isDue reports whether a sweep should expire a session whose lease may have ended.
-func (t *sessionTable) isDue(now clock.Instant, sess *state.Session, lease *sessionLease, holdersOnly bool) bool {
+func (t *Table) isDue(now clock.Instant, sess *state.Session, lease *Record, holdersOnly bool) bool {
 	if now < lease.skipUntil || holdersOnly && lease.skipUntil != 0 {
 		return false
 	}
@@ -94,3 +96,6 @@ func (t *sessionTable) isDue(now clock.Instant, sess *state.Session, lease *sess
 	}
 	return now >= d.expire
 }
+
+// Expired notes that the log has an expiration that was not expensive.
+func (t *Table) Expired() { t.expiring-- }

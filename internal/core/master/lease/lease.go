@@ -1,22 +1,28 @@
-package master
+// Package lease has what a master has promised each session, and what each still owes it.
+//
+// A Record belongs to its session's shard. Its methods, Table.Find and Table.Renew write to nothing else but the session's
+// own places among cachers, and so may run side by side for different sessions. So may Ledger.Unacknowledged if
+// the session OwesLittle. All the rest is for the coordinator, while no shard is running.
+package lease
 
 import (
 	"cmp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// LeaseBounds limit what a session may choose.
-type LeaseBounds struct {
+// Bounds limit what a session may choose.
+type Bounds struct {
 	Min, Max time.Duration // for its lease
 	MinGrace time.Duration // for its grace period, which is at most the cell's
 }
 
 // grant returns the lease of a session that asks for one, or zero for the cell's own.
-func (b LeaseBounds) grant(asked time.Duration) time.Duration {
+func (b Bounds) grant(asked time.Duration) time.Duration {
 	if asked == 0 {
 		return 0
 	}
@@ -24,7 +30,7 @@ func (b LeaseBounds) grant(asked time.Duration) time.Duration {
 }
 
 // grantGrace does the same for a grace period.
-func (b LeaseBounds) grantGrace(asked, cells time.Duration) time.Duration {
+func (b Bounds) grantGrace(asked, cells time.Duration) time.Duration {
 	if asked == 0 {
 		return 0
 	}
@@ -36,21 +42,21 @@ func graceOf(sess *state.Session, cells time.Duration) time.Duration {
 	return min(cmp.Or(sess.Grace, cells), cells)
 }
 
-// The sessionTable has all that this master knows of each session, beyond the replicated
+// The Table has all that this master knows of each session, beyond the replicated
 // state: the leases that it has promised, or assumes that earlier masters have, and where
 // the session is. It decides when a session may be expired (expiry.go), and writes and
 // reads the sessions' part of a handover (handover.go).
-type sessionTable struct {
+type Table struct {
 	state *state.State
 
 	// By the session's slot.
-	leases    paged[sessionLease]
+	leases    paged[Record]
 	locations paged[location]
 
 	// The lengths of leases.
 	configured *pb.Leases
 	granted    *pb.Leases // no longer than those committed (L1); they never shrink
-	bounds     LeaseBounds
+	bounds     Bounds
 
 	shortened, graceShortened bool // the configured lengths of leases, and of the grace period, have been proposed
 
@@ -63,81 +69,105 @@ type sessionTable struct {
 	expiring    int // expiries on their way that are not paced as steps
 }
 
-// A sessionLease is what this master knows of one session. The zero value is
+// A Record is what this master knows of one session. The zero value is
 // right for a session that it has not heard from.
-type sessionLease struct {
+type Record struct {
 	sessionUntil clock.Instant
 	cacheUntil   clock.Instant    // zero until this master renews it
 	skipUntil    clock.Instant    // for the sweep; zero unless it has been found overdue, and without claims, since it was renewed
-	expiring     bool             // it will be renewed no more (L4)
+	Expiring     bool             // it will be renewed no more (L4)
 	listed       bool             // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
-	streak       *heartbeatStreak // through which it was last renewed; nil if that is not known
+	streak       *Streak          // through which it was last renewed; nil if that is not known
 	earlier      *earlierContacts // nil unless a streak before that one may still matter
 
-	route *link // where it was last heard
-	stamp int64 // of its newest KeepAlive
+	Route *link.Link // where it was last heard
+	stamp int64      // of its newest KeepAlive
 
 	pendingAcks []pendingAck         // the invalidator's, oldest first; some may be settled
 	missed      *missedInvalidations // nil if there are none
 }
 
-// reachable reports whether route is an open link, having first brought it up to date.
-func (l *sessionLease) reachable() bool {
-	for l.route != nil && l.route.successor != nil {
-		l.route = l.route.successor
+// Reachable reports whether route is an open link, having first brought it up to date.
+func (l *Record) Reachable() bool {
+	for l.Route != nil && l.Route.Successor != nil {
+		l.Route = l.Route.Successor
 	}
-	return l.route != nil && !l.route.closed
+	return l.Route != nil && !l.Route.Closed
 }
 
-// noteCall takes the link by which a call has come for the route, if there is no better.
-func (l *sessionLease) noteCall(by *link) {
-	if !l.reachable() {
-		l.route = by
+// NoteKeepAlive takes the link by which a KeepAlive has come for the route, unless a newer one has come.
+func (l *Record) NoteKeepAlive(by *link.Link, stamp int64) {
+	if pb.Supersedes(stamp, l.stamp) {
+		l.Route = by
+		l.stamp = stamp
 	}
 }
 
-// newSessionTable assumes the most that earlier masters can have promised, unless a handover says what they did.
-func newSessionTable(now clock.Instant, st *state.State, cfg Config, handover *pb.HandoverState) *sessionTable {
-	want, old := cfg.Leases, st.Leases()
-	t := &sessionTable{
-		state: st, configured: want, bounds: cfg.LeaseBounds, sweptAt: now,
+// NoteCall takes the link by which a call has come for the route, if there is no better.
+func (l *Record) NoteCall(by *link.Link) {
+	if !l.Reachable() {
+		l.Route = by
+	}
+}
+
+// NewTable assumes the most that earlier masters can have promised, unless a handover says what they did.
+func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds, handover *pb.HandoverState) *Table {
+	old := st.Leases()
+	t := &Table{
+		state: st, configured: want, bounds: bounds, sweptAt: now,
 		inheritedCache: now.Add(time.Duration(old.GetCache())), // mutant:L1-newSessionTable
 		expiry: expiry{
 			inheritedID: st.Revision(), inheritedLease: time.Duration(old.GetSession()), masterSince: now,
 			failoverID: st.Revision(), failoverAt: now,
 			failoverGrace: now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))), // mutant:F2-newSessionTable
-			streaks:       newStreakTable(cmp.Or(cfg.LeaseBounds.Min, time.Duration(want.Session))),
+			streaks:       newStreakTable(cmp.Or(bounds.Min, time.Duration(want.Session))),
 		},
 	}
 	if handover != nil {
 		t.inherit(now, handover)
 	}
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
-	t.adoptLengths()
+	t.AdoptLengths()
 	return t
 }
 
-func (t *sessionTable) of(sess *state.Session) *sessionLease { return t.leases.at(sess.Slot) }
+// Of returns what this master knows of a session.
+func (t *Table) Of(sess *state.Session) *Record { return t.leases.at(sess.Slot) }
 
-// add takes a session that has just been opened through a link, and returns the leases that it has granted.
-func (t *sessionTable) add(now clock.Instant, sess *state.Session, by *link) *pb.Leases {
-	lease := t.of(sess)
-	lease.route = by
-	via := t.expiry.streaks.with(now, by.proxy())
+// Find is Of for a shard, which may not make room in the table. It returns nil if there is none yet.
+func (t *Table) Find(sess *state.Session) *Record { return t.leases.find(sess.Slot) }
+
+// Lengths returns those that a session is granted unless it has chosen any.
+func (t *Table) Lengths() *pb.Leases { return t.granted }
+
+// InheritedCacheUntil returns when the cache leases of earlier masters will have ended (F1).
+func (t *Table) InheritedCacheUntil() clock.Instant { return t.inheritedCache }
+
+// BoundChoices brings the lease and the grace period that a new session asks for within their bounds.
+func (t *Table) BoundChoices(o *pb.Open) {
+	o.Lease = int64(t.bounds.grant(time.Duration(o.Lease)))
+	o.Grace = int64(t.bounds.grantGrace(time.Duration(o.Grace), time.Duration(t.configured.Grace)))
+}
+
+// Add takes a session that has just been opened through a link, and returns the leases that it has granted.
+func (t *Table) Add(now clock.Instant, sess *state.Session, by *link.Link) *pb.Leases {
+	lease := t.Of(sess)
+	lease.Route = by
+	via := t.expiry.streaks.with(now, by.Proxy())
 	granted := t.extend(now, sess, lease, via)
-	via.noteLease(lease.sessionUntil)
+	via.NoteLease(lease.sessionUntil)
 	return granted
 }
 
-// remove clears the slot of a session that has ended, and returns what was in it.
-func (t *sessionTable) remove(sess *state.Session) sessionLease {
-	old := *t.of(sess)
-	*t.of(sess) = sessionLease{}
+// Remove clears the slot of a session that has ended, and returns what was in it.
+func (t *Table) Remove(sess *state.Session) Record {
+	old := *t.Of(sess)
+	*t.Of(sess) = Record{}
 	return old
 }
 
-// initialLengths returns the lengths for a new master to commit. They cover both its own leases and those that may still be running.
-func (t *sessionTable) initialLengths() *pb.Leases {
+// InitialLengths returns the lengths for a new master to commit. They cover both its own leases and those that may still be running.
+func (t *Table) InitialLengths() *pb.Leases {
 	want, old := t.configured, t.state.Leases()
 	return &pb.Leases{
 		Session: max(want.Session, old.GetSession()),
@@ -146,9 +176,9 @@ func (t *sessionTable) initialLengths() *pb.Leases {
 	}
 }
 
-// shorterLengths returns the configured leases once, when no longer one can be running. It does the same for the grace
+// ShorterLengths returns the configured leases once, when no longer one can be running. It does the same for the grace
 // period when all that earlier masters have promised are over. At all other times it returns nil.
-func (t *sessionTable) shorterLengths(now clock.Instant) *pb.Leases {
+func (t *Table) ShorterLengths(now clock.Instant) *pb.Leases {
 	switch e, want := &t.expiry, t.configured; {
 	case !t.shortened && now >= max(e.masterSince, e.failoverGrace).Add(clock.PlusDrift(e.inheritedLease)):
 		t.shortened = true
@@ -160,8 +190,8 @@ func (t *sessionTable) shorterLengths(now clock.Instant) *pb.Leases {
 	return nil
 }
 
-// adoptLengths starts to grant what has been committed.
-func (t *sessionTable) adoptLengths() {
+// AdoptLengths starts to grant what has been committed.
+func (t *Table) AdoptLengths() {
 	want, committed := t.configured, t.state.Leases()
 	t.granted = &pb.Leases{
 		Session: min(want.Session, committed.GetSession()),
@@ -171,14 +201,14 @@ func (t *sessionTable) adoptLengths() {
 	t.expiry.grace = time.Duration(committed.GetGrace())
 }
 
-// longestCacheLease bounds those that are running, and those that this master will grant.
-func (t *sessionTable) longestCacheLease() time.Duration {
+// LongestCacheLease bounds those that are running, and those that this master will grant.
+func (t *Table) LongestCacheLease() time.Duration {
 	return time.Duration(max(t.configured.Cache, t.state.Leases().GetCache()))
 }
 
-// cacheUntil returns when the session will stop trusting its cache, unless renewed.
-func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
-	lease := t.of(sess)
+// CacheUntil returns when the session will stop trusting its cache, unless renewed.
+func (t *Table) CacheUntil(sess *state.Session) clock.Instant {
+	lease := t.Of(sess)
 	until := lease.cacheUntil
 	if sess.ID <= t.expiry.inheritedID && until < t.inheritedCache { // mutant:F1-cacheUntil
 		// No cache lease outlasts its session lease. Without that bound, frequent handovers
@@ -189,7 +219,7 @@ func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
 }
 
 // lengthsFor returns the lengths that a session is granted. They are t.granted itself unless it has chosen any.
-func (t *sessionTable) lengthsFor(sess *state.Session) *pb.Leases {
+func (t *Table) lengthsFor(sess *state.Session) *pb.Leases {
 	if sess.Lease == 0 && sess.Grace == 0 {
 		return t.granted
 	}
@@ -201,9 +231,17 @@ func (t *sessionTable) lengthsFor(sess *state.Session) *pb.Leases {
 	}
 }
 
+// Renew takes a KeepAlive, and returns the leases that it has granted and when the session's ends. It
+// writes only to the session's own lease, and so the caller must pass that time to the streak's NoteLease.
+func (t *Table) Renew(now clock.Instant, sess *state.Session, lease *Record, via *Streak) (*pb.Leases, clock.Instant) {
+	t.expiry.noteContact(now, sess, lease, via)
+	granted := t.extend(now, sess, lease, via)
+	return granted, lease.sessionUntil
+}
+
 // extend renews a session through a proxy, and returns the leases that it has granted.
-// It counts them from now, which is after the client asked (L2). The caller must pass their end to noteLease.
-func (t *sessionTable) extend(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) *pb.Leases {
+// It counts them from now, which is after the client asked (L2).
+func (t *Table) extend(now clock.Instant, sess *state.Session, lease *Record, via *Streak) *pb.Leases {
 	lease.skipUntil = 0
 	granted := t.lengthsFor(sess)
 	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))

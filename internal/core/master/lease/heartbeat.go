@@ -1,10 +1,11 @@
-package master
+package lease
 
 import (
 	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -18,31 +19,25 @@ const (
 	maxStreakTimeout = 1500 * time.Millisecond
 )
 
-// A proxyKey says which proxy a link is from. A proxy of an earlier release gives
-// no id, so its link stands for it. The zero key is that of no link.
-type proxyKey struct {
-	id   uint64
-	link *link // nil unless id is zero
-}
-
-// A heartbeatStreak is one unbroken stretch of time in which a proxy has been answering.
+// A Streak is one unbroken stretch of time in which a proxy has been answering.
 // Once broken it never changes: if the proxy comes back, it begins another.
-type heartbeatStreak struct {
-	proxy       proxyKey
+type Streak struct {
+	proxy       link.ProxyKey
 	heardAt     clock.Instant // its last answer
 	leasesUntil clock.Instant // the end of the last session lease that was granted through it
 }
 
-func (c *heartbeatStreak) noteLease(until clock.Instant) { c.leasesUntil = max(c.leasesUntil, until) }
+// NoteLease takes the end of a session lease that was granted through the streak.
+func (c *Streak) NoteLease(until clock.Instant) { c.leasesUntil = max(c.leasesUntil, until) }
 
-// A streakTable holds the heartbeatStreaks of a master's proxies.
+// A streakTable holds the Streaks of a master's proxies.
 type streakTable struct {
 	timeout time.Duration
-	current []*heartbeatStreak // some may be broken, but no two that are not have the same proxy
+	current []*Streak // some may be broken, but no two that are not have the same proxy
 
 	// inherited is those that the last master handed over. A session that this
 	// master has not renewed was last renewed through one of them.
-	inherited []*heartbeatStreak
+	inherited []*Streak
 }
 
 // newStreakTable leaves a session of the shortest lease half of it in which to be renewed after a lesser break.
@@ -53,12 +48,12 @@ func newStreakTable(shortestLease time.Duration) streakTable {
 func (t *streakTable) isBroken(now, heardAt clock.Instant) bool { return now.Sub(heardAt) > t.timeout }
 
 // brokenBefore returns a streak with no proxy, which was broken by the time given.
-func brokenBefore(at clock.Instant) *heartbeatStreak {
-	return &heartbeatStreak{heardAt: at.Add(-2 * maxStreakTimeout)}
+func brokenBefore(at clock.Instant) *Streak {
+	return &Streak{heardAt: at.Add(-2 * maxStreakTimeout)}
 }
 
 // unbroken returns the proxy's unbroken streak, or nil.
-func (t *streakTable) unbroken(now clock.Instant, proxy proxyKey) *heartbeatStreak {
+func (t *streakTable) unbroken(now clock.Instant, proxy link.ProxyKey) *Streak {
 	for _, c := range t.current {
 		if c.proxy == proxy && !t.isBroken(now, c.heardAt) { // mutant:contact-unbroken
 			return c
@@ -69,7 +64,7 @@ func (t *streakTable) unbroken(now clock.Instant, proxy proxyKey) *heartbeatStre
 
 // with returns the streak through which a lease is granted now. If the proxy is
 // not answering that is a broken one, for the client may never hear of the lease.
-func (t *streakTable) with(now clock.Instant, proxy proxyKey) *heartbeatStreak {
+func (t *streakTable) with(now clock.Instant, proxy link.ProxyKey) *Streak {
 	if c := t.unbroken(now, proxy); c != nil {
 		return c
 	}
@@ -77,29 +72,29 @@ func (t *streakTable) with(now clock.Instant, proxy proxyKey) *heartbeatStreak {
 }
 
 // hear takes a proxy's answer, which is all that can begin a streak.
-func (t *streakTable) hear(now clock.Instant, proxy proxyKey) {
+func (t *streakTable) hear(now clock.Instant, proxy link.ProxyKey) {
 	if c := t.unbroken(now, proxy); c != nil {
 		c.heardAt = now
 		return
 	}
-	t.current = slices.DeleteFunc(t.current, func(c *heartbeatStreak) bool { return t.isBroken(now, c.heardAt) })
-	t.current = append(t.current, &heartbeatStreak{proxy: proxy, heardAt: now})
+	t.current = slices.DeleteFunc(t.current, func(c *Streak) bool { return t.isBroken(now, c.heardAt) })
+	t.current = append(t.current, &Streak{proxy: proxy, heardAt: now})
 }
 
 // receive takes any batch from a link, and returns its proxy's streak.
 // A proxy of an earlier release answers no heartbeats, so whatever it sends must do.
-func (t *streakTable) receive(now clock.Instant, l *link, up *pb.Uplink) *heartbeatStreak {
-	if up.ProxyId != 0 && up.ProxyId != l.proxyID {
-		nameless := t.unbroken(now, l.proxy())
-		l.proxyID = up.ProxyId
-		if nameless != nil && nameless.proxy.id == 0 && t.unbroken(now, l.proxy()) == nil {
-			nameless.proxy = l.proxy() // it is the same proxy, and has not gone silent
+func (t *streakTable) receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
+	if up.ProxyId != 0 && up.ProxyId != l.ProxyID {
+		nameless := t.unbroken(now, l.Proxy())
+		l.ProxyID = up.ProxyId
+		if nameless != nil && nameless.proxy.ID == 0 && t.unbroken(now, l.Proxy()) == nil {
+			nameless.proxy = l.Proxy() // it is the same proxy, and has not gone silent
 		}
 	}
-	if up.Echo || l.proxyID == 0 { // mutant:contact-receive
-		t.hear(now, l.proxy())
+	if up.Echo || l.ProxyID == 0 { // mutant:contact-receive
+		t.hear(now, l.Proxy())
 	}
-	return t.with(now, l.proxy())
+	return t.with(now, l.Proxy())
 }
 
 // inheritedHeardAt returns the time by which every inherited streak had last been heard.
@@ -109,4 +104,9 @@ func (t *streakTable) inheritedHeardAt() clock.Instant {
 		at = min(at, c.heardAt) // mutant:handover-inheritedHeardAt
 	}
 	return at
+}
+
+// Receive takes any batch from a link, and returns the streak through which its KeepAlives come.
+func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
+	return t.expiry.streaks.receive(now, l, up)
 }

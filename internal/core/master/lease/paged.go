@@ -1,4 +1,4 @@
-package master
+package lease
 
 const pageLen = 512
 

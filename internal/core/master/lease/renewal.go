@@ -1,4 +1,4 @@
-package master
+package lease
 
 // A renewal extends the cache lease, so it must carry the invalidations that its session has
 // yet to acknowledge (C5). Those can be any number, and yet every KeepAlive must be answered,
@@ -36,6 +36,27 @@ const (
 	scanBytes = 16
 )
 
+// A Ledger numbers a master's invalidations, and says which of them a renewal must carry.
+type Ledger struct {
+	epoch  uint64
+	lastID uint64 // of the newest invalidation
+	naming namingBudget
+	recent recentInvalidations
+}
+
+// NewLedger returns that of a master that has invalidated nothing.
+func NewLedger(epoch uint64) *Ledger {
+	return &Ledger{epoch: epoch, naming: namingBudget{pool: share.NewPool(namedPoolBytes)}}
+}
+
+// NewMessage begins the next invalidation.
+func (lg *Ledger) NewMessage(name string) *pb.Invalidation {
+	lg.lastID++
+	message := &pb.Invalidation{Epoch: lg.epoch, Id: lg.lastID, Name: name, All: state.IsRevocation(name)}
+	lg.recent.add(message)
+	return message
+}
+
 // A namingBudget bounds the bytes of all the invalidations that renewals name.
 type namingBudget struct {
 	pool    *share.Pool
@@ -58,22 +79,22 @@ func (b *namingBudget) admit(now clock.Instant, principal string, size int) bool
 	return ok
 }
 
-// owesLittle reports whether the session's renewal is sure to take nothing from the namingBudget.
-func (l *sessionLease) owesLittle() bool {
+// OwesLittle reports whether the session's renewal is sure to take nothing from the namingBudget.
+func (l *Record) OwesLittle() bool {
 	if l.missed != nil || len(l.pendingAcks)*scanBytes > freeNamedBytes {
 		return false
 	}
 	size := 0
 	for _, a := range l.pendingAcks {
 		if !a.settled() {
-			size += a.invalidation.message.SizeVT()
+			size += a.invalidation.Message.SizeVT()
 		}
 	}
 	return size <= freeNamedBytes
 }
 
-// unacknowledged returns what a session's renewal must carry (C5).
-func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, lease *sessionLease) []*pb.Invalidation {
+// Unacknowledged returns what a session's renewal must carry (C5).
+func (lg *Ledger) Unacknowledged(now clock.Instant, sess *state.Session, lease *Record) []*pb.Invalidation {
 	if len(lease.pendingAcks) == 0 && lease.missed == nil {
 		return nil
 	}
@@ -81,33 +102,34 @@ func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, le
 	for len(lease.pendingAcks) > 0 && lease.pendingAcks[0].settled() {
 		lease.dropPendingAcks(1)
 	}
-	if n := len(lease.pendingAcks) + lease.missed.count(); n > maxCarried || !iv.naming.admit(now, sess.Principal(), n*scanBytes) {
-		return iv.summary()
+	if n := len(lease.pendingAcks) + lease.missed.count(); n > maxCarried || !lg.naming.admit(now, sess.Principal(), n*scanBytes) {
+		return lg.Summary()
 	}
 	lease.pendingAcks = slices.DeleteFunc(lease.pendingAcks, pendingAck.settled)
-	named, complete := lease.missed.messages(&iv.recent)
+	named, complete := lease.missed.messages(&lg.recent)
 	if !complete {
-		return iv.summary()
+		return lg.Summary()
 	}
 	for _, a := range lease.pendingAcks {
-		named = append(named, a.invalidation.message)
+		named = append(named, a.invalidation.Message)
 	}
 	size := 0
 	for _, message := range named {
 		size += message.SizeVT()
 	}
-	if !iv.naming.admit(now, sess.Principal(), size) {
-		return iv.summary()
+	if !lg.naming.admit(now, sess.Principal(), size) {
+		return lg.Summary()
 	}
 	return named
 }
 
-func (iv *invalidator) summary() []*pb.Invalidation {
-	return []*pb.Invalidation{{Epoch: iv.epoch, Id: summaryBit | iv.lastID, All: true}} // mutant:C5-summary
+// Summary stands for all the invalidations that have begun.
+func (lg *Ledger) Summary() []*pb.Invalidation {
+	return []*pb.Invalidation{{Epoch: lg.epoch, Id: summaryBit | lg.lastID, All: true}} // mutant:C5-summary
 }
 
 // settleSummary stops waiting for a session in the invalidations that a summary stood for.
-func settleSummary(lease *sessionLease, id uint64, settled []*invalidation) []*invalidation {
+func settleSummary(lease *Record, id uint64, settled []uint64) []uint64 {
 	covered, _ := slices.BinarySearchFunc(lease.pendingAcks, id&^summaryBit+1, pendingAck.compare) // mutant:C5-resolveSummary
 	settled = settle(lease.pendingAcks[:covered], settled)
 	lease.dropPendingAcks(covered)
@@ -116,7 +138,7 @@ func settleSummary(lease *sessionLease, id uint64, settled []*invalidation) []*i
 }
 
 // dropPendingAcks drops the oldest n.
-func (l *sessionLease) dropPendingAcks(n int) {
+func (l *Record) dropPendingAcks(n int) {
 	clear(l.pendingAcks[:n])
 	l.pendingAcks = l.pendingAcks[n:]
 	if len(l.pendingAcks) == 0 {

@@ -1,4 +1,4 @@
-package master
+package lease
 
 // A planned handover starts no grace period and cuts none short. The master gives
 // its successor a note of what is left of each time that it is counting.
@@ -20,25 +20,16 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxHandedOver bounds the sessions in a note, and the lock-delays, so that it is under 50 KiB.
-const maxHandedOver = 1024
+// MaxHandedOver bounds the sessions in a note, and the lock-delays, so that it is under 50 KiB.
+const MaxHandedOver = 1024
 
-// HandoverState returns the note for a successor. It looks at every session, which takes
-// some milliseconds for a million. No renewal that is made afterwards may be sent.
-func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
-	m.now = now
-	m.runPhase(true)
-	note := m.sessions.handOver(now)
-	note.Delays = m.delays.handOver(now) // mutant:handover-HandoverState
-	return note
-}
-
-// handOver returns a note with all but the lock-delays.
-func (t *sessionTable) handOver(now clock.Instant) *pb.HandoverState {
+// HandOver returns a note with all but the lock-delays.
+func (t *Table) HandOver(now clock.Instant) *pb.HandoverState {
 	e := &t.expiry
 	e.inheritedHeardAt = e.streaks.inheritedHeardAt()
 	n := handoverWriter{now: now, expiry: e, unlistedGrace: e.unlistedGrace}
@@ -69,7 +60,7 @@ type handoverWriter struct {
 	now    clock.Instant
 	expiry *expiry
 
-	proxies []*heartbeatStreak
+	proxies []*Streak
 	// Those that the last note listed come first, so that their times go on running.
 	again, withLocks, others []candidate
 	unlistedGrace            clock.Instant
@@ -77,7 +68,7 @@ type handoverWriter struct {
 
 type candidate struct {
 	session *state.Session
-	lease   *sessionLease
+	lease   *Record
 }
 
 // isCutOff reports whether a session has a grace period for its last contact, or for an earlier one.
@@ -94,14 +85,14 @@ func (n *handoverWriter) earlier(c candidate) verdict {
 	return n.expiry.judgeEarlier(n.now, c.session, c.lease.earlier)
 }
 
-func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
+func (n *handoverWriter) offer(sess *state.Session, lease *Record) {
 	list := &n.others
 	if lease.listed && lease.cacheUntil == 0 {
 		list = &n.again
 	} else if sess.HasClaims() { // mutant:handover-offer
 		list = &n.withLocks
 	}
-	if len(*list) < maxHandedOver {
+	if len(*list) < MaxHandedOver {
 		*list = append(*list, candidate{sess, lease})
 		return
 	}
@@ -116,7 +107,7 @@ func (n *handoverWriter) leaveOut(c candidate) {
 }
 
 // proxyNumber adds a streak to the note if need be, and returns its place, counted from 1.
-func (n *handoverWriter) proxyNumber(c *heartbeatStreak) uint32 {
+func (n *handoverWriter) proxyNumber(c *Streak) uint32 {
 	if !slices.Contains(n.proxies, c) {
 		n.proxies = append(n.proxies, c)
 	}
@@ -141,14 +132,14 @@ func (n *handoverWriter) list(c candidate) *pb.HandoverState_Session {
 func (n *handoverWriter) finish() *pb.HandoverState {
 	e, note := n.expiry, &pb.HandoverState{}
 	for i, c := range slices.Concat(n.again, n.withLocks, n.others) {
-		if i >= maxHandedOver {
+		if i >= MaxHandedOver {
 			n.leaveOut(c)
 			continue
 		}
 		note.Sessions = append(note.Sessions, n.list(c))
 	}
 	for _, c := range n.proxies {
-		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.id, Heard: n.left(c.heardAt), Leases: n.left(c.leasesUntil)})
+		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.ID, Heard: n.left(c.heardAt), Leases: n.left(c.leasesUntil)})
 	}
 	note.Failover = &pb.HandoverState_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace), Began: n.left(e.failoverAt)}
 	note.UnlistedGrace, note.ExpirySuspended = max(n.left(n.unlistedGrace), 0), max(n.left(e.suspendedUntil), 0)
@@ -158,14 +149,14 @@ func (n *handoverWriter) finish() *pb.HandoverState {
 func (n *handoverWriter) left(until clock.Instant) int64 { return int64(until.Sub(n.now)) }
 
 // inherit takes up the times of a note, as if it had been written just now.
-func (t *sessionTable) inherit(now clock.Instant, note *pb.HandoverState) {
+func (t *Table) inherit(now clock.Instant, note *pb.HandoverState) {
 	e := &t.expiry
 	at := func(left int64) clock.Instant { return now.Add(time.Duration(left)) }
 	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)   // mutant:F2-inherit
 	e.failoverAt = at(note.Failover.Began)                                               // mutant:own-grace-inherit
 	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended) // mutant:handover-inherit-2
 	for _, p := range note.Proxies {
-		c := &heartbeatStreak{proxy: proxyKey{id: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}
+		c := &Streak{proxy: link.ProxyKey{ID: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}
 		e.streaks.inherited = append(e.streaks.inherited, c)
 	}
 	e.streaks.current = slices.Clone(e.streaks.inherited)
@@ -175,7 +166,7 @@ func (t *sessionTable) inherit(now clock.Instant, note *pb.HandoverState) {
 		if sess == nil || sess.Ending() {
 			continue
 		}
-		listed := t.of(sess)
+		listed := t.Of(sess)
 		listed.sessionUntil, listed.listed = at(s.Lease), true
 		if s.EarlierGrace != 0 { // mutant:handover-inherit-earlier
 			listed.earlier = &earlierContacts{grace: at(s.EarlierGrace)}

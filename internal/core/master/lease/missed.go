@@ -1,4 +1,4 @@
-package master
+package lease
 
 // A write waits for no session whose cache lease has lapsed. But the master notes what each such
 // session has missed, and its renewals name that until it is acknowledged. So within one epoch a renewal
@@ -53,7 +53,7 @@ type missedInvalidations struct {
 }
 
 // noteMissed notes that an invalidation has gone ahead without the session's acknowledgement.
-func (l *sessionLease) noteMissed(sess *state.Session, id uint64) {
+func (l *Record) noteMissed(sess *state.Session, id uint64) {
 	if l.missed == nil {
 		l.missed = &missedInvalidations{}
 	}
@@ -66,7 +66,7 @@ func (l *sessionLease) noteMissed(sess *state.Session, id uint64) {
 }
 
 // settleMissed takes the acknowledgement of the invalidations from first to last.
-func (l *sessionLease) settleMissed(first, last uint64) {
+func (l *Record) settleMissed(first, last uint64) {
 	m := l.missed
 	if m == nil {
 		return

@@ -1,4 +1,4 @@
-package master
+package lease
 
 import (
 	"net/netip"
@@ -9,7 +9,7 @@ import (
 
 // A location is where a session last connected from. It stays when the
 // connection goes, for it is the dead that operators ask about. It is apart
-// from the sessionLease, which every KeepAlive touches, and holds no pointer.
+// from the Record, which every KeepAlive touches, and holds no pointer.
 type location struct {
 	session uint64 // its ID, since slots are used again
 	stamp   int64  // of the connection's newest KeepAlive
@@ -17,8 +17,8 @@ type location struct {
 	port    uint16
 }
 
-// locate notes the addresses that a proxy reports.
-func (t *sessionTable) locate(locations []*pb.SessionLocation) {
+// Locate notes the addresses that a proxy reports.
+func (t *Table) Locate(locations []*pb.SessionLocation) {
 	for _, a := range locations {
 		var from netip.AddrPort
 		sess := t.state.Session(a.Session)
@@ -31,7 +31,8 @@ func (t *sessionTable) locate(locations []*pb.SessionLocation) {
 	}
 }
 
-func (t *sessionTable) address(sess *state.Session) string {
+// Address returns where a session last connected from, or "".
+func (t *Table) Address(sess *state.Session) string {
 	loc := t.locations.at(sess.Slot)
 	if loc.session != sess.ID {
 		return ""

@@ -1,4 +1,4 @@
-package master
+package lease
 
 // A KeepAlive does not show that its client is still at the proxy that delivers it. A proxy
 // that hung may wake and deliver one from a client that left long ago, and is now cut off
@@ -17,7 +17,7 @@ import (
 
 // A contact is the last lease that a session was granted through one streak.
 type contact struct {
-	streak   *heartbeatStreak // nil if it was one of the last master's
+	streak   *Streak // nil if it was one of the last master's
 	leaseEnd clock.Instant
 }
 
@@ -73,7 +73,7 @@ func (e *expiry) judgeEarlier(now clock.Instant, sess *state.Session, earlier *e
 
 // noteContact takes a KeepAlive that has come through a streak, before it is answered.
 // If that ends the session's present contact, it keeps what the contact is worth.
-func (e *expiry) noteContact(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) {
+func (e *expiry) noteContact(now clock.Instant, sess *state.Session, lease *Record, via *Streak) {
 	v := e.judgeEarlier(now, sess, lease.earlier)
 	last := contact{lease.streak, e.leaseEnd(sess, lease)}
 	moved := via != last.streak

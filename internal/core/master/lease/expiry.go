@@ -1,4 +1,4 @@
-package master
+package lease
 
 // A session may be expired once its lease has ended, if the silence was its own.
 // Where it may not have been, the session has a grace period too:
@@ -74,7 +74,7 @@ type deadlines struct {
 
 func (d deadlines) inGrace(now clock.Instant) bool { return d.lease <= now && now < d.grace }
 
-func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *sessionLease) deadlines {
+func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *Record) deadlines {
 	if sess.Ending() {
 		return deadlines{} // an earlier master may have begun its end
 	}
@@ -107,7 +107,7 @@ func (e *expiry) leaseLength(sess *state.Session) time.Duration {
 }
 
 // leaseEnd returns when every lease that any master has granted the session will have ended.
-func (e *expiry) leaseEnd(sess *state.Session, lease *sessionLease) clock.Instant {
+func (e *expiry) leaseEnd(sess *state.Session, lease *Record) clock.Instant {
 	if sess.ID > e.inheritedID || lease.listed {
 		return lease.sessionUntil
 	}
@@ -115,7 +115,7 @@ func (e *expiry) leaseEnd(sess *state.Session, lease *sessionLease) clock.Instan
 }
 
 // heardAt returns until when a streak's proxy has answered without a break. Nil stands for all that were handed over.
-func (e *expiry) heardAt(streak *heartbeatStreak) clock.Instant {
+func (e *expiry) heardAt(streak *Streak) clock.Instant {
 	if streak == nil {
 		return e.inheritedHeardAt
 	}
@@ -130,16 +130,16 @@ func (e *expiry) noteKept(until clock.Instant) {
 // endSweep notes that the sweep has looked at every session.
 func (e *expiry) endSweep() { e.counted, e.counting = e.counting, graceCount{} }
 
-// lagged suspends expiry for a while, if KeepAlives may have gone unread for long (L5).
-func (t *sessionTable) lagged(now clock.Instant, gap time.Duration) {
+// Lagged suspends expiry for a while, if KeepAlives may have gone unread for long (L5).
+func (t *Table) Lagged(now clock.Instant, gap time.Duration) {
 	if gap > stall { // mutant:L5-lagged
 		t.expiry.suspendedUntil = max(t.expiry.suspendedUntil, now.Add(min(8*gap, time.Duration(t.granted.Session))))
 	}
 }
 
 // GraceStatus says how many locks a grace period is keeping for silent sessions, or returns "".
-func (m *Master) GraceStatus(now clock.Instant) string {
-	kept := m.sessions.expiry.counted
+func (t *Table) GraceStatus(now clock.Instant) string {
+	kept := t.expiry.counted
 	if now >= kept.until {
 		return ""
 	}
@@ -149,4 +149,10 @@ func (m *Master) GraceStatus(now clock.Instant) string {
 	}
 	left := max(kept.until.Sub(now), time.Second).Round(time.Second)
 	return fmt.Sprintf("a grace period is keeping the locks of %s for up to %v more", whose, left)
+}
+
+// ExpiresAt returns the earliest at which a session may be expired, as far as is known, and whether it is in a grace period.
+func (t *Table) ExpiresAt(now clock.Instant, sess *state.Session) (at clock.Instant, inGrace bool) {
+	d := t.expiry.deadlines(now, sess, t.Of(sess))
+	return d.expire, d.inGrace(now)
 }

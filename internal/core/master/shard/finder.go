@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// pendingNames is a read-only view of the names that have changes on their way.
+type pendingNames interface {
+	// Blocks reports whether a change keeps a name out of the cache of a session, which may read it by the given list, if any.
+	Blocks(sess *state.Session, name, list string) bool
+	// IsPending reports whether the coordinator keeps anything of the name, if only its history.
+	IsPending(name string) bool
+}
+
+// A Finder works out what a session may be told of a name. It writes only to itself, so each shard has one.
+type Finder struct {
+	state   *state.State
+	pending pendingNames
+	replies link.AnswerTable[*pb.Reply] // made in this phase
+}
+
+// NewFinder returns a finder that reads the state and the pending names.
+func NewFinder(st *state.State, pending pendingNames) Finder {
+	return Finder{state: st, pending: pending, replies: link.AnswerTable[*pb.Reply]{}}
+}
+
+// A Finding is all that deciding a read needs. It is good until an entry is applied or an invalidation begins.
+type Finding struct {
+	Refusal   *pb.Error // if the session has no right to read the name
+	List      string    // by which it has that right, if any
+	Blocked   bool      // a change keeps the answer out of its cache
+	Cacheable bool
+	IsPending bool
+	Reply     *pb.Reply // with a file's answer, if that has been prepared
+	Found     state.Lookup
+}
+
+// Find looks up a read of a session.
+func (fd *Finder) Find(sess *state.Session, r *Read, f *Finding) {
+	f.Found = fd.state.Lookup(r.Name)
+	fd.permitRead(sess, r.Name, f)
+	f.Cacheable = f.Refusal == nil && mayCache(sess, r.Interest, f)
+	f.IsPending = fd.pending.IsPending(r.Name)
+}
+
+// MayParkFirst reports whether a session has the right to a new interest, without a look at the name itself.
+func (fd *Finder) mayParkFirst(sess *state.Session, r *Read) bool {
+	return fd.state.Access.MayReadNear(sess, r.Name) // mutant:A1-parkFirst
+}
+
+// permitRead refuses a read that the session has no right to (A1). It comes
+// before all else, and again whenever a read that waited goes on, so neither a
+// known version nor another caller's answer is a way round it.
+//
+// It also finds whether a change keeps the answer out of the session's cache (C3, A2).
+func (fd *Finder) permitRead(sess *state.Session, name string, f *Finding) {
+	f.List, f.Refusal = fd.state.Access.PermitRead(sess, f.Found) // mutant:A1-permitRead
+	f.Blocked = fd.pending.Blocks(sess, name, f.List)
+}
+
+// mayCache is the one place where leave to cache is given, to a session that has the right to read.
+func mayCache(sess *state.Session, interest uint64, f *Finding) bool {
+	return interest != 0 && f.Found.HasInterest(sess, interest) && // C1 // mutant:C1-mayCache
+		!f.Blocked // C3, A2 // mutant:C3-mayCache
+}
+
+// prepareReply makes the reply to the read of a file, if that is sure to be answered at once and with its bytes.
+func (fd *Finder) prepareReply(r *Read, f *Finding) {
+	isAnswered := f.Refusal == nil && (f.Cacheable || r.Interest == 0)
+	if !isAnswered || f.Found.IsListing() || !r.NeedsBytes(f.Found.Version()) {
+		return
+	}
+	if !r.StatOnly && f.Found.Spilled() {
+		return
+	}
+	key := r.AnswerKey(f)
+	f.Reply = fd.replies[key]
+	if f.Reply == nil {
+		f.Reply = &pb.Reply{Answer: SealAnswer(fd.state.Read(r.Read), key)}
+		fd.replies[key] = f.Reply
+	}
+}
+
+// SealAnswer completes an answer that the state has made.
+func SealAnswer(a *pb.Answer, key link.AnswerKey) *pb.Answer {
+	a.Cacheable = key.Cacheable
+	a.Checksum = a.ComputeChecksum(key.Name) // mutant:S4-answer
+	return a
+}
+
+func (fd *Finder) forgetReplies() { fd.replies = fd.replies.Emptied() }
