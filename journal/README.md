@@ -215,3 +215,4 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [wide](wide.md) | proxies find a popular name's cachers, acknowledge for them and share their reads |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
+| [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |

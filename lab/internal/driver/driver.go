@@ -40,6 +40,8 @@ type Config struct {
 	Shard, Shards int
 	// Board is where shard 0 listens for the others, if NeedsBoard.
 	Board string
+	// Zone is where this machine is. If it is empty, the workload gives each session its zone.
+	Zone string
 }
 
 // A driver is what the set-up and a shard have in common.

@@ -107,7 +107,7 @@ func (sh *Shard) readBackFiles(ctx context.Context, stored *atomic.Int64) error 
 // renewHelpers replaces the helper sessions, so that a run that lost them is still checked.
 func (sh *Shard) renewHelpers(ctx context.Context) (err error) {
 	if err = sh.helpers.close(ctx); err == nil {
-		sh.helpers, err = sh.newHelperSessions(ctx)
+		sh.helpers, err = sh.newHelperSessions(ctx, helperCount)
 	}
 	return err
 }

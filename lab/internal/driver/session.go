@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -52,7 +53,8 @@ type session struct {
 func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, error) {
 	s := &session{shard: sh, group: g, slot: slot, turn: turn, gate: newGate(sh.network.dial)}
 	var err error
-	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd, Zone: sh.w.ZoneOfSession(g.Group, slot)}); err != nil {
+	zone := cmp.Or(sh.Zone, sh.w.ZoneOfSession(g.Group, slot))
+	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd, Zone: zone}); err != nil {
 		return nil, err
 	}
 	sh.cache.add(s.conn)

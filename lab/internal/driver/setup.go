@@ -16,11 +16,12 @@ import (
 // among the workload's, and never silenced, but what they are told is checked.
 type helperSessions []*client
 
-const helperCount = 4
+// helperCount is how many a shard has, and creatorCount how many the set-up has: a session may have only so many changes in flight.
+const helperCount, creatorCount = 4, 16
 
-func (d *driver) newHelperSessions(ctx context.Context) (helperSessions, error) {
-	clients := make(helperSessions, helperCount)
-	err := inParallel(ctx, helperCount, func(ctx context.Context, i int) (err error) {
+func (d *driver) newHelperSessions(ctx context.Context, count int) (helperSessions, error) {
+	clients := make(helperSessions, count)
+	err := inParallel(ctx, count, func(ctx context.Context, i int) (err error) {
 		clients[i], err = d.dial(ctx, d.network.dial, system.Terms{})
 		return err
 	})
@@ -55,7 +56,7 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 	if err != nil {
 		return nil, err
 	}
-	helperSessions, err := d.newHelperSessions(ctx)
+	helperSessions, err := d.newHelperSessions(ctx, creatorCount)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,7 @@ func (d *driver) makeFiles(ctx context.Context, helperSessions helperSessions, f
 
 // creationWidth is how many files of some size are created at once. Small ones are bound by the wait for a commit.
 func (d *driver) creationWidth(size int) int {
-	const bytes, most = 2 << 20, 4096
+	const bytes, most = 4 << 20, 8192
 	if d.System.Traits().Peer {
 		return width
 	}

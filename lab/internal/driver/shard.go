@@ -57,7 +57,7 @@ func (sh *Shard) Open(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if sh.helpers, err = sh.newHelperSessions(ctx); err != nil {
+	if sh.helpers, err = sh.newHelperSessions(ctx, helperCount); err != nil {
 		return err
 	}
 	if err := sh.issueFirstSequencers(ctx); err != nil {
