@@ -26,7 +26,7 @@ func must(t *testing.T, err error) {
 
 // scrapeAfterWork returns the metrics of a cell of one replica, once they show all of want.
 func scrapeAfterWork(t *testing.T, want ...string) string {
-	cell, err := testcell.Start(1, replica.Config{})
+	cell, err := testcell.Start(1, replica.Config{Zone: "east"})
 	must(t, err)
 	defer cell.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
@@ -88,7 +88,7 @@ func TestMetricsCountWhatWasDone(t *testing.T) {
 }
 
 func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
-	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1") + scrapeWithPeers(t)
+	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1", `zone_loss_survivable{zone_lost="east"} 0`) + scrapeWithPeers(t)
 	names := regexp.MustCompile(`bastion_\w+`)
 	for _, file := range []string{"../../../deploy/alerts.yml", "../../../docs/operations.md"} {
 		text, err := os.ReadFile(file)
