@@ -18,6 +18,8 @@ import (
 // for an answer that has come, and a busy one does not set its alarm twice for each call.
 const postponeEvery = 50 * time.Millisecond
 
+var keepAlivePhase = rand.N(time.Second)
+
 // A driver runs a session's logic against a real clock and one connection at a time.
 // Calls, frames and the timer each take a step: they change the session under the
 // mutex, and then do what it asks. The Client puts the public API on top.
@@ -85,7 +87,7 @@ func (d *driver) stepLocked(out *wire.Outbox, f func(now clock.Instant)) {
 	if d.link != nil {
 		d.link.search(d.session.TakeSearch())
 	}
-	d.session.AlignKeepAlive()
+	d.session.AlignKeepAlive(keepAlivePhase)
 	at := min(d.watchLease(now), d.session.Deadline())
 	if d.session.Finished() {
 		d.alarm.Stop()

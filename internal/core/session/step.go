@@ -13,8 +13,8 @@ import (
 const maxFrameAcks = pb.MaxFrameParts / 8
 
 const (
-	keepAliveGrain     = 40 * time.Millisecond
-	minAlignedInterval = 20 * keepAliveGrain
+	keepAliveGrain     = 10 * time.Millisecond
+	minAlignedInterval = 80 * keepAliveGrain
 )
 
 // Connected starts afresh on a new connection, on which the session has said
@@ -143,9 +143,10 @@ func (s *Session) Deadline() clock.Instant {
 
 // AlignKeepAlive brings the next KeepAlive forward to a multiple of keepAliveGrain, if that is a small part of
 // the time between two. The sessions of one process then wake it together, and so do their renewals.
-func (s *Session) AlignKeepAlive() {
+// The multiples are counted from phase. Processes of one machine share a clock, and must not all wake at once.
+func (s *Session) AlignKeepAlive(phase time.Duration) {
 	l := &s.lease
-	aligned := l.renewAt - l.renewAt%clock.Instant(keepAliveGrain)
+	aligned := l.renewAt - l.renewAt.Add(-phase)%clock.Instant(keepAliveGrain)
 	if aligned > l.now && l.renewEvery >= minAlignedInterval {
 		l.renewAt = aligned
 	}
