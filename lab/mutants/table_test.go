@@ -106,6 +106,8 @@ var table = []mutant{
 	{"L4", "a client removes its interest and keeps its copy", catcher{"session", "TestClientLetsGoBeforeItSaysSo/eviction"},
 		skip("L4-drop")},
 
+	{"L5", "a session expires while its KeepAlive waits for a shard", catcher{"master", "TestWaitingKeepAliveIsRenewedBeforeTheSweep"},
+		skip("L5-runPhase")},
 	{"L5", "a master that stalled expires sessions at once", script("stall_short"),
 		never("L5-lagged")},
 	{"L5", "a master does not notice that it has stalled", script("stall_short"),

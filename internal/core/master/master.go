@@ -109,7 +109,7 @@ type Config struct {
 // (F1), but for those in the handover state and those that changes were waiting for (F5).
 func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover *pb.HandoverState, waits *WaitHistory) *Master {
 	m := &Master{
-		epoch: epoch, state: st, now: now,
+		epoch: epoch, state: st, now: now, shardConfig: cfg.Shards,
 		changes:   map[requestID]*change{},
 		links:     &link.Table{},
 		sessions:  lease.NewTable(now, st, cfg.Leases, cfg.LeaseBounds, handover),
@@ -269,7 +269,7 @@ func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 // Tick does what has fallen due. Call it every few milliseconds.
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
-	m.runPhase(true) // before any lease is found to have ended
+	m.runPhase(true) // before any lease is found to have ended // mutant:L5-runPhase
 	m.proceed(m.invalidator.tick(now))
 	m.delays.inherit(now, m.state)
 	m.delays.queueEnded(now, &m.steps)

@@ -20,6 +20,7 @@ type rig struct {
 	term   uint64
 	state  *state.State
 	master *master.Master
+	shards master.Shards // of the next master
 	disk   map[string][]byte
 
 	unsent  []*pb.Call
@@ -93,6 +94,7 @@ func (r *rig) failover() {
 func (r *rig) takeOver() {
 	r.term++
 	cfg := master.Config{Leases: &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}}
+	cfg.Shards = r.shards
 	r.timed("takeover", func() { r.master = master.New(r.now, r.state.Epoch(r.term), r.state, cfg, nil, &master.WaitHistory{}) })
 	r.master.LinkUp(r.now, link)
 	r.turn()

@@ -1,0 +1,93 @@
+package master_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// newGatheringRig returns a rig whose master gathers work for its shards as a large one does, and two sessions.
+func newGatheringRig(t *testing.T) (r *rig, a, b uint64) {
+	r = newRig(t, 4)
+	r.shards = master.Shards{Count: 2, GatherFrom: 1, Run: func(_, _ int, do func(int)) { do(1); do(0) }}
+	r.takeOver()
+	tokens := r.sessions("p", 2)
+	return r, tokens[0], tokens[1]
+}
+
+func (r *rig) keepAlive(sessions ...uint64) {
+	keepAlives := &pb.KeepAlives{Sessions: sessions, Stamps: make([]int64, len(sessions))}
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Tracker: 1, Tracked: true, KeepAlives: keepAlives})
+}
+
+// renewals returns how many a Flush sends in the short form, and those in the long.
+func (r *rig) renewals() (short int, long []*pb.SessionRenewal) {
+	r.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+		short += len(d.Renewed.GetSessions())
+		long = append(long, d.Renewals...)
+	})
+	return short, long
+}
+
+func TestKeepAlivesGatherUntilTheTickOrTheirBound(t *testing.T) {
+	r, a, b := newGatheringRig(t)
+	r.keepAlive(a, b)
+	if n, _ := r.renewals(); n != 0 {
+		t.Errorf("%d sessions were renewed before the Tick", n)
+	}
+	r.master.Tick(r.now)
+	if n, _ := r.renewals(); n != 2 {
+		t.Errorf("the Tick renewed %d sessions", n)
+	}
+	for range 10_000 {
+		r.keepAlive(a)
+	}
+	if n, _ := r.renewals(); n < 7500 {
+		t.Errorf("%d KeepAlives are left waiting", 10_000-n)
+	}
+}
+
+func TestWaitingKeepAliveIsRenewedBeforeTheSweep(t *testing.T) {
+	r, waiting, silent := newGatheringRig(t)
+	r.keepAlive(waiting, silent)
+	r.master.Tick(r.now)
+	for lastTick := r.now.Add(pb.DefaultSessionLease - tick); r.now < lastTick; {
+		r.tick(tick)
+	}
+	r.keepAlive(waiting)
+	r.until("the silent session's end", func() bool { return r.state.Session(silent) == nil })
+	if r.state.Session(waiting) == nil {
+		t.Error("a session expired while its KeepAlive waited for a phase")
+	}
+}
+
+func TestWaitingKeepAliveCarriesALaterInvalidation(t *testing.T) {
+	r, cacher, writer := newGatheringRig(t)
+	r.send(cacher, &pb.Request{Read: &pb.Read{Name: "/f", Interest: 1}})
+	r.finish()
+	r.keepAlive(cacher)
+	r.send(writer, &pb.Request{Change: txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/f"})})
+	r.turn()
+	r.master.Tick(r.now)
+	if short, long := r.renewals(); short != 0 || len(long) != 1 || len(long[0].Renewal.Unacknowledged) != 1 {
+		t.Errorf("there were %d short renewals, and these: %v", short, long)
+	}
+}
+
+func TestGatheredReadNeedsNoTick(t *testing.T) {
+	r, a, _ := newGatheringRig(t)
+	for range 2 { // the first has a phase at once
+		r.send(a, &pb.Request{Read: &pb.Read{Name: "/f"}})
+		r.turn()
+	}
+	wait := r.master.ProposeAt().Sub(r.now)
+	if r.open != 1 || wait > time.Millisecond {
+		t.Fatalf("%d reads are to wait for %v", r.open, wait)
+	}
+	r.now = r.now.Add(wait)
+	if r.turn(); r.open != 0 {
+		t.Error("the read was not answered when its phase was due")
+	}
+}
