@@ -62,6 +62,8 @@ type Servers struct {
 	DriverCPUSeconds    float64        `json:"driver_cpu_s"`
 	DriverRSSMiB        float64        `json:"driver_rss_mib"`
 	LinkLagMs           float64        `json:"link_lag_ms,omitempty"`
+
+	MasterBusy map[string]float64 `json:"master_busy,omitempty"` // by goroutine, from 0 to 1
 }
 
 // A Percentile is the wait that some share of all changes, but the held, did not exceed.

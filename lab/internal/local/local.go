@@ -220,8 +220,20 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 			}
 		}
 	})
+	masterBusy := make(chan map[string]float64, 1)
+	players.Go(func() {
+		defer close(masterBusy)
+		if r.Profiles != "" && sleepUntil(playing, begin) {
+			busy, err := r.measureMaster(playing)
+			if err != nil {
+				r.Report("master_busy is missing: %v", err)
+			}
+			masterBusy <- busy
+		}
+	})
 	beside := r.startBeside(ctx, begin)
 	servers := r.measure(ctx, fleet, start, begin)
+	servers.MasterBusy = <-masterBusy
 	parts, err := fleet.finish(ctx)
 	return parts, servers, errors.Join(err, <-beside)
 }

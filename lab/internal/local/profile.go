@@ -34,3 +34,18 @@ func (r *run) profileServers(ctx context.Context) error {
 }
 
 func (r *run) profileFile(process string) string { return filepath.Join(r.Profiles, process+".pprof") }
+
+// measureMaster returns the part of the profiles' time for which each of the master's main goroutines is busy.
+func (r *run) measureMaster(ctx context.Context) (map[string]float64, error) {
+	master, began := r.masters.latest().Node, time.Now()
+	before, err := system.BusySeconds(ctx, master)
+	if err != nil {
+		return nil, err
+	}
+	sleepUntil(ctx, began.Add(min(ProfileTime, r.w.Duration.Duration)))
+	busy, err := system.BusySeconds(ctx, master)
+	for part := range busy {
+		busy[part] = (busy[part] - before[part]) / time.Since(began).Seconds()
+	}
+	return busy, err
+}

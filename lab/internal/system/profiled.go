@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"regexp"
+	"strconv"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
@@ -30,7 +32,28 @@ func ProfileAddr(n cell.Node) netip.AddrPort {
 
 // FetchProfile asks a Profiled server for what is under /debug/pprof/.
 func FetchProfile(ctx context.Context, n cell.Node, query string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/debug/pprof/%s", ProfileAddr(n), query), nil)
+	return fetch(ctx, n, "debug/pprof/"+query)
+}
+
+var busyMetric = regexp.MustCompile(`(?m)^bastion_busy_seconds_total\{part="(\w+)"\} (\S+)`)
+
+// BusySeconds asks a Profiled replica for how long each of its main goroutines has worked.
+func BusySeconds(ctx context.Context, n cell.Node) (map[string]float64, error) {
+	text, err := fetch(ctx, n, "metrics")
+	if err != nil {
+		return nil, err
+	}
+	busy := map[string]float64{}
+	for _, match := range busyMetric.FindAllStringSubmatch(string(text), -1) {
+		if busy[match[1]], err = strconv.ParseFloat(match[2], 64); err != nil {
+			return nil, err
+		}
+	}
+	return busy, nil
+}
+
+func fetch(ctx context.Context, n cell.Node, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/%s", ProfileAddr(n), path), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +63,7 @@ func FetchProfile(ctx context.Context, n cell.Node, query string) ([]byte, error
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s gave no profile (%s)", n.Name, response.Status)
+		return nil, fmt.Errorf("%s did not give %s (%s)", n.Name, path, response.Status)
 	}
 	return io.ReadAll(response.Body)
 }
