@@ -240,6 +240,8 @@ var table = []mutant{
 		edit("C6-Identify", " || up.LastWide < inv.Message().Id", "")},
 	{"C6", "nor a summary of the wide ones that are not kept", catcher{"master/wide", "TestNewLinkIsSentWhatItsProxyMissed"},
 		never("C6-Identify-2")},
+	{"C10", "invalidations overtake one another as the version rises", catcher{"node", "TestInvalidationsKeepTheirOrderAsTheVersionRises"},
+		skip("C10-sendAnswers")},
 	{"C10", "one proxy acknowledges for all", catcher{"master/wide", "TestEveryProxyWithCachesIsWaitedFor"},
 		edit("C10-Acknowledge", "p.id == up.Tracker", "true")},
 	{"F5", "a wide invalidation waits a whole lease again", script("failover_wait_wide"),

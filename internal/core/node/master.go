@@ -32,11 +32,12 @@ func (n *Node) sendAnswers(now clock.Instant) (more bool) {
 		return false
 	}
 	needs := n.neededEvidence(now)
+	if n.usesPolls() {
+		n.outbox.releaseFanouts(n.out.ToProxy) // mutant:C10-sendAnswers
+	}
 	more = n.master.Flush(func(to master.LinkID, batch *pb.Downlink) {
-		if n.usesPolls() && len(batch.Fanouts) > 0 {
-			// To drop a cache entry is never wrong, whoever asks. And a write is waiting for that.
-			n.out.ToProxy(to, &pb.Downlink{Epoch: batch.Epoch, Shared: batch.Shared, Fanouts: batch.Fanouts})
-			batch.Fanouts = nil
+		if n.usesPolls() {
+			sendFanouts(to, batch, n.out.ToProxy)
 		}
 		if !isEmpty(batch) {
 			n.outbox.put(needs, to, batch) // mutant:L1-sendAnswers

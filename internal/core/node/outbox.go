@@ -21,6 +21,8 @@ type outbox struct {
 	held []heldBatch // oldest first
 
 	measured, bytes int // so many of held, from the first, have a size; and its sum
+
+	mayHaveFanouts bool // only batches from below cell version 4 do
 }
 
 // evidence is how far a master is known to have led (L1) with the right state (V4), or how far a batch needs that known.
@@ -53,6 +55,28 @@ func isEmpty(batch *pb.Downlink) bool {
 
 func (o *outbox) put(needs evidence, to master.LinkID, batch *pb.Downlink) {
 	o.held = append(o.held, heldBatch{needs: needs, to: to, batch: batch})
+	o.mayHaveFanouts = o.mayHaveFanouts || len(batch.Fanouts) > 0
+}
+
+// sendFanouts takes the invalidations out of a batch, and sends them without evidence.
+// To drop a cache entry is never wrong, whoever asks. And a write is waiting for that.
+func sendFanouts(to master.LinkID, batch *pb.Downlink, send func(master.LinkID, *pb.Downlink)) {
+	if len(batch.Fanouts) > 0 {
+		send(to, &pb.Downlink{Epoch: batch.Epoch, Shared: batch.Shared, Fanouts: batch.Fanouts})
+		batch.Fanouts = nil
+	}
+}
+
+// releaseFanouts sends those that were still held when the version rose. Later ones must
+// not overtake them, for a proxy takes a wide one that is out of order for a repeat (C10).
+func (o *outbox) releaseFanouts(send func(master.LinkID, *pb.Downlink)) {
+	if !o.mayHaveFanouts {
+		return
+	}
+	o.mayHaveFanouts = false
+	for _, h := range o.held {
+		sendFanouts(h.to, h.batch, send)
+	}
 }
 
 // needs returns what the newest batch does, or zeros if none is held.

@@ -21,7 +21,7 @@ import (
 // maxEnded is how many invalidations are kept after their end, for a proxy whose link was down.
 const maxEnded = 256
 
-// A Link is a connection from a proxy. What is sent on it must not be overtaken by a renewal that is made later.
+// A Link is a connection from a proxy. What is sent on it must arrive in order and with no gap, and before any renewal that is made later.
 type Link interface{ SendWide(*pb.Fanout) }
 
 // A Table has one master's wide invalidations, and the proxies that they wait for.
