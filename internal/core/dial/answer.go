@@ -28,6 +28,9 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	if a.stage == greeting && isCrowded && !isDenial(err) {
 		d.slowDown(now, p)
 		e.crowdWait = min(max(2*e.crowdWait, turn), longestCrowdWait)
+		if d.hasSession {
+			e.crowdWait = min(e.crowdWait, longestCrowdWait/2)
+		}
 		e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait)))
 	}
 	e.noteFailure(p, err, untrusted)

@@ -113,7 +113,7 @@ class Connector:
         is_crowded = not may_have_been_killed if has_waited else e.crowd_wait > 0
         if a.stage is Stage.GREETING and is_crowded and not isinstance(error, errors.PermissionDenied):
             e.slow_down(now, p, pauses=self._pauses())
-            e.note_crowd(now)
+            e.note_crowd(now, has_session=self._has_session)
         self._note_failure(p, error)
         e.back_off(now, p)
         e.end(a)
