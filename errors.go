@@ -22,6 +22,7 @@ var (
 	ErrStale      = kind(pb.Code_STALE, "sequencer is stale")
 	ErrPermission = kind(pb.Code_PERMISSION, "not permitted")
 	ErrLimit      = kind(pb.Code_LIMIT, "over a limit")
+	ErrMissed     = kind(pb.Code_MISSED, "changes were missed")
 )
 
 // Bad input, which changes nothing.

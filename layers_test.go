@@ -30,7 +30,7 @@ var groups = map[string][]string{
 // coreImports has the cores that each core may import. One that is not listed imports none.
 var coreImports = map[string][]string{
 	"state":  {"share"},
-	"master": {"share", "state", "stats", "wide", "link", "lease", "shard"},
+	"master": {"feed", "share", "state", "stats", "wide", "link", "lease", "shard"},
 	"lease":  {"share", "state", "link"},
 	"shard":  {"share", "state", "link", "lease"},
 	"node":   {"state", "master", "consensus"},

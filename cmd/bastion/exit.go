@@ -43,7 +43,7 @@ var exitKinds = []struct {
 	{exitForbidden, []error{bastion.ErrPermission, bastion.ErrLimit}},
 	{exitNo, []error{
 		bastion.ErrNotFound, bastion.ErrExists, bastion.ErrNotDir, bastion.ErrIsDir, bastion.ErrNotEmpty,
-		bastion.ErrConflict, bastion.ErrGone, bastion.ErrBusy, bastion.ErrStale, election.ErrNoLeader,
+		bastion.ErrConflict, bastion.ErrGone, bastion.ErrBusy, bastion.ErrStale, bastion.ErrMissed, election.ErrNoLeader,
 	}},
 }
 

@@ -106,42 +106,57 @@ func (g *globals) stat() *cobra.Command {
 }
 
 func (g *globals) ls() *cobra.Command {
-	var long bool
+	var long, recursive bool
 	cmd := &cobra.Command{
 		Use:     "ls [PATH]",
 		Short:   "List a directory, a name on each line",
 		Example: `  bastion ls -l /services`,
 		Args:    pathArgs(0, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			dir, err := g.conn.list(append(args, "/")[0])
+			path := append(args, "/")[0]
+			if recursive {
+				return g.listTree(path, long)
+			}
+			dir, err := g.conn.list(path)
 			if err != nil {
 				return err
 			}
 			out := &strings.Builder{}
 			for _, e := range dir.Entries {
-				if long {
-					fmt.Fprintf(out, "%-9s  ", kindOf(e.Dir, e.Ephemeral))
-				}
-				fmt.Fprintln(out, e.Name)
+				out.WriteString(listedLine(e.Name, kindOf(e.Dir, e.Ephemeral), long))
 			}
 			return g.out.print(dir, out.String())
 		},
 	}
+	cmd.Flags().BoolVarP(&recursive, "recursive", "R", false, "list the paths of all that is below it, as of one moment")
 	cmd.Flags().BoolVarP(&long, "long", "l", false, "show what kind of node each name is")
 	return cmd
 }
 
 // list returns a whole directory, so that nothing is printed of one that cannot be read to its end.
-// It gives the timeout to each page, so that a huge directory does not use it up.
 func (conn *connector) list(path string) (*web.Directory, error) {
+	return inPages(conn, func(ctx context.Context, c *bastion.Client, progress func()) (*web.Directory, error) {
+		return web.ReadDirectory(ctx, c, path, progress)
+	})
+}
+
+func listedLine(name, kind string, long bool) string {
+	if long {
+		return fmt.Sprintf("%-9s  %s\n", kind, name)
+	}
+	return name + "\n"
+}
+
+// inPages is once for long work. It gives the timeout to each page, so that a huge directory does not use it up.
+func inPages[T any](conn *connector, work func(ctx context.Context, c *bastion.Client, progress func()) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	c, err := conn.dial(ctx)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer closeSession(c)
 	timeout := time.AfterFunc(conn.timeout, cancel)
 	defer timeout.Stop()
-	return web.ReadDirectory(ctx, c, path, func() { timeout.Reset(conn.timeout) })
+	return work(ctx, c, func() { timeout.Reset(conn.timeout) })
 }

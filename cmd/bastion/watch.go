@@ -18,7 +18,7 @@ import (
 const relistAfter = time.Second
 
 func (g *globals) watch() *cobra.Command {
-	var children bool
+	var children, recursive bool
 	cmd := &cobra.Command{
 		Use:   "watch PATH",
 		Short: "Print a line for the present state of a name, and for each change",
@@ -28,15 +28,24 @@ interrupted or nobody reads its output.
 The name need not exist. While it is a file each line has its contents, and while it is a
 directory its children. The generation is the one that --if-generation takes. Changes in quick
 succession may be merged, but the last line always comes to show the latest state.
-If its session expires it says so, and goes on from the present state when it has another.`,
+If its session expires it says so, and goes on from the present state when it has another.
+
+With -R it prints a line for each node of the subtree, and then for every change, in order and with none
+merged. If it falls too far behind it says so, and prints how the subtree differs from what it has shown.`,
 		Example: `  bastion watch /config/limits
-  bastion watch --children --json /services/index/members`,
+  bastion watch --children --json /services/index/members
+  bastion watch -R /config`,
 		Args: pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
+			if recursive {
+				return g.conn.whileRead((&treeWatch{out: g.out, path: args[0]}).run)
+			}
 			return g.conn.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.follow(ctx, c, args[0], children) })
 		},
 	}
 	cmd.Flags().BoolVarP(&children, "children", "c", false, "fail if PATH is a file to begin with")
+	cmd.Flags().BoolVarP(&recursive, "recursive", "R", false, "follow PATH and all that is below it")
+	cmd.MarkFlagsMutuallyExclusive("children", "recursive")
 	return cmd
 }
 
@@ -44,10 +53,12 @@ func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wa
 	follow := func(session *bastion.Client) error {
 		return g.followInSession(ctx, session, path, wantDir && session == c)
 	}
-	return recipe.InEachSession(ctx, c, follow, func(err error) bool {
-		fmt.Fprintf(os.Stderr, "bastion: %v; waiting for another session\n", err)
-		return true
-	})
+	return recipe.InEachSession(ctx, c, follow, reportLostSession)
+}
+
+func reportLostSession(err error) (goOn bool) {
+	fmt.Fprintf(os.Stderr, "bastion: %v; waiting for another session\n", err)
+	return true
 }
 
 // followInSession watches both the node and its listing, because the name can change from

@@ -76,5 +76,8 @@ func (s Server) MasterPool() int { return part(s.memory, 64, 16*mib, 128*mib) }
 // MasterReserve is for the changes that free something or set a quota, when their pool has no room.
 func (s Server) MasterReserve() int { return s.MasterPool() / 4 }
 
+// RecentChanges is for the changes that a replica keeps for feeds.
+func (s Server) RecentChanges() int { return part(s.memory, 128, 4*mib, 64*mib) }
+
 // Log is for a replica's log, all of which is in memory too. At the upper bound the log's own limits are the lower.
 func (s Server) Log() int { return part(s.memory, 7, 128*mib, 4*gib) }

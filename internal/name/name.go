@@ -94,6 +94,12 @@ func Split(path string) (dir, base string) {
 	return path[:max(i, 1)], path[i+1:]
 }
 
+// IsWithin reports whether a path is that of a subtree's root, or of a node below it.
+func IsWithin(path, root string) bool {
+	rest, ok := strings.CutPrefix(path, root)
+	return ok && (rest == "" || rest[0] == '/' || root == Root)
+}
+
 // Listing returns the name of a path's listing.
 func Listing(path string) string { return path + "/" }
 

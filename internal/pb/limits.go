@@ -64,7 +64,7 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0, r.Feed != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing, be well formed, and have at most %d nested messages", maxRequestParts)
 	}
 	var err *Error
@@ -77,6 +77,8 @@ func (r *Request) Validate() *Error {
 		err = checkPrincipal(r.Usage.Principal)
 	case r.Read != nil:
 		err = checkName(r.Read.Name)
+	case r.Feed != nil:
+		err = r.Feed.validate()
 	case r.Revalidate != nil:
 		err = r.Revalidate.validate()
 	case len(r.Forgets) > 0:
@@ -104,6 +106,8 @@ func (r *Request) maxSize() int {
 		return MaxRequest
 	case r.Await != nil:
 		return 128
+	case r.Feed != nil:
+		return 3 * MaxName
 	}
 	return 2 * MaxName
 }

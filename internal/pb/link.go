@@ -155,7 +155,7 @@ func (d *Downlink) Shed(backlog, share int) {
 		largest = replyLinkBehind.SizeVT()
 	}
 	for _, r := range d.Replies {
-		if r.Reply.GetAnswer() != nil && r.Reply.SizeVT() > largest {
+		if r.Reply.IsRead() && r.Reply.SizeVT() > largest {
 			r.Reply = replyLinkBehind
 		}
 	}

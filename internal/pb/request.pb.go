@@ -43,6 +43,7 @@ const (
 	Code_OVERLOADED      Code = 14 // send the same request again later
 	Code_UNKNOWN_OUTCOME Code = 15
 	Code_EXPIRED         Code = 16
+	Code_MISSED          Code = 21 // a feed cannot go on from that revision; read the subtree again
 	// These arise in the client, and never travel.
 	Code_UNAVAILABLE Code = 17
 	Code_JEOPARDY    Code = 18
@@ -70,6 +71,7 @@ var (
 		14: "OVERLOADED",
 		15: "UNKNOWN_OUTCOME",
 		16: "EXPIRED",
+		21: "MISSED",
 		17: "UNAVAILABLE",
 		18: "JEOPARDY",
 		19: "CLOSED",
@@ -93,6 +95,7 @@ var (
 		"OVERLOADED":      14,
 		"UNKNOWN_OUTCOME": 15,
 		"EXPIRED":         16,
+		"MISSED":          21,
 		"UNAVAILABLE":     17,
 		"JEOPARDY":        18,
 		"CLOSED":          19,
@@ -179,6 +182,58 @@ func (Principal_Role) EnumDescriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{3, 0}
 }
 
+type FeedChange_Kind int32
+
+const (
+	FeedChange_CREATED FeedChange_Kind = 0 // perhaps in place of another node; or it has become readable
+	FeedChange_WRITTEN FeedChange_Kind = 1
+	FeedChange_ACL_SET FeedChange_Kind = 2 // and nothing else; it has no contents
+	FeedChange_DELETED FeedChange_Kind = 3 // or it is no longer readable; it has no stat
+)
+
+// Enum value maps for FeedChange_Kind.
+var (
+	FeedChange_Kind_name = map[int32]string{
+		0: "CREATED",
+		1: "WRITTEN",
+		2: "ACL_SET",
+		3: "DELETED",
+	}
+	FeedChange_Kind_value = map[string]int32{
+		"CREATED": 0,
+		"WRITTEN": 1,
+		"ACL_SET": 2,
+		"DELETED": 3,
+	}
+)
+
+func (x FeedChange_Kind) Enum() *FeedChange_Kind {
+	p := new(FeedChange_Kind)
+	*p = x
+	return p
+}
+
+func (x FeedChange_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedChange_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_request_proto_enumTypes[2].Descriptor()
+}
+
+func (FeedChange_Kind) Type() protoreflect.EnumType {
+	return &file_request_proto_enumTypes[2]
+}
+
+func (x FeedChange_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedChange_Kind.Descriptor instead.
+func (FeedChange_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{15, 0}
+}
+
 type Op_Kind int32
 
 const (
@@ -221,11 +276,11 @@ func (x Op_Kind) String() string {
 }
 
 func (Op_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_request_proto_enumTypes[2].Descriptor()
+	return file_request_proto_enumTypes[3].Descriptor()
 }
 
 func (Op_Kind) Type() protoreflect.EnumType {
-	return &file_request_proto_enumTypes[2]
+	return &file_request_proto_enumTypes[3]
 }
 
 func (x Op_Kind) Number() protoreflect.EnumNumber {
@@ -234,7 +289,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19, 0}
+	return file_request_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -256,6 +311,7 @@ type Request struct {
 	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
 	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
 	Checksum      uint32      `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
+	Feed          *Feed       `protobuf:"bytes,15,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +444,13 @@ func (x *Request) GetChecksum() uint32 {
 	return 0
 }
 
+func (x *Request) GetFeed() *Feed {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
 // A Reply answers the request of the same id.
 type Reply struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -402,6 +465,7 @@ type Reply struct {
 	Diagnostics *Diagnostics           `protobuf:"bytes,9,opt,name=diagnostics,json=findings,proto3" json:"diagnostics,omitempty"`
 	Usage       []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	Revalidated *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
+	Feed        *FeedPages             `protobuf:"bytes,12,opt,name=feed,proto3" json:"feed,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the Change whose result this is
 	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node, its instance.
 	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
@@ -512,6 +576,13 @@ func (x *Reply) GetUsage() []*Usage {
 func (x *Reply) GetRevalidated() *Revalidated {
 	if x != nil {
 		return x.Revalidated
+	}
+	return nil
+}
+
+func (x *Reply) GetFeed() *FeedPages {
+	if x != nil {
+		return x.Feed
 	}
 	return nil
 }
@@ -1224,6 +1295,335 @@ func (x *ListingEdit) GetInsert() []*DirEntry {
 	return nil
 }
 
+// Feed asks for the changes to a subtree after a revision, and perhaps for a page of its nodes.
+// The cell keeps nothing between one Feed and the next. internal/core/master/feed/README.md has the rules.
+type Feed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`    // of the subtree's root, which need not exist
+	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // 0 for the present revision
+	Scan          string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`    // where the page of nodes begins: path at first, and then the last page's next. Empty for none.
+	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`   // hold the answer, for a second at most, while there is no change
+	StatOnly      bool                   `protobuf:"varint,5,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_request_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Feed) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Feed) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Feed) GetScan() string {
+	if x != nil {
+		return x.Scan
+	}
+	return ""
+}
+
+func (x *Feed) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+func (x *Feed) GetStatOnly() bool {
+	if x != nil {
+		return x.StatOnly
+	}
+	return false
+}
+
+type FeedPages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pages         []*FeedPage            `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // one or more; each begins no later than the one before it ends
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPages) Reset() {
+	*x = FeedPages{}
+	mi := &file_request_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPages) ProtoMessage() {}
+
+func (x *FeedPages) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPages.ProtoReflect.Descriptor instead.
+func (*FeedPages) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FeedPages) GetPages() []*FeedPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+type FeedPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has every change after since, up to and including through. A proxy may give
+	// a page that begins before the Feed's since, and the client skips what it has had.
+	Since         uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Changes       []byte `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`     // an encoded FeedChanges, in order of revision, with each revision whole
+	Nodes         []byte `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`         // likewise, all CREATED, as they are at through
+	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`           // where the scan goes on; empty at its end
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's. See proto/README.md.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPage) Reset() {
+	*x = FeedPage{}
+	mi := &file_request_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPage) ProtoMessage() {}
+
+func (x *FeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
+func (*FeedPage) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FeedPage) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *FeedPage) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *FeedPage) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FeedPage) GetNodes() []byte {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *FeedPage) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *FeedPage) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+type FeedChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*FeedChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedChanges) Reset() {
+	*x = FeedChanges{}
+	mi := &file_request_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedChanges) ProtoMessage() {}
+
+func (x *FeedChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedChanges.ProtoReflect.Descriptor instead.
+func (*FeedChanges) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FeedChanges) GetChanges() []*FeedChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// A FeedChange is all that one revision did to one path.
+type FeedChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Kind          FeedChange_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.FeedChange_Kind" json:"kind,omitempty"`
+	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
+	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"` // in a page's nodes they are left out if they are not in memory, and must be read
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedChange) Reset() {
+	*x = FeedChange{}
+	mi := &file_request_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedChange) ProtoMessage() {}
+
+func (x *FeedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
+func (*FeedChange) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FeedChange) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *FeedChange) GetKind() FeedChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return FeedChange_CREATED
+}
+
+func (x *FeedChange) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FeedChange) GetStat() *Stat {
+	if x != nil {
+		return x.Stat
+	}
+	return nil
+}
+
+func (x *FeedChange) GetContents() []byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
 // Revalidate asks which of a cache's entries have not changed. It is answered at once.
 type Revalidate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1234,7 +1634,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1646,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1659,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Revalidate) GetEntries() []*Revalidate_Entry {
@@ -1279,7 +1679,7 @@ type Revalidated struct {
 
 func (x *Revalidated) Reset() {
 	*x = Revalidated{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1691,7 @@ func (x *Revalidated) String() string {
 func (*Revalidated) ProtoMessage() {}
 
 func (x *Revalidated) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1704,7 @@ func (x *Revalidated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidated.ProtoReflect.Descriptor instead.
 func (*Revalidated) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revalidated) GetGood() []bool {
@@ -1326,7 +1726,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1738,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1751,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Forget) GetName() string {
@@ -1384,7 +1784,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1796,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1809,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stat) GetDir() bool {
@@ -1481,7 +1881,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1893,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1906,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ACL) GetRead() string {
@@ -1541,7 +1941,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1953,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1966,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirEntry) GetName() string {
@@ -1613,7 +2013,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +2025,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +2038,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1707,7 +2107,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +2119,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +2132,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1760,7 +2160,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2172,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2185,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1872,7 +2272,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2284,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2297,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1953,7 +2353,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2365,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2378,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -2000,7 +2400,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2412,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2425,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -2065,7 +2465,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2477,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2490,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inspect) GetPath() string {
@@ -2114,7 +2514,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2526,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2539,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -2192,7 +2592,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2604,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2617,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Quota) GetPrincipal() string {
@@ -2271,7 +2671,7 @@ type UsageQuery struct {
 
 func (x *UsageQuery) Reset() {
 	*x = UsageQuery{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2683,7 @@ func (x *UsageQuery) String() string {
 func (*UsageQuery) ProtoMessage() {}
 
 func (x *UsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2696,7 @@ func (x *UsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
 func (*UsageQuery) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UsageQuery) GetPrincipal() string {
@@ -2320,7 +2720,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2732,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2745,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -2408,7 +2808,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2820,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2833,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28}
+	return file_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -2520,7 +2920,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2932,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2945,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{29}
+	return file_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -2606,7 +3006,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +3018,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +3031,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{30}
+	return file_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -2751,7 +3151,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +3163,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +3176,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{31}
+	return file_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Program) GetRelease() string {
@@ -2811,7 +3211,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +3223,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +3236,7 @@ func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate_Entry.ProtoReflect.Descriptor instead.
 func (*Revalidate_Entry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11, 0}
+	return file_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Revalidate_Entry) GetName() string {
@@ -2872,7 +3272,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[33]
+	mi := &file_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3284,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[33]
+	mi := &file_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3297,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24, 0}
+	return file_request_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -2933,7 +3333,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\xab\x04\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\xd1\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -2951,7 +3351,8 @@ const file_request_proto_rawDesc = "" +
 	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
 	"revalidate\x12,\n" +
 	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
-	"\bchecksum\x18\x0e \x01(\aR\bchecksum\"\xab\x04\n" +
+	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
+	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\"\xd6\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2964,7 +3365,8 @@ const file_request_proto_rawDesc = "" +
 	"\vdiagnostics\x18\t \x01(\v2\x17.bastion.v1.DiagnosticsR\bfindings\x12'\n" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
-	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12 \n" +
+	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12)\n" +
+	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12 \n" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x120\n" +
 	"\n" +
 	"unreadable\x18- \x01(\v2\x10.bastion.v1.StatR\n" +
@@ -3029,7 +3431,36 @@ const file_request_proto_rawDesc = "" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
-	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\x97\x01\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"u\n" +
+	"\x04Feed\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x12\n" +
+	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x12\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
+	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\"7\n" +
+	"\tFeedPages\x12*\n" +
+	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\x9a\x01\n" +
+	"\bFeedPage\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
+	"\achanges\x18\x03 \x01(\fR\achanges\x12\x14\n" +
+	"\x05nodes\x18\x04 \x01(\fR\x05nodes\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\tR\x04next\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"?\n" +
+	"\vFeedChanges\x120\n" +
+	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\"\xeb\x01\n" +
+	"\n" +
+	"FeedChange\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12/\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1b.bastion.v1.FeedChange.KindR\x04kind\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12$\n" +
+	"\x04stat\x18\x04 \x01(\v2\x10.bastion.v1.StatR\x04stat\x12\x1a\n" +
+	"\bcontents\x18\x05 \x01(\fR\bcontents\":\n" +
+	"\x04Kind\x12\v\n" +
+	"\aCREATED\x10\x00\x12\v\n" +
+	"\aWRITTEN\x10\x01\x12\v\n" +
+	"\aACL_SET\x10\x02\x12\v\n" +
+	"\aDELETED\x10\x03\"\x97\x01\n" +
 	"\n" +
 	"Revalidate\x126\n" +
 	"\aentries\x18\x01 \x03(\v2\x1c.bastion.v1.Revalidate.EntryR\aentries\x1aQ\n" +
@@ -3186,7 +3617,7 @@ const file_request_proto_rawDesc = "" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion*\xa9\x02\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion*\xb5\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\n" +
@@ -3209,7 +3640,9 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\x0e\x12\x13\n" +
 	"\x0fUNKNOWN_OUTCOME\x10\x0f\x12\v\n" +
-	"\aEXPIRED\x10\x10\x12\x0f\n" +
+	"\aEXPIRED\x10\x10\x12\n" +
+	"\n" +
+	"\x06MISSED\x10\x15\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x11\x12\f\n" +
 	"\bJEOPARDY\x10\x12\x12\n" +
 	"\n" +
@@ -3228,99 +3661,111 @@ func file_request_proto_rawDescGZIP() []byte {
 	return file_request_proto_rawDescData
 }
 
-var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
-	(Op_Kind)(0),             // 2: bastion.v1.Op.Kind
-	(*Request)(nil),          // 3: bastion.v1.Request
-	(*Reply)(nil),            // 4: bastion.v1.Reply
-	(*Error)(nil),            // 5: bastion.v1.Error
-	(*Principal)(nil),        // 6: bastion.v1.Principal
-	(*Open)(nil),             // 7: bastion.v1.Open
-	(*Opened)(nil),           // 8: bastion.v1.Opened
-	(*Leases)(nil),           // 9: bastion.v1.Leases
-	(*Read)(nil),             // 10: bastion.v1.Read
-	(*Answer)(nil),           // 11: bastion.v1.Answer
-	(*PackedListing)(nil),    // 12: bastion.v1.PackedListing
-	(*ListingEdit)(nil),      // 13: bastion.v1.ListingEdit
-	(*Revalidate)(nil),       // 14: bastion.v1.Revalidate
-	(*Revalidated)(nil),      // 15: bastion.v1.Revalidated
-	(*Forget)(nil),           // 16: bastion.v1.Forget
-	(*Stat)(nil),             // 17: bastion.v1.Stat
-	(*ACL)(nil),              // 18: bastion.v1.ACL
-	(*DirEntry)(nil),         // 19: bastion.v1.DirEntry
-	(*Change)(nil),           // 20: bastion.v1.Change
-	(*Txn)(nil),              // 21: bastion.v1.Txn
-	(*Op)(nil),               // 22: bastion.v1.Op
-	(*Acquire)(nil),          // 23: bastion.v1.Acquire
-	(*Await)(nil),            // 24: bastion.v1.Await
-	(*Sequencer)(nil),        // 25: bastion.v1.Sequencer
-	(*Inspect)(nil),          // 26: bastion.v1.Inspect
-	(*LockInfo)(nil),         // 27: bastion.v1.LockInfo
-	(*Quota)(nil),            // 28: bastion.v1.Quota
-	(*UsageQuery)(nil),       // 29: bastion.v1.UsageQuery
-	(*Usage)(nil),            // 30: bastion.v1.Usage
-	(*CellStatus)(nil),       // 31: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 32: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 33: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 34: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 35: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 36: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 37: bastion.v1.Question
-	(*Diagnostics)(nil),      // 38: bastion.v1.Diagnostics
+	(FeedChange_Kind)(0),     // 2: bastion.v1.FeedChange.Kind
+	(Op_Kind)(0),             // 3: bastion.v1.Op.Kind
+	(*Request)(nil),          // 4: bastion.v1.Request
+	(*Reply)(nil),            // 5: bastion.v1.Reply
+	(*Error)(nil),            // 6: bastion.v1.Error
+	(*Principal)(nil),        // 7: bastion.v1.Principal
+	(*Open)(nil),             // 8: bastion.v1.Open
+	(*Opened)(nil),           // 9: bastion.v1.Opened
+	(*Leases)(nil),           // 10: bastion.v1.Leases
+	(*Read)(nil),             // 11: bastion.v1.Read
+	(*Answer)(nil),           // 12: bastion.v1.Answer
+	(*PackedListing)(nil),    // 13: bastion.v1.PackedListing
+	(*ListingEdit)(nil),      // 14: bastion.v1.ListingEdit
+	(*Feed)(nil),             // 15: bastion.v1.Feed
+	(*FeedPages)(nil),        // 16: bastion.v1.FeedPages
+	(*FeedPage)(nil),         // 17: bastion.v1.FeedPage
+	(*FeedChanges)(nil),      // 18: bastion.v1.FeedChanges
+	(*FeedChange)(nil),       // 19: bastion.v1.FeedChange
+	(*Revalidate)(nil),       // 20: bastion.v1.Revalidate
+	(*Revalidated)(nil),      // 21: bastion.v1.Revalidated
+	(*Forget)(nil),           // 22: bastion.v1.Forget
+	(*Stat)(nil),             // 23: bastion.v1.Stat
+	(*ACL)(nil),              // 24: bastion.v1.ACL
+	(*DirEntry)(nil),         // 25: bastion.v1.DirEntry
+	(*Change)(nil),           // 26: bastion.v1.Change
+	(*Txn)(nil),              // 27: bastion.v1.Txn
+	(*Op)(nil),               // 28: bastion.v1.Op
+	(*Acquire)(nil),          // 29: bastion.v1.Acquire
+	(*Await)(nil),            // 30: bastion.v1.Await
+	(*Sequencer)(nil),        // 31: bastion.v1.Sequencer
+	(*Inspect)(nil),          // 32: bastion.v1.Inspect
+	(*LockInfo)(nil),         // 33: bastion.v1.LockInfo
+	(*Quota)(nil),            // 34: bastion.v1.Quota
+	(*UsageQuery)(nil),       // 35: bastion.v1.UsageQuery
+	(*Usage)(nil),            // 36: bastion.v1.Usage
+	(*CellStatus)(nil),       // 37: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 38: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 39: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 40: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 41: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 42: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 43: bastion.v1.Question
+	(*Diagnostics)(nil),      // 44: bastion.v1.Diagnostics
 }
 var file_request_proto_depIdxs = []int32{
-	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
-	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	20, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	24, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	25, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	26, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	37, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	29, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
-	14, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
-	16, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
-	5,  // 10: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	8,  // 11: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	11, // 12: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	25, // 13: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	27, // 14: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	31, // 15: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	38, // 16: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
-	30, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	15, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	17, // 19: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
-	0,  // 20: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 21: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	6,  // 22: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	9,  // 23: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	17, // 24: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	19, // 25: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	13, // 26: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
-	12, // 27: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
-	19, // 28: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
-	35, // 29: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	18, // 30: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	21, // 31: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	23, // 32: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	28, // 33: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	22, // 34: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 35: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	25, // 36: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	18, // 37: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	36, // 38: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	36, // 39: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	28, // 40: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	33, // 41: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	32, // 42: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	34, // 43: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
+	11, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
+	26, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	30, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	31, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	32, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	43, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	35, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	20, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
+	22, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
+	15, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
+	6,  // 11: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	9,  // 12: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	12, // 13: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	31, // 14: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	33, // 15: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	37, // 16: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	44, // 17: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	36, // 18: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	21, // 19: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	16, // 20: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
+	23, // 21: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
+	0,  // 22: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 23: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	7,  // 24: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	10, // 25: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	23, // 26: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	25, // 27: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	14, // 28: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	13, // 29: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
+	25, // 30: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	17, // 31: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
+	19, // 32: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
+	2,  // 33: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
+	23, // 34: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
+	41, // 35: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	24, // 36: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	27, // 37: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	29, // 38: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	34, // 39: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	28, // 40: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	3,  // 41: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	31, // 42: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	24, // 43: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	42, // 44: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	42, // 45: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	34, // 46: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	39, // 47: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	38, // 48: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	40, // 49: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -3329,14 +3774,14 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
-	file_request_proto_msgTypes[19].OneofWrappers = []any{}
+	file_request_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   34,
+			NumEnums:      4,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,7 @@ func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
 
 // beginTurn gives the deferred calls the first use of a turn's budget. It reports whether the next turn could do more of them.
 func (rd *reader) beginTurn(now clock.Instant) (more bool) {
+	rd.wakeFeeds(now)
 	if rd.deferred.IsEmpty() {
 		return false
 	}

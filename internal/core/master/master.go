@@ -257,6 +257,8 @@ func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 		m.waiters.await(from, requestID{token, r.Await.Claim})
 	case r.Check != nil:
 		from.Reply(&pb.Reply{Error: m.state.Locks.Check(r.Check)})
+	case r.Feed != nil:
+		m.reader.feed(m.now, from, sess, r.Feed, 0)
 	case r.Inspect != nil:
 		m.reader.inspect(m.now, from, sess, r.Inspect.Path)
 	case r.Usage != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/feed"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
@@ -28,6 +29,7 @@ type reader struct {
 	listings map[link.AnswerKey]*pb.Answer // made in this turn; they are expensive to make
 	fetches  fetchQueue
 	deferred share.Queue[uint64, deferredCall]
+	feeds    feed.Waiters[heldFeed]
 	prefetch state.Prefetcher
 }
 

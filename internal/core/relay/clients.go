@@ -185,7 +185,7 @@ func (c *client) findCall(id uint64) *call {
 // awaitsMaster reports whether it has an unanswered call, other than a wait for a lock.
 func (c *client) awaitsMaster() bool {
 	for _, k := range c.calls {
-		if k.Await == nil {
+		if k.Await == nil && !k.Feed.GetWait() {
 			return true
 		}
 	}

@@ -86,6 +86,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.sendKeepAlives()
 	r.fanouts.tick()
 	r.tickWide()
+	r.uplink.feeds.trim(now)
 	r.lists.forgetDeparted(now, &r.interests)
 	r.toMaster(r.uplink.takeLocations())
 	r.answerStatus()

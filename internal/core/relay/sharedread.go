@@ -53,6 +53,13 @@ func (w waitingRead) call() *call {
 	return nil
 }
 
+func (s *sharedRead) add(c *client, k *call) {
+	if len(s.waiting) >= s.pruneAt {
+		s.prune()
+	}
+	s.waiting = append(s.waiting, waitingRead{callRef{c, k.Id}, k.arrivedAt})
+}
+
 func (s *sharedRead) prune() {
 	s.waiting = slices.DeleteFunc(s.waiting, func(w waitingRead) bool { return w.client.hasLeft })
 	s.pruneAt = 2*len(s.waiting) + minPruned
@@ -65,14 +72,14 @@ func (r *Relay) ShareReadsFrom(clients int) { r.shareFrom = clients }
 func (r *Relay) forward(c *client, k *call) {
 	k.shared = nil
 	k.others = 0
+	if k.Feed != nil && r.shareFeed(c, k) {
+		return
+	}
 	if r.uplink.master != "" && r.mayShare(c, k) {
 		read := k.Read
 		q := question{read.Name, c.principal.GetName(), c.principal.GetRole(), read.Known, read.Wait, read.StatOnly} // mutant:C11-question
 		if s := r.uplink.sharedReads[q]; s != nil {
-			if len(s.waiting) >= s.pruneAt {
-				s.prune()
-			}
-			s.waiting = append(s.waiting, waitingRead{callRef{c, k.Id}, k.arrivedAt})
+			s.add(c, k)
 			return
 		}
 		k.shared = &sharedRead{question: q}
@@ -111,6 +118,9 @@ func (r *Relay) confirmedAt(c *client, key uint64, read *pb.Read) uint64 {
 
 // finishShared takes the reply to a call for which others may wait. It is nil if the call's client has left.
 func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
+	if sent.Feed != nil {
+		r.finishFeed(sent, reply)
+	}
 	s := sent.shared
 	if s == nil || r.uplink.sharedReads[s.question] != s {
 		return
@@ -172,7 +182,7 @@ func (r *Relay) sendNewest(s *sharedRead) {
 // sharedCalls returns, in order, the client's calls for which others may wait.
 func (c *client) sharedCalls() (calls []*call) {
 	for _, k := range c.calls {
-		if k.shared != nil {
+		if k.shared != nil || k.Feed != nil {
 			calls = append(calls, k)
 		}
 	}

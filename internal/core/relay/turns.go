@@ -50,6 +50,8 @@ func (k *call) class() class {
 		return classLargeChange
 	case k.Revalidate != nil, len(k.Forgets) > 0: // a Forget stays behind the read that showed its interest
 		return classCacheFill
+	case k.Feed != nil:
+		return classUncachedRead
 	case k.Read == nil:
 		return classCall
 	case k.Read.Interest == 0:

@@ -38,6 +38,7 @@ type uplink struct {
 	wideSilent []uint64 // one for each of those
 
 	sharedReads map[question]*sharedRead
+	feeds       sharedFeeds
 
 	// turns.go has the way of calls.
 	priority, reads callQueue

@@ -25,6 +25,9 @@ func errSenseless(path string) error {
 // verified returns the reply to a call. In place of an answer that fails its
 // checksum it returns a refusal, so that the read is sent again (S4).
 func (c *Call) verified(r *pb.Reply) *pb.Reply {
+	if c.request.Feed.HasAltered(r.Feed.GetPages()) { // mutant:S4-feed
+		return &pb.Reply{Id: r.Id, Error: pb.ErrAltered}
+	}
 	a := r.Answer
 	if a == nil || c.request.Read == nil {
 		return r

@@ -144,6 +144,7 @@ func (s *State) commit(d *draft) {
 		s.replace(e.path, e.old, e.next)
 		s.Contents.markEdit(e)
 	}
+	s.recordForFeeds(d)
 }
 
 // replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.
@@ -152,7 +153,9 @@ func (s *State) replace(path string, old, n *node) {
 		s.Locks.forgetIdle(path)
 	}
 	s.tree.replace(path, old, n)
-	s.Access.reloadList(path, old, n)
+	if before, after := s.Access.reloadList(path, old, n); before != after {
+		s.feed.rights.noteList(before, after, s.meta.revision)
+	}
 	s.Accounts.chargeNode(path, old, n)
 	s.Sessions.trackEphemeral(path, old, n)
 }

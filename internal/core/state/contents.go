@@ -35,8 +35,9 @@ var ErrBadContents = errors.New("the stored contents are missing or wrong")
 
 // ContentsLimits says which contents are kept in memory, in bytes.
 type ContentsLimits struct {
-	Inline int // a file up to this size stays in its node
-	Recent int // for larger ones that are saved, in all
+	Inline  int // a file up to this size stays in its node
+	Recent  int // for larger ones that are saved, in all
+	Changes int // for the record of changes that feeds are given from; no less than minFeedBytes is kept
 }
 
 // DefaultContentsLimits inlines contents that cost less than the rest of their file does.

@@ -20,8 +20,8 @@ type edits struct {
 	firstOld [2]node
 }
 
-// at returns the edit of a path, which is good until the next call.
-func (e *edits) at(t *tree, path string) *edit {
+// find returns the edit of a path, or nil if the draft has not looked at it.
+func (e *edits) find(path string) *edit {
 	if i, ok := e.index[path]; ok {
 		return &e.all[i]
 	}
@@ -29,6 +29,14 @@ func (e *edits) at(t *tree, path string) *edit {
 		if e.all[i].path == path {
 			return &e.all[i]
 		}
+	}
+	return nil
+}
+
+// at returns the edit of a path, which is good until the next call.
+func (e *edits) at(t *tree, path string) *edit {
+	if found := e.find(path); found != nil {
+		return found
 	}
 	i := len(e.all)
 	var n *node

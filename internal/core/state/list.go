@@ -86,18 +86,20 @@ func (l *aclList) hasHashOf(principal string) bool {
 	return isMember || hasEveryone
 }
 
-// reloadList keeps the lists in step with a node that has been put.
-func (ac *AccessControl) reloadList(path string, old, n *node) {
+// reloadList keeps the lists in step with a node that has been put. It returns the list as it was and as it is, if that has changed.
+func (ac *AccessControl) reloadList(path string, old, n *node) (before, after *aclList) {
 	aclName, ok := listName(path)
 	if !ok || sameContents(old, n) {
-		return
+		return nil, nil
 	}
+	before = ac.lists[aclName]
 	if l := parseList(path, n); l != nil {
 		l.hashMembers()
 		ac.lists[aclName] = l
 	} else {
 		delete(ac.lists, aclName)
 	}
+	return before, ac.lists[aclName]
 }
 
 // sameContents reports whether a change left a node's contents alone. Either node may be nil.

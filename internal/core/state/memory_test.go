@@ -196,10 +196,11 @@ func (f *filler) storedForSessions() (bytes int) {
 }
 
 // The weights are all that keeps sessions from filling the disks.
-// Saved also empties the record of recent changes, which has a bound of its own and is in no weight or footprint.
+// Saved also empties the records of recent changes, which have bounds of their own and are in no weight or footprint.
 func (f *filler) Saved() {
 	f.State.Saved()
 	f.recent = recentChanges{}
+	f.feed = feedRecord{limit: f.feed.limit}
 }
 
 func TestWeightsCoverWhatIsStored(t *testing.T) {

@@ -187,6 +187,7 @@ func (s *State) restore(key string, value []byte) error {
 	case kind == kindCell:
 		err := s.meta.restore(value)
 		s.Contents.takenRevision, s.Contents.savedRevision = s.meta.revision, s.meta.revision
+		s.feed.beginAt(s.meta.revision) // mutant:P14-restore
 		return err
 	case kind == kindSession && len(rest) == tokenLen+1:
 		return s.Sessions.restoreLanePage(rest, value)

@@ -26,6 +26,7 @@ type State struct {
 	meta       cellMeta
 	tree       tree
 	recent     recentChanges
+	feed       feedRecord
 
 	Contents  ContentStore
 	Access    AccessControl
@@ -50,6 +51,7 @@ func NewWith(limits ContentsLimits) *State {
 	s := &State{changes: newChangeSet()}
 	s.meta = newCellMeta(&s.corruption, &s.changes)
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
+	s.feed.limit = max(limits.Changes, minFeedBytes)
 	s.Access = newAccessControl(&s.tree)
 	s.Accounts = newAccountTable(&s.corruption, &s.changes)
 	s.resetSessions()

@@ -77,6 +77,8 @@ func bodyOf(m pb.Message) any {
 			return &a.Entries[0]
 		case a.GetListing() != nil:
 			return a.Listing
+		case len(f.Replies[0].Feed.GetPages()) == 1:
+			return f.Replies[0].Feed.Pages[0]
 		}
 	}
 	return m

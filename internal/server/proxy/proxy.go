@@ -230,7 +230,7 @@ func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
 	switch conn := o.p.clients[id]; {
 	case f.Renewal != nil:
 		o.p.renewals.Send(conn, f, urgent)
-	case len(f.Replies) > 0 && f.Replies[0].Answer != nil:
+	case len(f.Replies) > 0 && f.Replies[0].IsRead():
 		o.p.pacer.Send(&o.p.out, conn, f)
 	default:
 		o.p.out.Send(conn, f, urgent)

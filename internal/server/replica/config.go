@@ -132,7 +132,11 @@ func (c *Config) ListenAddr() string { return cmp.Or(c.Listen, c.self().Addr) }
 func (c *Config) budget() budget.Server { return budget.Replica(c.MemoryBytes) }
 
 func (c *Config) contentsLimits() state.ContentsLimits {
-	return state.ContentsLimits{Inline: state.DefaultContentsLimits.Inline, Recent: cmp.Or(c.ContentsBytes, state.DefaultContentsLimits.Recent)}
+	return state.ContentsLimits{
+		Inline:  state.DefaultContentsLimits.Inline,
+		Recent:  cmp.Or(c.ContentsBytes, state.DefaultContentsLimits.Recent),
+		Changes: c.budget().RecentChanges(),
+	}
 }
 
 func (c *Config) leases() *pb.Leases {

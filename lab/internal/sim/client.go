@@ -46,6 +46,9 @@ func newClient(w *world, m *machine, place int) *client {
 	c.drawActions()
 	c.actAfter(0, func(clock.Instant) {}) // it begins to dial
 	c.scheduleNextAction()
+	if w.settings.withFeeds && !w.settings.liveness {
+		c.subscribe()
+	}
 	return c
 }
 

@@ -33,6 +33,7 @@ type ledger struct {
 	model         *model
 	names         []string // that clients read
 	history       map[string][]period
+	trees         []treeAt // in seeds with feeds
 	results       map[request]result
 	unrefused     map[sending]int          // how often a change has been sent, less the times that a full proxy has dropped it
 	large         map[request]*largeChange // that have been sent, and have no result yet
@@ -152,6 +153,7 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 		l.model.version = l.state.Version()
 		l.command(r, batch.Commands[i], outcome)
 		l.noteFailures()
+		l.noteTree(e.GetIndex())
 	}
 	if batch.Audit != nil {
 		l.state.Audit(batch.Audit) // the records say where the next begins
@@ -233,6 +235,7 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 
 // publish adds to the histories what an entry has changed.
 func (l *ledger) publish(index uint64) {
+	l.noteTree(index)
 	record := func(name string, v view) {
 		if h := l.history[name]; len(h) == 0 || !v.matches(h[len(h)-1].view) || !v.hasSameRights(h[len(h)-1].view) {
 			l.history[name] = append(h, period{index, v})

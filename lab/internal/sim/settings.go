@@ -50,6 +50,7 @@ type settings struct {
 	// the grace period is long enough to outlast one. Then no session may be lost.
 	replicaFaultsOnly bool
 	withACLs          bool // see access.go
+	withFeeds         bool // see feed.go
 	withGroup         bool // see group.go
 	liveness          bool // see liveness.go
 	repeatHeartbeats  bool // masters repeat their heartbeats, as real ones do; it is slow to simulate
@@ -97,6 +98,7 @@ func drawSettings(d rng, seed uint64) settings {
 		repeatHeartbeats:    d.chance(0.25),
 		withACLs:            seed%aclEvery == 0,
 		fanoutRate:          pick(d, 0, 0, 0, 1),
+		withFeeds:           seed > FeedSeeds && seed <= lastFeedSeed,
 		withGroup:           d.chance(groupChance),
 	}
 	if seed%wideEvery == 0 {

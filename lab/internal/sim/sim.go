@@ -31,7 +31,7 @@ import (
 // A Violation is a broken promise.
 type Violation struct {
 	Seed uint64 `json:"seed"`
-	// Promise is P1 to P13, a rule such as L1, "recovery" or "panic".
+	// Promise is P1 to P14, a rule such as L1, "recovery" or "panic".
 	Promise string        `json:"promise"`
 	At      time.Duration `json:"at_ns"` // in simulated time
 	Detail  string        `json:"detail"`

@@ -198,7 +198,7 @@ func (c Caller) Reply(r *pb.Reply) *pb.Replies {
 	replies := &one.Replies
 	replies.Reply, replies.Clients, replies.Ids = r, one.client[:], one.id[:]
 	size := replies.SizeVT()
-	batch := c.Link.batch(r.Answer != nil || size > smallReply)
+	batch := c.Link.batch(r.IsRead() || size > smallReply)
 	batch.Replies = append(batch.Replies, replies)
 	if batch.Bulk {
 		c.Link.room -= size

@@ -1,0 +1,156 @@
+package main
+
+// The commands that take a whole subtree.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
+)
+
+// readNames reads a subtree that must exist, without its contents.
+func readNames(ctx context.Context, c *bastion.Client, root string, progress func()) (bastion.Tree, error) {
+	tree, err := c.ReadTree(ctx, root, bastion.WithoutContents(), bastion.WithProgress(func(int) { progress() }))
+	if err == nil && tree.Len() == 0 {
+		err = fmt.Errorf("%s: %w", root, bastion.ErrNotFound)
+	}
+	return tree, err
+}
+
+func (g *globals) listTree(root string, long bool) error {
+	tree, err := inPages(g.conn, func(ctx context.Context, c *bastion.Client, progress func()) (bastion.Tree, error) {
+		return readNames(ctx, c, root, progress)
+	})
+	if err != nil {
+		return err
+	}
+	if top, _ := tree.Get(root); !top.Dir {
+		return fmt.Errorf("%s: %w", root, bastion.ErrNotDir)
+	}
+	nodes := make([]metadata, 0, tree.Len())
+	var out strings.Builder
+	for path, f := range tree.All() {
+		if path != root {
+			nodes = append(nodes, metadataOf(path, f.Stat))
+			out.WriteString(listedLine(path, kindOf(f.Dir, f.Ephemeral), long))
+		}
+	}
+	return g.out.print(struct {
+		Path     string     `json:"path"`
+		Revision uint64     `json:"revision"`
+		Nodes    []metadata `json:"nodes"`
+	}{root, tree.Revision, nodes}, out.String())
+}
+
+// A treeWatch prints a subtree, and then its changes.
+type treeWatch struct {
+	out      *printer
+	path     string
+	revision uint64                  // through which it has printed; zero if it must read the subtree
+	shown    map[string]bastion.Stat // what its lines add up to
+}
+
+func (w *treeWatch) run(ctx context.Context, c *bastion.Client) error {
+	w.shown = map[string]bastion.Stat{}
+	return recipe.InEachSession(ctx, c, func(session *bastion.Client) error {
+		for {
+			err := w.follow(ctx, session)
+			if !errors.Is(err, bastion.ErrMissed) {
+				return err
+			}
+			w.revision = 0
+			fmt.Fprintf(os.Stderr, "bastion: some changes to %s were missed; reading it again\n", w.path)
+			if err := w.out.print(map[string]string{"path": w.path, "change": "missed"}, ""); err != nil {
+				return err
+			}
+		}
+	}, reportLostSession)
+}
+
+func (w *treeWatch) follow(ctx context.Context, c *bastion.Client) error {
+	if w.revision == 0 {
+		tree, err := c.ReadTree(ctx, w.path)
+		if err != nil {
+			return err
+		}
+		if err := w.print(w.stepTo(tree)); err != nil {
+			return err
+		}
+		w.revision = tree.Revision
+	}
+	for feed := c.Follow(w.path, w.revision); ; {
+		commit, err := feed.Next(ctx)
+		w.revision = feed.Revision()
+		if err != nil {
+			return err
+		}
+		if err := w.print(commit); err != nil {
+			return err
+		}
+	}
+}
+
+// stepTo returns how a tree differs from what has been shown.
+func (w *treeWatch) stepTo(tree bastion.Tree) bastion.Commit {
+	step := bastion.Commit{Revision: tree.Revision}
+	for _, path := range slices.Sorted(maps.Keys(w.shown)) {
+		if _, ok := tree.Get(path); !ok {
+			step.Changes = append(step.Changes, bastion.Change{Kind: bastion.Deleted, Path: path})
+		}
+	}
+	for path, f := range tree.All() {
+		change := bastion.Change{Kind: bastion.ACLSet, Path: path, File: f}
+		switch old := w.shown[path]; {
+		case old == f.Stat:
+			continue
+		case old.Instance != f.Instance:
+			change.Kind = bastion.Created
+		case old.Generation != f.Generation:
+			change.Kind = bastion.Written
+		}
+		step.Changes = append(step.Changes, change)
+	}
+	return step
+}
+
+func (w *treeWatch) print(commit bastion.Commit) error {
+	for _, c := range commit.Changes {
+		line := treeEvent{event{Path: c.Path, Exists: true, Generation: c.File.Generation}, c.File.Dir, c.Kind.String(), commit.Revision}
+		w.shown[c.Path] = c.File.Stat
+		if c.Kind == bastion.Deleted {
+			line.Exists = false
+			delete(w.shown, c.Path)
+		} else if c.Kind != bastion.ACLSet && !c.File.Dir {
+			line.contents = contentsOf(c.File.Data)
+		}
+		if err := w.out.print(line, line.String()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type treeEvent struct {
+	event
+	Dir      bool   `json:"dir"`
+	Change   string `json:"change"`
+	Revision uint64 `json:"revision"` // the lines of one transaction share it
+}
+
+func (e treeEvent) String() string {
+	line := strings.TrimSuffix(e.event.String(), "\n")
+	if e.Dir {
+		line += " directory"
+	}
+	if e.Change == bastion.ACLSet.String() {
+		line += " with a new ACL"
+	}
+	return line + "\n"
+}

@@ -1,0 +1,22 @@
+package main
+
+import "testing"
+
+func TestASubtreeIsListedAndWatched(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	c.bastion("put", "/t/a/b", "one").wantExit(0)
+	c.bastion("put", "/t-other", "").wantExit(0)
+	ls := c.bastion("ls", "-R", "/t")
+	if ls.wantExit(0); ls.stdout.String() != "/t/a\n/t/a/b\n" {
+		t.Errorf("ls -R printed %q", ls.stdout.String())
+	}
+	c.bastion("ls", "-R", "/absent").wantExit(exitNo)
+	c.bastion("ls", "-R", "/t-other").wantExit(exitNo)
+
+	watch := c.bastion("watch", "-R", "/t")
+	watch.stdout.await(t, `"one"`)
+	c.bastion("put", "/t/c/d", "two").wantExit(0)
+	c.bastion("rm", "/t/c/d").wantExit(0)
+	watch.stdout.await(t, "\"two\"\n/t/c/d absent\n")
+}

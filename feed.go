@@ -1,0 +1,195 @@
+package bastion
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Tree is a subtree as of one revision. It has the nodes that the caller
+// may read, and can reach from its root through directories that it may read.
+type Tree struct {
+	Revision uint64
+	nodes    map[string]*session.Node
+}
+
+// Len returns the number of nodes, the root included. It is zero if the root is absent.
+func (t Tree) Len() int { return len(t.nodes) }
+
+// Get returns the node at a path, and whether there is one.
+func (t Tree) Get(path string) (File, bool) {
+	n := t.nodes[path]
+	if n == nil {
+		return File{}, false
+	}
+	return node(&session.Answer{Node: *n}), true
+}
+
+// All yields the nodes in order of path, so each directory comes before what is in it. Each call sorts them.
+func (t Tree) All() iter.Seq2[string, File] {
+	return func(yield func(string, File) bool) {
+		for _, path := range slices.Sorted(maps.Keys(t.nodes)) {
+			if f, _ := t.Get(path); !yield(path, f) {
+				return
+			}
+		}
+	}
+}
+
+// A Commit is all that one transaction did to a subtree.
+type Commit struct {
+	Revision uint64
+	Changes  []Change // one for each path, in order of path
+}
+
+// A Change is what became of one path.
+type Change struct {
+	Kind ChangeKind
+	Path string
+	File File
+}
+
+// A ChangeKind says what a Change is.
+type ChangeKind int
+
+// The kinds of Change.
+const (
+	// Created is a new node, perhaps in place of another, or a file that has become readable.
+	Created = ChangeKind(pb.FeedChange_CREATED)
+	// Written is a file with new contents, and perhaps a new ACL.
+	Written = ChangeKind(pb.FeedChange_WRITTEN)
+	// ACLSet is a node with a new ACL. Its contents are as they were, and are left out.
+	ACLSet = ChangeKind(pb.FeedChange_ACL_SET)
+	// Deleted is a node that has gone, or a file that is no longer readable. It has only its path.
+	Deleted = ChangeKind(pb.FeedChange_DELETED)
+)
+
+func (k ChangeKind) String() string { return strings.ToLower(pb.FeedChange_Kind(k).String()) }
+
+// A TreeOption is for ReadTree and Follow.
+type TreeOption func(*treeOptions)
+
+type treeOptions struct {
+	statOnly bool
+	progress func(nodes int)
+}
+
+// WithProgress has ReadTree say, after each page, how many nodes it has so far.
+func WithProgress(report func(nodes int)) TreeOption {
+	return func(o *treeOptions) { o.progress = report }
+}
+
+// WithoutContents leaves every file's Data empty.
+func WithoutContents() TreeOption { return func(o *treeOptions) { o.statOnly = true } }
+
+func treeOptionsOf(opts []TreeOption) (o treeOptions) {
+	for _, opt := range opts {
+		opt(&o)
+	}
+	return o
+}
+
+// fillers is how many files one ReadTree reads at once, if their contents are not in the master's memory.
+const fillers = 32
+
+// ReadTree returns a path and all below it, as they were at one moment during the call, however
+// large and busy the subtree is. It caches nothing, so it delays no writer. In jeopardy it waits.
+// It fails with ErrMissed for the reasons that Feed.Next does.
+func (c *Client) ReadTree(ctx context.Context, path string, opts ...TreeOption) (Tree, error) {
+	read := session.NewTreeRead(path, treeOptionsOf(opts).statOnly)
+	for !read.IsWhole() {
+		lacking, err := call(ctx, c, func(now clock.Instant, done func([]string, error)) *session.Call {
+			return c.driver.session.NextPage(now, read, done)
+		})
+		if err == nil {
+			err = c.fillTree(ctx, read, lacking)
+		}
+		if err != nil {
+			return Tree{}, err
+		}
+		if progress := treeOptionsOf(opts).progress; progress != nil {
+			progress(len(read.Nodes))
+		}
+	}
+	return Tree{read.Revision, read.Nodes}, nil
+}
+
+func (c *Client) fillTree(ctx context.Context, read *session.TreeRead, paths []string) (err error) {
+	n := min(fillers, len(paths))
+	errs := make(chan error)
+	for first := range n {
+		go func() {
+			var err error
+			for i := first; i < len(paths) && err == nil; i += n {
+				_, err = call(ctx, c, func(now clock.Instant, done func(struct{}, error)) *session.Call {
+					return c.driver.session.Fill(now, read, paths[i], func(err error) { done(struct{}{}, err) })
+				})
+			}
+			errs <- err
+		}()
+	}
+	for range n {
+		err = cmp.Or(err, <-errs)
+	}
+	return err
+}
+
+// A Feed gives every change to a subtree, once and in order, with transactions whole. It goes on through
+// new connections and new masters. It holds nothing in the cell between calls of Next, so it delays
+// no writer and need not be closed. It is not safe for concurrent use.
+type Feed struct {
+	client   *Client
+	place    session.Feed
+	pending  []*pb.FeedChange // whole revisions, not yet returned
+	hasBegun bool
+}
+
+// Follow returns the feed of the changes to a path, and to all below it, after a revision. That is usually a Tree's, or
+// Feed.Revision of an earlier feed, which may have been another session's. The path need not exist.
+func (c *Client) Follow(path string, after uint64, opts ...TreeOption) *Feed {
+	return &Feed{client: c, place: session.Feed{Path: path, Revision: after, StatOnly: treeOptionsOf(opts).statOnly}}
+}
+
+// Next waits for the next transaction that changes the subtree. If its context ends, nothing is lost, and it may be called again.
+//
+// It fails with ErrMissed if the cell no longer has the next change, or if the caller's rights have changed
+// in a way that a Change cannot say. Then call ReadTree again, and follow from its revision.
+func (f *Feed) Next(ctx context.Context) (Commit, error) {
+	if f.place.Revision == 0 {
+		return Commit{}, pb.Errorf(pb.Code_INVALID, "0 is not a revision; follow %s from that of ReadTree", f.place.Path)
+	}
+	for len(f.pending) == 0 {
+		var err error
+		f.pending, err = call(ctx, f.client, func(now clock.Instant, done func([]*pb.FeedChange, error)) *session.Call {
+			// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
+			return f.client.driver.session.NextChanges(now, &f.place, f.hasBegun, done)
+		})
+		if err != nil {
+			return Commit{}, err
+		}
+		f.hasBegun = true
+	}
+	commit := Commit{Revision: f.pending[0].Revision}
+	for len(f.pending) > 0 && f.pending[0].Revision == commit.Revision {
+		c := f.pending[0]
+		commit.Changes = append(commit.Changes, Change{ChangeKind(c.Kind), c.Path, node(&session.Answer{Node: session.ChangedNode(c)})})
+		f.pending = f.pending[1:]
+	}
+	slices.SortFunc(commit.Changes, func(a, b Change) int { return strings.Compare(a.Path, b.Path) })
+	return commit, nil
+}
+
+// Revision returns one from which Follow would go on where this feed is. It also rises while Next waits.
+func (f *Feed) Revision() uint64 {
+	if len(f.pending) > 0 {
+		return f.pending[0].Revision - 1
+	}
+	return f.place.Revision
+}

@@ -1,0 +1,174 @@
+package relay
+
+// One principal's subscribers to one subtree have one call at the master between them. The relay gives
+// its page to all who wait, and keeps it a little for those who ask later. Pages pass through whole, with the master's
+// checksums, and clients see that they join up. So a mistake here can cost time, but no change (P14).
+//
+// Nothing is queued for a subscriber that has not asked. One that falls behind what is kept goes to the master by itself.
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	keepPagesFor = time.Second
+	maxKeptBytes = 8 << 20
+	pageOverhead = 512
+)
+
+// A feedKey is all that decides a page, but for its revisions.
+type feedKey struct {
+	path, principal string
+	role            pb.Principal_Role
+	statOnly        bool
+}
+
+// A sharedFeed exists for as long as it has pages, or a call at the master.
+type sharedFeed struct {
+	key     feedKey
+	pages   []*pb.FeedPage // in order, perhaps with gaps
+	sent    *call
+	waiters sharedRead // for the answer to that
+}
+
+// sharedFeeds are those of one uplink. The zero sharedFeeds is empty.
+type sharedFeeds struct {
+	byKey  map[feedKey]*sharedFeed
+	bySent map[*call]*sharedFeed
+	kept   []keptPage // oldest first
+	bytes  int
+}
+
+type keptPage struct {
+	feed  *sharedFeed
+	size  int
+	until clock.Instant
+}
+
+func (fs *sharedFeeds) find(key feedKey) *sharedFeed {
+	if fs.byKey == nil {
+		fs.byKey = map[feedKey]*sharedFeed{}
+		fs.bySent = map[*call]*sharedFeed{}
+	}
+	f := fs.byKey[key]
+	if f == nil {
+		f = &sharedFeed{key: key}
+		fs.byKey[key] = f
+	}
+	return f
+}
+
+func (fs *sharedFeeds) keep(now clock.Instant, f *sharedFeed, page *pb.FeedPage) {
+	size := page.SizeVT() + len(f.key.path) + pageOverhead
+	f.pages = append(f.pages, page)
+	fs.kept = append(fs.kept, keptPage{f, size, now.Add(keepPagesFor)})
+	fs.bytes += size
+	fs.trim(now)
+}
+
+// trim drops the pages that are too old or too many.
+func (fs *sharedFeeds) trim(now clock.Instant) {
+	for len(fs.kept) > 0 && (fs.kept[0].until <= now || fs.bytes > maxKeptBytes) {
+		f := fs.kept[0].feed
+		fs.bytes -= fs.kept[0].size
+		fs.kept[0] = keptPage{}
+		fs.kept = fs.kept[1:]
+		f.pages[0] = nil
+		f.pages = f.pages[1:]
+		fs.dropIfIdle(f)
+	}
+}
+
+func (fs *sharedFeeds) dropIfIdle(f *sharedFeed) {
+	if len(f.pages) == 0 && f.sent == nil {
+		delete(fs.byKey, f.key)
+	}
+}
+
+// after returns a reply's worth of the pages that lead on from a revision, and whether any page is later than it.
+func (f *sharedFeed) after(since uint64) (pages []*pb.FeedPage, isBehind bool) {
+	later := f.pages[sort.Search(len(f.pages), func(i int) bool { return f.pages[i].Through > since }):]
+	n := 0
+	for size := 0; n < len(later) && later[n].Since <= since; n++ {
+		size += later[n].SizeVT()
+		if n > 0 && size > pb.FeedPageBytes {
+			break
+		}
+		since = later[n].Through
+	}
+	return slices.Clone(later[:n]), len(later) > 0
+}
+
+// mayShareFeed reports whether a call is a live session's wait for changes.
+func (r *Relay) mayShareFeed(c *client, k *call) bool {
+	if !k.Feed.Wait || k.Feed.Since == 0 || r.uplink.master == "" {
+		return false
+	}
+	if r.now >= c.leaseUntil || len(c.calls) > maxSharersCalls {
+		return false
+	}
+	if r.holdsReads != nil && r.holdsReads(c.principal.GetName()) {
+		return false
+	}
+	return k.Validate() == nil && !k.IsAltered() // the master may not see it (S4)
+}
+
+// shareFeed answers a call, or has it wait for another's answer. If it reports neither, the call must go to the master.
+func (r *Relay) shareFeed(c *client, k *call) (isShared bool) {
+	if !r.mayShareFeed(c, k) {
+		return false
+	}
+	f := r.uplink.feeds.find(feedKey{k.Feed.Path, c.principal.GetName(), c.principal.GetRole(), k.Feed.StatOnly}) // mutant:A1-shareFeed
+	switch pages, isBehind := f.after(k.Feed.Since); {
+	case len(pages) > 0:
+		r.finishCall(c, k.Id, pb.FeedReply(pages...))
+		return true
+	case isBehind:
+	case f.sent == nil:
+		f.sent = k
+		r.uplink.feeds.bySent[k] = f
+	case f.sent.Feed.Since <= k.Feed.Since:
+		f.waiters.add(c, k)
+		return true
+	}
+	return false
+}
+
+// finishFeed takes the reply to a call for which others may wait. It is nil if the call's client has left.
+func (r *Relay) finishFeed(sent *call, reply *pb.Reply) {
+	feeds := &r.uplink.feeds
+	f := feeds.bySent[sent]
+	if f == nil {
+		return
+	}
+	var page *pb.FeedPage
+	if pages := reply.GetFeed().GetPages(); len(pages) == 1 {
+		page = pages[0]
+	}
+	if page.GetThrough() > page.GetSince() {
+		feeds.keep(r.now, f, page)
+	}
+	waiting := f.waiters.waiting
+	f.waiters = sharedRead{}
+	f.sent = nil
+	delete(feeds.bySent, sent)
+	feeds.dropIfIdle(f)
+	for _, w := range waiting {
+		switch k := w.call(); {
+		case k == nil:
+		case k.Feed.Since <= page.GetThrough():
+			r.finishCall(w.client, k.Id, reply)
+		case reply.GetError() != nil: // which may be the one session's
+			k.queuedAt = r.now
+			r.uplink.queueCall(r.now, w.client, k)
+		default:
+			k.queuedAt = r.now
+			r.forward(w.client, k)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package session
+
+// A subscriber's whole state is the revision that it has reached, so a feed needs nothing
+// of its own for a new connection or a new master. master/feed/README.md has the design.
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var errNoFeeds = pb.Errorf(pb.Code_INVALID, "the proxy is of a release that cannot follow a subtree; upgrade it")
+
+// A Feed is a place in the changes to a subtree. It may have one call at a time.
+type Feed struct {
+	Path     string
+	StatOnly bool
+	Revision uint64 // every change through it has been given; zero for the revision of the first answer
+}
+
+// NextChanges asks for the changes after a feed's revision, and moves that on. They are whole revisions, in order.
+// There may be none, even if it waits. A call that fails leaves the feed as it was. In jeopardy it waits.
+func (s *Session) NextChanges(now clock.Instant, f *Feed, wait bool, done func([]*pb.FeedChange, error)) *Call {
+	return s.askFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait}, func(r *pb.Reply, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(f.take(r.Feed.GetPages()))
+	})
+}
+
+func (s *Session) askFeed(now clock.Instant, f *pb.Feed, done func(*pb.Reply, error)) *Call {
+	s.advance(now)
+	return s.calls.submit(&Call{request: &pb.Request{Feed: f}, mayBlock: f.Wait, done: done})
+}
+
+// take returns what is new in some pages (P14).
+func (f *Feed) take(pages []*pb.FeedPage) (changes []*pb.FeedChange, err error) {
+	if len(pages) == 0 {
+		return nil, errNoFeeds
+	}
+	reached := f.Revision
+	for _, page := range pages {
+		var all pb.FeedChanges
+		hasGap := reached != 0 && page.Since > reached
+		if hasGap || all.UnmarshalVT(page.Changes) != nil {
+			return nil, errSenseless(f.Path)
+		}
+		for _, c := range all.Changes {
+			if c.Revision > reached { // mutant:P14-once
+				changes = append(changes, c)
+			}
+		}
+		reached = max(reached, page.Through)
+	}
+	f.Revision = reached
+	return changes, nil
+}
+
+// A TreeRead gathers a subtree. Each page of nodes comes with the changes since the page before,
+// so all that it has is of its Feed's revision, and the cell need remember only one round trip's changes.
+//
+// Until IsWhole, the caller calls NextPage, and then Fill for each of the paths that it gives.
+type TreeRead struct {
+	Feed
+	Nodes map[string]*Node
+
+	scan    string          // empty once every node has been seen
+	lacking map[string]bool // the nodes whose contents have yet to come
+}
+
+// NewTreeRead begins one.
+func NewTreeRead(path string, statOnly bool) *TreeRead {
+	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, scan: path, lacking: map[string]bool{}}
+}
+
+// IsWhole reports whether Nodes is the subtree as of the Feed's revision.
+func (t *TreeRead) IsWhole() bool { return t.Revision != 0 && t.scan == "" && len(t.lacking) == 0 }
+
+// NextPage reads on, and gives the paths of the files that came without their contents.
+func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []string, err error)) *Call {
+	return s.askFeed(now, &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan}, func(r *pb.Reply, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(t.takePage(r.Feed.GetPages()))
+	})
+}
+
+func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) {
+	var nodes pb.FeedChanges
+	if len(pages) > 1 || len(pages) == 1 && nodes.UnmarshalVT(pages[0].Nodes) != nil {
+		return nil, errSenseless(t.Path)
+	}
+	changes, err := t.take(pages)
+	if err != nil {
+		return nil, err
+	}
+	t.scan = pages[0].Next
+	for _, c := range slices.Concat(changes, nodes.Changes) {
+		if c.Kind == pb.FeedChange_ACL_SET {
+			if n := t.Nodes[c.Path]; n != nil { // or else the scan has yet to reach it
+				data := n.Data
+				*n = ChangedNode(c)
+				n.Data = data
+			}
+			continue
+		}
+		delete(t.lacking, c.Path)
+		n := ChangedNode(c)
+		t.Nodes[c.Path] = &n
+		if c.Kind == pb.FeedChange_DELETED {
+			delete(t.Nodes, c.Path)
+		} else if !t.StatOnly && len(c.Contents) < int(c.Stat.GetSize()) {
+			t.lacking[c.Path] = true
+			lacking = append(lacking, c.Path)
+		}
+	}
+	return lacking, nil
+}
+
+// Fill reads the contents that a file lacks. If the file has changed since, a later page says how.
+func (s *Session) Fill(now clock.Instant, t *TreeRead, path string, done func(error)) *Call {
+	s.advance(now)
+	return s.calls.submit(&Call{request: &pb.Request{Read: &pb.Read{Name: path}}, window: &s.calls.polls, done: func(r *pb.Reply, err error) {
+		if t.lacking[path] && r.GetAnswer().GetStat().GetGeneration() == t.Nodes[path].Generation { // mutant:P14-Fill
+			t.Nodes[path].Data = nodeOf(r.GetAnswer()).Data
+			delete(t.lacking, path)
+		}
+		if r.GetError().GetCode() == pb.Code_PERMISSION {
+			err = nil
+		}
+		done(err)
+	}})
+}
+
+// ChangedNode returns the node that a change leaves.
+func ChangedNode(c *pb.FeedChange) Node {
+	return nodeOf(&pb.Answer{Stat: c.Stat, Contents: c.Contents})
+}

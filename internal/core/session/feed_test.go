@@ -1,0 +1,70 @@
+package session_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// pageOf has a write at each revision that it spans.
+func pageOf(since, through uint64) *pb.FeedPage {
+	page := &pb.FeedPage{Since: since, Through: through}
+	for revision := since + 1; revision <= through; revision++ {
+		write := &pb.FeedChange{Revision: revision, Kind: pb.FeedChange_WRITTEN, Path: "/f", Stat: &pb.Stat{Generation: revision, Size: 1}, Contents: []byte("w")}
+		page.Changes = write.AppendTo(page.Changes)
+	}
+	return page
+}
+
+func (c *client) feed(t *testing.T, pages ...*pb.FeedPage) {
+	r := c.onlyRequest(t)
+	for _, page := range pages {
+		page.Checksum += page.ComputeChecksum(r.Feed)
+	}
+	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{pb.FeedReply(pages...).For(r.Id)}})
+}
+
+func TestAFeedTakesOnlySoundPagesThatJoinUp(t *testing.T) {
+	c, f := open(0), &session.Feed{Path: "/", Revision: 11}
+	var got []uint64
+	var failure error
+	next := func(pages ...*pb.FeedPage) {
+		c.NextChanges(c.now, f, true, func(changes []*pb.FeedChange, err error) {
+			for _, change := range changes {
+				got = append(got, change.Revision)
+			}
+			failure = err
+		})
+		c.feed(t, pages...)
+	}
+	next(pageOf(9, 13), pageOf(12, 14))
+	if next(pageOf(14, 15), pageOf(16, 17)); failure == nil {
+		t.Error("a gap was passed over")
+	}
+	altered := pageOf(14, 15)
+	altered.Checksum = 1
+	next(altered)
+	if !slices.Equal(got, []uint64{12, 13, 14}) || f.Revision != 14 {
+		t.Errorf("it gave %v, and is at %d", got, f.Revision)
+	}
+}
+
+func TestATreeTakesNoContentsOfAnotherGeneration(t *testing.T) {
+	c, read := open(0), session.NewTreeRead("/f", false)
+	next := func(page *pb.FeedPage) {
+		c.NextPage(c.now, read, func([]string, error) {})
+		c.feed(t, page)
+	}
+	spilled := &pb.FeedChange{Path: "/f", Stat: &pb.Stat{Generation: 10, Size: 1}}
+	next(&pb.FeedPage{Since: 10, Through: 10, Nodes: spilled.AppendTo(nil)})
+	c.Fill(c.now, read, "/f", func(error) {})
+	c.answer(&pb.Reply{Answer: &pb.Answer{Version: 11, Stat: &pb.Stat{Generation: 11}, Contents: []byte("w")}})
+	if read.IsWhole() {
+		t.Fatal("a tree of revision 10 has what was written at 11")
+	}
+	if next(pageOf(10, 11)); !read.IsWhole() || read.Nodes["/f"].Data != "w" {
+		t.Errorf("it has %+v", read)
+	}
+}

@@ -1,0 +1,187 @@
+package state
+
+// The answers to a Feed: master/feed/README.md has the design. Nothing here writes to the state.
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// The unit of work is a look at one change, or the hashing and copying of so many bytes.
+	feedBytesPerWork = 1 << 10
+	scannedNodeWork  = 4
+	// maxFeedWork ends a page, however little of what was looked at is in it.
+	maxFeedWork = 1 << 14
+)
+
+func missed(f *pb.Feed, why string) *pb.Error {
+	return pb.Errorf(pb.Code_MISSED, "the changes to %s after revision %d cannot be given: %s; read the subtree again", f.Path, f.Since, why)
+}
+
+const rightsChanged = "the right to read them has changed"
+
+// A feedPager makes one page.
+type feedPager struct {
+	subscriber
+	state *State
+	feed  *pb.Feed
+	page  *pb.FeedPage
+	work  int
+
+	stat pb.Stat // of the change at hand
+	acl  pb.ACL
+}
+
+// Feed answers one, and returns its work. The caller may know that the subtree had no change from the Feed's revision through a later one.
+func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.FeedPage, work int, err *pb.Error) {
+	if _, err := s.Access.PermitRead(sess, s.Lookup(f.Path)); err != nil {
+		return nil, 0, err
+	}
+	page = &pb.FeedPage{Since: f.Since, Next: f.Scan}
+	if f.Since == 0 {
+		page.Since = s.meta.revision
+	}
+	page.Through = max(page.Since, quietThrough)
+	switch {
+	case !s.hasIssued(page.Since): // mutant:P14-issued
+		return nil, 0, missed(f, "that revision is not in this cell's history")
+	case page.Through < s.feed.floor: // mutant:P14-floor
+		return nil, 0, missed(f, "the subscriber is too far behind")
+	case s.feed.rights.listsChangedAfter(sess, page.Since):
+		return nil, 0, missed(f, rightsChanged)
+	}
+	p := feedPager{subscriber: subscriber{access: &s.Access, session: sess, root: f.Path}, state: s, feed: f, page: page}
+	if err := p.addChanges(); err != nil {
+		return nil, p.work, err
+	}
+	if f.Scan != "" && page.Through == s.meta.revision { // mutant:P14-scan
+		p.addNodes()
+	}
+	if s.Damage() != nil {
+		return nil, p.work, pb.ErrAltered
+	}
+	page.Checksum = page.ComputeChecksum(f)
+	return page, p.work, nil
+}
+
+func (s *State) hasIssued(revision uint64) bool {
+	return revision <= s.meta.revision && Incarnation(revision) == Incarnation(s.meta.revision) && !s.meta.gaps.Has(revision)
+}
+
+// ChangedAfter yields each path that has changed after a revision, with the revision at which it did.
+// A path is good only until the next Apply. It reports whether the record reaches back so far.
+func (s *State) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64], ok bool) {
+	return func(yield func(string, uint64) bool) {
+		for r := range s.feed.after(revision, &s.corruption) {
+			for e := range r.entries {
+				if !yield(e.path, r.number()) {
+					return
+				}
+			}
+		}
+	}, revision >= s.feed.floor
+}
+
+// addChanges takes the page as near to the present as it can, by whole revisions.
+func (p *feedPager) addChanges() *pb.Error {
+	s, page := p.state, p.page
+	for r := range s.feed.after(page.Through, &s.corruption) {
+		whole := len(page.Changes)
+		p.work += len(r) / feedBytesPerWork
+		for e := range r.entries {
+			p.work++
+			if name.IsWithin(e.path, p.root) && !p.addChange(r.number(), e) {
+				return missed(p.feed, rightsChanged)
+			}
+		}
+		if whole > 0 && len(page.Changes) > pb.FeedPageBytes {
+			page.Changes = page.Changes[:whole]
+			return nil
+		}
+		if len(page.Changes) > pb.MaxFeedPage {
+			return missed(p.feed, "a transaction is too large to send")
+		}
+		page.Through = r.number()
+		if p.work >= maxFeedWork {
+			return nil
+		}
+	}
+	page.Through = s.meta.revision
+	return nil
+}
+
+// addChange adds what the subscriber sees of an entry, if anything. It reports whether one change can say that.
+func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
+	saw, sees := p.passes(e.before), p.passes(e.after)
+	if !saw && !sees {
+		return true
+	}
+	c := pb.FeedChange{Revision: revision, Kind: e.kind, Path: e.path}
+	if e.kind != pb.FeedChange_DELETED {
+		c.Stat = &p.stat
+		c.Contents = parseNode(e.node, &p.stat, &p.acl)
+	}
+	switch {
+	case p.state.feed.rights.readersSet > revision && !p.seesNear(e.path): // mutant:A1-feed-withdrawn
+		return false
+	case saw != sees && e.kind == pb.FeedChange_ACL_SET && p.stat.Dir: // all below it comes or goes too // mutant:P14-directory
+		return false
+	case !sees:
+		c = pb.FeedChange{Revision: revision, Kind: pb.FeedChange_DELETED, Path: e.path}
+	case !saw:
+		c.Kind = pb.FeedChange_CREATED
+	}
+	if p.feed.StatOnly || c.Kind == pb.FeedChange_ACL_SET {
+		c.Contents = nil
+	} else if len(c.Contents) != int(c.Stat.GetSize()) {
+		return false
+	}
+	p.page.Changes = c.AppendTo(p.page.Changes)
+	return true
+}
+
+// addNodes goes on with the scan. That has the root, then its children, and then all
+// that is deeper. In the index each of the last two is one stretch, and other nodes may lie between them.
+func (p *feedPager) addNodes() {
+	prefix := strings.TrimSuffix(p.root, "/") + "/"
+	from := childAt(p.feed.Scan)
+	p.page.Next = ""
+	if p.feed.Scan == p.root {
+		p.addNode(p.root)
+		from = childKey{path: prefix}
+	}
+	index := &p.state.tree.index
+	if from.parent() == p.root && p.root != name.Root && p.page.Next == "" {
+		index.ascend(from, func(k childKey, _ childKind) bool { return k.parent() == p.root && p.addNode(k.path) })
+		from = childKey{path: prefix + "/"}
+	}
+	if p.page.Next == "" {
+		index.ascend(from, func(k childKey, _ childKind) bool { return strings.HasPrefix(k.parent(), prefix) && p.addNode(k.path) })
+	}
+}
+
+// addNode reports whether the page had room. If not, the next begins at that path.
+func (p *feedPager) addNode(path string) (more bool) {
+	if len(p.page.Changes)+len(p.page.Nodes) > pb.FeedPageBytes || p.work >= maxFeedWork {
+		p.page.Next = strings.Clone(path)
+		return false
+	}
+	p.work += scannedNodeWork + strings.Count(path, "/")
+	var found node
+	n := p.state.tree.findInto(path, &found)
+	if !p.sees(path, n) { // mutant:A1-feed-scan
+		return true
+	}
+	c := pb.FeedChange{Path: path, Stat: n.stat()}
+	if !p.feed.StatOnly {
+		p.state.tree.verifyContents(path, n)
+		c.Contents = n.sharedContents()
+		p.work += scannedNodeWork * n.size() / feedBytesPerWork // if they have spilled, the client reads them before the next page
+	}
+	p.page.Nodes = c.AppendTo(p.page.Nodes)
+	return true
+}

@@ -1,0 +1,223 @@
+package state
+
+// Every replica keeps its last changes, contents and all, so that any master can go on with a feed (P14).
+// The record is neither saved nor summed. It is bytes in blocks that are used again, so a write
+// pays for one copy and one hash, and the collector for nothing.
+//
+// Each revision is sealed, and names the one before it. So a walk shows that none is altered or missing (S5).
+
+import (
+	"encoding/binary"
+	"iter"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	feedBlockBytes = 1 << 20
+	minFeedBytes   = 4 * feedBlockBytes
+	// A revision begins with its seal, its number, and the number of the one before.
+	revisionHeader = 3 * 8
+)
+
+// A feedRecord has every change to the tree after one revision.
+type feedRecord struct {
+	limit, bytes int
+	blocks       []feedBlock // oldest first; none is empty
+	floor        uint64      // that revision
+	latest       uint64      // the last that it has, or else the floor
+	scratch      []byte
+	rights       rightsHistory
+}
+
+// A feedBlock is whole revisions, end to end.
+type feedBlock struct {
+	data []byte
+	ends []uint32
+}
+
+// A sealedRevision is a header, and then each feedEntry of the revision.
+type sealedRevision []byte
+
+func (r sealedRevision) number() uint64   { return binary.LittleEndian.Uint64(r[8:]) }
+func (r sealedRevision) previous() uint64 { return binary.LittleEndian.Uint64(r[16:]) }
+func (r sealedRevision) isSound() bool    { return binary.LittleEndian.Uint64(r) == xxhash.Sum64(r[8:]) }
+
+func (b *feedBlock) at(i int) sealedRevision {
+	if i == 0 {
+		return b.data[:b.ends[0]]
+	}
+	return b.data[b.ends[i-1]:b.ends[i]]
+}
+
+func (b *feedBlock) latest() uint64 { return b.at(len(b.ends) - 1).number() }
+
+// beginAt takes the revision of a state that has been loaded.
+func (q *feedRecord) beginAt(revision uint64) {
+	q.floor = revision
+	q.latest = revision
+}
+
+func (q *feedRecord) add(revision uint64, entries []byte) {
+	b := q.blockFor(revisionHeader + len(entries))
+	start := len(b.data)
+	b.data = append(appendNumbers(b.data, 0, revision, q.latest), entries...)
+	binary.LittleEndian.PutUint64(b.data[start:], xxhash.Sum64(b.data[start+8:]))
+	b.ends = append(b.ends, uint32(len(b.data)))
+	q.latest = revision
+}
+
+// blockFor returns the last block, once that has room for so many bytes.
+func (q *feedRecord) blockFor(size int) *feedBlock {
+	if n := len(q.blocks); n > 0 && len(q.blocks[n-1].data)+size <= cap(q.blocks[n-1].data) {
+		return &q.blocks[n-1]
+	}
+	size = max(size, min(q.bytes, feedBlockBytes)) // a cell that seldom changes has small blocks
+	var next feedBlock
+	for len(q.blocks) > 0 && q.bytes+size > q.limit {
+		next = q.blocks[0]
+		q.blocks[0] = feedBlock{}
+		q.blocks = q.blocks[1:]
+		q.floor = next.latest()
+		q.bytes -= cap(next.data)
+	}
+	if cap(next.data) != size {
+		next.data = make([]byte, 0, size)
+	}
+	q.bytes += size
+	q.blocks = append(q.blocks, feedBlock{next.data[:0], next.ends[:0]})
+	return &q.blocks[len(q.blocks)-1]
+}
+
+// after yields the revisions after one that is not below the floor. If the record is broken it reports that, and stops.
+func (q *feedRecord) after(since uint64, found *corruption) iter.Seq[sealedRevision] {
+	return func(yield func(sealedRevision) bool) {
+		first := sort.Search(len(q.blocks), func(i int) bool { return q.blocks[i].latest() > since })
+		for _, b := range q.blocks[first:] {
+			for i := sort.Search(len(b.ends), func(i int) bool { return b.at(i).number() > since }); i < len(b.ends); i++ {
+				r := b.at(i)
+				if !r.isSound() || r.previous() > since || r.number() <= since { // mutant:S5-feed
+					found.report("the change after revision %d is altered", since)
+					return
+				}
+				if !yield(r) {
+					return
+				}
+				since = r.number()
+			}
+		}
+		if since < q.latest {
+			found.report("the changes after revision %d are missing", since)
+		}
+	}
+}
+
+// A feedEntry is what a revision did to one path. One that is read from the record is good only until the next Apply.
+type feedEntry struct {
+	path          string
+	kind          pb.FeedChange_Kind
+	before, after readGuard // empty if there was no node, or is none
+	node          []byte    // from appendNode
+}
+
+func (r sealedRevision) entries(yield func(feedEntry) bool) {
+	for rest := fields(r[revisionHeader:]); len(rest) > 0; {
+		e := feedEntry{path: asString(rest.bytes()), kind: pb.FeedChange_Kind(rest.take(1)[0]), before: rest.bytes(), after: rest.bytes(), node: rest.bytes()}
+		if !yield(e) {
+			return
+		}
+	}
+}
+
+// recordForFeeds takes a draft that has just been made.
+func (s *State) recordForFeeds(d *draft) {
+	b := s.feed.scratch[:0]
+	for e := range d.edits.made {
+		kind := pb.FeedChange_ACL_SET
+		switch {
+		case e.next == nil:
+			kind = pb.FeedChange_DELETED
+		case !e.old.sameInstance(e.next):
+			kind = pb.FeedChange_CREATED
+		case e.next.generation == d.revision:
+			kind = pb.FeedChange_WRITTEN
+		case e.next.aclGeneration != d.revision:
+			continue // only its listing has changed
+		}
+		if e.old.sameInstance(e.next) && e.old.acl.GetRead() != e.next.acl.GetRead() {
+			s.feed.rights.readersSet = d.revision
+		}
+		b = append(appendText(b, e.path), byte(kind))
+		b = endField(s.tree.appendGuard(beginField(b), e.path, e.old, &d.edits), len(b))
+		b = endField(s.tree.appendGuard(beginField(b), e.path, e.next, nil), len(b))
+		b = endField(appendNode(beginField(b), e.next, kind), len(b))
+	}
+	if len(b) > 0 {
+		s.feed.add(d.revision, b)
+	}
+	s.feed.scratch = b
+}
+
+// appendNode takes a node that may be nil. It leaves out contents that are neither new nor sure to be in memory.
+func appendNode(b []byte, n *node, kind pb.FeedChange_Kind) []byte {
+	if n == nil {
+		return b
+	}
+	b = appendNumbers(append(b, byte(n.childKind())), n.instance, n.generation, n.aclGeneration, n.checksum, uint64(n.size()))
+	b = appendText(appendText(appendText(b, n.acl.GetRead()), n.acl.GetWrite()), n.acl.GetChange())
+	if kind == pb.FeedChange_ACL_SET && (n.isExternal() || n.size() > maxPackedContents) {
+		return b
+	}
+	return append(b, n.contents...)
+}
+
+// parseNode undoes appendNode, into a Stat and an ACL that the caller can use again.
+func parseNode(f fields, stat *pb.Stat, acl *pb.ACL) (contents []byte) {
+	kind := childKind(f.take(1)[0])
+	stat.Dir = kind&dirChild != 0
+	stat.Ephemeral = kind&ephemeralChild != 0
+	stat.Instance = f.number()
+	stat.Generation = f.number()
+	stat.AclGeneration = f.number()
+	stat.Checksum = f.number()
+	stat.Size = uint32(f.number())
+	acl.Read = asString(f.bytes())
+	acl.Write = asString(f.bytes())
+	acl.Change = asString(f.bytes())
+	stat.Acl = acl
+	if sameACL(acl, nil) {
+		stat.Acl = nil
+	}
+	return f
+}
+
+// fields are numbers of eight bytes, and strings of bytes that follow a length of four.
+type fields []byte
+
+func (f *fields) take(n int) []byte {
+	taken := (*f)[:n]
+	*f = (*f)[n:]
+	return taken
+}
+
+func (f *fields) number() uint64 { return binary.LittleEndian.Uint64(f.take(8)) }
+func (f *fields) bytes() []byte  { return f.take(int(binary.LittleEndian.Uint32(f.take(4)))) }
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	return b
+}
+
+func appendText(b []byte, s string) []byte { return endField(append(beginField(b), s...), len(b)) }
+func beginField(b []byte) []byte           { return append(b, 0, 0, 0, 0) }
+
+// endField sets the length of the field that was begun at an offset.
+func endField(b []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start-4))
+	return b
+}

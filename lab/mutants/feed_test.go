@@ -1,0 +1,31 @@
+package mutants
+
+func init() { table = append(table, feedMutants...) }
+
+var (
+	feedRights = catcher{"state", "TestAFeedShowsOnlyWhatMayBeRead"}
+	feedReach  = catcher{"state", "TestAFeedGoesOnOnlyFromWhatTheRecordReaches"}
+	feedPages  = catcher{"session", "TestAFeedTakesOnlySoundPagesThatJoinUp"}
+)
+
+var feedMutants = []mutant{
+	{"P14", "a feed passes over changes that the record has dropped", feedReach, edit("P14-floor", "page.Through < s.feed.floor", "false")},
+	{"P14", "a feed goes on from a revision of a lost past", feedReach, edit("P14-issued", "!s.hasIssued(page.Since)", "false")},
+	{"P14", "a page has nodes that are newer than its changes", feedReach, edit("P14-scan", " && page.Through == s.meta.revision", "")},
+	{"P14", "a loaded state claims to have every change", catcher{"state", "TestALoadedStateHasNoEarlierChanges"}, skip("P14-restore")},
+	{"P14", "a directory becomes readable without what is in it", feedRights, edit("P14-directory", "saw != sees", "false")},
+	{"P14", "a call that waited skips the change that woke it", catcher{"master/feed", "TestACallIsWokenByItsSubtreeOrByTime"},
+		edit("P14-wake", "revision-1", "revision")},
+	{"P14", "a change in two pages is given twice", feedPages, always("P14-once")},
+	{"P14", "a tree has contents from after its revision", catcher{"session", "TestATreeTakesNoContentsOfAnotherGeneration"}, always("P14-Fill")},
+	{"A1", "a feed shows what may not be read", feedRights, never("A1-feed")},
+	{"A1", "a tree has what may not be read", feedRights, never("A1-feed-scan")},
+	{"A1", "a feed names the children of a closed directory", feedRights, edit("A1-feed-above", "readers != last", "false")},
+	{"A1", "a feed shows the past of a file that is now closed", feedRights, edit("A1-feed-withdrawn", "!p.seesNear(e.path)", "false")},
+	{"A1", "a feed shows what came before its principal joined a list", feedRights, skip("A1-feed-joined")},
+	{"A1", "a feed goes on in silence after its principal left a list", feedRights, skip("A1-feed-left")},
+	{"A1", "a proxy gives one principal another's page", catcher{"relay", "TestOnePrincipalsSubscribersShareOneCall"},
+		edit("A1-shareFeed", "c.principal.GetName()", `""`)},
+	{"S4", "a client takes an altered page", feedPages, never("S4-feed")},
+	{"S5", "an altered record is fed", catcher{"state", "TestAnAlteredRecordIsNotFed"}, never("S5-feed")},
+}
