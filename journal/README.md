@@ -196,6 +196,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [baseline](baseline.md) | the first figures |
 | [full-size](full-size.md) | the bottlenecks, in order |
 | [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out |
+| [overload-loops](overload-loops.md) | the ways in which overload fed itself, one queue and one limiter, and herds of each kind |
 | [shares](shares.md) | a share of memory and time for each principal, and what a bystander keeps beside a flood |
 | [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy |
 | [stalls](stalls.md) | the last milliseconds of the steady p99: stacks, deleted files, and what was only noise |
