@@ -1037,9 +1037,12 @@ func (x *Fanout) GetWide() *Wide {
 
 // A wide invalidation names no session. The proxy finds its own cachers, and acknowledges once for them all (C10).
 type Wide struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CacheLease    int64                  `protobuf:"varint,1,opt,name=cache_lease,json=cacheLease,proto3" json:"cache_lease,omitempty"` // in nanoseconds; none that is running is longer
-	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`                      // with Invalidation.all: whose sessions it is for, or "*"
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	CacheLease int64                  `protobuf:"varint,1,opt,name=cache_lease,json=cacheLease,proto3" json:"cache_lease,omitempty"` // in nanoseconds; none that is running is longer
+	Principal  string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`                      // with Invalidation.all: whose sessions it is for, or "*"
+	// If this is set, only administrators and the readers are told. The others were when they lost the right (A2).
+	Restricted    bool     `protobuf:"varint,3,opt,name=restricted,proto3" json:"restricted,omitempty"`
+	Readers       []uint64 `protobuf:"fixed64,4,rep,packed,name=readers,proto3" json:"readers,omitempty"` // the XXH64 of each principal's name, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1089,20 @@ func (x *Wide) GetPrincipal() string {
 		return x.Principal
 	}
 	return ""
+}
+
+func (x *Wide) GetRestricted() bool {
+	if x != nil {
+		return x.Restricted
+	}
+	return false
+}
+
+func (x *Wide) GetReaders() []uint64 {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
 }
 
 type Acks struct {
@@ -1514,11 +1531,15 @@ const file_link_proto_rawDesc = "" +
 	"\x06Fanout\x12<\n" +
 	"\finvalidation\x18\x01 \x01(\v2\x18.bastion.v1.InvalidationR\finvalidation\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12$\n" +
-	"\x04wide\x18\x03 \x01(\v2\x10.bastion.v1.WideR\x04wide\"E\n" +
+	"\x04wide\x18\x03 \x01(\v2\x10.bastion.v1.WideR\x04wide\"\x7f\n" +
 	"\x04Wide\x12\x1f\n" +
 	"\vcache_lease\x18\x01 \x01(\x03R\n" +
 	"cacheLease\x12\x1c\n" +
-	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"E\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x1e\n" +
+	"\n" +
+	"restricted\x18\x03 \x01(\bR\n" +
+	"restricted\x12\x18\n" +
+	"\areaders\x18\x04 \x03(\x06R\areaders\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xbe\x01\n" +

@@ -17,6 +17,8 @@ var checksumMutants = []mutant{
 		always("S4-verified")},
 	{"S4", "a proxy serves from its cache unchecked", catcher{"relay", "TestAlteredAnswerIsDroppedFromTheContentCache"},
 		never("S4-cache")},
+	{"S4", "a proxy goes by its index of cachers unchecked", catcher{"relay", "TestAlteredIndexCostsOnlyTime"},
+		always("S4-checkIndex")},
 	{"S4", "the gateway drops a write's checksum", catcher{"gateway", "TestContentsThatFailTheirChecksumAreNotStored"},
 		never("S4-gateway")},
 	{"S4", "HTTP drops a body's digest", catcher{"web", "TestBodyThatFailsItsDigestIsNotStored"},

@@ -64,8 +64,7 @@ func (iv *invalidator) shouldList(now clock.Instant, cachers int) bool {
 
 // startWide is start for up to so many cachers, who are left to the proxies.
 func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock.Instant, cachers int) *invalidation {
-	principal, _ := state.RevokedPrincipal(name)
-	started := iv.wide.Start(now, iv.ledger.NewMessage(name), principal, expiredBy) // mutant:A2-startWide
+	started := iv.wide.Start(now, iv.ledger.NewMessage(name), iv.state.Interests.WideScope(name), expiredBy)
 	if !started.IsOpen() {
 		return nil
 	}

@@ -18,6 +18,7 @@ const interestBytes = 128
 // An interestIndex has the interests of a relay's connections, by pb.InterestKey.
 type interestIndex struct {
 	byKey map[uint64][]interest
+	sums  map[uint64]uint64 // see indexsum.go
 	pool  *share.Pool
 }
 
@@ -77,6 +78,7 @@ func (x *interestIndex) add(c *client, key uint64) *interest {
 // remove removes an interest that exists.
 func (x *interestIndex) remove(c *client, key uint64) {
 	all, at := x.byKey[key], c.cache.interests[key]
+	x.setLeave(key, &all[at], 0)
 	last := len(all) - 1
 	all[at] = all[last]
 	all[at].client.cache.interests[key] = at
@@ -137,7 +139,7 @@ func (r *Relay) allowLeave(c *client, k *call, name string, number, version uint
 		c.cache.leasedAt = r.latest // it may have brought a lease from another proxy
 	}
 	if in := r.interests.add(c, key); in != nil {
-		in.leaveAt = r.nextEvent()
+		r.interests.setLeave(key, in, r.nextEvent())
 		if number >= in.number {
 			in.number = number
 			in.version = version
@@ -160,7 +162,7 @@ func (r *Relay) track(c *client, keys []uint64) bool {
 		if in == nil {
 			return false
 		}
-		in.leaveAt = now
+		r.interests.setLeave(key, in, now)
 	}
 	c.cache.tracked = true
 	return true

@@ -103,6 +103,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	if message.All {
 		ws.lastAllAt = w.cameAt
 	}
+	r.checkIndex(w.key)
 	if ws.untrackedAt != 0 {
 		w.until = ws.untrackedAt.Add(time.Duration(scope.CacheLease))
 	}
@@ -126,7 +127,7 @@ func (r *Relay) findCachers(w *wideInvalidation, scope *pb.Wide) {
 		interests := r.interests.byKey[w.key]
 		w.cachers = make([]*wideCacher, 0, len(interests))
 		for _, in := range interests {
-			if in.leaveAt != 0 {
+			if in.leaveAt != 0 && scope.MayTell(in.client.principal) { // mutant:A2-mayTell
 				w.cachers = append(w.cachers, &wideCacher{client: in.client})
 			}
 		}
@@ -160,7 +161,7 @@ func (r *Relay) settle(cacher *wideCacher) {
 	cacher.settled = true
 	withdrawLeave := func(key uint64) {
 		if in := r.interests.find(cacher.client, key); in != nil && in.leaveAt < cacher.of.cameAt { // mutant:C10-settle
-			in.leaveAt = 0
+			r.interests.setLeave(key, in, 0)
 		}
 	}
 	if !cacher.of.message().All {

@@ -430,3 +430,38 @@ func BenchmarkFailover(b *testing.B) {
 		f.failover()
 	}
 }
+
+func TestAlteredIndexCostsOnlyTime(t *testing.T) {
+	for _, alter := range []func(x *interestIndex, key uint64){
+		func(x *interestIndex, key uint64) { x.byKey[key][0].leaveAt = 0 },
+		func(x *interestIndex, key uint64) { x.byKey[key] = x.byKey[key][:0] },
+		func(x *interestIndex, key uint64) { delete(x.byKey, key) },
+	} {
+		f := newFleet(t, 1)
+		alter(&f.interests, pb.InterestKey(f.id, "/f"))
+		f.invalidate(1, "/f")
+		f.wantAcks()
+		f.keepAlive(1)
+		f.renew()
+		f.wantHeard(1, "renewal with drop all")
+		f.wait(cacheLease)
+		f.invalidate(2, "/f")
+		f.wantAcks(1, 2)
+	}
+}
+
+// The master listed the cachers when it took the right away, so the index still has their leave.
+func TestOnlyReadersAreToldOfAChange(t *testing.T) {
+	f := newFleet(t, 1)
+	f.open(2, "revoked")
+	f.open(3, "root")
+	f.clients.byID[3].principal.Role = pb.Principal_ADMIN
+	scope := &pb.Wide{CacheLease: int64(cacheLease), Restricted: true, Readers: []uint64{pb.ReaderKey("fleet")}}
+	f.say(&pb.Downlink{Fanouts: []*pb.Fanout{{Invalidation: &pb.Invalidation{Epoch: f.epoch, Id: 1, Name: "/f"}, Wide: scope}}})
+	f.wantHeard(1, "drop /f")
+	f.wantHeard(2, "")
+	f.wantHeard(3, "drop /f")
+	f.acknowledge(1, 1)
+	f.acknowledge(3, 1)
+	f.wantAcks(1)
+}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -35,6 +36,40 @@ func (it *InterestTable) IsCacher(sess *Session, of string) bool {
 	}
 	_, isInterested := sess.findTopic(it.topics.find(of))
 	return isInterested && it.access.allows(sess, it.access.readers(of))
+}
+
+// maxWideReaders keeps a wide invalidation small.
+const maxWideReaders = 128
+
+// WideScope says to which principals Cachers would keep, for proxies that are to find the cachers themselves.
+func (it *InterestTable) WideScope(of string) *pb.Wide {
+	if principal, ok := RevokedPrincipal(of); ok {
+		return &pb.Wide{Principal: principal} // mutant:A2-WideScope
+	}
+	aclName := it.access.readers(of)
+	if aclName == pb.Everyone {
+		return &pb.Wide{}
+	}
+	l := it.access.lists[aclName]
+	it.access.verifyList(aclName, l, pb.Everyone, l.has(pb.Everyone))
+	switch {
+	case l == nil:
+		return &pb.Wide{Restricted: true}
+	case l.everyone, len(l.members) > maxWideReaders:
+		return &pb.Wide{}
+	}
+	scope := &pb.Wide{Restricted: true}
+	for member := range l.members {
+		if l.hasHashOf(member) {
+			scope.Readers = append(scope.Readers, pb.ReaderKey(member))
+		}
+	}
+	if len(scope.Readers) != len(l.hashes) { // S5
+		it.access.tree.corruption.report("the list %q is not as its file has it", aclName)
+		return &pb.Wide{}
+	}
+	slices.Sort(scope.Readers)
+	return scope
 }
 
 // Names yields those in which a session has an interest.

@@ -72,7 +72,7 @@ func (t *Table) Identify(l Link, up *pb.Uplink) {
 	t.order = append(t.order, l)
 	if up.LastWide < t.dropped.GetId() { // mutant:C6-Identify-2
 		summary := &pb.Invalidation{Epoch: t.dropped.Epoch, Id: t.dropped.Id, All: true}
-		l.SendWide(t.newFanout(summary, pb.Everyone))
+		l.SendWide(t.newFanout(summary, &pb.Wide{Principal: pb.Everyone}))
 	}
 	for _, inv := range t.recent {
 		if inv.IsOpen() || up.LastWide < inv.Message().Id { // mutant:C6-Identify
@@ -87,13 +87,14 @@ func (t *Table) LinkDown(l Link) {
 	t.order = slices.DeleteFunc(t.order, func(other Link) bool { return other == l })
 }
 
-func (t *Table) newFanout(message *pb.Invalidation, principal string) *pb.Fanout {
-	return &pb.Fanout{Invalidation: message, Wide: &pb.Wide{CacheLease: int64(t.lease()), Principal: principal}}
+func (t *Table) newFanout(message *pb.Invalidation, scope *pb.Wide) *pb.Fanout {
+	scope.CacheLease = int64(t.lease())
+	return &pb.Fanout{Invalidation: message, Wide: scope}
 }
 
-// Start starts an invalidation, whose id is higher than any before. The principal is for a revocation.
-func (t *Table) Start(now clock.Instant, message *pb.Invalidation, principal string, expiredBy clock.Instant) *Invalidation {
-	inv := &Invalidation{fanout: t.newFanout(message, principal)}
+// Start starts an invalidation, whose id is higher than any before. The scope says whom it is for.
+func (t *Table) Start(now clock.Instant, message *pb.Invalidation, scope *pb.Wide, expiredBy clock.Instant) *Invalidation {
+	inv := &Invalidation{fanout: t.newFanout(message, scope)}
 	for _, p := range t.roster.proxies {
 		p.until = min(p.until, expiredBy) // mutant:F5-Start
 		if now < p.until {

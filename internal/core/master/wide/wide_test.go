@@ -26,7 +26,7 @@ func keepAlive(proxy uint64) *pb.Uplink {
 }
 
 func (t *Table) start(now clock.Instant, id uint64, acknowledgedBy ...uint64) *Invalidation {
-	inv := t.Start(now, &pb.Invalidation{Id: id}, "", clock.Never)
+	inv := t.Start(now, &pb.Invalidation{Id: id}, &pb.Wide{}, clock.Never)
 	for _, proxy := range acknowledgedBy {
 		t.Acknowledge(&pb.Uplink{Tracker: proxy, WideAcks: []uint64{id}})
 	}
