@@ -47,6 +47,9 @@ type clientCache struct {
 	epochSalt uint64 // see renewal.go
 }
 
+// LimitInterests is for tests with few clients, before any has come: it sets how many interests fill the index.
+func (r *Relay) LimitInterests(n int) { r.interests.pool = share.NewPool(n * interestBytes) }
+
 // find returns an interest, or nil. It is good until the next is added or removed.
 func (x *interestIndex) find(c *client, key uint64) *interest {
 	if at, ok := c.cache.interests[key]; ok {

@@ -35,6 +35,9 @@ type listingRead struct {
 	cacheableAt uint64
 }
 
+// IsPartial reports whether these are only the first so many.
+func (c *Children) IsPartial() bool { return c.partial }
+
 // isPartial reports whether an answer, which may be nil, is only the beginning of a listing.
 func (a *Answer) isPartial() bool { return a != nil && a.Children != nil && a.Children.partial }
 

@@ -10,6 +10,7 @@ package state
 // Nothing here writes to the state.
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
@@ -55,13 +56,17 @@ func (s *State) changesSince(l Lookup, version uint64) (changes []childChange, w
 	return s.recent.between(l.path, version, l.node().listing, rightSince, &s.corruption)
 }
 
+// SetPageBytes is for a simulation whose listings are too short to need a second packed page.
+func (s *State) SetPageBytes(n int) { s.meta.pageBytes = n }
+
 // packedPage gives the changes since a version unless that is zero, and a page unless the caller has the listing already.
 func (s *State) packedPage(l Lookup, after string, since uint64, changes []childChange) (a *pb.Answer, work int) {
 	p := &pb.PackedListing{Since: since, Children: l.node().count}
 	a = &pb.Answer{Version: l.node().listing, Listing: p}
+	pageBytes := cmp.Or(s.meta.pageBytes, listing.PageBytes)
 	for _, c := range changes {
 		p.Changes = listing.WithFlags(c.name, c.after).Append(p.Changes)
-		if len(p.Changes) > listing.PageBytes {
+		if len(p.Changes) > pageBytes {
 			p.Since = 0
 			p.Changes = nil
 			break
@@ -73,10 +78,10 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 		return a, 0
 	}
 	const usualSize = 32
-	p.Page = make([]byte, 0, min(int(l.node().count)*usualSize, listing.PageBytes))
+	p.Page = make([]byte, 0, min(int(l.node().count)*usualSize, pageBytes))
 	listed := 0
 	for e := range s.tree.index.after(l.path, after) {
-		if a.More = len(p.Page)+e.Size() > listing.PageBytes; a.More {
+		if a.More = len(p.Page)+e.Size() > pageBytes; a.More {
 			break
 		}
 		p.Page = e.Append(p.Page)

@@ -27,6 +27,7 @@ type cellMeta struct {
 	lastCap     Footprint  // of the last entry that had a cap; it is saved only from savedCapVersion
 
 	memberCaps MemberCaps // of the last entry that had any
+	pageBytes  int        // see SetPageBytes
 
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool

@@ -21,7 +21,13 @@ const (
 	// The group has founders that stay, and others that come and go among them.
 	groupFounders = 8
 	groupVisitors = 4
+
+	// smallPage is the bytes of a change to every visitor. The group then takes two or three pages.
+	smallPage = 4 * groupVisitors
 )
+
+// isPaged picks some of the seeds that have the group, to send listings in small pages.
+func (s settings) isPaged() bool { return s.withGroup && s.clients%2 == 1 }
 
 func (c *client) listGroup(now clock.Instant) { c.readName(now, name.Listing(groupDir)) }
 
@@ -51,6 +57,9 @@ func (c *client) changeGroup(now clock.Instant) {
 // checkChanges sees that changes to the group name only entries of the two versions that the client was allowed to read (A1).
 func (c *client) checkChanges(a *pb.Answer) {
 	c.reach(ListingChanged)
+	if len(a.Listing.Page) > 0 && len(a.Listing.Changes) > 0 {
+		c.reach(ChangedBetweenPages)
+	}
 	group := name.Listing(groupDir)
 	if a.IsAltered(group) {
 		return // it is of another name

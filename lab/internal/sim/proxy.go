@@ -59,6 +59,9 @@ func (p *proxy) start() {
 	p.launch()
 	p.relay, p.links, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
 	p.relay.ShareReadsFrom(2 * p.settings.alwaysWideFrom)
+	if p.settings.alwaysWideFrom > 0 && p.settings.clients%2 == 0 {
+		p.relay.LimitInterests(2 * p.settings.clients) // so that sessions keep becoming untracked
+	}
 	p.id = p.rand.Uint64() | 1
 	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
 	p.tickLinks()

@@ -22,7 +22,7 @@ var everyPath = []Path{
 	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
 	WaitDeclared, WaitInherited,
-	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingChanged, ChildGone,
+	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingChanged, ChildGone, ChangedBetweenPages,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	OwnLease, OwnGrace, ProxyGraceRanOut, ExpiredThroughHandovers,

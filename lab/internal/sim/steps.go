@@ -32,6 +32,9 @@ func (s settings) newState() *state.State {
 	if s.stepped {
 		st.SetStepLimits(s.steps)
 	}
+	if s.isPaged() {
+		st.SetPageBytes(smallPage)
+	}
 	return st
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,6 +21,7 @@ type view struct {
 	held    []uint64 // in the history of a lock: the numbers of the grants in force
 	denied  []string // in the history: the principals that may not read it
 	partial bool     // the body was not asked for
+	begun   bool     // the body is only the beginning of a listing, as a watch may be given
 }
 
 type stat struct {
@@ -31,7 +33,8 @@ type stat struct {
 }
 
 func (v view) matches(truth view) bool {
-	return v.version == truth.version && v.stat == truth.stat && (v.partial || v.body == truth.body)
+	hasBody := v.body == truth.body || v.begun && strings.HasPrefix(truth.body, v.body)
+	return v.version == truth.version && v.stat == truth.stat && (v.partial || hasBody)
 }
 
 // hasSameRights reports whether two views in a history agree on who may read, and on which grants stand.

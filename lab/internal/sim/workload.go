@@ -165,7 +165,9 @@ func (c *client) watch(now clock.Instant) {
 		}
 		must(err)
 		c.reach(WatchFired)
-		w.since, w.told = c.ledger.explain(c, "P9", w.name, w.since, c.given(viewOf(a, false))), a
+		told := viewOf(a, false)
+		told.begun = c.settings.isPaged() && a.Children != nil && a.Children.IsPartial()
+		w.since, w.told = c.ledger.explain(c, "P9", w.name, w.since, c.given(told)), a
 	})
 }
 
