@@ -149,6 +149,9 @@ func (out scrape) replica(v *replica.Metrics) {
 	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
 	const busyHelp = "Time that a part has spent working. The coordinator's includes the time for which its shards ran."
 	out.seconds("busy_seconds_total", busyHelp, v.LoopBusy, "part", "coordinator")
+	for writer, busy := range v.WritersBusy {
+		out.seconds("busy_seconds_total", busyHelp, busy, "part", "writer"+strconv.Itoa(writer))
+	}
 	for shard, busy := range v.ShardsBusy {
 		out.seconds("busy_seconds_total", busyHelp, busy, "part", "shard"+strconv.Itoa(shard))
 	}

@@ -19,11 +19,8 @@ func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 func (e effects) Warn(text string)         { e.r.cfg.Logger.Error(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
-	conn := e.r.links[link]
-	for part := range d.Split {
-		part.Shed(conn.Queued(), e.r.cfg.budget().LinkAnswers()/max(len(e.r.links), 1))
-		e.r.toProxies.Send(conn, part, !part.Bulk)
-	}
+	w := &e.r.toProxies[int(link)%len(e.r.toProxies)]
+	w.added = append(w.added, downlink{e.r.links[link], d, e.r.cfg.budget().LinkAnswers() / max(len(e.r.links), 1)})
 }
 
 func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }

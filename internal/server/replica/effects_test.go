@@ -17,11 +17,11 @@ func toSlowProxy(t *testing.T, batches []*pb.Downlink, see func(*pb.Downlink)) {
 	conn, proxy := wire.NewConn(near, wire.ServerLimits), wire.NewConn(far, wire.ServerLimits)
 	defer conn.Close()
 	defer proxy.Close()
-	r := &Replica{links: map[master.LinkID]*wire.Conn{1: conn}}
+	r := &Replica{toProxies: make([]linkWriter, 1), links: map[master.LinkID]*wire.Conn{1: conn}}
 	for _, d := range append(batches, &pb.Downlink{Bulk: true, Taken: 1}) {
 		effects{r}.ToProxy(1, d)
 	}
-	r.toProxies.Flush()
+	r.toProxies[0].flush(false, nil)
 	for d := (&pb.Downlink{}); d.Taken == 0; see(d) {
 		d.Reset()
 		if err := proxy.Receive(d); err != nil {
@@ -88,7 +88,7 @@ func TestFloodsOfAnswersOnManyLinksCloseNone(t *testing.T) {
 // floodLinks takes the machine's memory, and that which is then for the frames of servers.
 func floodLinks(t *testing.T, machine, memory int) {
 	const proxies = 64
-	r := &Replica{cfg: Config{MemoryBytes: machine}, links: map[master.LinkID]*wire.Conn{}}
+	r := &Replica{toProxies: make([]linkWriter, 1), cfg: Config{MemoryBytes: machine}, links: map[master.LinkID]*wire.Conn{}}
 	for link := range master.LinkID(proxies) {
 		near, far := net.Pipe()
 		r.links[link] = wire.NewConn(near, wire.ServerLimits)
@@ -100,9 +100,9 @@ func floodLinks(t *testing.T, machine, memory int) {
 		for range 300 {
 			effects{r}.ToProxy(link, &pb.Downlink{Bulk: true, Replies: []*pb.Replies{{Reply: large}}})
 		}
+		r.toProxies[0].flush(false, nil)
 		queued += conn.Queued()
 	}
-	r.toProxies.Flush()
 	if queued > memory*3/4 {
 		t.Errorf("%d MiB wait on the links, and with their peers' they are closed at %d", queued>>20, memory>>20)
 	}

@@ -84,7 +84,10 @@ func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer) (in input) {
 func (r *Replica) flush(pass time.Duration) {
 	isLarge := r.node.IsLargeMaster()
 	flushOutbox(&r.peers.out, isLarge)
-	flushOutbox(&r.toProxies, isLarge || pass >= longPass && r.inputs.waiting() > 0)
+	aside := isLarge || pass >= longPass && r.inputs.waiting() > 0
+	for i := range r.toProxies {
+		r.toProxies[i].flush(aside, &r.running)
+	}
 	r.peers.writesAside = isLarge
 }
 

@@ -18,12 +18,17 @@ type Metrics struct {
 	LogWrites stats.Histogram // each group, with its sync
 	Disk      *DiskMetrics    // nil if it has not been measured
 
-	LoopBusy   time.Duration // with the time for which it has run shards, or waited for them
-	ShardsBusy []time.Duration
+	LoopBusy    time.Duration // with the time for which it has run shards, or waited for them
+	ShardsBusy  []time.Duration
+	WritersBusy []time.Duration // those of the links
 }
 
 func (r *Replica) publishMetrics(now clock.Instant) {
-	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, slices.Clone(r.shards.Busy())})
+	writers := make([]time.Duration, len(r.toProxies))
+	for i := range writers {
+		writers[i] = time.Duration(r.toProxies[i].busy.Load())
+	}
+	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, slices.Clone(r.shards.Busy()), writers})
 }
 
 // Metrics returns the latest snapshot.

@@ -60,7 +60,7 @@ type Replica struct {
 	// Only the loop uses these.
 	node      *node.Node
 	links     map[master.LinkID]*wire.Conn
-	toProxies wire.Outbox
+	toProxies []linkWriter
 	cpu       cpuMeter
 	refreshAt clock.Instant
 	logWrites stats.Histogram
@@ -79,6 +79,7 @@ func start(cfg Config) (r *Replica, err error) {
 	cfg.ElectionTimeout = consensusConfig.ElectionTimeout
 	r = &Replica{cfg: cfg, refusals: trust.NewRefusalLog(cfg.Logger), done: make(chan struct{}), links: map[master.LinkID]*wire.Conn{}}
 	r.shards = workers.New()
+	r.toProxies = newLinkWriters()
 	if r.disk, err = lockDisk(cfg); errors.Is(err, syscall.EIO) { // the kernel may go on showing what it could not write
 		return nil, errors.Join(err, eraseWitness(cfg))
 	} else if err != nil {
