@@ -14,7 +14,7 @@ func (m *Master) dealKeepAlives(from *link.Link, via *lease.Streak, up *pb.Uplin
 		return
 	}
 	from.Renews = true
-	batch := &shard.KeepAliveBatch{From: from, Via: via, Tracker: up.Tracker, Tracked: up.Tracked && up.Tracker != 0}
+	batch := &shard.KeepAliveBatch{Size: len(tokens), From: from, Via: via, Tracker: up.Tracker, Tracked: up.Tracked && up.Tracker != 0}
 	for i, token := range tokens {
 		m.shards.AddKeepAlive(shard.KeepAlive{Sender: shard.SenderOf(from, token), Batch: batch, Stamp: stamps[i]})
 	}
@@ -42,6 +42,8 @@ func (m *Master) answerKeepAlive(k *shard.KeepAlive) {
 	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
 		out.Leases = m.sessions.Lengths()
 		out.RenewedEpoch = m.epoch
+		out.Renewed.Sessions = make([]uint64, 0, k.Batch.Size)
+		out.Renewed.Stamps = make([]int64, 0, k.Batch.Size)
 	}
 	out.RenewedEpoch = min(out.RenewedEpoch, k.Epoch)
 	out.Renewed.Sessions = append(out.Renewed.Sessions, k.Token)

@@ -166,7 +166,7 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 	if r.Caller.Join(key) {
 		return
 	}
-	if f.Reply != nil {
+	if f.Reply != (link.Addressed{}) {
 		r.Caller.Answer(key, f.Reply)
 		return
 	}
@@ -186,11 +186,11 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 			rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
 			rd.listings[key] = a
 		} else {
-			a = rd.state.Read(r.Read)
+			a = rd.state.Answer(f.Found, r.Read)
 		}
 		shard.SealAnswer(a, key)
 	}
-	r.Caller.Answer(key, &pb.Reply{Answer: a})
+	r.Caller.Answer(key, r.Caller.Address(&pb.Reply{Answer: a}))
 }
 
 // unpark gives back what a parked read was charged.

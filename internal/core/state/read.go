@@ -61,8 +61,10 @@ func (it *InterestTable) WouldForget(sess *Session, of string, number uint64) bo
 
 // Read answers a read. Whether the answer may be given, or cached, is the master's to say.
 // Contents that have spilled must be fetched first.
-func (s *State) Read(r *pb.Read) *pb.Answer {
-	l := s.Lookup(r.Name)
+func (s *State) Read(r *pb.Read) *pb.Answer { return s.Answer(s.Lookup(r.Name), r) }
+
+// Answer is Read for a name that has been looked up.
+func (s *State) Answer(l Lookup, r *pb.Read) *pb.Answer {
 	a := &pb.Answer{Version: l.Version()}
 	switch n := l.node(); {
 	case n == nil:

@@ -1,7 +1,5 @@
 package link
 
-import "github.com/tallowmere/bastion/internal/pb"
-
 // An AnswerKey tells apart all answers that can differ.
 type AnswerKey struct {
 	Name, After                 string
@@ -33,5 +31,8 @@ func (c Caller) Join(key AnswerKey) bool {
 	return true
 }
 
-// Answer queues an answer, which others on the link may join.
-func (c Caller) Answer(key AnswerKey, r *pb.Reply) { c.Link.answers[key] = c.Reply(r) }
+// Answer queues an answer, which others on the link may join. The caller must not be Gone.
+func (c Caller) Answer(key AnswerKey, a Addressed) {
+	c.Link.queue(a)
+	c.Link.answers[key] = a.replies
+}

@@ -186,11 +186,22 @@ func (l *Link) batch(bulk bool) *pb.Downlink {
 // Gone reports whether no reply can reach the caller.
 func (c Caller) Gone() bool { return c.Link == nil || c.Link.Closed }
 
-// Reply queues a reply, and returns it for others on the link to join.
-func (c Caller) Reply(r *pb.Reply) *pb.Replies {
-	if c.Gone() {
-		return nil
+// Reply queues a reply.
+func (c Caller) Reply(r *pb.Reply) {
+	if !c.Gone() {
+		c.Link.queue(c.Address(r))
 	}
+}
+
+// An Addressed is a reply that is ready to be queued. The zero value is none.
+type Addressed struct {
+	replies *pb.Replies
+	size    int
+	bulk    bool
+}
+
+// Address addresses a reply to the caller. It does not touch the link, so a shard may call it.
+func (c Caller) Address(r *pb.Reply) Addressed {
 	one := &struct { // one allocation, not three
 		pb.Replies
 		client, id [1]uint64
@@ -198,12 +209,15 @@ func (c Caller) Reply(r *pb.Reply) *pb.Replies {
 	replies := &one.Replies
 	replies.Reply, replies.Clients, replies.Ids = r, one.client[:], one.id[:]
 	size := replies.SizeVT()
-	batch := c.Link.batch(r.IsRead() || size > smallReply)
-	batch.Replies = append(batch.Replies, replies)
-	if batch.Bulk {
-		c.Link.room -= size
+	return Addressed{replies, size, r.IsRead() || size > smallReply}
+}
+
+func (l *Link) queue(a Addressed) {
+	batch := l.batch(a.bulk)
+	batch.Replies = append(batch.Replies, a.replies)
+	if a.bulk {
+		l.room -= a.size
 	}
-	return replies
 }
 
 // ReplyVersion answers a read with a version whose bytes are at the other end already.

@@ -33,7 +33,7 @@ type Finding struct {
 	Blocked   bool      // a change keeps the answer out of its cache
 	Cacheable bool
 	IsPending bool
-	Reply     *pb.Reply // with a file's answer, if that has been prepared
+	Reply     link.Addressed // with a file's answer, if that has been prepared
 	Found     state.Lookup
 }
 
@@ -76,11 +76,12 @@ func (fd *Finder) prepareReply(r *Read, f *Finding) {
 		return
 	}
 	key := r.AnswerKey(f)
-	f.Reply = fd.replies[key]
-	if f.Reply == nil {
-		f.Reply = &pb.Reply{Answer: SealAnswer(fd.state.Read(r.Read), key)}
-		fd.replies[key] = f.Reply
+	reply := fd.replies[key]
+	if reply == nil {
+		reply = &pb.Reply{Answer: SealAnswer(fd.state.Answer(f.Found, r.Read), key)}
+		fd.replies[key] = reply
 	}
+	f.Reply = r.Caller.Address(reply)
 }
 
 // SealAnswer completes an answer that the state has made.

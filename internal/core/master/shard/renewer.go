@@ -10,6 +10,7 @@ import (
 
 // A KeepAliveBatch is what the KeepAlives of one Uplink have in common.
 type KeepAliveBatch struct {
+	Size    int // how many there are
 	From    *link.Link
 	Via     *lease.Streak
 	Tracker uint64

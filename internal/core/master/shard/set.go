@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	// maxShardWork is how many requests may wait for each shard, at most one batch over. They take a millisecond or two.
+	// Work is counted in about microseconds: one for each request, and lookupWork for each name that it reads.
+	lookupWork = 2
+	// maxShardWork is how much may wait for each shard, at most one batch over.
 	maxShardWork = 1024
 	maxShards    = 64
 )
@@ -18,7 +20,7 @@ const (
 type Config struct {
 	Count int
 	// Run calls do for each shard below count, in any order or all at once, and returns when all
-	// have returned. Work is how many requests they have between them, of about a microsecond each.
+	// have returned. Work is about how many microseconds they take in all.
 	Run func(count, work int, do func(shard int))
 	// GatherFrom is from how many sessions work is gathered into phases. It is zero, unless a test has too few for the default.
 	GatherFrom int
@@ -69,7 +71,10 @@ func (set *Set) AddQuery(from Sender, request *pb.Request, r Read) {
 	n := set.numberOf(from.Token)
 	set.all[n].queries = append(set.all[n].queries, Query{Sender: from, Request: request, Read: r})
 	set.queryOrder = append(set.queryOrder, n)
-	set.work += 1 + len(request.GetRevalidate().GetEntries())
+	set.work += 1 + lookupWork*len(request.GetRevalidate().GetEntries())
+	if !isFirst(request.GetRead()) {
+		set.work += lookupWork
+	}
 }
 
 // HasWork reports whether anything but KeepAlives is waiting.
