@@ -77,6 +77,8 @@ var table = []mutant{
 	{"L3", "a client allows no grace period", script("failover_grace"),
 		edit("L3-extend", "r.Leases.Session+r.Leases.Grace", "r.Leases.Session")},
 
+	{"L4", "the sweep passes over a new session", catcher{"master", "TestNewSessionExpiresAmongLongerLeases"},
+		skip("L4-leasedUntil")},
 	{"L4", "a session that is expiring is renewed", script("peers_renewal_after_revocation"),
 		edit("L4-keepAlive", "if record.Expiring || ", "if ")},
 	{"L4", "an evicted session is renewed", script("evict"),

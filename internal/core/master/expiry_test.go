@@ -227,3 +227,14 @@ func TestClientsLeaveAProxyThatHangsJustAfterTheMasterStalled(t *testing.T) {
 		}
 	}
 }
+
+func TestNewSessionExpiresAmongLongerLeases(t *testing.T) {
+	r := newRig(t, 4)
+	first := r.sessions("p", 1)[0]
+	r.must(first, &pb.Change{Close: true})
+	for range 2 * pb.DefaultSessionLease / tick { // the sweep finds no lease in the page that will ever end
+		r.tick(tick)
+	}
+	silent := r.sessions("p", 1)[0]
+	r.until("the silent session's end", func() bool { return r.state.Session(silent) == nil })
+}

@@ -10,7 +10,8 @@ import (
 
 const (
 	// workPerHelper is the least work, in microseconds, that is worth waking a thread for.
-	workPerHelper = 64
+	// Go wakes them one after another, and on a virtual machine each can take 0.2 ms.
+	workPerHelper = 256
 	// The caller spins for so long while the last shards finish. To sleep and be woken takes longer.
 	maxSpin = 200 * time.Microsecond
 )

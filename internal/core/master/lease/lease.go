@@ -53,6 +53,8 @@ type Table struct {
 	leases    paged[Record]
 	locations paged[location]
 
+	leasedUntil paged[clock.Instant] // by page of leases: no session lease there ends sooner
+
 	// The lengths of leases.
 	configured *pb.Leases
 	granted    *pb.Leases // no longer than those committed (L1); they never shrink
@@ -153,6 +155,7 @@ func (t *Table) BoundChoices(o *pb.Open) {
 func (t *Table) Add(now clock.Instant, sess *state.Session, by *link.Link) *pb.Leases {
 	lease := t.Of(sess)
 	lease.Route = by
+	*t.leasedUntil.at(sess.Slot / pageLen) = 0 // mutant:L4-leasedUntil
 	via := t.expiry.streaks.with(now, by.Proxy())
 	granted := t.extend(now, sess, lease, via)
 	via.NoteLease(lease.sessionUntil)

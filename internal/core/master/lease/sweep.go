@@ -55,13 +55,22 @@ func (t *Table) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (due []e
 	if holdersOnly {
 		mostExpiring += maxExpiring / 4
 	}
-	for range min(len(slots), max(len(slots)/sweepTicks, 256)) {
+	for left := min(len(slots), max(len(slots)/sweepTicks, 256)); left > 0; left-- {
 		if t.expiring >= mostExpiring || work >= expiryWork {
 			return due, true
 		}
-		*slot = (*slot + 1) % len(slots)
+		*slot++
+		if *slot >= len(slots) {
+			*slot = 0
+		}
 		if *slot == 0 && !holdersOnly {
 			t.expiry.endSweep()
+		}
+		if t.isPageLeased(now, slots, *slot) {
+			skipped := min(pageLen-*slot%pageLen, len(slots)-*slot, left) - 1
+			*slot += skipped
+			left -= skipped
+			continue
 		}
 		// The leases lie in order, and nearly always say enough. The sessions are all over the heap.
 		sess, lease := slots[*slot], t.leases.at(*slot)
@@ -79,6 +88,21 @@ func (t *Table) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (due []e
 		}
 	}
 	return due, false
+}
+
+// isPageLeased reports whether every session in a slot's page is known to have its lease still.
+// So the records of a healthy fleet are read once in each lease, and not at every sweep.
+func (t *Table) isPageLeased(now clock.Instant, slots []*state.Session, slot int) bool {
+	until := t.leasedUntil.at(slot / pageLen)
+	if now >= *until && slot%pageLen == 0 {
+		*until = clock.Never
+		for i, sess := range slots[slot:min(slot+pageLen, len(slots))] {
+			if sess != nil {
+				*until = min(*until, t.leases.at(slot+i).sessionUntil)
+			}
+		}
+	}
+	return now < *until
 }
 
 // isDue reports whether a sweep should expire a session whose lease may have ended.
