@@ -16,8 +16,8 @@ import (
 // among the workload's, and never silenced, but what they are told is checked.
 type helperSessions []*client
 
-// helperCount is how many a shard has, and creatorCount how many the set-up has: a session may have only so many changes in flight.
-const helperCount, creatorCount = 4, 16
+// helperCount is how many a shard has, and creatorCount how many the set-up has: the master lets a session have only some dozens of changes in the log.
+const helperCount, creatorCount = 4, 256
 
 func (d *driver) newHelperSessions(ctx context.Context, count int) (helperSessions, error) {
 	clients := make(helperSessions, count)
