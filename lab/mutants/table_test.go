@@ -117,6 +117,8 @@ var table = []mutant{
 	{"L5", "the time for which a renewal was held counts against its session", catcher{"node", "TestSessionOutlivesARenewalThatTheMasterHeld"},
 		skip("L5-sendAnswers")},
 
+	{"C1", "a removal overtakes a read that waits for its shard", catcher{"master", "TestRemovalOvertakesNoGatheredRead"},
+		always("C1-removeInterests-phase")},
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
 		edit("C1-mayCache", "interest != 0 && f.Found.HasInterest(sess, interest) &&", "interest != 0 &&")},
 	{"C1", "a removal is answered though its interest was added after it", catcher{"master", "TestInterestIsRemovedThoughItWasStillOnItsWay"},

@@ -35,6 +35,9 @@ func (m *Master) answerKeepAlive(k *shard.KeepAlive) {
 	}
 	m.diag.stats.Renewals++
 	k.Batch.Via.NoteLease(k.Until)
+	if !k.Batch.Tracked && k.Session.InterestCount() > 0 {
+		m.invalidator.wide.NoteMoved(m.now)
+	}
 	if k.Long != nil {
 		k.Batch.From.Renew(k.Long)
 		return

@@ -76,6 +76,7 @@ type Master struct {
 	renewer     shard.Renewer
 	shards      shard.Set
 	shardConfig Shards
+	removals    []removal     // that wait for the next phase
 	lastPhaseAt clock.Instant // that had more than KeepAlives
 }
 
@@ -249,8 +250,7 @@ func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 	case r.Revalidate != nil:
 		m.revalidate(from, sess, r)
 	case len(r.Forgets) > 0:
-		m.runPhase(false) // or it could overtake the read that brings the interest
-		m.reader.removeInterests(m.now, removal{caller: from, session: token, forgets: r.Forgets})
+		m.removeInterests(removal{caller: from, session: token, forgets: r.Forgets})
 	case r.Change != nil:
 		m.change(from, sess, r)
 	case r.Await != nil:

@@ -61,6 +61,18 @@ func (m *Master) runPhase(withKeepAlives bool) {
 		m.shards.TakeKeepAlives(m.answerKeepAlive)
 	}
 	m.shards.TakeQueries(m.answerQuery)
+	m.reader.resumeRemovals(m.now, m.removals)
+	m.removals = nil
+}
+
+// removeInterests keeps a removal from overtaking a read that brings the interest, and waits for its shard.
+func (m *Master) removeInterests(r removal) {
+	if !m.shards.HasWork() { // mutant:C1-removeInterests-phase
+		m.reader.removeInterests(m.now, r)
+		return
+	}
+	m.removals = append(m.removals, r)
+	m.shards.AddWork(len(r.forgets))
 }
 
 // answerQuery answers a query that its shard has looked up, or parks it.

@@ -1,6 +1,7 @@
 package master_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -89,5 +90,22 @@ func TestGatheredReadNeedsNoTick(t *testing.T) {
 	r.now = r.now.Add(wait)
 	if r.turn(); r.open != 0 {
 		t.Error("the read was not answered when its phase was due")
+	}
+}
+
+func TestRemovalOvertakesNoGatheredRead(t *testing.T) {
+	r, a, _ := newGatheringRig(t)
+	var forgets []*pb.Forget
+	for i := range 600 { // whose interests fill more than one entry
+		name := fmt.Sprintf("/%0200d/%0200d", i, i)
+		forgets = append(forgets, &pb.Forget{Name: name, Interest: 1})
+		r.send(a, &pb.Request{Read: &pb.Read{Name: name, Interest: 1, First: true}})
+	}
+	r.send(a, &pb.Request{Forgets: forgets[len(forgets)-1:]})
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+	r.unsent = nil
+	r.finish()
+	if n := r.state.Size().Interests; n != len(forgets)-1 {
+		t.Errorf("%d interests are left, of %d", n, len(forgets))
 	}
 }

@@ -32,10 +32,9 @@ const (
 	// With more open than this, an untracked session's renewal carries a summary.
 	maxWideChecked = 256
 
-	// A list of more than freeListedInterests may take a tenth of the master's time, and put it so far into debt.
-	freeListedInterests = 64
-	timePerInterest     = 4 * time.Microsecond
-	maxListingDebt      = 50 * time.Millisecond
+	// A list of more than shard.FreeListedInterests may take a tenth of the master's time, and put it so far into debt.
+	timePerInterest = 4 * time.Microsecond
+	maxListingDebt  = 50 * time.Millisecond
 
 	// Past maxHeldUplinks KeepAlives that wait for a roster are dropped. The proxies' windows bound the rest.
 	maxHeldUplinks = 4096
@@ -112,7 +111,7 @@ func (iv *invalidator) withOpenWide(sess *state.Session, owed []*pb.Invalidation
 // listInterests returns a session's interests for a proxy that is to track it, or nil if there is no time for that now.
 func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, proxy uint64) *pb.InterestKeys {
 	n := sess.InterestCount()
-	if n > freeListedInterests {
+	if n > shard.FreeListedInterests {
 		if iv.listingBudget.Debt(now) > maxListingDebt {
 			return nil
 		}
@@ -130,7 +129,6 @@ func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, pro
 // completeUntracked adds to a renewal what is needed if the proxy does not know what the session may cache.
 func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r shard.Renewal) shard.Renewal {
 	if sess.InterestCount() > 0 {
-		iv.wide.NoteMoved(now)
 		r.Owed = iv.withOpenWide(sess, r.Owed)
 	}
 	if iv.wide.AnyEnded() { // mutant:C6-completeUntracked

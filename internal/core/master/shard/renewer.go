@@ -8,6 +8,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// FreeListedInterests is how many interests an untracked session's renewal may list without any budget.
+const FreeListedInterests = 64
+
 // A KeepAliveBatch is what the KeepAlives of one Uplink have in common.
 type KeepAliveBatch struct {
 	Size    int // how many there are
@@ -38,7 +41,8 @@ type Renewal struct {
 
 // isRoutine reports whether the renewal would write to nothing but the session's own lease, so that a shard may make it.
 func (k *KeepAlive) isRoutine(record *lease.Record) bool {
-	return k.Batch.Tracked && record.OwesLittle()
+	listsLittle := k.Batch.Tracked || k.Session.InterestCount() <= FreeListedInterests
+	return listsLittle && record.OwesLittle()
 }
 
 // A Renewer decides KeepAlives.
@@ -46,7 +50,8 @@ type Renewer struct {
 	Epoch    uint64
 	Sessions *lease.Table
 	Ledger   *lease.Ledger
-	// CompleteUntracked adds what is needed if the proxy does not know what the session may cache. No shard calls it.
+	// CompleteUntracked adds what is needed if the proxy does not know what the session may cache.
+	// It must write nothing, unless the session has more than FreeListedInterests.
 	CompleteUntracked func(now clock.Instant, sess *state.Session, tracker uint64, r Renewal) Renewal
 }
 

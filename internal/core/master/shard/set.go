@@ -11,6 +11,8 @@ import (
 const (
 	// Work is counted in about microseconds: one for each request, and lookupWork for each name that it reads.
 	lookupWork = 2
+	// An untracked session's renewal looks up each of its interests.
+	untrackedWork = 8 * lookupWork
 	// maxShardWork is how much may wait for each shard, at most one batch over.
 	maxShardWork = 1024
 	maxShards    = 64
@@ -33,6 +35,7 @@ type Set struct {
 
 	keepAliveOrder, queryOrder []uint8 // the shard of each
 	work                       int     // that waits, but for KeepAlives
+	keepAliveWork              int
 
 	acknowledged []uint64 // kept only for its memory
 	touched      int      // see lease.Prefetcher
@@ -64,6 +67,10 @@ func (set *Set) AddKeepAlive(k KeepAlive) {
 	n := set.numberOf(k.Token)
 	set.all[n].keepAlives = append(set.all[n].keepAlives, k)
 	set.keepAliveOrder = append(set.keepAliveOrder, n)
+	set.keepAliveWork++
+	if !k.Batch.Tracked {
+		set.keepAliveWork += untrackedWork
+	}
 }
 
 // AddQuery deals a query to its shard.
@@ -77,12 +84,15 @@ func (set *Set) AddQuery(from Sender, request *pb.Request, r Read) {
 	}
 }
 
+// AddWork counts some that the coordinator keeps until the next phase, so that IsFull bounds it too.
+func (set *Set) AddWork(work int) { set.work += work }
+
 // HasWork reports whether anything but KeepAlives is waiting.
 func (set *Set) HasWork() bool { return set.work > 0 }
 
 // IsFull reports whether so much is waiting that it should be done now.
 func (set *Set) IsFull() bool {
-	return set.work+len(set.keepAliveOrder) >= maxShardWork*len(set.all)
+	return set.work+set.keepAliveWork >= maxShardWork*len(set.all)
 }
 
 // Run has the shards do their work, and reports whether there was any. If so the caller must
@@ -91,7 +101,8 @@ func (set *Set) Run(now clock.Instant, withKeepAlives bool) bool {
 	work := set.work
 	set.work = 0
 	if withKeepAlives {
-		work += len(set.keepAliveOrder)
+		work += set.keepAliveWork
+		set.keepAliveWork = 0
 	}
 	switch {
 	case work == 0:
