@@ -36,20 +36,25 @@ that wakes finds a hello waiting. Nothing has to tell the two apart. The old bug
 Three replicas and two proxies, in TLS, shared one core, and after the fault ran for only a share of each 100 ms. The clients had another core, and each then made one read. The servers were the same for both clients, those of `97234122`.
 The machine was busy, so **a single row proves little**. Each cell has the sessions lost, the median and longest waits in seconds, and the handshakes in thousands.
 
-| fault | clients | share | old | new, waits of up to 8 s |
-|---|---|---|---|---|
-| both proxies restart | 1,500 | 0.3 | 0; 16.3, 17.6; 14.7 | 0; 8.5, 22.1; 8.1 |
-| | 1,500 | 0.3 | 0; 15.5, 21.0; 14.8 | 0; 15.3, 30.0; 10.7 |
-| | 1,500 | 0.2 | 0; 23.8, 30.7; 18.5 | 0; 21.5, 29.5; 14.3 |
-| all are frozen for 30 s | 1,500 | 0.5 | 0; 9.6, 11.2; 24.4 | 0; 10.8, 16.9; 22.8 |
-| at replicas, which are only starved | 2,500 | 0.2 | 1,178; 1.5, 77; 51.1 | 0; 3.6, 6.0; 2.4 |
-| at proxies, likewise, reading once a second for 25 s | 1,500 | 0.3 | no handshake | no handshake |
+| fault | clients | share | old | new, a session waits up to 8 s | **up to 4 s, as kept** | up to 2 s |
+|---|---|---|---|---|---|---|
+| both proxies restart | 1,500 | 0.3 | 0; 16.3, 17.6; 14.7 | 0; 8.5, 22.1; 8.1 | 0; 3.9, 6.4; 4.2 | |
+| | 1,500 | 0.3 | 0; 15.5, 21.0; 14.8 | 0; 15.3, 30.0; 10.7 | 0; 8.1, 16.7; 7.9 | |
+| | 1,500 | 0.2 | 0; 23.8, 30.7; 18.5 | 0; 21.5, 29.5; 14.3 | 0; 6.5, 23.4; 10.8 | 0; 28.7, 34.9; 24.8 |
+| all are frozen for 30 s | 1,500 | 0.5 | 0; 9.6, 11.2; 24.4 | 0; 10.8, 16.9; 22.8 | | |
+| for 41 s | 1,500 | 0.5 | 0; 9.1, 10.4; 26.0 | 58; 12.8; 27.6 | 0; 10.1, 13.5; 26.7 | 0; 11.0, 13.8; 27.1 |
+| at replicas, which are only starved | 2,500 | 0.2 | 1,178; 1.5, 77; 51.1 | 0; 3.6, 6.0; 2.4 | | |
+| at proxies, likewise, reading once a second for 25 s | 1,500 | 0.3 | no handshake | no handshake | | |
+
+The last two columns ran some minutes after the others, and also have the narrower sign of a crowd. The first new one is `1cabb4f6` or just before it.
+A client with no session still waits up to 8 s. That is by arithmetic, for 14,500 logins at each proxy, and was not measured.
 
 Storms of Python clients, and storms in the clear, were not measured.
 
 ## What it costs
 
-- A storm has fewer handshakes, but its last clients can be later, since they are still backing off when the servers have recovered.
+- **After a freeze of every server, the last client was 3 s later than before.** So a session has that much less to spare if a starved cell thaws near the end of its grace period.
+  Shorter waits did not help. We suspect the handshakes that each client has open at the thaw, of which servers finish several, but did not show it.
 - A client has up to eleven handshakes open beside hung servers, where it had two, and up to 22 sockets beside silent ones.
 - With 80 addresses a login takes the core 77 µs and 22 KB of garbage if they name the cell's id, and 119 µs and 27 KB if not (`BenchmarkLogin`). The old dialler's cost was not measured. At rest a client keeps six proxies and the members.
 - A client that names a zone, and is given every zone's proxies, makes a second handshake two times in three.
