@@ -19,7 +19,7 @@ machine, and then reproduced each loop in a deterministic test. **Nothing here w
 ## A herd beside the main job
 
 `region-herd` with fewer files, three replicas and four proxies. The herd wrote for 10 s. "Before" is `5be5a0f8`, and later rows include others' work on the client and the proxy.
-The worst second is the bystanders', in ms. In every run all was normal two seconds after the herd, but for the first of the second table.
+The worst second is the bystanders', in ms. In the first table all was normal within three seconds of the herd, and in the second within nine, but for its first row.
 
 | 24,000 writes a second; the servers have two cores | worst second | the herd's writes made |
 |---|---|---|
@@ -34,7 +34,7 @@ The worst second is the bystanders', in ms. In every run all was normal two seco
 | fewer pings, and `throttled` | 1,423 | 35,479 | 451,000 | 3,291 |
 | and a limit at the client that each shedding halves | 1,316 | 16,569 | 521,000 | 4,190 |
 | and that late answers impose too | 1,235 | 94,594 | 312 | 1,017 |
-| and batches that do not grow (other work had priority for most of this run) | 558 | 93,790 | 463 | 25 |
+| and batches that do not grow (other work had priority in this run) | 558 | 93,790 | 463 | 25 |
 
 What we got wrong:
 
@@ -47,7 +47,7 @@ What we got wrong:
 
 With 8,000 sessions on four cores, `starve_servers` was already harmless: a worst second of 93 ms. With five replicas and two proxies on **one** core it is not.
 That core is nearly full before the fault. Before, the cell did not recover. Now it was recovering after 8 s in one run, with one election, and in another it did not, and had
-ten. Masters "fell silent", so their heartbeats were not getting the core. With 6,000 sessions it had no election and had caught up 10 s later, though reads waited up to 9 s meanwhile. No run that finished lost a session.
+at least eight. Masters "fell silent", so their heartbeats were not getting the core. With 6,000 sessions it had no election and had caught up 10 s later, though reads waited up to 9 s meanwhile. No run that finished lost a session.
 
 ## One queue, one limiter
 
@@ -55,6 +55,7 @@ ten. Masters "fell silent", so their heartbeats were not getting the core. With 
 - `share.Bucket` and `share.Limiter` replaced the buckets of rates, disks, time, large changes, fan-outs and HTTP callers.
 - The sessions' windows and the principals' throttle are one type, used twice. It stays beside the queue, because [turns leave the log no idle time](shares.md).
   Its assured 16 MiB a second was less than a region writes, so a burst may now be a whole window.
+  Fifty ordinary principals with 20 changes in flight each all went in bursts, so one with under a quarter of all, and under 256, no longer does. A tenant with five principals can use that to keep the log busy. This came after the runs below.
 - `fair.CPUScheduler` and `fair.DutyCycle` remain. They block goroutines, and learn a cost only afterwards.
 
 What a bystander keeps, in two runs each on four cores:

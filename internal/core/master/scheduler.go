@@ -17,7 +17,7 @@ var (
 	// Only a rest as long as the burst leaves each side half. Were it longer, a hostile
 	// tenant could cut a busy one to less by keeping a single change in flight (P11).
 	principalLimits = throttleLimits{
-		light: 4 * changeOverhead, window: 2 << 20, windowAlone: math.MaxInt,
+		light: 4 * changeOverhead, modest: 256 * changeOverhead, window: 2 << 20, windowAlone: math.MaxInt,
 		lightFor: 10 * time.Millisecond, restFactor: 1, maxRest: 200 * time.Millisecond,
 	}
 )

@@ -29,6 +29,7 @@ const (
 // throttleLimits are in bytes as changes are weighed, by commandWeight.
 type throttleLimits struct {
 	light       int // a writer with more than this on its way is heavy, until it has none
+	modest      int // up to this, a heavy writer yields only if it has over a quarter of all that is on its way
 	window      int // what a writer may have in the log, at most one change over
 	windowAlone int // the same, while no other is making changes
 
@@ -42,6 +43,7 @@ type throttle[K comparable] struct {
 	limits throttleLimits
 
 	writers map[K]*writer[K] // those that have changes here or in the log, or are resting
+	bytes   int              // of all their changes
 	heavy   []*writer[K]     // of those, oldest first
 
 	writing, recentlyLight share.Recent[K]
@@ -68,6 +70,7 @@ func newThrottle[K comparable](limits throttleLimits) throttle[K] {
 // add returns a change's writer, and whether the change may go on now. If not, it is kept for release.
 func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], passed bool) {
 	th.writing.Note(key, now.Add(writingFor))
+	th.bytes += ch.size
 	w = th.writers[key]
 	if w == nil {
 		w = &writer[K]{key: key}
@@ -98,6 +101,9 @@ func (th *throttle[K]) window(now clock.Instant) int {
 
 // yields reports whether a heavy writer must leave time in the log for a light one.
 func (th *throttle[K]) yields(now clock.Instant, w *writer[K]) bool {
+	if own := w.logged + w.waitingBytes; own < min(th.limits.modest, th.bytes/4) {
+		return false // it is one of many alike, and its rest would leave the log no less busy
+	}
 	return len(th.writers) > len(th.heavy) || th.recentlyLight.Besides(now, w.key)
 }
 
@@ -152,6 +158,7 @@ func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
 	if w == nil {
 		return
 	}
+	th.bytes -= size
 	w.logged -= size
 	switch {
 	case w.logged > 0:

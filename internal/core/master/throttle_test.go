@@ -1,0 +1,30 @@
+package master
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestOnlyAPrincipalThatStandsOutWaitsForTheLog(t *testing.T) {
+	s, session := newScheduler(), uint64(0)
+	write := func(principal string, changes int) (passed int) {
+		for range changes {
+			session++
+			passed += len(s.add(start, &change{command: &pb.Command{Session: session}, principal: principal, size: changeOverhead}))
+		}
+		return passed
+	}
+	write("light", 1)
+	for round := range 20 {
+		for principal := range 50 {
+			if write(strconv.Itoa(principal), 1) != 1 {
+				t.Fatalf("among 50 alike, a principal with %d changes in the log had to wait", round)
+			}
+		}
+	}
+	if passed := write("herd", 1000); passed > 256 {
+		t.Errorf("%d changes of a herd went into the log at once", passed)
+	}
+}
