@@ -57,6 +57,8 @@ var checksumMutants = []mutant{
 		never("S5-grant-absent")},
 	{"S5", "the index alone says that a session or a topic is absent", catcher{"state", "TestAlteredMemoryIsNeitherServedNorSaved"},
 		never("S5-index")},
+	{"S5", "a removal hides an altered bucket from the search for it", catcher{"state", "TestAlteredBucketIsNotTakenForAbsentOnceItsNeighbourHasGone"},
+		never("S5-remove")},
 	{"S5", "a page of a listing is served unchecked", catcher{"state", "TestEveryPageOfAListingShowsAMissingEntry"},
 		never("S5-listing")},
 	{"S5", "an ACL list is used unchecked", catcher{"state", "TestAlteredMemoryIsNeitherServedNorSaved"},

@@ -78,7 +78,7 @@ func (x *hashIndex) find(hash uint32, wanted func(slot int32) bool) (slot int32,
 }
 
 func (x *hashIndex) reportAltered() {
-	x.corruption.report("the index of sessions or of cached names is altered")
+	x.corruption.report("the index of nodes, of sessions or of cached names is altered")
 }
 
 // isSound checks the groups of the buckets from one to another.
@@ -147,13 +147,18 @@ func (x *hashIndex) remove(hash uint32, slot int32) {
 		}
 		hole = s.wrap(hole + 1)
 	}
-	for i := s.wrap(hole + 1); s.buckets[i].hash != 0; i = s.wrap(i + 1) {
+	i := s.wrap(hole + 1)
+	for ; s.buckets[i].hash != 0; i = s.wrap(i + 1) {
 		if s.wrap(i-s.home(s.buckets[i].hash)) >= s.wrap(i-hole) {
 			s.set(hole, s.buckets[i])
 			hole = i
 		}
 	}
 	s.set(hole, bucket{})
+	// A search for one that was altered may now end before the group that shows it.
+	if !s.isSound(s.home(hash), i) { // mutant:S5-remove
+		x.reportAltered()
+	}
 	s.used--
 	x.len--
 }

@@ -80,3 +80,24 @@ func TestLoadFindsAlteredContentsInANodesRecord(t *testing.T) {
 		t.Error("they were loaded")
 	}
 }
+
+// A deletion can end the search for a name before the group whose parity shows that its bucket is altered.
+func TestAlteredBucketIsNotTakenForAbsentOnceItsNeighbourHasGone(t *testing.T) {
+	const buckets, last = 2 * groupBuckets, groupBuckets - 1
+	s := New()
+	index := s.tree.nodes.byPath
+	inShard := (index.hashName("/") + 1) % indexShards
+	homes := []uint32{0, 1, 2, 3, 4, last - 1, last, last - 1} // five make the shard grow, and the eighth is pushed into the next group
+	var paths []string
+	for i := 0; len(paths) < len(homes); i++ {
+		if path := shortPath(i); index.hashName(path)%(buckets*indexShards) == homes[len(paths)]*indexShards+inShard {
+			do(s, principals[0], writeOf(path, 2*itemUnit*len(paths))) // of different sizes, so that no item moves
+			paths = append(paths, path)
+		}
+	}
+	index.shards[inShard].buckets[last+1].hash ^= indexShards // the lowest bit of its home
+	do(s, principals[0], &pb.Op{Kind: pb.Op_DELETE, Path: paths[5]})
+	if version := s.Lookup(paths[7]).Version(); s.Damage() == nil {
+		t.Errorf("%s is served at version %d", paths[7], version)
+	}
+}
