@@ -18,6 +18,7 @@ type LoadPart struct {
 	// Nearly all nodes are packed at once. Their slots are this part's own until it is assembled.
 	nodes       nodeTable
 	accounts    AccountTable
+	locks       LockTable // only its count and sum of those that are in the nodes
 	children    runBuilder
 	bytes       int    // as in a tree
 	sum         uint64 // likewise
@@ -112,7 +113,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 		return err
 	}
 	_, isList := listName(path)
-	if isRare := isList || path == name.Root || r.Lock != nil || len(r.Contents) > maxPackedContents; isRare {
+	if isRare := isList || path == name.Root || len(r.Contents) > maxPackedContents; isRare {
 		p.others = append(p.others, keyed[[]byte]{nodeKey(path), bytes.Clone(value)})
 		return nil
 	}
@@ -126,7 +127,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	p.sum += n.reseal(path)
 	p.bytes += n.size()
 	p.accounts.countNode(path, &n, +1)
-	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil)))
+	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil, p.locks.countInNode(path, r.Lock))))
 	p.children.add(packed.path(), n.childKind())
 	return nil
 }

@@ -126,11 +126,18 @@ func (lt *LockTable) recordInNode(path string) *pb.LockRecord {
 
 // restoreFromNode takes what recordInNode returned.
 func (lt *LockTable) restoreFromNode(path string, r *pb.LockRecord) {
-	if r != nil {
-		l := &lock{path: path, joinsNode: true}
-		lt.setGeneration(l, r.Generation)
-		lt.keepIdle(path, l.idle())
+	lt.tree.nodes.setIdleLock(path, lt.countInNode(path, r))
+}
+
+// countInNode is restoreFromNode for a caller that will itself put the result in the node's item.
+func (lt *LockTable) countInNode(path string, r *pb.LockRecord) idleLock {
+	if r == nil {
+		return idleLock{}
 	}
+	l := &lock{path: path, joinsNode: true}
+	lt.setGeneration(l, r.Generation)
+	lt.idle++
+	return l.idle()
 }
 
 func (l *lock) record() *pb.LockRecord {

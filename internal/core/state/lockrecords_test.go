@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -194,4 +195,26 @@ func TestLocksAreSavedAlikeThroughRaisesAndRestarts(t *testing.T) {
 	if inNodes == 0 {
 		t.Error("no lock was saved in its node's record")
 	}
+}
+
+// The receiver of a snapshot holds this beside its old state.
+func TestLoadOfLockedFilesHoldsLittleMoreThanTheirFootprint(t *testing.T) {
+	f := newFiller(CompactVersion)
+	token := f.open()
+	for i := range 4000 {
+		path := fmt.Sprintf("/%0*d", longLockPath, i)
+		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: path, Create: true}})})
+	}
+	f.save()
+	keys := slices.Sorted(maps.Keys(f.disk))
+	part, before := NewLoadPart(), liveHeap()
+	for _, key := range keys {
+		if err := part.Add([]byte(key), f.disk[key]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held, footprint := liveHeap()-before, f.Size().Footprint.Memory; held > footprint*5/4 {
+		t.Errorf("their load holds %d bytes, and their footprint is %d", held, footprint)
+	}
+	runtime.KeepAlive([]any{part, keys, f})
 }

@@ -78,13 +78,13 @@ func (t *nodeTable) unpack(p packedNode, n *node) *node {
 }
 
 // pack writes a node over the item that it replaces, if that is of the right size, and returns 0.
-// Otherwise, or if old is nil, it returns the address of a new item. An idle lock stays with the path.
-func (t *nodeTable) pack(path string, n *node, old packedNode) (at address) {
+// Otherwise, or if old is nil, it returns the address of a new item. An idle lock stays with the path, so only a new one is given any.
+func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (at address) {
 	h := packedHeader{
 		instance: n.instance, generation: n.generation, checksum: n.checksum,
 		change: notChanged, count: n.count, writer: n.writer.slot, pathLen: uint16(len(path)), seal: n.seal, dir: n.dir,
 	}
-	extras := packedExtras{owner: n.owner, aclGeneration: n.aclGeneration, listing: n.listing}
+	extras := packedExtras{owner: n.owner, aclGeneration: n.aclGeneration, listing: n.listing, lock: lock}
 	var acl []byte
 	switch {
 	case sameACL(n.acl, nil):
@@ -124,7 +124,7 @@ func (t *nodeTable) releaseSlots(p packedNode) {
 func (t *nodeTable) put(path string, n *node) packedNode {
 	hash := t.byPath.hashName(path)
 	old, oldAt := t.locate(hash, path)
-	at := t.pack(path, n, old)
+	at := t.pack(path, n, old, idleLock{})
 	switch {
 	case at == 0:
 		return old

@@ -105,7 +105,8 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 	if err := cmp.Or(interestsErr, ephemeralsErr); err != nil {
 		return err
 	}
-	for _, r := range all.others {
+	for i, r := range all.others {
+		all.others[i] = keyed[[]byte]{} // or they would all be held beside what is made of them
 		if err := s.restore(r.key, r.value); err != nil {
 			return inRecord(r.key, err)
 		}
@@ -127,6 +128,8 @@ func (s *State) adoptNodes(parts []*LoadPart, parallel Parallel) {
 	for i, p := range parts {
 		s.tree.bytes += p.bytes
 		s.tree.sum += p.sum
+		s.Locks.idle += p.locks.idle
+		s.Locks.sum += p.locks.sum
 		for _, a := range p.accounts.bySlot.values {
 			writers[i].add(s.Accounts.adoptFiles(a).slot)
 		}
@@ -176,7 +179,8 @@ func (s *State) loadEphemerals() error {
 }
 
 func (st *SessionTable) load(records []keyed[*pb.SessionRecord]) {
-	for _, r := range records {
+	for i, r := range records {
+		records[i] = keyed[*pb.SessionRecord]{} // as in Assemble
 		st.restore(r.key[1:], r.value)
 	}
 }
