@@ -36,3 +36,10 @@ func (c *Client) KnownProxies() (proxies []string) {
 
 // RingAlarm does what the client's alarm would.
 func (c *Client) RingAlarm() { c.driver.alarm.Ring() }
+
+// LosePlace puts a mirror at a revision from which no feed can go on.
+func (m *Mirror) LosePlace() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tree.Revision = 1 << 20 // the first master skipped it
+}

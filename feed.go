@@ -3,6 +3,7 @@ package bastion
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -101,9 +102,17 @@ const fillers = 32
 
 // ReadTree returns a path and all below it, as they were at one moment during the call, however
 // large and busy the subtree is. It caches nothing, so it delays no writer. In jeopardy it waits.
-// It fails with ErrMissed for the reasons that Feed.Next does.
+// If it misses changes between two pages, as when the caller's rights change, it begins again.
 func (c *Client) ReadTree(ctx context.Context, path string, opts ...TreeOption) (Tree, error) {
-	read := session.NewTreeRead(path, treeOptionsOf(opts).statOnly)
+	read, err := c.readTree(ctx, path, treeOptionsOf(opts))
+	if err != nil {
+		return Tree{}, err
+	}
+	return Tree{read.Revision, read.Nodes}, nil
+}
+
+func (c *Client) readTree(ctx context.Context, path string, o treeOptions) (*session.TreeRead, error) {
+	read := session.NewTreeRead(path, o.statOnly)
 	for !read.IsWhole() {
 		lacking, err := call(ctx, c, func(now clock.Instant, done func([]string, error)) *session.Call {
 			return c.driver.session.NextPage(now, read, done)
@@ -111,14 +120,16 @@ func (c *Client) ReadTree(ctx context.Context, path string, opts ...TreeOption) 
 		if err == nil {
 			err = c.fillTree(ctx, read, lacking)
 		}
-		if err != nil {
-			return Tree{}, err
-		}
-		if progress := treeOptionsOf(opts).progress; progress != nil {
-			progress(len(read.Nodes))
+		switch {
+		case errors.Is(err, ErrMissed):
+			read = session.NewTreeRead(path, o.statOnly)
+		case err != nil:
+			return nil, err
+		case o.progress != nil:
+			o.progress(len(read.Nodes))
 		}
 	}
-	return Tree{read.Revision, read.Nodes}, nil
+	return read, nil
 }
 
 func (c *Client) fillTree(ctx context.Context, read *session.TreeRead, paths []string) (err error) {
@@ -167,10 +178,8 @@ func (f *Feed) Next(ctx context.Context) (Commit, error) {
 	}
 	for len(f.pending) == 0 {
 		var err error
-		f.pending, err = call(ctx, f.client, func(now clock.Instant, done func([]*pb.FeedChange, error)) *session.Call {
-			// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
-			return f.client.driver.session.NextChanges(now, &f.place, f.hasBegun, done)
-		})
+		// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
+		f.pending, err = f.client.nextChanges(ctx, &f.place, f.hasBegun)
 		if err != nil {
 			return Commit{}, err
 		}
@@ -192,4 +201,10 @@ func (f *Feed) Revision() uint64 {
 		return f.pending[0].Revision - 1
 	}
 	return f.place.Revision
+}
+
+func (c *Client) nextChanges(ctx context.Context, place *session.Feed, wait bool) ([]*pb.FeedChange, error) {
+	return call(ctx, c, func(now clock.Instant, done func([]*pb.FeedChange, error)) *session.Call {
+		return c.driver.session.NextChanges(now, place, wait, done)
+	})
 }

@@ -12,6 +12,9 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/recipe"
 )
 
@@ -47,6 +50,57 @@ func (g *globals) listTree(root string, long bool) error {
 		Revision uint64     `json:"revision"`
 		Nodes    []metadata `json:"nodes"`
 	}{root, tree.Revision, nodes}, out.String())
+}
+
+// removeTree deletes what a subtree had at one moment, from the bottom up. It stops at the first node that it cannot delete.
+func (g *globals) removeTree(root string, guards []bastion.WriteOption) error {
+	if root == name.Root {
+		return errors.New("/ cannot be deleted; name what is in it")
+	}
+	revision, err := withProgress(func(say admin.Progress) (uint64, error) {
+		return inPages(g.conn, func(ctx context.Context, c *bastion.Client, progress func()) (uint64, error) {
+			tree, err := readNames(ctx, c, root, progress)
+			if err != nil {
+				return 0, err
+			}
+			var below []bastion.Op
+			for path := range tree.All() {
+				if path != root {
+					below = append(below, bastion.OpDelete(path))
+				}
+			}
+			slices.Reverse(below)
+			deleted := 0
+			for ops := range slices.Chunk(below, pb.MaxOps-1) {
+				if err := deleteAll(ctx, c, bastion.OpCheck(root, guards...), ops); err != nil {
+					return 0, fmt.Errorf("%w; part of %s may have been deleted", err, root)
+				}
+				progress()
+				if deleted += len(ops); say != nil {
+					say(fmt.Sprintf("deleted %d of %d", deleted, tree.Len()))
+				}
+			}
+			return c.Delete(ctx, root, guards...)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return g.printChange(root, revision)
+}
+
+// deleteAll makes deletions in one transaction. If a node has gone already, or they are too much for one, it makes them singly.
+func deleteAll(ctx context.Context, c *bastion.Client, guard bastion.Op, deletions []bastion.Op) error {
+	_, err := c.Commit(ctx, append([]bastion.Op{guard}, deletions...)...)
+	if !errors.Is(err, bastion.ErrNotFound) && !errors.Is(err, bastion.ErrLimit) {
+		return err
+	}
+	for _, op := range deletions {
+		if _, err := c.Commit(ctx, guard, op); err != nil && !errors.Is(err, bastion.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 // A treeWatch prints a subtree, and then its changes.

@@ -20,3 +20,17 @@ func TestASubtreeIsListedAndWatched(t *testing.T) {
 	c.bastion("rm", "/t/c/d").wantExit(0)
 	watch.stdout.await(t, "\"two\"\n/t/c/d absent\n")
 }
+
+func TestASubtreeIsRemoved(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	for _, path := range []string{"/t/a/b", "/t/a-b/c", "/t-other"} {
+		c.bastion("put", path, "x").wantExit(0)
+	}
+	c.bastion("rm", "-r", "/").wantExit(exitUsage)
+	c.bastion("rm", "-r", "/t", "--if-generation", "1").wantExit(exitNo)
+	c.bastion("get", "/t/a/b").wantExit(0)
+	c.bastion("rm", "-r", "/t").wantExit(0)
+	c.bastion("rm", "-r", "/t").wantExit(exitNo)
+	c.bastion("rm", "-r", "/t-other").wantExit(0)
+}

@@ -18,6 +18,10 @@ func (g *globals) change(path string, op func(context.Context, *bastion.Client) 
 	if err != nil {
 		return err
 	}
+	return g.printChange(path, revision)
+}
+
+func (g *globals) printChange(path string, revision uint64) error {
 	return g.out.print(struct {
 		Path       string `json:"path"`
 		Generation uint64 `json:"generation"`
@@ -110,15 +114,19 @@ func (g *globals) mkdir() *cobra.Command {
 func (g *globals) rm() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "rm PATH",
-		Short:   "Delete a file or an empty directory",
+		Short:   "Delete a file, an empty directory, or with -r a subtree",
 		Example: `  bastion rm /config/limits --if-generation 41`,
 		Args:    pathArgs(1, 1),
 	}
 	guards := guardFlags(cmd)
+	recursive := cmd.Flags().BoolP("recursive", "r", false, "first delete all that is below it, in many transactions")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		opts, err := guards()
 		if err != nil {
 			return err
+		}
+		if *recursive {
+			return g.removeTree(args[0], opts)
 		}
 		return g.change(args[0], func(ctx context.Context, c *bastion.Client) (uint64, error) {
 			return c.Delete(ctx, args[0], opts...)

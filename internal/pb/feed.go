@@ -33,7 +33,7 @@ func FeedReply(pages ...*FeedPage) *Reply { return &Reply{Feed: &FeedPages{Pages
 func (p *FeedPage) ComputeChecksum(of *Feed) uint32 {
 	in := checksumInputs.Get().(*checksumInput)
 	in.texts(of.Path, of.Scan, p.Next)
-	in.flags(of.StatOnly)
+	in.flags(of.StatOnly, p.More)
 	in.numbers(p.Since, p.Through, uint64(len(p.Changes)))
 	return crc32.Update(crc32.Update(in.end(), crc32.IEEETable, p.Changes), crc32.IEEETable, p.Nodes)
 }

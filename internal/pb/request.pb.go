@@ -1427,6 +1427,7 @@ type FeedPage struct {
 	Nodes         []byte `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`         // likewise, all CREATED, as they are at through
 	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`           // where the scan goes on; empty at its end
 	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's. See proto/README.md.
+	More          bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`          // through is not the master's present revision
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,6 +1502,13 @@ func (x *FeedPage) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *FeedPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type FeedChanges struct {
@@ -3439,14 +3447,15 @@ const file_request_proto_rawDesc = "" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
 	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\"7\n" +
 	"\tFeedPages\x12*\n" +
-	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\x9a\x01\n" +
+	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xae\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\fR\achanges\x12\x14\n" +
 	"\x05nodes\x18\x04 \x01(\fR\x05nodes\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\tR\x04next\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"?\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12\x12\n" +
+	"\x04more\x18\a \x01(\bR\x04more\"?\n" +
 	"\vFeedChanges\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\"\xeb\x01\n" +
 	"\n" +

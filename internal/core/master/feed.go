@@ -30,7 +30,7 @@ func (rd *reader) feed(now clock.Instant, from link.Caller, sess *state.Session,
 		from.Fail(err)
 		return
 	}
-	hasNews := len(page.Changes) > 0 || page.Through < rd.state.Revision()
+	hasNews := len(page.Changes) > 0 || page.More
 	if hasNews || !f.Wait || quietThrough != 0 {
 		from.Reply(pb.FeedReply(page))
 		return

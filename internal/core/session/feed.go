@@ -17,6 +17,7 @@ type Feed struct {
 	Path     string
 	StatOnly bool
 	Revision uint64 // every change through it has been given; zero for the revision of the first answer
+	IsBehind bool   // the master had gone further when it made the last page
 }
 
 // NextChanges asks for the changes after a feed's revision, and moves that on. They are whole revisions, in order.
@@ -56,6 +57,7 @@ func (f *Feed) take(pages []*pb.FeedPage) (changes []*pb.FeedChange, err error) 
 		reached = max(reached, page.Through)
 	}
 	f.Revision = reached
+	f.IsBehind = pages[len(pages)-1].More
 	return changes, nil
 }
 
@@ -101,25 +103,42 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 	}
 	t.scan = pages[0].Next
 	for _, c := range slices.Concat(changes, nodes.Changes) {
-		if c.Kind == pb.FeedChange_ACL_SET {
-			if n := t.Nodes[c.Path]; n != nil { // or else the scan has yet to reach it
-				data := n.Data
-				*n = ChangedNode(c)
-				n.Data = data
-			}
-			continue
-		}
-		delete(t.lacking, c.Path)
-		n := ChangedNode(c)
-		t.Nodes[c.Path] = &n
-		if c.Kind == pb.FeedChange_DELETED {
-			delete(t.Nodes, c.Path)
-		} else if !t.StatOnly && len(c.Contents) < int(c.Stat.GetSize()) {
-			t.lacking[c.Path] = true
+		t.apply(c)
+		if t.lacking[c.Path] {
 			lacking = append(lacking, c.Path)
 		}
 	}
 	return lacking, nil
+}
+
+// Advance takes a whole tree on to a revision, unless it is there already. The changes may begin before its own.
+func (t *TreeRead) Advance(changes []*pb.FeedChange, through uint64) {
+	for _, c := range changes {
+		if c.Revision > t.Revision { // mutant:P14-Advance
+			t.apply(c)
+		}
+	}
+	t.Revision = max(t.Revision, through)
+}
+
+func (t *TreeRead) apply(c *pb.FeedChange) {
+	n := ChangedNode(c)
+	switch c.Kind {
+	case pb.FeedChange_ACL_SET:
+		if old := t.Nodes[c.Path]; old != nil { // or else the scan has yet to reach it
+			n.Data = old.Data
+			*old = n
+		}
+	case pb.FeedChange_DELETED:
+		delete(t.Nodes, c.Path)
+		delete(t.lacking, c.Path)
+	default:
+		t.Nodes[c.Path] = &n
+		delete(t.lacking, c.Path)
+		if !t.StatOnly && len(n.Data) < int(n.Size) {
+			t.lacking[c.Path] = true
+		}
+	}
 }
 
 // Fill reads the contents that a file lacks. If the file has changed since, a later page says how.

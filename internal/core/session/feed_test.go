@@ -67,4 +67,7 @@ func TestATreeTakesNoContentsOfAnotherGeneration(t *testing.T) {
 	if next(pageOf(10, 11)); !read.IsWhole() || read.Nodes["/f"].Data != "w" {
 		t.Errorf("it has %+v", read)
 	}
+	if read.Advance([]*pb.FeedChange{{Revision: 9, Kind: pb.FeedChange_DELETED, Path: "/f"}}, 9); len(read.Nodes) != 1 || read.Revision != 11 {
+		t.Errorf("a late reply took it back to %+v", read)
+	}
 }

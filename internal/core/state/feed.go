@@ -58,7 +58,8 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 	if err := p.addChanges(); err != nil {
 		return nil, p.work, err
 	}
-	if f.Scan != "" && page.Through == s.meta.revision { // mutant:P14-scan
+	page.More = page.Through < s.meta.revision
+	if f.Scan != "" && !page.More { // mutant:P14-scan
 		p.addNodes()
 	}
 	if s.Damage() != nil {

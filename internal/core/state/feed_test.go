@@ -117,7 +117,10 @@ func TestAFeedGoesOnOnlyFromWhatTheRecordReaches(t *testing.T) {
 		if len(got)%2 != 0 || len(page.Changes) > pb.FeedPageBytes {
 			t.Fatalf("a page of %d bytes ends after %d changes", len(page.Changes), len(got))
 		}
-		if since < c.Revision() && len(page.Nodes) > 0 {
+		if page.More != (since < c.Revision()) {
+			t.Fatalf("a page through %d of %d says of more: %v", since, c.Revision(), page.More)
+		}
+		if page.More && len(page.Nodes) > 0 {
 			t.Fatal("a page has nodes that are newer than its changes")
 		}
 	}
