@@ -151,14 +151,23 @@ func (s *State) recordForFeeds(d *draft) {
 			s.feed.rights.readersSet = d.revision
 		}
 		b = append(appendText(b, e.path), byte(kind))
-		b = endField(s.tree.appendGuard(beginField(b), e.path, e.old, &d.edits), len(b))
-		b = endField(s.tree.appendGuard(beginField(b), e.path, e.next, nil), len(b))
+		b = d.appendGuards(b, e)
 		b = endField(appendNode(beginField(b), e.next, kind), len(b))
 	}
 	if len(b) > 0 {
 		s.feed.add(d.revision, b)
 	}
 	s.feed.scratch = b
+}
+
+// appendGuards adds those of a path from before the draft was made, and from after.
+func (d *draft) appendGuards(b []byte, e edit) []byte {
+	start := len(b)
+	b = endField(d.state.tree.appendGuard(beginField(b), e.path, e.old, &d.edits), start)
+	if e.old.sameInstance(e.next) && len(d.edits.all) == 1 && e.old.acl == e.next.acl { // a plain write
+		return append(b, b[start:]...)
+	}
+	return endField(d.state.tree.appendGuard(beginField(b), e.path, e.next, nil), len(b))
 }
 
 // appendNode takes a node that may be nil. It leaves out contents that are neither new nor sure to be in memory.
