@@ -44,12 +44,12 @@ func (f *Feed) take(pages []*pb.FeedPage) (changes []*pb.FeedChange, err error) 
 	}
 	reached := f.Revision
 	for _, page := range pages {
-		var all pb.FeedChanges
+		all, ok := pb.DecodeChanges(page.Changes)
 		hasGap := reached != 0 && page.Since > reached
-		if hasGap || all.UnmarshalVT(page.Changes) != nil {
+		if hasGap || !ok {
 			return nil, errSenseless(f.Path)
 		}
-		for _, c := range all.Changes {
+		for _, c := range all {
 			if c.Revision > reached { // mutant:P14-once
 				changes = append(changes, c)
 			}
@@ -93,8 +93,11 @@ func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []s
 }
 
 func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) {
-	var nodes pb.FeedChanges
-	if len(pages) > 1 || len(pages) == 1 && nodes.UnmarshalVT(pages[0].Nodes) != nil {
+	if len(pages) == 0 {
+		return nil, errNoFeeds
+	}
+	nodes, ok := pb.DecodeChanges(pages[0].Nodes)
+	if len(pages) > 1 || !ok {
 		return nil, errSenseless(t.Path)
 	}
 	changes, err := t.take(pages)
@@ -102,7 +105,7 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 		return nil, err
 	}
 	t.scan = pages[0].Next
-	for _, c := range slices.Concat(changes, nodes.Changes) {
+	for _, c := range slices.Concat(changes, nodes) {
 		t.apply(c)
 		if t.lacking[c.Path] {
 			lacking = append(lacking, c.Path)
