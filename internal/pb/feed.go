@@ -51,33 +51,3 @@ func (c *FeedChange) AppendTo(changes []byte) []byte {
 	_, _ = c.MarshalToSizedBufferVT(changes) // it fills the end, and never fails
 	return changes
 }
-
-// DecodeChanges decodes a FeedChanges. The changes share a few blocks of memory, but their paths and contents do not.
-func DecodeChanges(encoded []byte) (changes []*FeedChange, ok bool) {
-	type decoded struct {
-		change FeedChange
-		stat   Stat
-	}
-	const maxBlock = 128
-	for block := []decoded(nil); len(encoded) > 0; block = block[1:] {
-		_, _, tagLen := protowire.ConsumeTag(encoded)
-		one, n := protowire.ConsumeBytes(encoded[max(tagLen, 0):])
-		if tagLen < 0 || n < 0 {
-			return nil, false
-		}
-		encoded = encoded[tagLen+n:]
-		if len(block) == 0 {
-			block = make([]decoded, min(1+len(encoded)/n, maxBlock))
-		}
-		c := &block[0].change
-		c.Stat = &block[0].stat
-		if c.UnmarshalVT(one) != nil {
-			return nil, false
-		}
-		if c.Kind == FeedChange_DELETED {
-			c.Stat = nil
-		}
-		changes = append(changes, c)
-	}
-	return changes, true
-}

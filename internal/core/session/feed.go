@@ -44,12 +44,12 @@ func (f *Feed) take(pages []*pb.FeedPage) (changes []*pb.FeedChange, err error) 
 	}
 	reached := f.Revision
 	for _, page := range pages {
-		all, ok := pb.DecodeChanges(page.Changes)
+		var all pb.FeedChanges
 		hasGap := reached != 0 && page.Since > reached
-		if hasGap || !ok {
+		if hasGap || all.UnmarshalVT(page.Changes) != nil {
 			return nil, errSenseless(f.Path)
 		}
-		for _, c := range all {
+		for _, c := range all.Changes {
 			if c.Revision > reached { // mutant:P14-once
 				changes = append(changes, c)
 			}
@@ -93,11 +93,8 @@ func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []s
 }
 
 func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) {
-	if len(pages) == 0 {
-		return nil, errNoFeeds
-	}
-	nodes, ok := pb.DecodeChanges(pages[0].Nodes)
-	if len(pages) > 1 || !ok {
+	var nodes pb.FeedChanges
+	if len(pages) > 1 || len(pages) == 1 && nodes.UnmarshalVT(pages[0].Nodes) != nil {
 		return nil, errSenseless(t.Path)
 	}
 	changes, err := t.take(pages)
@@ -105,7 +102,7 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 		return nil, err
 	}
 	t.scan = pages[0].Next
-	for _, c := range slices.Concat(changes, nodes) {
+	for _, c := range slices.Concat(changes, nodes.Changes) {
 		t.apply(c)
 		if t.lacking[c.Path] {
 			lacking = append(lacking, c.Path)
