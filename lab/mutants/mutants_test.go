@@ -82,7 +82,11 @@ func TestSimulatorCatchesEachRuleBroken(t *testing.T) {
 	caught := map[string]bool{} // by the rules that were tried
 	for _, m := range table {
 		t.Run(m.name(), func(t *testing.T) {
-			v := hunt(t, overlayFlag(t, m.mutation))
+			var flags []string
+			if m.rule == "P14" {
+				flags = append(flags, fmt.Sprint("-after=", sim.FeedSeeds))
+			}
+			v := hunt(t, overlayFlag(t, m.mutation), flags...)
 			if caught[m.rule] = caught[m.rule] || v != nil; v == nil {
 				t.Skipf("it survived %d seeds", *seeds)
 			}
