@@ -28,10 +28,11 @@ The pages were first a repeated field of `Reply`. That made every reply 32 bytes
 
 | the file is readable by | 100 bytes | 1,000 bytes |
 |---|---|---|
-| administrators only | 0.15 µs | 0.28 µs |
-| a list, four levels down | 0.68 µs | 0.87 µs |
+| administrators only | 0.10 µs | 0.19 µs |
+| a list, four levels down | 0.31 µs | 0.45 µs |
 
-The second row was 1.2 µs while the directories were looked up both before and after a plain write. The record also takes up to 64 MiB.
+The second row was 1.2 µs while the directories were looked up both before and after a plain write, which a profile at scale 0.25 put at 2 to 3% of the coordinator.
+One lookup made it 0.68 µs, and `dirReaders` 0.31, though on a quieter machine: the first row went from 0.15 to 0.10 unchanged. The record also takes up to 64 MiB.
 
 ## Under load
 

@@ -20,6 +20,7 @@ var feedMutants = []mutant{
 	{"P14", "a tree has contents from after its revision", catcher{"session", "TestATreeTakesNoContentsOfAnotherGeneration"}, always("P14-Fill")},
 	{"P14", "a late reply takes a tree back", catcher{"session", "TestATreeTakesNoContentsOfAnotherGeneration"}, always("P14-Advance")},
 	{"A1", "a feed shows what may not be read", feedRights, never("A1-feed")},
+	{"A1", "a feed goes by an old ACL of a directory", catcher{"state", "TestAFeedGoesByADirectorysLatestACL"}, never("A1-dirReaders")},
 	{"A1", "a tree has what may not be read", feedRights, never("A1-feed-scan")},
 	{"A1", "a feed names the children of a closed directory", feedRights, edit("A1-feed-above", "readers != last", "false")},
 	{"A1", "a feed shows the past of a file that is now closed", feedRights, edit("A1-feed-withdrawn", "!p.seesNear(e.path)", "false")},

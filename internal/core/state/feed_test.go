@@ -87,6 +87,17 @@ func TestAFeedShowsOnlyWhatMayBeRead(t *testing.T) {
 	}
 }
 
+func TestAFeedGoesByADirectorysLatestACL(t *testing.T) {
+	c := newFollowedCell()
+	c.do(writing("/d/e/f", 1))
+	for _, step := range [][2]string{{"others", ""}, {"team", "WRITTEN /d/e/f 2"}} {
+		since := c.do(settingReaders("/d/e", step[0]))
+		if c.do(writing("/d/e/f", 2)); c.told(since) != step[1] {
+			t.Errorf("with /d/e for %s, alice is told %q", step[0], c.told(since))
+		}
+	}
+}
+
 func TestAFeedGoesOnOnlyFromWhatTheRecordReaches(t *testing.T) {
 	c := newFollowedCell()
 	first := c.Revision()

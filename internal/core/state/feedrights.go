@@ -70,9 +70,7 @@ func (t *tree) readersBefore(path string, undone *edits) string {
 			return e.old.acl.GetRead()
 		}
 	}
-	var n node
-	t.findInto(path, &n)
-	return n.acl.GetRead()
+	return t.readersOf(path)
 }
 
 // A subscriber is a session, with the root of the subtree that it asks about. It is good until the next Apply.

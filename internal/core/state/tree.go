@@ -97,14 +97,15 @@ func (n *node) shareContents(b []byte) { n.contents = unsafe.String(unsafe.Slice
 type tree struct {
 	corruption *corruption
 
-	nodes nodeTable
-	index childIndex
-	bytes int    // in all files
-	sum   uint64 // of the nodes' checksums
+	nodes   nodeTable
+	index   childIndex
+	readers *dirReaders
+	bytes   int    // in all files
+	sum     uint64 // of the nodes' checksums
 }
 
 func newTree(found *corruption, writers *slotTable[*account], root *node) tree {
-	t := tree{corruption: found, nodes: nodeTable{byPath: newHashIndex(found), writers: writers}, index: newChildIndex(found)}
+	t := tree{corruption: found, nodes: nodeTable{byPath: newHashIndex(found), writers: writers}, index: newChildIndex(found), readers: new(dirReaders)}
 	t.replace(name.Root, nil, root)
 	return t
 }
@@ -128,6 +129,7 @@ func (t *tree) findInto(path string, n *node) *node {
 // replace puts a node where old is, or removes old if n is nil. Old is nil if the path is absent.
 func (t *tree) replace(path string, old, n *node) {
 	t.bytes += n.size() - old.size()
+	t.readers.noteReplaced(path, old, n)
 	if old != nil {
 		t.sum -= t.verify(path, old)
 	}
