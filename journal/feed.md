@@ -55,7 +55,7 @@ At low rates the servers' time follows the number of entries, and not the feed: 
 The mark itself, with 100 subscribers to a million names on enough cores, has not been run.
 
 A decoder that put a page's changes in blocks took 0.44 to 0.47 µs for each, and the generated one 0.50 to 0.58. Nothing showed under load, so it was removed.
-It is in the commit "pb: decode a page's changes in blocks". The row for 2,000 and the slower run at 10,000 had it.
+It is in `146f34ed`. The row for 2,000 and the slower run at 10,000 had it.
 
 ## Left to do
 
