@@ -115,6 +115,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-python](runs/review-python.md) | an independent attack on the Python client, and a check of the fault tests that changed about then |
 | [review-last-tests](runs/review-last-tests.md) | an independent check of the last fault tests that changed, and two that had become weaker |
 | [recorded-check-89abfbf](runs/recorded-check-89abfbf.md) | the promises, checked from what clients recorded, before the fixes in [bugs/](bugs) |
+| [review-caches](runs/review-caches.md) | an independent review of wide invalidations, late renewals, listings and the cheap hit |
 | [review-caching-and-python](runs/review-caching-and-python.md) | a second independent attack on busy names and the Python client |
 | [review-lease-fixes](runs/review-lease-fixes.md) | an independent attack on the fixes to leases, caches and clocks |
 | [review-membership-fixes](runs/review-membership-fixes.md) | on those to membership, identity and the witness |

@@ -64,7 +64,7 @@ We kept the window since it bounds a queue, not for a measured gain.
 
 ## What it costs
 
-- Proxies' clocks and memory now count for P4. The index has no checksum.
+- Proxies' clocks and memory now count for P4. The index had no checksum until [a review](runs/review-caches.md).
 - We charge 128 bytes an interest, from a 24th of the proxy's memory. Held answers gave that up.
 - A client's first KeepAlive through a proxy that had no clients waits for one commit, in cells of 32 sessions or more.
 - A shared read takes up to one more round trip. When fan-outs are over their budget, a busy name's watchers can be put off twice.
