@@ -9,7 +9,6 @@ package relay
 // So while several principals are calling, batches are small, and only one is out for each that waits.
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -79,9 +78,6 @@ func (w *batchWindow) isBacklogged(now clock.Instant) bool {
 
 // open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
 func (w *batchWindow) open(now clock.Instant, shared bool, principals int) bool {
-	if exp.Now() == 5 && w.inflight > 0 && now.Sub(w.sentAt) < 2500*time.Microsecond {
-		return false
-	}
 	return w.inflight < maxInflight && (!shared || w.inflight < max(principals, 1) || now.Sub(w.sentAt) >= sharedBatchInterval)
 }
 

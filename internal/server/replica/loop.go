@@ -12,8 +12,6 @@ package replica
 // bounds the node keeps to.
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
-	"runtime"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -37,7 +35,6 @@ func (r *Replica) loop() {
 	defer close(r.writer.saves)
 	alarm, alarmAt := time.NewTimer(tick), clock.Never
 	defer alarm.Stop()
-	locked := false
 	for began := time.Now(); r.ctx.Err() == nil; {
 		now := clock.Now()
 		more := r.node.Process(now)
@@ -52,18 +49,6 @@ func (r *Replica) loop() {
 		r.flush(time.Since(began))
 		r.busy += time.Since(began)
 		var first input
-		e := exp.Now()
-		if want := e == 1 || e == 2; want != locked {
-			if locked = want; locked {
-				runtime.LockOSThread()
-			} else {
-				runtime.UnlockOSThread()
-			}
-		}
-		if !more && (e == 2 || e == 3) && r.node.IsLargeMaster() {
-			for t := time.Now(); r.inputs.waiting() == 0 && time.Since(t) < 500*time.Microsecond; {
-			}
-		}
 		if !more {
 			first = r.await(ticker, alarm)
 		}

@@ -2,7 +2,6 @@
 package workers
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -42,9 +41,6 @@ func (p *Pool) Shards() int {
 func (p *Pool) Run(count, work int, do func(shard int)) {
 	for len(p.busy) < count {
 		p.busy = append(p.busy, 0)
-	}
-	if exp.Now() == 4 {
-		work *= 4
 	}
 	r := &round{do: do, busy: p.busy[:count]}
 	r.running.Add(count)
