@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,9 @@ func (l *CPUScheduler) Enter(ctx context.Context, owner Owner) (leave func()) {
 				return nil
 			}
 		}
+		// Go gives a goroutine the rest of its waker's time slice, ahead of all others. Without
+		// this a crowd would pass its threads from one to the next, and all else would wait.
+		runtime.Gosched()
 	}
 	began := time.Now()
 	return func() { l.leave(owner, began) }
