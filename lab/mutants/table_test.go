@@ -172,7 +172,7 @@ var table = []mutant{
 		edit("C8-stillGood", "found.Version() == e.Version", "true")},
 	{"C8", "an entry is good though its name has gone", script("cache_revalidate"),
 		edit("C8-stillGood", "found.Version() == e.Version", "found.Version() <= e.Version")},
-	{"C8", "an entry is good while a change to it is on its way", script("cache_revalidate"),
+	{"C8", "an entry is good while a change to it is on its way", catcher{"master", "TestGatheredRevalidationSeesALaterChange"},
 		edit("C8-stillGood", "mayCache(sess, e.Interest, &f)", "mayCache(sess, e.Interest, &Finding{Found: found})")},
 	{"C8", "an entry is good though the right to it is lost", script("acl_revoke_lapsed"),
 		edit("C8-stillGood", "f.Refusal == nil &&", "")},

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/wide"
@@ -48,13 +50,10 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	case !iv.shouldList(now, most):
 		return iv.startWide(now, name, expiredBy, most)
 	}
-	var cachers []lease.Cacher
 	message := iv.ledger.NewMessage(name)
-	for sess := range iv.state.Interests.Cachers(name) {
-		if c, ok := iv.sessions.WaitFor(now, message, sess, expiredBy); ok {
-			cachers = append(cachers, c)
-		}
-	}
+	iv.found = slices.AppendSeq(iv.found[:0], iv.state.Interests.Cachers(name))
+	cachers := iv.sessions.ListCachers(now, message, iv.found, expiredBy)
+	clear(iv.found)
 	if len(cachers) == 0 {
 		return nil
 	}

@@ -53,7 +53,8 @@ type invalidator struct {
 	churn   churnTable
 	ledger  *lease.Ledger
 
-	ready ready // made so by the present call
+	found []*state.Session // kept only for its memory
+	ready ready            // made so by the present call
 }
 
 // A pendingWrite is a name with changes on their way. While it has any the name can be

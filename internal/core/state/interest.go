@@ -51,7 +51,7 @@ func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *Ac
 
 func (it *InterestTable) topic(in interest) *topic { return it.topics.bySlot.at(in.topic) }
 
-// Sessions yields the sessions that may cache a name.
+// Sessions yields the sessions that may cache a name. Unlike a read, it may not run beside another.
 func (it *InterestTable) Sessions(name string) iter.Seq[*Session] {
 	return func(yield func(*Session) bool) {
 		t := it.topics.find(name)
@@ -62,7 +62,10 @@ func (it *InterestTable) Sessions(name string) iter.Seq[*Session] {
 		if len(slots) >= sortSlotsMin {
 			slots = sortSlots(slots, len(it.sessions.bySlot))
 		}
-		for _, slot := range slots {
+		for i, slot := range slots {
+			if i%PrefetchBatch == 0 {
+				it.prefetcher.touchSessions(it.sessions, slots[i:min(i+PrefetchBatch, len(slots))])
+			}
 			if !yield(it.sessions.bySlot[slot]) {
 				return
 			}

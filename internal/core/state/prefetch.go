@@ -76,7 +76,11 @@ func (p *Prefetcher) prefetchSessions(all *SessionTable) {
 		p.hashes = append(p.hashes, all.byToken.hashToken(token))
 	}
 	p.sessions = p.likelySlots(p.sessions[:0], all.byToken)
-	for _, slot := range p.sessions {
+	p.touchSessions(all, p.sessions)
+}
+
+func (p *Prefetcher) touchSessions(all *SessionTable, slots []int32) {
+	for _, slot := range slots {
 		sess := all.bySlot[slot]
 		p.sink += int(sess.Token+sess.bar.through) + len(sess.interests)
 	}

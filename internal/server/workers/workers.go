@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	// workPerHelper is the least work, in microseconds, that is worth waking a thread for.
+	// workPerHelper is the least work that is worth waking a thread for.
 	// Go wakes them one after another, and on a virtual machine each can take 0.2 ms.
-	workPerHelper = 256
+	workPerHelper = 200 * time.Microsecond
+	// The cost of a unit of work is that of about the last so many.
+	unitsAveraged = 4096
+	minPerUnit    = 100 * time.Nanosecond
 	// The caller spins for so long while the last shards finish. To sleep and be woken takes longer.
 	maxSpin = 200 * time.Microsecond
 )
@@ -19,13 +22,14 @@ const (
 // A Pool runs shards, and measures how busy each is.
 type Pool struct {
 	helpers int
+	perUnit time.Duration   // of work, as measured
 	busy    []time.Duration // by shard
 }
 
 // New returns a pool for the threads of this process. A quarter of them are left to sockets and disks.
 func New() *Pool {
 	threads := runtime.GOMAXPROCS(0)
-	return &Pool{helpers: max(threads*3/4-1, 0)}
+	return &Pool{helpers: max(threads*3/4-1, 0), perUnit: time.Microsecond}
 }
 
 // Shards returns how many the pool is best used with. There are more than threads, so that a late one delays nothing.
@@ -36,19 +40,22 @@ func (p *Pool) Shards() int {
 	return 2 * (p.helpers + 1)
 }
 
-// Run calls do for each shard below count, and returns when all have returned. Work is about how many microseconds
-// they take in all. The caller takes shards too, so it never waits for a thread that has yet to wake.
+// Run calls do for each shard below count, and returns when all have returned. Work is in proportion to the time
+// that they take. The caller takes shards too, so it never waits for a thread that has yet to wake.
 func (p *Pool) Run(count, work int, do func(shard int)) {
 	for len(p.busy) < count {
 		p.busy = append(p.busy, 0)
 	}
 	r := &round{do: do, busy: p.busy[:count]}
 	r.running.Add(count)
-	for range min(work/workPerHelper-1, p.helpers) {
+	expected := time.Duration(work) * p.perUnit
+	for range min(int(expected/workPerHelper)-1, p.helpers) {
 		go r.takeShards()
 	}
 	r.takeShards()
 	r.wait()
+	took := min(time.Duration(r.took.Load()), 4*expected) // more is likely to be a wait for a core
+	p.perUnit = max(p.perUnit+(took-expected)/time.Duration(work+unitsAveraged), minPerUnit)
 }
 
 // Busy returns for how long each shard has run. It must not be called beside Run, and is good until the next.
@@ -59,6 +66,7 @@ type round struct {
 	do              func(shard int)
 	busy            []time.Duration
 	taken, finished atomic.Int64
+	took            atomic.Int64 // nanoseconds, by all shards
 	running         sync.WaitGroup
 }
 
@@ -72,6 +80,7 @@ func (r *round) takeShards() {
 		took := time.Since(began)
 		began = began.Add(took)
 		r.busy[shard] += took
+		r.took.Add(int64(took))
 		r.running.Done()
 		r.finished.Add(1)
 	}

@@ -64,9 +64,23 @@ func (l *Record) Acknowledge(id uint64, settled []uint64) []uint64 {
 // SettleAll stops waiting for a session that has ended. It returns what settle does.
 func (l *Record) SettleAll() []uint64 { return settle(l.pendingAcks, nil) }
 
-// WaitFor returns when the session's cached copy is certain to have expired. If that
+// ListCachers returns those of the sessions that an invalidation must wait for. It waits for none past expiredBy.
+func (t *Table) ListCachers(now clock.Instant, message *pb.Invalidation, sessions []*state.Session, expiredBy clock.Instant) []Cacher {
+	for _, sess := range sessions {
+		t.touched += t.Of(sess).touch()
+	}
+	cachers := make([]Cacher, 0, len(sessions))
+	for _, sess := range sessions {
+		if c, ok := t.waitFor(now, message, sess, expiredBy); ok {
+			cachers = append(cachers, c)
+		}
+	}
+	return cachers
+}
+
+// waitFor returns when the session's cached copy is certain to have expired. If that
 // time has passed the write need not wait: it notes that the session has missed it, and reports false.
-func (t *Table) WaitFor(now clock.Instant, message *pb.Invalidation, sess *state.Session, expiredBy clock.Instant) (Cacher, bool) {
+func (t *Table) waitFor(now clock.Instant, message *pb.Invalidation, sess *state.Session, expiredBy clock.Instant) (Cacher, bool) {
 	until := min(t.CacheUntil(sess), expiredBy)
 	if now >= until {
 		t.Of(sess).noteMissed(sess, message.Id) // mutant:C6-waitFor

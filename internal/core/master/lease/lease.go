@@ -55,6 +55,8 @@ type Table struct {
 
 	leasedUntil paged[clock.Instant] // by page of leases: no session lease there ends sooner
 
+	touched int // see Prefetcher
+
 	// The lengths of leases.
 	configured *pb.Leases
 	granted    *pb.Leases // no longer than those committed (L1); they never shrink

@@ -19,7 +19,7 @@ func (p *Prefetcher) AddLease(lease *Record) {
 // LoadLeases touches those that have been noted.
 func (p *Prefetcher) LoadLeases() {
 	for _, lease := range p.leases {
-		p.touched += int(lease.sessionUntil) + cap(lease.pendingAcks)
+		p.touched += lease.touch()
 	}
 	for _, lease := range p.leases {
 		if acks := lease.pendingAcks; len(acks) > 0 {
@@ -33,3 +33,6 @@ func (p *Prefetcher) LoadLeases() {
 	}
 	p.leases = p.leases[:0]
 }
+
+// touch loads both ends of a record.
+func (l *Record) touch() int { return int(l.sessionUntil) + cap(l.pendingAcks) }

@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// Work is counted in about microseconds: one for each request, and lookupWork for each name that it reads.
-	lookupWork = 2
+	// Work is counted in KeepAlives: one for each request, and lookupWork for each name that it reads.
+	lookupWork = 8
 	// An untracked session's renewal looks up each of its interests.
-	untrackedWork = 8 * lookupWork
+	untrackedWork = 4 * lookupWork
 	// maxShardWork is how much may wait for each shard, at most one batch over.
-	maxShardWork = 1024
+	maxShardWork = 2048
 	maxShards    = 64
 )
 
@@ -22,7 +22,7 @@ const (
 type Config struct {
 	Count int
 	// Run calls do for each shard below count, in any order or all at once, and returns when all
-	// have returned. Work is about how many microseconds they take in all.
+	// have returned. Work is in proportion to the time that they take.
 	Run func(count, work int, do func(shard int))
 	// GatherFrom is from how many sessions work is gathered into phases. It is zero, unless a test has too few for the default.
 	GatherFrom int
