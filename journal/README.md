@@ -220,3 +220,4 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [wide](wide.md) | proxies find a popular name's cachers, acknowledge for them and share their reads |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
 | [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |
+| [shards](shards.md) | a master on many cores: phases, against shards that run freely |
