@@ -139,7 +139,7 @@ func (c *client) steal(victim *client) {
 		}
 		c.reach(SecretStolen)
 		near.receive, near.broken = func(clock.Instant, []byte) { near.hangUp() }, func(clock.Instant) {}
-		p.accept(far, thief, secret)
+		p.accept(far, thief, secret, "")
 		c.post(func(clock.Instant) {
 			near.send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1 << 40, Change: &pb.Change{Close: true}}}}, false)
 		})

@@ -33,7 +33,7 @@ type client struct {
 func newClient(w *world, m *machine, place int) *client {
 	c := &client{process: process{world: w, machine: m}, place: place, who: w.drawPrincipal(place), timerAt: clock.Never}
 	c.mute = !w.settings.replicaFaultsOnly && !w.settings.liveness && w.chance(0.1)
-	c.dialling = w.newDialling()
+	c.dialling = w.newDialling(m.zone)
 	c.launch()
 	c.leaseView.openedAt = c.clockAt(c.now)
 	c.session = session.New(c.leaseView.openedAt, session.Config{
@@ -129,6 +129,9 @@ func (c *client) receive(now clock.Instant, frame []byte) {
 	if f.Renewal != nil {
 		c.dialer.Renewed()
 	}
+	if f.Move != nil {
+		c.dialer.Move(now, f.Move)
+	}
 	c.observeFrame(f) // only now: a renewal that is read after the grace period comes too late
 	c.flush(now)
 }
@@ -147,6 +150,10 @@ func (c *client) exit(powerCut bool) {
 		return
 	}
 	c.halt(powerCut)
+	c.startSuccessor()
+}
+
+func (c *client) startSuccessor() {
 	c.after(c.upTo(500*ms), func() {
 		if !c.abandoned {
 			c.clients[c.place] = newClient(c.world, c.machine, c.place)

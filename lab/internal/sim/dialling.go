@@ -20,6 +20,7 @@ var errReset = errors.New("connection refused or reset")
 type dialling struct {
 	dialer   *dial.Dialer
 	attempts map[dial.ID]*dialAttempt
+	isHome   bool // its last proxy was in its own zone
 }
 
 // A dialAttempt is a connection that the dialer has yet to use or close.
@@ -38,9 +39,9 @@ func (w *world) proxyAddrs() (addrs []string) {
 	return addrs
 }
 
-// newDialling names the cell, since the simulated proxies do not announce themselves and so no cell lists them.
-func (w *world) newDialling() dialling {
-	d, err := dial.New(dial.Caller{Cell: pb.CellID(simulatedAncestor) + "@" + strings.Join(w.proxyAddrs(), ",")}, w.rand.Uint64())
+// newDialling names the cell, since in most seeds the proxies do not announce themselves and so no cell lists them.
+func (w *world) newDialling(zone string) dialling {
+	d, err := dial.New(dial.Caller{Cell: pb.CellID(simulatedAncestor) + "@" + strings.Join(w.proxyAddrs(), ","), Zone: zone}, w.rand.Uint64())
 	must(err)
 	return dialling{dialer: d, attempts: map[dial.ID]*dialAttempt{}}
 }
@@ -117,6 +118,9 @@ func (c *client) answerHello(action dial.Action, a *dialAttempt) {
 	w := p.welcome(c, action.CellID)
 	if w.Error == nil {
 		p.checkPast(c.session.Seen())
+		if action.Zone != "" {
+			p.relay.FillWelcome(w, action.Zone)
+		}
 		a.cellID = w.CellId
 		a.near, a.far = c.newEnd(), p.newEnd()
 		a.near.peer, a.far.peer = a.far, a.near
@@ -127,6 +131,7 @@ func (c *client) answerHello(action dial.Action, a *dialAttempt) {
 
 // adopt begins to use a connection that a proxy has welcomed, in place of any other.
 func (c *client) adopt(now clock.Instant, a *dialAttempt) {
+	c.noteZone(a.to)
 	if c.conn != nil {
 		c.reach(FoundAnotherProxy)
 		c.conn.hangUp()
@@ -148,6 +153,6 @@ func (c *client) adopt(now clock.Instant, a *dialAttempt) {
 		c.disconnected(now)
 		c.flush(now)
 	}
-	a.to.accept(a.far, c.who, a.secret)
+	a.to.accept(a.far, c.who, a.secret, c.zone)
 	c.session.Connected(now)
 }

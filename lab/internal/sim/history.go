@@ -74,6 +74,9 @@ func (f *mistakes) loseZone() {
 	f.count("zone lost")
 	size := 1 + f.rand.IntN((len(voters)-1)/2)
 	zone, rest := voters[:size], voters[size:]
+	if f.world.settings.zoned {
+		zone, rest = f.cutPowerInZone(voters)
+	}
 	for _, r := range zone {
 		r.crash(true)
 	}

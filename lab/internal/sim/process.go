@@ -21,6 +21,7 @@ func onFastestClock(d time.Duration) time.Duration { return d * gainUnit / (gain
 type machine struct {
 	name   string
 	id     int
+	zone   string // empty, but see zones.go
 	origin clock.Instant
 	gain   time.Duration
 	read   clock.Instant // the last reading that a process took
@@ -31,7 +32,7 @@ type machine struct {
 
 func (w *world) newMachine(name string) *machine {
 	m := &machine{
-		name: w.prefix + name, id: len(w.net.machines),
+		name: w.prefix + name, id: len(w.net.machines), zone: w.settings.zoneOf(len(w.net.machines)),
 		origin: clock.Instant(1 + w.upTo(time.Hour)), gain: pick(w.rng, 0, maxGain, 0, maxGain, w.upTo(maxGain)),
 	}
 	w.net.machines = append(w.net.machines, m)

@@ -66,6 +66,7 @@ func (p *proxy) start() {
 	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
 	p.tickLinks()
 	if p.host == nil {
+		p.register()
 		p.discover(0)
 		return
 	}
@@ -142,7 +143,7 @@ func (p *proxy) addressBook() map[string]*replica {
 }
 
 // accept takes a client's connection.
-func (p *proxy) accept(e *end, who *pb.Principal, secret uint64) {
+func (p *proxy) accept(e *end, who *pb.Principal, secret uint64, zone string) {
 	p.lastClient++
 	id := p.lastClient
 	e.receive = func(now clock.Instant, frame []byte) {
@@ -159,6 +160,7 @@ func (p *proxy) accept(e *end, who *pb.Principal, secret uint64) {
 	p.post(func(clock.Instant) {
 		p.conns[id] = e
 		p.relay.Connect(id, who, secret)
+		p.relay.SetClientZone(id, zone)
 	})
 }
 

@@ -62,6 +62,7 @@ type settings struct {
 	history               bool          // see history.go
 	suspendAfter          time.Duration // likewise
 	calendarSpeed         int64         // likewise
+	zoned                 bool          // see zones.go
 	stepwise              bool          // see stepwise.go
 	firstVersion          uint32        // unless zero, see versions.go
 	raiseAfter            time.Duration
@@ -126,6 +127,9 @@ func drawSettings(d rng, seed uint64) settings {
 	s.lowSpace = seed%lowSpaceEvery == 0
 	if seed > HistorySeeds && seed <= UpgradeSeeds {
 		s = s.forHistory(d)
+	}
+	if seed > ZoneSeeds && seed <= UpgradeSeeds {
+		s = s.forZones(d)
 	}
 	if seed > UpgradeSeeds && seed <= StepwiseSeeds {
 		s = s.forUpgrade(d)

@@ -80,7 +80,7 @@ func TestSeedsThatHaveFailedToBeLive(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint64]bool{}
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, HistorySeeds + 1, HistorySeeds + 2, HistorySeeds + 3} {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, HistorySeeds + 1, HistorySeeds + 2, HistorySeeds + 3, ZoneSeeds + 1} {
 		var first, second strings.Builder
 		hash := Run(seed, nil).Hash
 		if Run(seed, &first).Hash != hash || Run(seed, &second).Hash != hash || first.String() != second.String() {
