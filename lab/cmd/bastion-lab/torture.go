@@ -33,6 +33,7 @@ func tortureCommand() *cobra.Command {
 		Long: `Strike real servers and clients with random faults, and check every promise.
 
 It starts a cell of its own: with short leases if the seed is odd, and the shipped ones if it is even.
+Half of each have zones: those that leave 2 or 3 when divided by 4.
 With --cell it only loads and checks one that is already up, and leaves the faults to you. They must
 be over when --duration is, and the lease flags must match the cell's.
 lab/internal/torture/README.md has more.`,

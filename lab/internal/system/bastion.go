@@ -99,7 +99,7 @@ func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Term
 
 func dialBastion(ctx context.Context, addrs []string, dial Dialer, terms Terms, opts ...bastion.Option) (Session, error) {
 	lease := terms.Lease
-	opts = append(opts, withTerms(terms)...)
+	opts = append(opts, terms.Options()...)
 	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial), bastion.WithLease(lease))...)
 	if err != nil {
 		return nil, err

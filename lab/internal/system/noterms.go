@@ -10,6 +10,7 @@ import (
 
 // lab/build-against.sh chooses this file for a client that cannot ask for a grace period, or name its zone.
 
-func withTerms(Terms) []bastion.Option { return nil }
+// Options returns none.
+func (Terms) Options() []bastion.Option { return nil }
 
 func grantedGrace(*bastion.Client) time.Duration { return bastion.DefaultGrace }

@@ -8,7 +8,8 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-func withTerms(terms Terms) []bastion.Option {
+// Options returns those that ask for the grace period and the zone, if the client has any such.
+func (terms Terms) Options() []bastion.Option {
 	return []bastion.Option{bastion.WithGrace(terms.Grace), bastion.WithZone(terms.Zone)}
 }
 

@@ -27,18 +27,34 @@ const (
 	progressEvery                              = 30 * time.Second
 )
 
-// commands gives replicas the run's timing, and tells proxies of the spare machines.
+// commands gives replicas the run's timing and servers their zones, and tells proxies of the spare machines.
 type commands struct {
 	system.Bastion
 	timing Timing
+	zones  nemesis.Zones
+}
+
+// zones are in half of the seeds of each timing.
+func (r *run) zones() nemesis.Zones {
+	if r.Cell != "" || r.Seed%4 < 2 {
+		return nil
+	}
+	return nemesis.ThreeZones
+}
+
+func (c commands) zoneFlags(self cell.Node) []string {
+	if zone := c.zones[self.Name]; zone != "" {
+		return []string{"--zone", zone}
+	}
+	return nil
 }
 
 func (c commands) Serve(self cell.Node, members []cell.Node) []string {
-	return append(c.Bastion.Serve(self, members), c.timing.flags()...)
+	return slices.Concat(c.Bastion.Serve(self, members), c.timing.flags(), c.zoneFlags(self))
 }
 
 func (c commands) Proxy(self cell.Node, founders []cell.Node) []string {
-	return c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0])))
+	return append(c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0]))), c.zoneFlags(self)...)
 }
 
 // spares returns the machines that the operator has beside the founders'.
@@ -100,7 +116,7 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 			return r.checkTwin(ctx, cell, dir, faults)
 		},
 		Network: r.permitted("partitions", r.NoNetwork), SlowLinks: slowLinks, SlowDisks: slowDisks, Report: r.Report,
-		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Python: r.Python, Trials: r.Trials,
+		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Python: r.Python, Trials: r.Trials, Zones: r.zones(),
 	}))
 }
 
@@ -112,7 +128,9 @@ func (r *run) permitted(faults string, refusal error) bool {
 	return refusal == nil
 }
 
-func (r *run) commands() commands { return commands{system.Bastion{Program: r.Program}, r.Timing} }
+func (r *run) commands() commands {
+	return commands{system.Bastion{Program: r.Program}, r.Timing, r.zones()}
+}
 
 func (r *run) startCell(slowDisks, slowLinks bool) (*cell.Cell, error) {
 	c, err := cell.Start(cell.Config{Commands: r.commands(), Dir: r.dir, Replicas: replicas, Proxies: proxies, SlowDisks: slowDisks, SlowLinks: slowLinks})

@@ -149,7 +149,9 @@ func (r *run) startClients(processes int, place func(i int) (cell string, from n
 		if i >= clientProcesses/2 { // so that some stay with a deposed master, or an isolated proxy
 			cfg.Placement = bastion.Sticky
 		}
-		p, err := load.Start(fmt.Sprint("c", i+1), r.Clients, cfg)
+		name := fmt.Sprint("c", i+1)
+		cfg.Zone = r.zones()[name]
+		p, err := load.Start(name, r.Clients, cfg)
 		if err != nil {
 			return err
 		}

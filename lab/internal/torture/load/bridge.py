@@ -50,6 +50,7 @@ class Call:
         client = bastion.connect(
             self.argument["Cell"],
             lease=self.argument["Lease"] / SECOND,
+            zone=self.argument["Zone"] or None,
             placement=[bastion.Placement.SPREAD, bastion.Placement.STICKY, bastion.Placement.PINNED][self.argument["Placement"]],
             dialer=lambda address, timeout: socket.create_connection(address, timeout, source),
             timeout=self.timeout,

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
@@ -76,6 +77,7 @@ type dialRequest struct {
 	From      netip.Addr // the address to dial from, if valid
 	Placement bastion.Placement
 	Lease     time.Duration
+	Zone      string
 }
 
 // A library opens sessions, with one language's client.
@@ -103,7 +105,8 @@ func (goLibrary) dial(ctx context.Context, r dialRequest) (client, error) {
 		d.LocalAddr = &net.TCPAddr{IP: r.From.AsSlice()}
 	}
 	dial := func(ctx context.Context, addr string) (net.Conn, error) { return d.DialContext(ctx, "tcp", addr) }
-	c, err := bastion.Dial(ctx, r.Cell, bastion.WithDialer(dial), bastion.WithPlacement(r.Placement), bastion.WithLease(r.Lease))
+	options := append(system.Terms{Zone: r.Zone}.Options(), bastion.WithDialer(dial), bastion.WithPlacement(r.Placement), bastion.WithLease(r.Lease))
+	c, err := bastion.Dial(ctx, r.Cell, options...)
 	if err != nil {
 		return nil, err
 	}

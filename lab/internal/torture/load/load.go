@@ -32,6 +32,7 @@ type Config struct {
 	Layout
 	Cell  string
 	From  netip.Addr // the address to dial from, if valid
+	Zone  string     // or empty
 	Seed  uint64
 	Start history.Time // of the run, from which rooms are numbered
 	// Steady sessions never close or crash of their own accord.
@@ -90,7 +91,7 @@ func runSessions(working, living context.Context, cfg Config, clients library, s
 	seeds := rand.New(rand.NewPCG(cfg.Seed, uint64(suite)))
 	for working.Err() == nil {
 		lease := leases[seeds.IntN(len(leases))]
-		client, err := clients.dial(working, dialRequest{cfg.Cell, cfg.From, cfg.Placement, lease})
+		client, err := clients.dial(working, dialRequest{cfg.Cell, cfg.From, cfg.Placement, lease, cfg.Zone})
 		if err != nil {
 			sleep(working, time.Second)
 			continue

@@ -133,7 +133,7 @@ func closeClient(client client) {
 }
 
 func (p *probe) dial(ctx context.Context) (client, error) {
-	return p.clients.dial(ctx, dialRequest{p.Cell, p.from, p.Placement, p.Lease})
+	return p.clients.dial(ctx, dialRequest{p.Cell, p.from, p.Placement, p.Lease, ""})
 }
 
 func (p *probe) open(ctx context.Context) (err error) {

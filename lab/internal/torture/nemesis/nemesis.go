@@ -38,6 +38,7 @@ type Config struct {
 	CellID  string
 	Clients []*load.Process
 	Leases  record.Leases
+	Zones   Zones // nil if there are none
 	// Network, SlowLinks and SlowDisks say whether the machine permits those faults.
 	Network, SlowLinks, SlowDisks bool
 	Report                        func(format string, args ...any)
@@ -147,7 +148,7 @@ type scheduler struct {
 
 // InjectFaults does faults until ctx ends or a server misbehaves, and returns when all are undone.
 func (n *Nemesis) InjectFaults(ctx context.Context) error {
-	servers, disks, clients := processFaults, diskFaults, clientFaults
+	servers, disks, clients := slices.Concat(processFaults, n.zoneFaults()), diskFaults, clientFaults
 	if n.Network {
 		servers, clients = slices.Concat(servers, networkFaults), slices.Concat(clients, clientNetworkFaults)
 		disks = slices.Concat(disks, diskAndNetworkFaults)

@@ -32,11 +32,15 @@ func (s *injector) kill(victims []*cell.Server) error {
 }
 
 // mayBeMachines decides whether it is the victims' machines that have crashed, or only their processes.
-func (s *injector) mayBeMachines(victims []*cell.Server) (err error) {
+func (s *injector) mayBeMachines(victims []*cell.Server) error {
 	if s.rng.IntN(2) == 0 {
 		return nil
 	}
 	s.note.Victims += " (machines)"
+	return forgetWitnesses(victims)
+}
+
+func forgetWitnesses(victims []*cell.Server) (err error) {
 	for _, v := range victims {
 		err = errors.Join(err, v.ForgetWitness())
 	}

@@ -34,6 +34,9 @@ func (s *scheduler) runQuietPeriods() (err error) {
 		if err == nil && n%2 == 0 && s.Recover(s.injector.ctx) {
 			err = s.injector.inject(fault{kind: "restart_bare_majority", silences: true, do: (*injector).restartBareMajority})
 		}
+		if err == nil && n%4 == 0 && s.Zones != nil && s.Recover(s.injector.ctx) {
+			err = s.injector.inject(fault{kind: "reboot_after_suspension", silences: true, do: (*injector).rebootAfterSuspension})
+		}
 		if err == nil && s.Recover(s.injector.ctx) {
 			err = s.nextTrial()
 		}

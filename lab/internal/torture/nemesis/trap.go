@@ -48,6 +48,19 @@ func (s *injector) staleMajority(r *cell.Server) error {
 // restartBareMajority kills two members for the time being, and then the processes
 // of the other three, which must serve again with no help (P10).
 func (s *injector) restartBareMajority() error {
+	return s.withSoundMembers(func(members []*cell.Server) error {
+		rest, gone := members[:len(members)/2+1], members[len(members)/2+1:]
+		killAtOnce(members)
+		err := restart(rest)
+		if err == nil {
+			s.requireMaster(rest)
+		}
+		return errors.Join(err, restart(gone))
+	})
+}
+
+// withSoundMembers gives a fault the sole use of all the members' disks, once those are known to be undamaged.
+func (s *injector) withSoundMembers(do func(members []*cell.Server) error) error {
 	members := s.reserveSoon(len(s.Members()), harmless)
 	if members == nil {
 		return errNotNow
@@ -57,13 +70,13 @@ func (s *injector) restartBareMajority() error {
 	if err := s.killCell(); err != nil || !s.Recover(s.ctx) {
 		return err
 	}
-	rest, gone := members[:len(members)/2+1], members[len(members)/2+1:]
-	killAtOnce(members)
-	err := restart(rest)
-	if failure := awaitMaster(s.ctx, Addresses(rest)); err == nil && failure != nil && s.ctx.Err() == nil {
+	return do(members)
+}
+
+func (s *injector) requireMaster(among []*cell.Server) {
+	if failure := awaitMaster(s.ctx, Addresses(among)); failure != nil && s.ctx.Err() == nil {
 		s.violate("P10", failure)
 	}
-	return errors.Join(err, restart(gone))
 }
 
 func awaitMaster(ctx context.Context, cell string) error {

@@ -27,7 +27,7 @@ func (n *Nemesis) trialFaults() []fault {
 	if n.Network {
 		faults = slices.Concat(faults, only(networkFaults, "isolate", "partition", "one_way_partition"), trialNetworkFaults)
 	}
-	faults = append(faults, n.doubleFaults(faults)...)
+	faults = slices.Concat(faults, n.doubleFaults(faults), n.zoneFaults())
 	if len(n.Trials) == 0 || slices.Contains(n.Trials, AllTrials) {
 		return faults
 	}
@@ -37,7 +37,7 @@ func (n *Nemesis) trialFaults() []fault {
 // runTrials does trials and nothing else.
 func (s *scheduler) runTrials() (err error) {
 	if len(s.trialFaults()) == 0 {
-		return fmt.Errorf("there is no trial of %v, or this machine does not permit it", s.Trials)
+		return fmt.Errorf("there is no trial of %v, or this machine or seed does not permit it", s.Trials)
 	}
 	for err == nil && s.Recover(s.injector.ctx) {
 		err = s.nextTrial()
