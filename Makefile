@@ -8,7 +8,7 @@ build:
 # They use no real time, so they may share a machine.
 quick-test:
 	go test -C lab ./internal/sim ./mutants & lab=$$!; \
-	go test ./internal/core/... ./internal/name ./internal/pb ./internal/test/compat && go test -run 'ImportOneWay|CoreIsPure|Architecture' .; \
+	go test ./internal/core/... ./internal/name ./internal/pb ./internal/test/compat && go test -run 'ImportOneWay|BringsNoServer|CoreIsPure|Architecture' .; \
 	cores=$$?; wait $$lab && exit $$cores
 
 # -count=1, since Go's test cache cannot see that a test builds and runs the programs.
