@@ -221,3 +221,4 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
 | [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |
 | [shards](shards.md) | a master on many cores: phases, against shards that run freely |
+| [region-on-one-machine](region-on-one-machine.md) | a quarter of a region on 32 cores, and what would break at ten million sessions |
