@@ -9,6 +9,8 @@ var checksumMutants = []mutant{
 		skip("S4-dispatch")},
 	{"S4", "the master takes an altered request", catcher{"master", "TestAlteredRequestIsAskedForAgain"},
 		never("S4-call")},
+	{"S4", "a shard takes an altered read", catcher{"master", "TestAlteredRequestIsAskedForAgain"},
+		skip("S4-lookUp")},
 	{"S4", "a change that is altered while it waits is logged", catcher{"master", "TestChangeThatIsAlteredWhileItWaitsIsNotLogged"},
 		never("S4-propose")},
 	{"S4", "the master gives an answer no checksum", catcher{"..", "TestAlteredBytesCostOnlyTime"},

@@ -221,6 +221,6 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 	}
 	for _, name := range c.Invalidated {
 		m.invalidator.end(m.now, name)
-		m.reader.resumeIfResident(m.now, name)
+		m.reader.resume(m.now, m.reader.takeIfResident(name))
 	}
 }

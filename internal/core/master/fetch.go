@@ -5,6 +5,8 @@ package master
 // may all have gone meanwhile. state/contents.go has the design.
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
@@ -35,25 +37,28 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
 	f.waiting[r.Name] = append(f.waiting[r.Name], r)
 }
 
-func (rd *reader) nextFetches(limit int) (next []*state.Fetch) {
-	for f := &rd.fetches; f.wanted.Len() > 0 && len(next) < limit; {
+func (rd *reader) nextFetches(limit int) []*state.Fetch {
+	var paths []string
+	for f := &rd.fetches; f.wanted.Len() > 0 && len(paths) < limit; {
 		f.wanted.Pop(func(path string) int {
 			if f.waiting[path] != nil {
-				next = append(next, rd.state.Contents.Fetch(path))
+				paths = append(paths, path)
 			}
 			return fetchCost
 		})
 	}
-	return next
+	return rd.state.Contents.FetchAll(paths)
 }
 
-// resumeIfResident is also called for each name that a change has touched. New
-// contents are in memory, so a file that keeps changing cannot outrun its readers.
-func (rd *reader) resumeIfResident(now clock.Instant, name string) {
-	if reads := rd.fetches.waiting[name]; reads != nil && !rd.state.Lookup(name).Spilled() {
-		delete(rd.fetches.waiting, name)
-		rd.resume(now, reads)
+// takeIfResident returns the reads that wait for a name, if they need wait no longer. It is also called for each
+// name that a change has touched. New contents are in memory, so a file that keeps changing cannot outrun its readers.
+func (rd *reader) takeIfResident(name string) []shard.Read {
+	reads := rd.fetches.waiting[name]
+	if reads == nil || rd.state.Lookup(name).Spilled() {
+		return nil
 	}
+	delete(rd.fetches.waiting, name)
+	return reads
 }
 
 // NextFetches returns up to limit of those that reads are waiting for.
@@ -63,5 +68,13 @@ func (m *Master) NextFetches(limit int) []*state.Fetch { return m.reader.nextFet
 func (m *Master) Fetched(now clock.Instant, f *state.Fetch) {
 	m.now = now
 	m.state.Contents.Fetched(f)
-	m.reader.resumeIfResident(now, f.Path)
+	reads := m.reader.takeIfResident(f.Path)
+	if slices.ContainsFunc(reads, func(r shard.Read) bool { return r.Fetched }) { // mutant:P10-Fetched
+		m.reader.resume(now, reads) // the contents may again be gone by the next phase
+		return
+	}
+	for i := range reads {
+		reads[i].Fetched = true
+	}
+	m.resume(reads)
 }

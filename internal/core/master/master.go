@@ -179,7 +179,9 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	}
 	m.proceed(m.invalidator.acknowledgeWide(now, up))
 	via := m.sessions.Receive(now, l, up)
-	m.prefetch.uplink(up)
+	if !l.Standalone { // or RefuseAdministrators has
+		m.prefetch.uplink(up)
+	}
 	for _, acks := range up.Acks {
 		m.dealAcks(l, acks)
 	}
@@ -210,9 +212,11 @@ func (m *Master) dealAcks(from *link.Link, acks *pb.Acks) {
 // call takes one request.
 func (m *Master) call(l *link.Link, call *pb.Call) {
 	from, r := l.CallerOf(call), call.Request
-	switch err := r.Validate(); {
-	case r.IsAltered(): // mutant:S4-call
-		from.Fail(pb.ErrAltered)
+	if r.GetRead() != nil && call.Session != 0 { // its shard checks it
+		m.shards.AddQuery(shard.SenderOf(l, call.Session), r, shard.NewRead(from, call))
+		return
+	}
+	switch err := shard.CheckRequest(r); {
 	case err != nil:
 		from.Fail(err)
 	case r.Question != nil:
@@ -221,8 +225,6 @@ func (m *Master) call(l *link.Link, call *pb.Call) {
 		m.open(from, r.Open)
 	case call.Session == 0:
 		from.Fail(errUnopened)
-	case r.Read != nil:
-		m.shards.AddQuery(shard.SenderOf(l, call.Session), r, shard.NewRead(from, call))
 	default:
 		m.sessionCall(from, call)
 	}

@@ -78,6 +78,10 @@ func (m *Master) removeInterests(r removal) {
 // answerQuery answers a query that its shard has looked up, or parks it.
 func (m *Master) answerQuery(q *shard.Query) {
 	sess, from := q.Session, q.Read.Caller
+	if q.Invalid != nil {
+		from.Fail(q.Invalid)
+		return
+	}
 	if q.Refused {
 		from.Fail(errAdminByProxy)
 		return

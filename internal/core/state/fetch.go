@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -24,6 +25,17 @@ func (f *Fetch) Key() string { return contentsKey(f.Path) }
 // Fetch begins one for a file that has spilled.
 func (cs *ContentStore) Fetch(path string) *Fetch {
 	return &Fetch{Path: path, generation: cs.tree.get(path).generation}
+}
+
+// FetchAll is Fetch for several files, whose nodes it brings into the processor's caches together.
+func (cs *ContentStore) FetchAll(paths []string) (fetches []*Fetch) {
+	for part := range slices.Chunk(paths, PrefetchBatch) {
+		cs.sink += cs.tree.nodes.prefetch(part)
+		for _, path := range part {
+			fetches = append(fetches, cs.Fetch(path))
+		}
+	}
+	return fetches
 }
 
 // Scrub begins Fetches for about so many bytes of the saved contents, after those of the last call.

@@ -19,6 +19,7 @@ type Read struct {
 	others   uint32       // the sessions to which the proxy will also give the answer (C11)
 	Held     bool         // it is a watcher's, and has been parked with the invalidator
 	Proposed bool         // its interest has been through the log
+	Fetched  bool         // its contents have been brought into memory for it before
 }
 
 // NewRead takes a call that has a Read.
@@ -56,8 +57,17 @@ type Query struct {
 	Request *pb.Request // nil for a read that was parked
 	Read    Read        // of a revalidation, only its caller
 
-	MayParkFirst bool // see isFirst; nothing else has then been looked up
-	NeedsRoute   bool // its session had no lease.Record yet
+	Invalid      *pb.Error // from CheckRequest; nothing has then been looked up
+	MayParkFirst bool      // see isFirst; nothing else has then been looked up
+	NeedsRoute   bool      // its session had no lease.Record yet
 	Finding      Finding
 	Revalidation Revalidation
+}
+
+// CheckRequest returns why a request, which may be nil, is not to be acted on: it was altered (S4), or is malformed.
+func CheckRequest(r *pb.Request) *pb.Error {
+	if r.IsAltered() { // mutant:S4-call
+		return pb.ErrAltered
+	}
+	return r.Validate()
 }

@@ -120,8 +120,11 @@ func (s *shard) renew(now clock.Instant, keepAlives []KeepAlive) {
 func (s *shard) lookUp(queries []Query) {
 	for i := range queries {
 		q := &queries[i]
+		if q.Request.GetRead() != nil {
+			q.Invalid = CheckRequest(q.Request) // mutant:S4-lookUp
+		}
 		s.prefetch.Sessions(q.Token)
-		if q.Read.Read != nil && !q.isNewInterest() {
+		if q.Read.Read != nil && q.Invalid == nil && !q.isNewInterest() {
 			s.prefetch.Names(q.Read.Name)
 		}
 	}
@@ -135,7 +138,7 @@ func (s *shard) lookUp(queries []Query) {
 	}
 	s.prefetch.LoadLeases()
 	for i := range queries {
-		if q := &queries[i]; q.Session != nil {
+		if q := &queries[i]; q.Session != nil && q.Invalid == nil {
 			s.lookUpOne(q)
 		}
 	}
