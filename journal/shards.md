@@ -75,6 +75,9 @@ With only the first of these, the coordinator was 89 to 96% busy at scale 0.25, 
 | before the writers (`2a0c1173`) | 5.8, 2.9 | 22, 12 | 23.3, 19.7 |
 | with them (`dac06f32`) | 9.8, 4.1 | 30, 14 | 23.3, 18.5 |
 
+In three more pairs the writers' p50 was 0.1 to 0.5 ms worse. A small cell now starts at most one goroutine for them. Three runs then gave
+3.2 to 4.4 ms, against 3.0 to 6.7 before that, and 2.9 to 5.7 without writers: the noise is larger than any difference.
+
 ## What to do next
 
 Scale 1 needs about a quarter of today's cost. A change takes the coordinator 40 µs in a real cell and about 10 in the benchmark, mostly in cache misses.

@@ -21,7 +21,7 @@ func toSlowProxy(t *testing.T, batches []*pb.Downlink, see func(*pb.Downlink)) {
 	for _, d := range append(batches, &pb.Downlink{Bulk: true, Taken: 1}) {
 		effects{r}.ToProxy(1, d)
 	}
-	r.toProxies[0].flush(false, nil)
+	r.flushLinks(false, false)
 	for d := (&pb.Downlink{}); d.Taken == 0; see(d) {
 		d.Reset()
 		if err := proxy.Receive(d); err != nil {
@@ -100,7 +100,7 @@ func floodLinks(t *testing.T, machine, memory int) {
 		for range 300 {
 			effects{r}.ToProxy(link, &pb.Downlink{Bulk: true, Replies: []*pb.Replies{{Reply: large}}})
 		}
-		r.toProxies[0].flush(false, nil)
+		r.flushLinks(false, false)
 		queued += conn.Queued()
 	}
 	if queued > memory*3/4 {

@@ -31,10 +31,34 @@ type linkWriter struct {
 
 func newLinkWriters() []linkWriter { return make([]linkWriter, max(runtime.GOMAXPROCS(0)*3/8, 1)) }
 
-// flush starts to write what has been added: in the caller's goroutine, or aside in another.
-func (w *linkWriter) flush(aside bool, goroutines *sync.WaitGroup) {
+// flushLinks starts to write what has been added: each writer in its own goroutine if the
+// cell is large, and otherwise all in one, which is the caller's unless it has more pressing work.
+func (r *Replica) flushLinks(isLarge, isPressed bool) {
+	var started []*linkWriter
+	for i := range r.toProxies {
+		switch w := &r.toProxies[i]; {
+		case !w.queueAdded():
+		case isLarge:
+			r.running.Go(w.run)
+		case isPressed:
+			started = append(started, w)
+		default:
+			w.run()
+		}
+	}
+	if len(started) > 0 {
+		r.running.Go(func() {
+			for _, w := range started {
+				w.run()
+			}
+		})
+	}
+}
+
+// queueAdded reports whether the caller must have the writer run.
+func (w *linkWriter) queueAdded() (mustRun bool) {
 	if len(w.added) == 0 {
-		return
+		return false
 	}
 	w.mu.Lock()
 	w.queued = append(w.queued, w.added...)
@@ -44,13 +68,7 @@ func (w *linkWriter) flush(aside bool, goroutines *sync.WaitGroup) {
 
 	clear(w.added)
 	w.added = w.added[:0]
-	switch {
-	case wasRunning:
-	case aside:
-		goroutines.Go(w.run)
-	default:
-		w.run()
-	}
+	return !wasRunning
 }
 
 func (w *linkWriter) run() {

@@ -84,10 +84,7 @@ func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer) (in input) {
 func (r *Replica) flush(pass time.Duration) {
 	isLarge := r.node.IsLargeMaster()
 	flushOutbox(&r.peers.out, isLarge)
-	aside := isLarge || pass >= longPass && r.inputs.waiting() > 0
-	for i := range r.toProxies {
-		r.toProxies[i].flush(aside, &r.running)
-	}
+	r.flushLinks(isLarge, pass >= longPass && r.inputs.waiting() > 0)
 	r.peers.writesAside = isLarge
 }
 
