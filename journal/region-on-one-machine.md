@@ -44,10 +44,13 @@ Times are in ms. None had a violation, a lost session or an unprovoked election.
 | the replicas have eight | 224\* | 574 | 6,618 |
 | five, and the rest share in groups of three | 1,578\*\* | 3,284 | 405,272 |
 | six, and the proxies have ten | 4,111\*\* | 13,287 | 677,736 |
+| **at `26229af5`,** beside other work that took five cores; one run each | | | |
+| one priority | 405 | 641 | 0 |
+| nice 5, which is kept | 127 | 165 | 0 |
 
 \* The host withheld 50 to 240 s of CPU. \*\* It withheld 720 and 1,330 s, so these say nothing of their placement. They do show a cell that is far short of CPU losing no session.
 
-- **Priorities** made things worse. In one look, some cores had 19 runnable threads and others none. Linux balances weights, and one replica's thread weighed as much as 28 of the others.
+- **A large difference of priority** made things worse. In one look, some cores had 19 runnable threads and others none. Linux balances weights, and one replica's thread weighed as much as 28 of the others. With none, the master waited for a core longer than it ran.
 - **A longer cache lease** saves a sixth of the KeepAlives, and saved the proxies 1 to 7%. Every write behind a dead cacher would wait 0.4 s longer. It was not kept.
 - **KeepAlives aligned to 40 ms** were aligned across the whole machine, which shares one clock. Each process now has its own phase, and the grain is 10 ms. We guessed that this was the cause of the waits; the runs after it are no better beyond their noise.
 - **A KeepAlive on every frame** would save 5% of them, by arithmetic. Not built.

@@ -8,7 +8,7 @@ type Priority int
 // The priorities. Each is how much nicer than its parent the process is.
 const (
 	First  Priority = 0
-	Second Priority = 15
+	Second Priority = 5 // with much more, Linux piles a dozen such threads on one core: see journal/region-on-one-machine.md
 )
 
 // Take gives the priority to the calling thread, and so to what Spawn starts from it.
