@@ -73,7 +73,13 @@ func (c *client) runDialer(now clock.Instant) {
 
 // connect gets no answer across a partition. The kernel accepts a connection for a process that is paused.
 func (c *client) connect(action dial.Action) {
-	p := c.proxies[slices.Index(c.proxyAddrs(), action.Addr)]
+	i := slices.Index(c.proxyAddrs(), action.Addr)
+	if i < 0 { // a proxy that has strayed from the other cell names its fellows by addresses that lead nowhere from here
+		c.attempts[action.Attempt] = &dialAttempt{}
+		c.actAfter(0, func(now clock.Instant) { c.dialer.Failed(now, action.Attempt, errReset, false) })
+		return
+	}
+	p := c.proxies[i]
 	if other := c.neighbour; other != nil && len(other.proxies) > 0 && c.cellID != 0 && c.chance(0.2) {
 		p = other.someProxy()
 	}
