@@ -24,6 +24,7 @@ const (
 const RecoverWithin = time.Minute
 
 func (s *scheduler) runQuietPeriods() (err error) {
+	suspensions := 0
 	for n := 0; err == nil && sleep(s.injector.ctx, storm); n++ {
 		s.stormy.Lock()
 		if s.Recover(s.injector.ctx) && n%3 == 1 {
@@ -34,8 +35,11 @@ func (s *scheduler) runQuietPeriods() (err error) {
 		if err == nil && n%2 == 0 && s.Recover(s.injector.ctx) {
 			err = s.injector.inject(fault{kind: "restart_bare_majority", silences: true, do: (*injector).restartBareMajority})
 		}
-		if err == nil && n%4 == 0 && s.Zones != nil && s.Recover(s.injector.ctx) {
+		if err == nil && suspensions <= n/4 && s.Zones != nil && s.Recover(s.injector.ctx) {
 			err = s.injector.inject(fault{kind: "reboot_after_suspension", silences: true, do: (*injector).rebootAfterSuspension})
+			if s.injector.note.End != 0 { // or some disk was in use, and it is tried again after the next storm
+				suspensions++
+			}
 		}
 		if err == nil && s.Recover(s.injector.ctx) {
 			err = s.nextTrial()
