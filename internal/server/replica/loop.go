@@ -100,6 +100,7 @@ func flushOutbox(out *wire.Outbox, aside bool) {
 
 func (r *Replica) tick(now clock.Instant) {
 	r.node.Tick(now)
+	r.inputs.gathersReads = r.node.IsLargeMaster()
 	if now >= r.refreshAt {
 		r.refresh(now)
 	}

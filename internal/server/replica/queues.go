@@ -11,6 +11,9 @@ const (
 	// turn is how long the loop takes calls, and then reads, before it processes
 	// them and looks for something urgent again.
 	turn = 500 * time.Microsecond
+	// A large master only deals reads to its shards in their turn, and most of their cost comes
+	// after it. So there calls have a longer one, or they would queue while reads did not.
+	callTurnBesideShards = 8 * turn
 	// leaseTurn gives leases most of the time if they need it (L5). But not all: a new
 	// master is owed a whole fleet's at once, and must keep up its own heartbeats.
 	leaseTurn = 25 * time.Millisecond
@@ -31,6 +34,8 @@ type inputQueues struct {
 
 	now        func() clock.Instant
 	leaseTurns int // since the others had theirs; only the loop uses it
+
+	gathersReads bool // the node is a large master; likewise
 }
 
 func newInputQueues(stopping <-chan struct{}) *inputQueues {
@@ -60,7 +65,11 @@ func (q *inputQueues) takeTurns() {
 		return
 	}
 	q.leaseTurns = 0
-	q.takeTurn(q.calls, turn)
+	if q.gathersReads {
+		q.takeTurn(q.calls, callTurnBesideShards)
+	} else {
+		q.takeTurn(q.calls, turn)
+	}
 	q.takeTurn(q.reads, turn)
 }
 

@@ -76,6 +76,21 @@ func TestSlowInputsStillEndATurn(t *testing.T) {
 	}
 }
 
+func TestCallsHaveALongerTurnWhereReadsAreOnlyDealtInTheirs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, _ := slowClockQueues(0)
+		q.gathersReads = true
+		for range 10 {
+			q.post(q.calls, func(clock.Instant) { time.Sleep(turn) })
+			q.post(q.reads, func(clock.Instant) { time.Sleep(turn) })
+		}
+		q.takeTurns()
+		if calls, reads := 10-len(q.calls), 10-len(q.reads); calls != 8 || reads != 1 {
+			t.Errorf("a pass took %d batches of calls, and %d of reads", calls, reads)
+		}
+	})
+}
+
 // A lease that the master counted from before its KeepAlive came could end before the client's did.
 func TestInputIsToldATimeAfterItsArrivalAndAtMostATurnAgo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
