@@ -5,6 +5,7 @@ func init() { table = append(table, feedMutants...) }
 var (
 	feedRights = catcher{"state", "TestAFeedShowsOnlyWhatMayBeRead"}
 	feedReach  = catcher{"state", "TestAFeedGoesOnOnlyFromWhatTheRecordReaches"}
+	feedCursor = catcher{"state", "TestAScanNamesNothingInADirectoryThatMayNotBeListed"}
 	feedPages  = catcher{"session", "TestAFeedTakesOnlySoundPagesThatJoinUp"}
 )
 
@@ -23,6 +24,8 @@ var feedMutants = []mutant{
 	{"A1", "a feed goes by an old ACL of a directory", catcher{"state", "TestAFeedGoesByADirectorysLatestACL"}, never("A1-dirReaders")},
 	{"A1", "a tree has what may not be read", feedRights, never("A1-feed-scan")},
 	{"A1", "a feed names the children of a closed directory", feedRights, edit("A1-feed-above", "readers != last", "false")},
+	{"A1", "a page ends at a name in a closed directory", feedCursor, edit("A1-feed-next", "; ok", "; ok && false")},
+	{"A1", "a scan can search a closed directory", feedCursor, edit("A1-feed-cursor", "; ok", "; ok && false")},
 	{"A1", "a feed shows the past of a file that is now closed", feedRights, edit("A1-feed-withdrawn", "!p.seesNear(e.path)", "false")},
 	{"A1", "a feed shows what came before its principal joined a list", feedRights, skip("A1-feed-joined")},
 	{"A1", "a feed goes on in silence after its principal left a list", feedRights, skip("A1-feed-left")},

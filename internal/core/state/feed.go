@@ -14,6 +14,7 @@ const (
 	// The unit of work is a look at one change, or the hashing and copying of so many bytes.
 	feedBytesPerWork = 1 << 10
 	scannedNodeWork  = 4
+	leapWork         = 32
 	// maxFeedWork ends a page, however little of what was looked at is in it.
 	maxFeedWork = 1 << 14
 )
@@ -160,15 +161,59 @@ func (p *feedPager) addNodes() {
 		index.ascend(from, func(k childKey, _ childKind) bool { return k.parent() == p.root && p.addNode(k.path) })
 		from = childKey{path: prefix + "/"}
 	}
-	if p.page.Next == "" {
-		index.ascend(from, func(k childKey, _ childKind) bool { return strings.HasPrefix(k.parent(), prefix) && p.addNode(k.path) })
+	p.addDeeperNodes(from, prefix)
+}
+
+// addDeeperNodes leaps over what is below each directory that the subscriber may not list. Where a page ends must not depend on those names (A1).
+func (p *feedPager) addDeeperNodes(from childKey, prefix string) {
+	if hidden, ok := p.hiddenStretchOf(from); ok { // mutant:A1-feed-cursor
+		from = hidden.end
+	}
+	listable := p.root
+	for goesOn := p.page.Next == ""; goesOn; {
+		goesOn = false
+		p.state.tree.index.ascend(from, func(k childKey, _ childKind) bool {
+			if !strings.HasPrefix(k.parent(), prefix) {
+				return false
+			}
+			if k.parent() != listable {
+				if hidden, ok := p.hiddenStretchOf(k); ok { // mutant:A1-feed-next
+					from, goesOn = hidden.end, p.hasRoomFor(hidden.standIn)
+					p.work += leapWork
+					return false
+				}
+				listable = strings.Clone(k.parent())
+			}
+			return p.addNode(k.path)
+		})
 	}
 }
 
-// addNode reports whether the page had room. If not, the next begins at that path.
-func (p *feedPager) addNode(path string) (more bool) {
+// A hiddenStretch of the index is the children of a directory that may not be listed, or else all that is deeper.
+type hiddenStretch struct {
+	standIn string // a path that would be in it
+	end     childKey
+}
+
+func (p *feedPager) hiddenStretchOf(k childKey) (_ hiddenStretch, ok bool) {
+	dir := p.highestUnlistable(k.parent())
+	if dir == k.parent() {
+		return hiddenStretch{dir + "/-", childKey{path: dir + "\x00/"}}, true
+	}
+	return hiddenStretch{dir + "/-/-", childKey{path: dir + "0/"}}, dir != "" // '0' follows '/'
+}
+
+// hasRoomFor reports whether the page has. If not, the next begins at that path.
+func (p *feedPager) hasRoomFor(path string) bool {
 	if len(p.page.Changes)+len(p.page.Nodes) > pb.FeedPageBytes || p.work >= maxFeedWork {
 		p.page.Next = strings.Clone(path)
+	}
+	return p.page.Next == ""
+}
+
+// addNode reports whether the page had room.
+func (p *feedPager) addNode(path string) (more bool) {
+	if !p.hasRoomFor(path) {
 		return false
 	}
 	p.work += scannedNodeWork + strings.Count(path, "/")

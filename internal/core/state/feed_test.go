@@ -182,6 +182,40 @@ func TestAScanHasEachNodeOfTheSubtreeOnce(t *testing.T) {
 	}
 }
 
+func TestAScanNamesNothingInADirectoryThatMayNotBeListed(t *testing.T) {
+	c := newFollowedCell()
+	want := []string{"/d"}
+	for _, dir := range []string{"/d/a", "/d/closed-x", "/d/closed0"} { // before, between and after the hidden stretches
+		c.do(writing(dir+"/f", pb.FeedPageBytes))
+		want = append(want, dir, dir+"/f")
+	}
+	since := c.do(writing("/d/closed/secret", 1), writing("/d/closed/secrets/secret", 1), settingReaders("/d/closed", "others"))
+	var got []string
+	for scan := "/d"; scan != ""; {
+		page, _, _ := c.Feed(c.alice, &pb.Feed{Path: "/d", Scan: scan}, 0)
+		for _, n := range decodeChanges(page.Nodes) {
+			got = append(got, n.Path)
+		}
+		if scan = page.Next; strings.Contains(scan, "secret") {
+			t.Errorf("alice is told to go on from %s", scan)
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Errorf("alice is shown %v, want %v", got, want)
+	}
+
+	c.do(writing("/d/a/f", pb.FeedPageBytes)) // this change leaves a page no room for nodes
+	next := func(scan string) string {
+		page, _, _ := c.Feed(c.alice, &pb.Feed{Path: "/d", Since: since, Scan: scan}, 0)
+		return page.Next
+	}
+	for _, dir := range []string{"/d/closed", "/d/closed/secrets"} {
+		if before, after := next(dir+"/a"), next(dir+"/z"); before != after {
+			t.Errorf("alice can search %s: she is sent on to %s, or to %s", dir, before, after)
+		}
+	}
+}
+
 func TestAnAlteredRecordIsNotFed(t *testing.T) {
 	c := newFollowedCell()
 	since := c.Revision()

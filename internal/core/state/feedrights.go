@@ -108,3 +108,13 @@ func (sub *subscriber) seesNear(path string) bool {
 	}
 	return sub.sees(path, sub.access.tree.find(path))
 }
+
+// highestUnlistable returns the first node that may not be read on the way from below the root down to a directory, or "". That need not exist.
+func (sub *subscriber) highestUnlistable(dir string) (found string) {
+	for t := sub.access.tree; !sub.session.Admin() && len(dir) > len(sub.root); dir, _ = name.Split(dir) {
+		if t.has(dir) && !sub.access.allows(sub.session, t.readersOf(dir)) {
+			found = dir
+		}
+	}
+	return found
+}
