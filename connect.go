@@ -23,6 +23,7 @@ type connector struct {
 // newConnector completes the caller from the options.
 func newConnector(caller dial.Caller, o options) (connector, error) {
 	caller.Zone = o.zone
+	caller.Lease = o.lease
 	caller.Placement = dial.Placement(o.placement)
 	caller.Certified = o.certified
 	past, principal, need := &pastSeen{}, o.principal, caller.Need

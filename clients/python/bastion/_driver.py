@@ -116,7 +116,7 @@ class Driver:
 
         rand = random.SystemRandom()
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
-        self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None)
+        self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None, lease=lease)
         self.link = Link(self.session, self.connector, transport, self._selector, lambda: self.post(lambda: None))
         try:
             _threads.start(self._run, "bastion")

@@ -39,7 +39,8 @@ class Run:
         self.hosts = {f"{name}:1": self.addresses(*behind) for name, *behind in lines.get("host", [])}
         cell = ("0000000000000001@" if "id" in lines else "") + ",".join([*self.addresses(*self.args("given", "p*")), *self.hosts])
         placement = Placement.PINNED if "pinned" in lines else Placement.STICKY if "sticky" in lines else Placement.SPREAD
-        self.connector = Connector(AddressBook(cell, placement, "".join(self.args("zone"))), self.rand, looks_up=True)
+        book = AddressBook(cell, placement, "".join(self.args("zone")))
+        self.connector = Connector(book, self.rand, looks_up=True, lease=seconds(self.args("lease", "0")[0]))
         self.now = self.outage_ends = 0
         self.events, self.order, self.faults, self.present = [], itertools.count(), {}, None
         event, *named = self.args("when", "lost")

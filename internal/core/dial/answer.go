@@ -26,12 +26,7 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	// A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
 	isCrowded := !hasWaited && e.crowdWait > 0 || hasWaited && !mayHaveBeenKilled
 	if a.stage == greeting && isCrowded && !isDenial(err) {
-		d.slowDown(now, p)
-		e.crowdWait = min(max(2*e.crowdWait, turn), longestCrowdWait)
-		if d.hasSession {
-			e.crowdWait = min(e.crowdWait, longestCrowdWait/2)
-		}
-		e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait)))
+		d.noteCrowd(now, p)
 	}
 	e.noteFailure(p, err, untrusted)
 	d.backOff(now, p)

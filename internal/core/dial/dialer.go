@@ -49,6 +49,7 @@ type Caller struct {
 	Cell      string // as address.ParseCell reads it
 	CellID    uint64 // unless it is zero, the cell that an earlier step has found
 	Zone      string
+	Lease     time.Duration // that its session asks for, or zero
 	Placement Placement
 	Need      Need
 	Purpose   Purpose

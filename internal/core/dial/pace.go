@@ -353,3 +353,17 @@ func (d *Dialer) noteUseless(now clock.Instant, p *endpoint) {
 	d.effort.noteZoneMiss(p.zone)
 	d.slowDown(now, p)
 }
+
+// noteCrowd follows a hang-up that may be a crowded server's. It may also be that of a relay before
+// a dead proxy, so a session, which must be back before it expires, counts it toward trying the replicas.
+func (d *Dialer) noteCrowd(now clock.Instant, p *endpoint) {
+	e, longest := d.effort, longestCrowdWait
+	if d.hasSession {
+		d.noteUseless(now, p)
+		longest = min(longest/2, cmp.Or(d.caller.Lease/crowdWaitsPerLease, longest))
+	} else {
+		d.slowDown(now, p)
+	}
+	e.crowdWait = max(min(2*e.crowdWait, longest), turn)
+	e.pauseUntil = max(e.pauseUntil, now.Add(d.upTo(e.crowdWait)))
+}

@@ -16,8 +16,9 @@ const (
 	quickHandshakes = 4
 	longestWait     = 3 * turn
 	// A crowded server spends time even on the hellos that it drops. Each that does so doubles the waits, up to this.
-	// A session waits half as long at most, since it must be back before its lease ends.
-	longestCrowdWait = 8 * turn
+	// A session waits half as long at most, and less if its lease is short.
+	longestCrowdWait   = 8 * turn
+	crowdWaitsPerLease = 3
 
 	// A connection has connectTimeout to be made. It has only a turn if it is a second to its server, or beyond maxSlowConnects.
 	connectTimeout  = 8 * turn

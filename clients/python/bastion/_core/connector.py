@@ -13,7 +13,7 @@ from .. import errors
 from . import messages
 from .address import canonical
 from .addresses import AddressBook, Placement
-from .dial_params import FEW_PROXIES, MOVE_COOLDOWN, RECONNECT_JITTER, STAGGER, TURN
+from .dial_params import CROWD_WAITS_PER_LEASE, FEW_PROXIES, LONGEST_CROWD_WAIT, MOVE_COOLDOWN, RECONNECT_JITTER, STAGGER, TURN
 from .endpoints import LAST_RESORT, LONG_AGO, Endpoint, Untrusted
 from .monitor import Search
 from .pace import Action, Attempt, Effort, Stage, Verb
@@ -52,7 +52,7 @@ class _Goal:
 class Connector:
     """After any other call, its driver calls next_action until that has nothing."""
 
-    def __init__(self, book: AddressBook, rand: random.Random, *, certified: bool = False, looks_up: bool = False) -> None:
+    def __init__(self, book: AddressBook, rand: random.Random, *, certified: bool = False, looks_up: bool = False, lease: int = 0) -> None:
         self.book = book
         self.census = book.new_census(certified=certified, offset=rand.getrandbits(32))
         self.last_failure = ""  # for people to read
@@ -61,6 +61,7 @@ class Connector:
         self._effort = Effort(book, rand, self._actions.append, looks_up=looks_up)
         self._vote: Vote | None = None  # takes the place of the table while there is no telling which cell is meant
         self._has_session = False
+        self._lease = lease  # that its session asks for, or zero
         self._present: _Present | None = None
         self._goal = _Goal()
         self._no_move_till = LONG_AGO  # a move has failed, and till then only a drain prompts another
@@ -112,11 +113,20 @@ class Connector:
         # A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
         is_crowded = not may_have_been_killed if has_waited else e.crowd_wait > 0
         if a.stage is Stage.GREETING and is_crowded and not isinstance(error, errors.PermissionDenied):
-            e.slow_down(now, p, pauses=self._pauses())
-            e.note_crowd(now, has_session=self._has_session)
+            self._note_crowd(now, p)
         self._note_failure(p, error)
         e.back_off(now, p)
         e.end(a)
+
+    def _note_crowd(self, now: int, p: Endpoint) -> None:
+        """It may also be a relay before a dead proxy, so a session counts the hang-up toward trying the replicas."""
+        longest = LONGEST_CROWD_WAIT
+        if self._has_session:
+            self._effort.note_useless(now, p, pauses=self._pauses())
+            longest = min(longest // 2, self._lease // CROWD_WAITS_PER_LEASE or longest)
+        else:
+            self._effort.slow_down(now, p, pauses=self._pauses())
+        self._effort.note_crowd(now, longest)
 
     def answered(self, now: int, a: Attempt, welcome: messages.Welcome) -> None:
         """Take a server's answer to a hello, which may be a refusal."""

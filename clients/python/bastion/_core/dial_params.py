@@ -9,6 +9,7 @@ REDIAL_AFTER = 2 * TURN
 QUICK_HANDSHAKES = 4  # each holds up the next for a turn, and later ones for half as long again
 LONGEST_WAIT = 3 * TURN
 LONGEST_CROWD_WAIT = 8 * TURN
+CROWD_WAITS_PER_LEASE = 3
 CONNECT_TIMEOUT = 8 * TURN
 MAX_SLOW_CONNECTS = 12  # others have only a turn
 HANDSHAKE_TIMEOUT = 20 * TURN

@@ -15,7 +15,6 @@ from .calls import jitter
 from .dial_params import (
     CONNECT_TIMEOUT,
     HANDSHAKE_TIMEOUT,
-    LONGEST_CROWD_WAIT,
     LONGEST_WAIT,
     MAX_SLOW_CONNECTS,
     MIN_PAUSE,
@@ -245,9 +244,9 @@ class Effort:
         if p.is_member:  # it is no better than the proxies, so one of those is next
             self.table.misses = min(self.table.misses, MISSES_BEFORE_REPLICAS - STALLED_MISSES)
 
-    def note_crowd(self, now: int, *, has_session: bool) -> None:
-        """A crowded server spends time even on the hellos that it drops. But a session must be back before its lease ends."""
-        self.crowd_wait = min(max(2 * self.crowd_wait, TURN), LONGEST_CROWD_WAIT // 2 if has_session else LONGEST_CROWD_WAIT)
+    def note_crowd(self, now: int, longest: int) -> None:
+        """A crowded server spends time even on the hellos that it drops."""
+        self.crowd_wait = max(min(2 * self.crowd_wait, longest), TURN)
         self.pause_until = max(self.pause_until, now + self._rand.randrange(self.crowd_wait))
 
     def note_useless(self, now: int, p: Endpoint, *, pauses: bool) -> None:
