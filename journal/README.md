@@ -191,6 +191,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |
+| [review-of-dialling-and-overload](runs/review-of-dialling-and-overload.md) | an independent review of the one dialler, and of the loops of overload |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |
