@@ -23,9 +23,13 @@ func (w *Workload) ZoneOfSession(g *Group, slot int) string {
 	if !w.Has(LoseZone) {
 		return ""
 	}
+	team, member := slot/zones, slot%zones
 	if g.Elect != nil {
 		locks := w.Locksets[g.Elect.On].Count
-		slot = slot/locks + slot%locks
+		team, member = slot%locks, slot/locks
 	}
-	return zoneNames[slot%zones]
+	// Slots are dealt to the drivers in turn, so zones that were too would give some drivers only one.
+	const scatter = 2654435761
+	first := int(uint32(team) * scatter >> 16)
+	return zoneNames[(first+member)%zones]
 }
