@@ -189,6 +189,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [old-reproductions](runs/old-reproductions.md) | an independent review: earlier bugs' reproductions, run against cell version 4 |
 | [review-of-membership](runs/review-of-membership.md) | an independent review of former members' disks and of suspension |
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
+| [review-of-the-feed](runs/review-of-the-feed.md) | an independent review of the ordered feed |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |
 | [review-of-dialling-and-overload](runs/review-of-dialling-and-overload.md) | an independent review of the one dialler, and of the loops of overload |
