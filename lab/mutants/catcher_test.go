@@ -13,6 +13,9 @@ import (
 
 const repository = "../.."
 
+// hangsAfter outlasts the catchers' own deadlines, of up to two minutes, so that one which waits in vain can fail.
+const hangsAfter = "-timeout=3m"
+
 // A catcher is a deterministic test of a package, which is named as packageDir has it.
 type catcher struct{ pkg, test string }
 
@@ -48,7 +51,7 @@ const (
 func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
 	t.Helper()
 	only := "-run=^" + strings.ReplaceAll(c.test, "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "./" + packageDir(c.pkg), only, "-json", "-vet=off", "-timeout=1m"}, flags...)...)
+	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "./" + packageDir(c.pkg), only, "-json", "-vet=off", hangsAfter}, flags...)...)
 	var said strings.Builder
 	cmd.Dir, cmd.Stderr = repository, &said
 	events, err := cmd.Output()

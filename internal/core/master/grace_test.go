@@ -36,6 +36,10 @@ func TestSessionsThatAreBackAndLeftOutOfTheNoteKeepJustTheirGracePeriod(t *testi
 	}
 	c.script("other-proxy\nbreak-link\nadvance 20s")
 	c.fromOtherProxy(&pb.Uplink{KeepAlives: all})
+	c.advance(tick) // the batch is held until its proxy is on the roster
+	if s := c.master.HandoverState(c.now).Sessions[0]; s.Lease <= 0 {
+		t.Fatalf("the sessions are not back: the note has %v", s)
+	}
 	c.script("handover\nadvance 36s")
 	if n := c.state.Sessions.Len(); n != tooManyToList {
 		t.Fatalf("%d sessions of %d are left, 56 s after their proxy was cut off", n, tooManyToList)
