@@ -2,11 +2,13 @@ package nemesis
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/load"
 )
 
@@ -91,8 +93,22 @@ func (s *injector) rebootAfterSuspension() error {
 			if err := errors.Join(powerOff(rebooted), restart(rebooted)); err != nil {
 				return err
 			}
+			s.requireProof(rebooted) // first, since one that did not reboot may still name its old master
 			s.requireMaster(rest)
 			return nil
 		})
 	})
+}
+
+// requireProof waits until each of some replicas that have just started says that it may vote.
+func (s *injector) requireProof(replicas []*cell.Server) {
+	started := history.Now()
+	for _, r := range replicas {
+		for !s.provenSince(r, started) && sleep(s.ctx, pollPace) {
+			if history.Now() > started.Add(RecoverWithin) {
+				s.violate("P10", fmt.Errorf("%s was unproven %v after a reboot, though the missing voters should have been suspended", r.Name, RecoverWithin))
+				return
+			}
+		}
+	}
 }
