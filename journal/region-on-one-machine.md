@@ -58,6 +58,24 @@ Times are in ms. None had a violation, a lost session or an unprovoked election.
 
 On a machine that others use, `nice` does not protect a run: with automatic scheduling groups it counts only within one terminal's processes.
 
+## A zone that returns
+
+`tallowmere-zone` at `d668e559`, with a warm-up of 8 s, beside other work. It had no violation and lost no session.
+
+| | mark | measured |
+|---|---|---|
+| the second in which the zone is lost | 1 s | 174 ms |
+| changes held by dead caches | 3 s | 2.4 s |
+| its 30,000 clients are current | 30 s | 10.1 s |
+| the others' worst second meanwhile | 250 ms | **4.8 s** |
+
+Drivers ran out of descriptors in that run. Two more, with enough drivers and the zone away for only 4 s, gave 6.4 and 5.7 s. In the second a change was held for 3.3 s, as the zone came back.
+In one sample of that run the master had only 324 changes waiting, the machine was full, and the drivers were 5 s late. Each driver holds both the living clients and the new ones,
+so one machine cannot say how much is the product's. Two things to try: proxies pace their accepts by how late their other work is, and new clients
+wait a moment for their own zone's proxies, which start at the same instant, before they spill over.
+
+A run of `region-zone` before that commit never recovered. The lab had dealt the whole lost zone to a third of its drivers, which ran out of descriptors.
+
 ## What would break at ten million sessions
 
 This is arithmetic on today's costs, for ten times scale 1.

@@ -45,6 +45,9 @@ func (r *run) measureMaster(ctx context.Context) (map[string]float64, error) {
 	sleepUntil(ctx, began.Add(min(ProfileTime, r.w.Duration.Duration)))
 	busy, err := system.BusySeconds(ctx, master)
 	for part := range busy {
+		if busy[part] < before[part] {
+			return nil, fmt.Errorf("%s has restarted", master.Name)
+		}
 		busy[part] = (busy[part] - before[part]) / time.Since(began).Seconds()
 	}
 	return busy, err
