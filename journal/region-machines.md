@@ -5,3 +5,98 @@
 At scale 0.25 on an idle machine of 32 cores, `region` runs with no violation or lost session. But its steady p99 is 170 to 500 ms and a write's p50 is 30 to 50 ms,
 against a mark of 25 ms at p99. Drivers take 13 cores, proxies 8 and replicas 4, and threads wait for a core twice as long as they run.
 So one machine cannot tell **how much of that wait is the product's**, nor **what gives way at scale 1**, which does not fit it.
+
+## The answer
+
+**Much of the wait is the product's, and it is in one goroutine.** With a machine to itself, the master's coordinator is over 90% busy at scale 0.25 before any burst.
+The rest of that machine is half idle, a proxy takes 0.6 of a core, and a driver 0.9. On a slower host the coordinator is full, and calls queue for seconds.
+**Scale 0.25 misses its marks for latency here, and the timed part of scale 1 has not been run.**
+
+Five replicas of 8 cores and 32 GiB, and 18 proxies and 18 drivers of 4 cores each, in three zones and in TLS. They are virtual machines on shared AMD EPYC hosts, whose speeds differ by up to a factor of two.
+Traffic goes through tunnels that use the machines' own cores. A bare round trip mostly took 2 to 4 ms between any two, within a zone too, so we added no delay.
+The commands are [the usual three](../lab/README.md#on-many-machines). The master was killed, stopped by a signal, and cut off by a firewall, at the workload's times. Times are in ms.
+
+| run | at | checked | violations, lost, failed | p99 before the first fault | steady p99 | worst second; of reads | longest gap | `watch_ms` p99 | caches lapsed | first start, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 2 | `2268b746` | 72.9 M | 0 | 108 | 1,154 | 2,580; 8,657 | 115 | 4,439 | 357 | 30 |
+| 6 | `4b6989ef` | 73.2 M | 0 | 378 | 3,090 | 6,401; 5,939 | 343 | 3,936 | 22,669 | 48 |
+
+Both were merged with a clock error of 13 ms, and had no election but those of the faults. The drivers' lag at p99 was 682 and 1,353 ms, which includes misses that waited for a place at the cell.
+
+**The later run was much the worse.** Its hosts withheld 1.3 cores from the first master, against 0.02 in run 2, and that master's bare round trip was 7 ms, against 3.
+We take that for the cause, but **one run of each cannot rule out that the changes between them did harm**. No run has tried the longer turn for calls both ways in the burst.
+
+The other four runs were stopped early, so **their answers were not checked**. Run 1 [collapsed](#proxies-that-are-short-of-cpu), run 4 was [scale 1](#scale-1), and run 5 [an experiment](#what-was-tried).
+Runs 3 and 4 were spoiled by our own mistake: the drivers were given a start that had passed. Choose it on one of the machines, once all are ready.
+
+## Where the coordinator's time goes
+
+Percent of a core, before the burst: 6,000 changes, 36,000 reads, 17,000 invalidations and 124,000 KeepAlives a second. The two runs had different hosts.
+
+| | run 2 | run 5 (`d0b055ae`) |
+|---|---|---|
+| shards' work that it does itself, or waits for | 21 | 23 |
+| taking the shards' results | 10 | 12 |
+| taking calls in | 18 | 18 |
+| applying entries, and replying | 17 | 16 |
+| sending | 6 | 3 |
+| fetches | 5 | 3 |
+| in all | 95 | 89 |
+
+That is about 12 µs for a read and 40 for a change, several times what [the benchmarks](shards.md) say. The profile is flat, and we take most of it for cache misses.
+The mends between the two runs moved little. Scale 1 needs several times less on this goroutine, so reads must not pass through it at all.
+
+## What was tried
+
+Run 5 had no faults or burst, and a sixth of the `state` files. It switched among four variants every 4 s, so that all met the same machines.
+In its second half the master's host withheld half a core, and the first two variants differ mostly then.
+
+| | median of each second's slowest change, ms | coordinator, % | |
+|---|---|---|---|
+| as it was | 203 | 95 | |
+| calls have a turn of 4 ms, not 0.5 | 153 | 95 | kept, `a59460fb` |
+| that, and the loop keeps its thread | 171 | 92 | dropped |
+| that, and a proxy leaves 2.5 ms between batches | 157 | 94 | dropped |
+
+Once reads were looked up in phases, their turn only dealt them out, and so took in far more work than that of calls.
+The loop changed threads 370 times a second, and **our guess that this was why all was slow was wrong**. `164eb0fd` has the two that were dropped, and others that run 3 was to try.
+
+To check reads and answer fetched ones in the shards (`d0b055ae`) took about two points off the coordinator, by the profiles above.
+Sixteen sessions created 16,000 files a second, since each may have only 64 KiB in the log. The lab now uses 256, which create 34,000. **Scale 1's burst is 52,000 changes a second.**
+
+## Proxies that are short of CPU
+
+In run 1 (`160e4882`) two zones had proxies of two cores, of which tunnels and hosts took over half. One of those zones collapsed in the warm-up, and the other at the second fault.
+In the zone with three cores, the driver that we looked at had lapses only at the faults. **The collapse fed itself.** Clients left slow proxies, whose time then went on handshakes, and their lapsed caches held
+a quarter of all the cell's changes for over 256 ms. The first zone had not recovered a minute after the workload's end.
+
+One cause: each handshake woke the next, and Go gave that the rest of its time slice, so a crowd kept both threads. They now yield (`b475c48e`).
+On a busy machine, with the servers on two cores, 6,000 clients logged in beside 2,000 writes a second. Two runs each:
+
+| | the writers' p99, median of the seconds, ms | the crowd was current in, s |
+|---|---|---|
+| before | 321, 351 | 16, 21 |
+| after | 62, 159 | 22, 22 |
+
+**Run 1 has not been repeated**, so we do not know that this is enough.
+
+## Scale 1
+
+Run 4 had 72 proxies and 66 drivers, at about `d0b055ae`. With 24 GB of disk free the cap was 7.5 GB, which the workload's files would just fill by calculation. So the median of `state` was 200 bytes, not 300.
+
+| | |
+|---|---|
+| creating 9.4 million files | about 5 minutes |
+| all five replicas killed, with no sessions, until each was ready | 8 to 10 s |
+| logins | 5,000 a second in the first minute; a million sessions had their 11 million interests within 250 s |
+| sessions that had expired by then | 363, most just after a handover. The cell still had as many as the drivers, so we take them for repeated opens |
+| KeepAlives alone | 38% of the coordinator, and 1.5 cores |
+| memory | 7.2 GiB at the master, and 4.8 at a follower |
+| a replica's restart, beside a million idle sessions | 7 to 14 s |
+
+Two things gave way.
+
+- **Watchers of the groups take the master during a login.** The 5,000 joins a second brought 36,000 invalidations and 76,000 reads. A listing churns only after eight changes with no quiet second, and
+  the slower the master, the fewer do. Nearly half of the joins still waited for an invalidation.
+- **A master that is only loaded resigns**, for answering slowly: twice while files were created (once in run 3), and once in the login. It counts as busy only if it uses half of all its cores, and with its coordinator full it uses a third.
+  To count a full coordinator too would keep a master whose network is slow, whenever it is loaded. We did not choose.
