@@ -11,7 +11,7 @@ import (
 // Cell is the range of cell versions whose data this program opens. A cell's version
 // is kept in its log. It fixes what entries mean, what an audit hashes and what
 // is written to disk, so that replicas of different releases behave alike (V1).
-var Cell = Range{Oldest: 1, Newest: 4}
+var Cell = Range{Oldest: 1, Newest: 5}
 
 // Floor is the lowest version at which a cell runs. Older entries are still applied by their own
 // rules, since a store lags its log. But no master makes one: its first entry raises the version.
@@ -20,8 +20,8 @@ const Floor = 3
 // Each protocol is versioned by itself, and agreed on for each connection. Version
 // 1 of those between servers is that of the programs that had no cell version.
 var (
-	ClientProtocol = Range{Oldest: 1, Newest: 2} // a client to a proxy or a replica
-	ProxyProtocol  = Range{Oldest: 2, Newest: 3} // a proxy to a replica
+	ClientProtocol = Range{Oldest: 1, Newest: 3} // a client to a proxy or a replica
+	ProxyProtocol  = Range{Oldest: 2, Newest: 4} // a proxy to a replica
 	PeerProtocol   = Range{Oldest: 2, Newest: 3} // a replica to a replica, snapshots included
 	AdminProtocol  = Range{Oldest: 2, Newest: 2} // an operator's command to a replica
 )
