@@ -28,6 +28,7 @@ from .errors import (
     IsDir,
     Jeopardy,
     LimitExceeded,
+    Missed,
     NotDir,
     NotEmpty,
     NotFound,
@@ -39,13 +40,16 @@ from .errors import (
     Unavailable,
     UnknownOutcome,
 )
+from .feed import Change, ChangeKind, Commit, Feed, Tree
 from .lock import Guard, Lock
+from .mirror import Mirror
 from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats
 from .watch import Event, Watcher
 
 __all__ = [
     "connect", "election", "follow", "op", "MAX_FILE_SIZE", "Client", "Guard", "Lock", "Placement", "State", "Watcher",
     "ACL", "Claimant", "Entry", "Event", "File", "Lease", "Listing", "LockInfo", "Sequencer", "Stat", "Stats",
+    "Change", "ChangeKind", "Commit", "Feed", "Mirror", "Missed", "Tree",
     "Busy", "Closed", "Conflict", "Error", "Exists", "Expired", "Forked", "Gone", "Invalid", "IsDir", "Jeopardy",
     "LimitExceeded", "NotDir", "NotEmpty", "NotFound", "Overloaded", "PermissionDenied", "Released", "Stale",
     "TooLarge", "Unavailable", "UnknownOutcome",

@@ -16,7 +16,9 @@ from ._core.protocol import MAX_OPS, MAX_REQUEST, NEVER, SECOND, check_path, lis
 from ._driver import Driver, Outcome
 from ._link import Transport
 from ._recovery import Recovery
+from .feed import Feed, Tree, _read_tree
 from .lock import Lock
+from .mirror import Mirror
 from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats, _node
 from .watch import Watcher
 
@@ -170,6 +172,25 @@ class Client:
         watcher = Watcher(self._driver, path, name)
         watcher._start(_clock.deadline(timeout))
         return watcher
+
+    # Subtrees. The path need not exist. Nothing is cached, so no writer waits. In jeopardy these wait. Without contents, data is empty.
+
+    def read_tree(self, path: str, *, contents: bool = True, timeout: float | None = None) -> Tree:
+        """Return a path and all below it, as they were at one moment during the call, however large and busy the subtree is."""
+        check_path(path)
+        return Tree(_read_tree(self._driver, path, not contents, _clock.deadline(timeout)))
+
+    def follow_tree(self, path: str, after: int, *, contents: bool = True) -> Feed:
+        """Return the feed of the changes to a path and all below it, after the revision of a Tree or of an earlier Feed."""
+        check_path(path)
+        if not isinstance(after, int) or not 0 < after < 1 << 64:
+            raise errors.Invalid(f"{after!r:.60} is not a revision; follow {path} from that of read_tree")
+        return Feed(self._driver, path, after, not contents)
+
+    def mirror(self, path: str, *, contents: bool = True, timeout: float | None = None) -> Mirror:
+        """Read a subtree, and keep it current. The timeout is for the first reading."""
+        check_path(path)
+        return Mirror(self._driver, _read_tree(self._driver, path, not contents, _clock.deadline(timeout)))
 
     # Changing. The module bastion.op describes the arguments.
 

@@ -44,6 +44,10 @@ class Stale(Error):
     """The grant that the sequencer stands for is no longer in force."""
 
 
+class Missed(Error):
+    """A feed cannot give the next change: it is too far behind, or the caller's rights have changed. Read the subtree again."""
+
+
 class PermissionDenied(Error):
     """An ACL forbids the call, or one end does not trust the other's certificate."""
 

@@ -147,9 +147,13 @@ class Stats(NamedTuple):
 
 
 def _node(answer: Answer) -> File:
-    stat = answer.message.stat or messages.Stat()
+    return _file_of(answer.message)
+
+
+def _file_of(message: messages.Answer | messages.FeedChange) -> File:
+    stat = message.stat or messages.Stat()
     acl = ACL(stat.acl.read, stat.acl.write, stat.acl.change) if stat.acl else ACL()
     return File(
-        answer.message.contents,
+        message.contents,
         Stat(stat.dir, stat.ephemeral, stat.instance, stat.generation, stat.acl_generation, stat.checksum, stat.size, acl),
     )

@@ -35,11 +35,11 @@ class MessagesTest(unittest.TestCase):
             for number, field in codec.fields(message).items():
                 with self.subTest(message=message.__name__, field=field.name):
                     label, kind, declared = schema[message.__name__][field.name.rstrip("_")]
-                    kind = "uint" if kind in ("uint32", "uint64", "int64", "Code", "OpKind", "PrincipalRole") else kind
+                    kind = "uint" if kind in ("uint32", "uint64", "int64", "Code", "OpKind", "FeedChangeKind", "PrincipalRole") else kind
                     self.assertEqual((number, getattr(field.kind, "__name__", field.kind)), (declared, kind))
                     self.assertEqual(field.repeated, label == "repeated")
                     self.assertEqual(field.optional, label == "optional" or (not label and kind in schema))
-        for member in *protocol.Code, *protocol.OpKind:
+        for member in *protocol.Code, *protocol.OpKind, *protocol.FeedChangeKind:
             self.assertEqual(schema[type(member).__name__][member.name][2], member)
 
     def test_a_guard_of_zero_is_sent(self):

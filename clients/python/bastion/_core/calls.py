@@ -64,9 +64,12 @@ class Call:
     def verified(self, reply: messages.Reply) -> messages.Reply:
         """Return its reply, or a refusal in place of an answer that fails its checksum, so that the read is sent again (S4)."""
         read, answer = self.request.read, reply.answer
-        if not read or not answer:
+        if self.request.feed and reply.feed:
+            if all(page.checksum == checksums.of_page(self.request.feed, page) for page in reply.feed.pages):
+                return reply
+        elif not read or not answer:
             return reply
-        if not answer.checksum or answer.checksum == checksums.of_answer(read.name, answer):
+        elif not answer.checksum or answer.checksum == checksums.of_answer(read.name, answer):
             return reply
         return messages.Reply(reply.id, messages.Error(Code.OVERLOADED, "the answer was altered on its way"))
 
@@ -294,7 +297,7 @@ class CallTable:
             del call.window.queue[call]
         elif phase is Phase.IN_FLIGHT:
             self._untrack(call)
-            if call.unanswered and call.request.read:
+            if call.unanswered and (call.request.read or call.request.feed):
                 self._abandoned[call.request.id] = call
             else:
                 self._free_lane(call)

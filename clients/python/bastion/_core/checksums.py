@@ -59,3 +59,9 @@ def of_answer(name: str, answer: messages.Answer) -> int:
     if packed := answer.listing:
         data += struct.pack("<3Q", packed.since, packed.children, len(packed.changes)) + packed.changes + packed.page
     return zlib.crc32(answer.contents, zlib.crc32(data))
+
+
+def of_page(feed: messages.Feed, page: messages.FeedPage) -> int:
+    data = _texts(feed.path, feed.scan, page.next)
+    data += struct.pack("<??3Q", feed.stat_only, page.more, page.since, page.through, len(page.changes))
+    return zlib.crc32(page.nodes, zlib.crc32(page.changes, zlib.crc32(data)))

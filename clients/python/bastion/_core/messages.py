@@ -105,6 +105,45 @@ class Answer:
 
 
 @dataclass(slots=True)
+class Feed:
+    path: str = scalar(1, "string")
+    since: int = scalar(2, "uint")
+    scan: str = scalar(3, "string")
+    wait: bool = scalar(4, "bool")
+    stat_only: bool = scalar(5, "bool")
+
+
+@dataclass(slots=True)
+class FeedPage:
+    since: int = scalar(1, "uint")
+    through: int = scalar(2, "uint")
+    changes: bytes = scalar(3, "bytes")
+    nodes: bytes = scalar(4, "bytes")
+    next: str = scalar(5, "string")
+    checksum: int = scalar(6, "fixed32")
+    more: bool = scalar(7, "bool")
+
+
+@dataclass(slots=True)
+class FeedPages:
+    pages: list[FeedPage] = repeated(1, FeedPage)
+
+
+@dataclass(slots=True)
+class FeedChange:
+    revision: int = scalar(1, "uint")
+    kind: int = scalar(2, "uint")
+    path: str = scalar(3, "string")
+    stat: Stat | None = optional(4, Stat)
+    contents: bytes = scalar(5, "bytes")
+
+
+@dataclass(slots=True)
+class FeedChanges:
+    changes: list[FeedChange] = repeated(1, FeedChange)
+
+
+@dataclass(slots=True)
 class RevalidateEntry:
     name: str = scalar(1, "string")
     version: int = scalar(2, "uint")
@@ -213,6 +252,7 @@ class Request:
     revalidate: Revalidate | None = optional(12, Revalidate)
     forgets: list[Forget] = repeated(13, Forget)
     checksum: int = scalar(14, "fixed32")
+    feed: Feed | None = optional(15, Feed)
 
 
 @dataclass(slots=True)
@@ -225,6 +265,7 @@ class Reply:
     grant: Sequencer | None = optional(6, Sequencer)
     lock: LockInfo | None = optional(7, LockInfo)
     revalidated: Revalidated | None = optional(11, Revalidated)
+    feed: FeedPages | None = optional(12, FeedPages)
 
 
 @dataclass(slots=True)

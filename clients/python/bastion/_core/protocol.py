@@ -33,6 +33,13 @@ class OpKind(enum.IntEnum):
     SET_ACL = 5
 
 
+class FeedChangeKind(enum.IntEnum):
+    CREATED = 0
+    WRITTEN = 1
+    ACL_SET = 2
+    DELETED = 3
+
+
 class Code(enum.IntEnum):
     NOT_FOUND = 1
     EXISTS = 2
@@ -50,6 +57,7 @@ class Code(enum.IntEnum):
     OVERLOADED = 14
     UNKNOWN_OUTCOME = 15
     EXPIRED = 16
+    MISSED = 21
 
 
 _ERRORS: dict[int, Callable[[str], errors.Error]] = {
@@ -69,6 +77,7 @@ _ERRORS: dict[int, Callable[[str], errors.Error]] = {
     Code.OVERLOADED: errors.Overloaded,
     Code.UNKNOWN_OUTCOME: errors.UnknownOutcome,
     Code.EXPIRED: errors.Expired,
+    Code.MISSED: errors.Missed,
 }
 
 

@@ -245,6 +245,12 @@ class Session:
         """Send a request that changes nothing and is never cached. In jeopardy it fails."""
         return self._calls.submit(Call(request, done, self._calls.reads))
 
+    def poll(self, request: messages.Request, done: Callable[[Result], None]) -> Call:
+        """Send a Feed, or the Read of a file that a page lacked. In jeopardy it waits."""
+        if request.feed and request.feed.wait:  # any number may be held, and must not delay the others
+            return self._calls.submit(Call(request, done, may_block=True))
+        return self._calls.submit(Call(request, done, self._calls.polls))
+
     def fetch(self, read: messages.Read, done: OnAnswer, progress: Progress | None = None) -> Call:
         call = self.query(messages.Request(read=read), lambda result: done(interpret(read, None, result, progress)))
         call.progress = progress

@@ -1,0 +1,96 @@
+"""The pages of a feed, and the subtree that they add up to. internal/core/master/feed/README.md has the design.
+
+Nothing here touches the session, so pages are decoded on the thread that asked for them and not on the driver's.
+"""
+
+from typing import NamedTuple
+
+from .. import errors
+from . import codec, messages
+from .protocol import FeedChangeKind
+
+
+class Advance(NamedTuple):
+    """All the changes from one revision to another."""
+
+    changes: list[messages.FeedChange]
+    through: int
+    is_behind: bool  # the master had gone further when it made the last page
+
+
+def _decode(encoded: bytes) -> list[messages.FeedChange]:
+    try:
+        return codec.decode(messages.FeedChanges, encoded).changes
+    except codec.Malformed as e:
+        raise errors.Invalid(f"the cell's reply makes no sense: {e}") from None
+
+
+def take(reply: messages.Reply, reached: int) -> Advance:
+    """Return what a reply has after a revision (P14). Zero stands for the revision at which it begins."""
+    if not reply.feed or not reply.feed.pages:
+        raise errors.Invalid("the proxy is of a release that cannot follow a subtree; upgrade it")
+    changes = []
+    for page in reply.feed.pages:
+        if reached and page.since > reached:
+            raise errors.Invalid(f"the cell's reply makes no sense: it lacks the changes after revision {reached}")
+        changes += [change for change in _decode(page.changes) if change.revision > reached]
+        reached = max(reached, page.through)
+    return Advance(changes, reached, reply.feed.pages[-1].more)
+
+
+class TreeRead:
+    """Gathers a subtree. Each page of nodes comes with the changes since the page before, so all that it has is of one revision."""
+
+    def __init__(self, path: str, stat_only: bool) -> None:
+        self.path = path
+        self.stat_only = stat_only
+        self.revision = 0
+        self.nodes: dict[str, messages.FeedChange] = {}
+        self.lacking: set[str] = set()  # the files whose contents have yet to come
+        self._scan = path  # empty once every node has been seen
+        self._begun = 0  # the highest revision of which a part may have been applied
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether nodes is the subtree as of the revision. After an advance that was interrupted it is not, until the next."""
+        return not self._scan and not self.lacking and self.revision >= self._begun
+
+    def next_page(self) -> messages.Feed:
+        return messages.Feed(self.path, self.revision, self._scan, stat_only=self.stat_only)
+
+    def take_page(self, reply: messages.Reply) -> None:
+        self.advance(take(reply, self.revision))
+        assert reply.feed
+        page = reply.feed.pages[-1]
+        for node in _decode(page.nodes):
+            self._apply(node)
+        self._scan = page.next
+
+    def advance(self, by: Advance) -> None:
+        """Go on to a revision, unless the tree is there already. The changes may begin before its own."""
+        self._begun = max(self._begun, by.through)
+        for change in by.changes:
+            if change.revision > self.revision:
+                self._apply(change)
+        self.revision = max(self.revision, by.through)
+
+    def _apply(self, change: messages.FeedChange) -> None:
+        if change.kind == FeedChangeKind.ACL_SET:
+            if old := self.nodes.get(change.path):  # or else the scan has yet to reach it
+                old.stat = change.stat
+            return
+        self.lacking.discard(change.path)
+        if change.kind == FeedChangeKind.DELETED:
+            self.nodes.pop(change.path, None)
+            return
+        self.nodes[change.path] = change
+        if not self.stat_only and change.stat and len(change.contents) < change.stat.size:
+            self.lacking.add(change.path)
+
+    def fill(self, path: str, answer: messages.Answer | None) -> None:
+        """Take the answer to a read of a file that lacks its contents. If the file has changed since, a later page says how."""
+        node = self.nodes[path]
+        assert node.stat
+        if answer and answer.stat and answer.stat.generation == node.stat.generation:
+            node.contents = answer.contents
+            self.lacking.discard(path)
