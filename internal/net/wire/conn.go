@@ -230,6 +230,9 @@ func (c *Conn) dequeue(frames []frame, queue *[]frame, room int, a *allowance) (
 }
 
 func appendFrame(buf []byte, f frame) []byte {
+	if raw, ok := f.message.(Raw); ok {
+		return append(buf, raw...)
+	}
 	size := checksumLen + f.size
 	buf = binary.BigEndian.AppendUint32(buf, uint32(size))
 	buf = slices.Grow(buf, size)[:len(buf)+size]

@@ -139,7 +139,9 @@ func (p *Proxy) closeSessionlessConns() {
 		p.mu.Lock()
 		if len(p.clients) > p.gate.MaxClients()*7/8 {
 			for _, id := range p.relay.SessionlessConns() {
-				conns = append(conns, p.clients[id])
+				if conn := p.clients[id]; conn != nil {
+					conns = append(conns, conn)
+				}
 			}
 		}
 		p.mu.Unlock()

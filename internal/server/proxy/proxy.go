@@ -72,6 +72,7 @@ type Proxy struct {
 	cell       string        // its name, once known
 	replicas   []*pb.Address // as last heard
 	clients    map[relay.ClientID]*wire.Conn
+	locals     map[relay.ClientID]func(*pb.ServerFrame)
 	lastClient relay.ClientID
 }
 
@@ -119,6 +120,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 		addr: addr, creds: creds, dialer: creds.ServerDialer(wire.ConnectFrom(addr)), log: log,
 		gate: wire.NewGateWithin(b), pacer: wire.Pacer{Budget: b},
 		clients: map[relay.ClientID]*wire.Conn{}, links: map[relay.LinkID]*link{},
+		locals: map[relay.ClientID]func(*pb.ServerFrame){},
 	}
 	if p.poller, err = wire.NewPoller(p.flush); err != nil {
 		return nil, err
@@ -228,6 +230,8 @@ type outbox struct{ p *Proxy }
 
 func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
 	switch conn := o.p.clients[id]; {
+	case conn == nil:
+		o.p.locals[id](f)
 	case f.Renewal != nil:
 		o.p.renewals.Send(conn, f, urgent)
 	case len(f.Replies) > 0 && f.Replies[0].IsRead():

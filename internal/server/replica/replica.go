@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
@@ -149,6 +150,12 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 
 // Addr returns the address that clients, proxies and peers connect to.
 func (r *Replica) Addr() string { return r.listener.Addr().String() }
+
+// WithLocals is that of the replica's proxy.
+func (r *Replica) WithLocals(f func(proxy.Locals)) { r.proxy.WithLocals(f) }
+
+// Budget returns how the process's memory is divided.
+func (r *Replica) Budget() budget.Server { return r.proxy.Budget() }
 
 // Dialer reaches the replica's proxy from within this process.
 func (r *Replica) Dialer() wire.Dialer { return r.proxy.Dialer() }

@@ -1,0 +1,44 @@
+package proxy
+
+import (
+	"net/netip"
+
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Locals are the clients that another port of this process keeps for its own callers, whom it has itself
+// identified. Their frames are not encoded, so neither side may change one. Use it only within Proxy.WithLocals.
+type Locals struct {
+	p   *Proxy
+	now clock.Instant
+}
+
+// WithLocals runs f as one step of the proxy, so that all that it sends shares a batch.
+func (p *Proxy) WithLocals(f func(Locals)) { p.step(func() { f(Locals{p, clock.Now()}) }) }
+
+// Budget returns how the process's memory is divided.
+func (p *Proxy) Budget() budget.Server { return p.pacer.Budget }
+
+// Connect adds a client. Deliver is called under the proxy's lock, and must not block.
+func (l Locals) Connect(hello *pb.Hello, from netip.AddrPort, deliver func(*pb.ServerFrame)) relay.ClientID {
+	p := l.p
+	p.lastClient++
+	id := p.lastClient
+	p.locals[id] = deliver
+	p.relay.Connect(id, hello.Principal, hello.Session)
+	p.relay.SetClientSeen(id, hello.Seen)
+	p.relay.SetClientAddr(id, from)
+	return id
+}
+
+// Send takes a client's frame.
+func (l Locals) Send(id relay.ClientID, f *pb.ClientFrame) { l.p.relay.FromClient(l.now, id, f) }
+
+// Disconnect removes a client.
+func (l Locals) Disconnect(id relay.ClientID) {
+	l.p.relay.Disconnect(id)
+	delete(l.p.locals, id)
+}
