@@ -52,7 +52,7 @@ func (in *checksumInput) end() uint32 {
 // ComputeChecksum covers all of a session's request that bears on its result. A proxy changes none of that.
 func (r *Request) ComputeChecksum() uint32 {
 	in := checksumInputs.Get().(*checksumInput)
-	encoded := Request{Id: r.Id, Change: r.Change, Await: r.Await, Check: r.Check, Inspect: r.Inspect, Revalidate: r.Revalidate, Forgets: r.Forgets, Feed: r.Feed}
+	encoded := Request{Id: r.Id, Change: r.Change, Await: r.Await, Check: r.Check, Inspect: r.Inspect, Revalidate: r.Revalidate, Forgets: r.Forgets, Feed: r.Feed, ZkRead: r.ZkRead}
 	size := encoded.SizeVT()
 	*in = slices.Grow(*in, size)[:size]
 	_, _ = encoded.MarshalToSizedBufferVT(*in) // never fails

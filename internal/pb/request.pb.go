@@ -312,6 +312,7 @@ type Request struct {
 	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
 	Checksum      uint32      `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
 	Feed          *Feed       `protobuf:"bytes,15,opt,name=feed,proto3" json:"feed,omitempty"`
+	ZkRead        *ZKCall     `protobuf:"bytes,48,opt,name=zk_read,json=zkRead,proto3" json:"zk_read,omitempty"` // from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *Request) GetFeed() *Feed {
 	return nil
 }
 
+func (x *Request) GetZkRead() *ZKCall {
+	if x != nil {
+		return x.ZkRead
+	}
+	return nil
+}
+
 // A Reply answers the request of the same id.
 type Reply struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -466,7 +474,9 @@ type Reply struct {
 	Usage       []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	Revalidated *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
 	Feed        *FeedPages             `protobuf:"bytes,12,opt,name=feed,proto3" json:"feed,omitempty"`
-	Fingerprint uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the Change whose result this is
+	Zk          *ZKReply               `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`
+	ZkEvents    *FeedPage              `protobuf:"bytes,49,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // see ZKCall.events_since
+	Fingerprint uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`         // of the Change whose result this is
 	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node, its instance.
 	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -583,6 +593,20 @@ func (x *Reply) GetRevalidated() *Revalidated {
 func (x *Reply) GetFeed() *FeedPages {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *Reply) GetZk() *ZKReply {
+	if x != nil {
+		return x.Zk
+	}
+	return nil
+}
+
+func (x *Reply) GetZkEvents() *FeedPage {
+	if x != nil {
+		return x.ZkEvents
 	}
 	return nil
 }
@@ -723,6 +747,7 @@ type Open struct {
 	Lease int64 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The grace period that it asks for, likewise: from 5 s up to the cell's own. Below cell version 4 it has the cell's.
 	Grace         int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
+	Zookeeper     bool  `protobuf:"varint,48,opt,name=zookeeper,proto3" json:"zookeeper,omitempty"` // from cell version 5: it has no grace period, as ZooKeeper's sessions have none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +808,13 @@ func (x *Open) GetGrace() int64 {
 		return x.Grace
 	}
 	return 0
+}
+
+func (x *Open) GetZookeeper() bool {
+	if x != nil {
+		return x.Zookeeper
+	}
+	return false
 }
 
 type Opened struct {
@@ -1304,6 +1336,7 @@ type Feed struct {
 	Scan          string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`    // where the page of nodes begins: path at first, and then the last page's next. Empty for none.
 	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`   // hold the answer, for a second at most, while there is no change
 	StatOnly      bool                   `protobuf:"varint,5,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
+	ZkEvents      bool                   `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // path is a mount, and the changes are to be ZKEvents; from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,6 +1402,13 @@ func (x *Feed) GetWait() bool {
 func (x *Feed) GetStatOnly() bool {
 	if x != nil {
 		return x.StatOnly
+	}
+	return false
+}
+
+func (x *Feed) GetZkEvents() bool {
+	if x != nil {
+		return x.ZkEvents
 	}
 	return false
 }
@@ -2000,7 +2040,7 @@ func (x *DirEntry) GetEphemeral() bool {
 
 // A Change takes effect at most once. The cell remembers the last request of
 // each of a session's lanes, repeats its result if asked again, and refuses
-// any earlier one. Exactly one of the fields from txn to quota is set.
+// any earlier one. Exactly one of the fields from txn to zk is set.
 type Change struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Lane    uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -2009,6 +2049,7 @@ type Change struct {
 	Release uint64                 `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"` // a claim, held or waiting: the id of its Acquire
 	Close   bool                   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
 	Quota   *Quota                 `protobuf:"bytes,6,opt,name=quota,proto3" json:"quota,omitempty"` // replaces its principal's; for administrators
+	Zk      *ZKCall                `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`      // from cell version 5
 	// An optional hash of the rest of the change. With it the cell can tell a repeat
 	// from another change that has the same id and lane, and refuses that as INVALID.
 	Fingerprint uint64 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -2087,6 +2128,13 @@ func (x *Change) GetClose() bool {
 func (x *Change) GetQuota() *Quota {
 	if x != nil {
 		return x.Quota
+	}
+	return nil
+}
+
+func (x *Change) GetZk() *ZKCall {
+	if x != nil {
+		return x.Zk
 	}
 	return nil
 }
@@ -3341,7 +3389,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\xd1\x04\n" +
+	"bastion.v1\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xfe\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -3360,7 +3408,8 @@ const file_request_proto_rawDesc = "" +
 	"revalidate\x12,\n" +
 	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
 	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
-	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\"\xd6\x04\n" +
+	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x12+\n" +
+	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xae\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -3374,7 +3423,9 @@ const file_request_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
 	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12)\n" +
-	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12 \n" +
+	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12#\n" +
+	"\x02zk\x180 \x01(\v2\x13.bastion.v1.ZKReplyR\x02zk\x121\n" +
+	"\tzk_events\x181 \x01(\v2\x14.bastion.v1.FeedPageR\bzkEvents\x12 \n" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x120\n" +
 	"\n" +
 	"unreadable\x18- \x01(\v2\x10.bastion.v1.StatR\n" +
@@ -3391,12 +3442,13 @@ const file_request_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05ADMIN\x10\x01\x12\t\n" +
 	"\x05PROXY\x10\x02\x12\v\n" +
-	"\aREPLICA\x10\x03\"}\n" +
+	"\aREPLICA\x10\x03\"\x9b\x01\n" +
 	"\x04Open\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12\x14\n" +
-	"\x05grace\x18\x04 \x01(\x03R\x05grace\"r\n" +
+	"\x05grace\x18\x04 \x01(\x03R\x05grace\x12\x1c\n" +
+	"\tzookeeper\x180 \x01(\bR\tzookeeper\"r\n" +
 	"\x06Opened\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
@@ -3439,13 +3491,14 @@ const file_request_proto_rawDesc = "" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
-	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"u\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\x92\x01\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
-	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\"7\n" +
+	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\x12\x1b\n" +
+	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
 	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xae\x01\n" +
 	"\bFeedPage\x12\x14\n" +
@@ -3500,14 +3553,15 @@ const file_request_proto_rawDesc = "" +
 	"\bDirEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\bR\x03dir\x12\x1c\n" +
-	"\tephemeral\x18\x03 \x01(\bR\tephemeral\"\x81\x02\n" +
+	"\tephemeral\x18\x03 \x01(\bR\tephemeral\"\xa5\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12!\n" +
 	"\x03txn\x18\x02 \x01(\v2\x0f.bastion.v1.TxnR\x03txn\x12-\n" +
 	"\aacquire\x18\x03 \x01(\v2\x13.bastion.v1.AcquireR\aacquire\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\x04R\arelease\x12\x14\n" +
 	"\x05close\x18\x05 \x01(\bR\x05close\x12'\n" +
-	"\x05quota\x18\x06 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\x12 \n" +
+	"\x05quota\x18\x06 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\x12\"\n" +
+	"\x02zk\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x02zk\x12 \n" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06cancel\x18) \x01(\bR\x06cancel\"'\n" +
 	"\x03Txn\x12 \n" +
@@ -3717,7 +3771,9 @@ var file_request_proto_goTypes = []any{
 	(*Revalidate_Entry)(nil), // 41: bastion.v1.Revalidate.Entry
 	(*LockInfo_Claim)(nil),   // 42: bastion.v1.LockInfo.Claim
 	(*Question)(nil),         // 43: bastion.v1.Question
-	(*Diagnostics)(nil),      // 44: bastion.v1.Diagnostics
+	(*ZKCall)(nil),           // 44: bastion.v1.ZKCall
+	(*Diagnostics)(nil),      // 45: bastion.v1.Diagnostics
+	(*ZKReply)(nil),          // 46: bastion.v1.ZKReply
 }
 var file_request_proto_depIdxs = []int32{
 	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -3731,50 +3787,54 @@ var file_request_proto_depIdxs = []int32{
 	20, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
 	22, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	15, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
-	6,  // 11: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	9,  // 12: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	12, // 13: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	31, // 14: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	33, // 15: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	37, // 16: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	44, // 17: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
-	36, // 18: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	21, // 19: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	16, // 20: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
-	23, // 21: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
-	0,  // 22: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 23: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	7,  // 24: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	10, // 25: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	23, // 26: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	25, // 27: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	14, // 28: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
-	13, // 29: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
-	25, // 30: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
-	17, // 31: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
-	19, // 32: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
-	2,  // 33: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
-	23, // 34: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	41, // 35: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	24, // 36: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	27, // 37: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	29, // 38: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	34, // 39: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	28, // 40: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	3,  // 41: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	31, // 42: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	24, // 43: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	42, // 44: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	42, // 45: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	34, // 46: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	39, // 47: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	38, // 48: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	40, // 49: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	44, // 11: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
+	6,  // 12: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	9,  // 13: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	12, // 14: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	31, // 15: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	33, // 16: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	37, // 17: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	45, // 18: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	36, // 19: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	21, // 20: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	16, // 21: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
+	46, // 22: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
+	17, // 23: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
+	23, // 24: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
+	0,  // 25: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 26: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	7,  // 27: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	10, // 28: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	23, // 29: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	25, // 30: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	14, // 31: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	13, // 32: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
+	25, // 33: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	17, // 34: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
+	19, // 35: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
+	2,  // 36: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
+	23, // 37: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
+	41, // 38: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	24, // 39: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	27, // 40: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	29, // 41: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	34, // 42: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	44, // 43: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	28, // 44: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	3,  // 45: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	31, // 46: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	24, // 47: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	42, // 48: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	42, // 49: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	34, // 50: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	39, // 51: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	38, // 52: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	40, // 53: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -3783,6 +3843,7 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
+	file_zookeeper_proto_init()
 	file_request_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -97,6 +97,9 @@ func (u *unknownSearch) change(c *Change) {
 	if c.Quota != nil {
 		u.visit(&c.Quota.unknownFields)
 	}
+	if c.Zk != nil {
+		u.zkCall(c.Zk)
+	}
 	if c.Txn != nil {
 		u.visit(&c.Txn.unknownFields)
 	}
@@ -107,6 +110,19 @@ func (u *unknownSearch) change(c *Change) {
 		}
 		if op.Acl != nil {
 			u.visit(&op.Acl.unknownFields)
+		}
+	}
+}
+
+func (u *unknownSearch) zkCall(c *ZKCall) {
+	u.visit(&c.unknownFields)
+	for _, id := range c.Identities {
+		u.visit(&id.unknownFields)
+	}
+	for _, op := range c.Ops {
+		u.visit(&op.unknownFields)
+		for _, grant := range op.Acl {
+			u.visit(&grant.unknownFields)
 		}
 	}
 }

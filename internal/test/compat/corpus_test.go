@@ -43,6 +43,7 @@ func generateCorpus(t *testing.T, version uint32) []string {
 	g := &generator{t: t, version: version, state: state.New(), rand: rand.New(rand.NewPCG(uint64(version), 0))}
 	g.deleteALockedFile()
 	g.exerciseRareRules()
+	g.exerciseZooKeeper()
 	g.proposeRandom(3000)
 	g.reachLimits()
 	g.proposeRandom(200)
