@@ -13,6 +13,11 @@ import (
 type forwarder = wire.Forwarder
 
 func (c *Client) forward(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
+	if r.Feed != nil {
+		return call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
+			return c.driver.session.AskFeed(now, r.Feed, done)
+		})
+	}
 	if r.Change == nil {
 		return c.query(ctx, r)
 	}

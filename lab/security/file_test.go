@@ -96,7 +96,7 @@ func TestAForbiddenFileByAnyCall(t *testing.T) {
 			{"PUT", "/v1/files" + v.file, "x", "If-Match", stale}, {"DELETE", "/v1/files" + v.file, "", "If-Match", stale},
 			{"GET", "/console/node?path=" + v.file, ""}, {"GET", "/console/node?path=" + v.dir, ""},
 			{"POST", rpc + "Read", path(v.file)}, {"POST", rpc + "Stat", path(v.file)}, {"POST", rpc + "List", path(v.dir)},
-			{"POST", rpc + "Inspect", path(v.file)}, {"POST", rpc + "Poll", path(v.file)},
+			{"POST", rpc + "Inspect", path(v.file)}, {"POST", rpc + "Poll", path(v.file)}, {"POST", rpc + "NextChanges", path(v.dir)},
 		} {
 			// The owner goes first, to leave the answer in whatever the address keeps.
 			if status, answer := v.owner.request(t, server, call[0], call[1], call[2], call[3:]...); status >= 400 && status != http.StatusPreconditionFailed {

@@ -23,31 +23,44 @@ type Feed struct {
 // NextChanges asks for the changes after a feed's revision, and moves that on. They are whole revisions, in order.
 // There may be none, even if it waits. A call that fails leaves the feed as it was. In jeopardy it waits.
 func (s *Session) NextChanges(now clock.Instant, f *Feed, wait bool, done func([]*pb.FeedChange, error)) *Call {
-	return s.askFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait}, func(r *pb.Reply, err error) {
+	return s.AskFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait}, func(r *pb.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(f.take(r.Feed.GetPages()))
+		page, err := f.Take(r.Feed.GetPages())
+		done(page.Changes, err)
 	})
 }
 
-func (s *Session) askFeed(now clock.Instant, f *pb.Feed, done func(*pb.Reply, error)) *Call {
+// AskFeed sends one as it is. In jeopardy it waits.
+func (s *Session) AskFeed(now clock.Instant, f *pb.Feed, done func(*pb.Reply, error)) *Call {
 	s.advance(now)
-	return s.calls.submit(&Call{request: &pb.Request{Feed: f}, mayBlock: f.Wait, done: done})
+	c := &Call{request: &pb.Request{Feed: f}, mayBlock: f.Wait, done: done}
+	if !f.Wait { // any number of those may be held, and must not delay the others
+		c.window = &s.calls.polls
+	}
+	return s.calls.submit(c)
 }
 
-// take returns what is new in some pages (P14).
-func (f *Feed) take(pages []*pb.FeedPage) (changes []*pb.FeedChange, err error) {
+// A Page is what was new in a reply.
+type Page struct {
+	Changes, Nodes []*pb.FeedChange
+	Next           string // where the scan goes on
+}
+
+// Take moves a feed on through a reply's pages (P14).
+func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 	if len(pages) == 0 {
-		return nil, errNoFeeds
+		return Page{}, errNoFeeds
 	}
+	var changes []*pb.FeedChange
 	reached := f.Revision
 	for _, page := range pages {
 		var all pb.FeedChanges
 		hasGap := reached != 0 && page.Since > reached
 		if hasGap || all.UnmarshalVT(page.Changes) != nil {
-			return nil, errSenseless(f.Path)
+			return Page{}, errSenseless(f.Path)
 		}
 		for _, c := range all.Changes {
 			if c.Revision > reached { // mutant:P14-once
@@ -56,9 +69,14 @@ func (f *Feed) take(pages []*pb.FeedPage) (changes []*pb.FeedChange, err error) 
 		}
 		reached = max(reached, page.Through)
 	}
+	last := pages[len(pages)-1]
+	var nodes pb.FeedChanges
+	if nodes.UnmarshalVT(last.Nodes) != nil {
+		return Page{}, errSenseless(f.Path)
+	}
 	f.Revision = reached
-	f.IsBehind = pages[len(pages)-1].More
-	return changes, nil
+	f.IsBehind = last.More
+	return Page{changes, nodes.Changes, last.Next}, nil
 }
 
 // A TreeRead gathers a subtree. Each page of nodes comes with the changes since the page before,
@@ -83,7 +101,7 @@ func (t *TreeRead) IsWhole() bool { return t.Revision != 0 && t.scan == "" && le
 
 // NextPage reads on, and gives the paths of the files that came without their contents.
 func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []string, err error)) *Call {
-	return s.askFeed(now, &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan}, func(r *pb.Reply, err error) {
+	return s.AskFeed(now, &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan}, func(r *pb.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -93,16 +111,15 @@ func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []s
 }
 
 func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) {
-	var nodes pb.FeedChanges
-	if len(pages) > 1 || len(pages) == 1 && nodes.UnmarshalVT(pages[0].Nodes) != nil {
+	if len(pages) > 1 {
 		return nil, errSenseless(t.Path)
 	}
-	changes, err := t.take(pages)
+	page, err := t.Take(pages)
 	if err != nil {
 		return nil, err
 	}
-	t.scan = pages[0].Next
-	for _, c := range slices.Concat(changes, nodes.Changes) {
+	t.scan = page.Next
+	for _, c := range slices.Concat(page.Changes, page.Nodes) {
 		t.apply(c)
 		if t.lacking[c.Path] {
 			lacking = append(lacking, c.Path)

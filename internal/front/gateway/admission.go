@@ -66,7 +66,7 @@ func (d *admission) limit(next http.Handler) http.HandlerFunc {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // if it fails, the client connects again
 			caller.BodyOf(r.Context()).Expect(pb.MaxFrameParts)
 			serveWithin(d.waiting, principal, next, w, r)
-		case api.BastionAcquireProcedure, api.BastionWatchProcedure, api.BastionPollProcedure:
+		case api.BastionAcquireProcedure, api.BastionWatchProcedure, api.BastionPollProcedure, api.BastionFollowProcedure, api.BastionNextChangesProcedure:
 			serveWithin(d.waiting, principal, next, w, r)
 		default:
 			serveWithin(d.short, principal, next, w, r)

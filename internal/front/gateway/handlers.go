@@ -42,6 +42,10 @@ func proceduresOf(s api.BastionHandler) procedures {
 		api.BastionWatchProcedure: func(procedure string, opts ...connect.HandlerOption) *connect.Handler {
 			return connect.NewServerStreamHandlerSimple(procedure, s.Watch, opts...)
 		},
+		api.BastionNextChangesProcedure: unary(s.NextChanges),
+		api.BastionFollowProcedure: func(procedure string, opts ...connect.HandlerOption) *connect.Handler {
+			return connect.NewServerStreamHandlerSimple(procedure, s.Follow, opts...)
+		},
 		api.BastionFramesProcedure: func(procedure string, opts ...connect.HandlerOption) *connect.Handler {
 			return connect.NewBidiStreamHandler(procedure, s.Frames, opts...)
 		},

@@ -50,6 +50,10 @@ const (
 	BastionWatchProcedure = "/bastion.v1.Bastion/Watch"
 	// BastionPollProcedure is the fully-qualified name of the Bastion's Poll RPC.
 	BastionPollProcedure = "/bastion.v1.Bastion/Poll"
+	// BastionFollowProcedure is the fully-qualified name of the Bastion's Follow RPC.
+	BastionFollowProcedure = "/bastion.v1.Bastion/Follow"
+	// BastionNextChangesProcedure is the fully-qualified name of the Bastion's NextChanges RPC.
+	BastionNextChangesProcedure = "/bastion.v1.Bastion/NextChanges"
 	// BastionWriteProcedure is the fully-qualified name of the Bastion's Write RPC.
 	BastionWriteProcedure = "/bastion.v1.Bastion/Write"
 	// BastionDeleteProcedure is the fully-qualified name of the Bastion's Delete RPC.
@@ -82,6 +86,10 @@ type BastionClient interface {
 	// changes, which may be merged. If it fails, watch again from the last version.
 	Watch(context.Context, *WatchRequest) (*connect.ServerStreamForClient[Node], error)
 	Poll(context.Context, *WatchRequest) (*Node, error)
+	// Follow tells of a whole subtree, unless it is given a revision, and then of every change to it, once and in order.
+	// It fails with MISSED if it cannot: then begin again. After any other failure, go on from the last revision and scan.
+	Follow(context.Context, *FollowRequest) (*connect.ServerStreamForClient[Changes], error)
+	NextChanges(context.Context, *FollowRequest) (*Changes, error)
 	// These need a ticket only to be sent again safely, or for an ephemeral file.
 	Write(context.Context, *WriteRequest) (*Committed, error)
 	Delete(context.Context, *DeleteRequest) (*Committed, error)
@@ -151,6 +159,18 @@ func NewBastionClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(bastionMethods.ByName("Poll")),
 			connect.WithClientOptions(opts...),
 		),
+		follow: connect.NewClient[FollowRequest, Changes](
+			httpClient,
+			baseURL+BastionFollowProcedure,
+			connect.WithSchema(bastionMethods.ByName("Follow")),
+			connect.WithClientOptions(opts...),
+		),
+		nextChanges: connect.NewClient[FollowRequest, Changes](
+			httpClient,
+			baseURL+BastionNextChangesProcedure,
+			connect.WithSchema(bastionMethods.ByName("NextChanges")),
+			connect.WithClientOptions(opts...),
+		),
 		write: connect.NewClient[WriteRequest, Committed](
 			httpClient,
 			baseURL+BastionWriteProcedure,
@@ -210,22 +230,24 @@ func NewBastionClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 
 // bastionClient implements BastionClient.
 type bastionClient struct {
-	read      *connect.Client[ReadRequest, Node]
-	stat      *connect.Client[ReadRequest, Node]
-	list      *connect.Client[ListRequest, Listing]
-	check     *connect.Client[CheckRequest, Grant]
-	inspect   *connect.Client[ReadRequest, pb.LockInfo]
-	watch     *connect.Client[WatchRequest, Node]
-	poll      *connect.Client[WatchRequest, Node]
-	write     *connect.Client[WriteRequest, Committed]
-	delete    *connect.Client[DeleteRequest, Committed]
-	commit    *connect.Client[CommitRequest, Committed]
-	open      *connect.Client[OpenRequest, Session]
-	keepAlive *connect.Client[SessionRequest, Lease]
-	close     *connect.Client[SessionRequest, Done]
-	acquire   *connect.Client[AcquireRequest, Grant]
-	release   *connect.Client[ReleaseRequest, Done]
-	frames    *connect.Client[FromClient, FromServer]
+	read        *connect.Client[ReadRequest, Node]
+	stat        *connect.Client[ReadRequest, Node]
+	list        *connect.Client[ListRequest, Listing]
+	check       *connect.Client[CheckRequest, Grant]
+	inspect     *connect.Client[ReadRequest, pb.LockInfo]
+	watch       *connect.Client[WatchRequest, Node]
+	poll        *connect.Client[WatchRequest, Node]
+	follow      *connect.Client[FollowRequest, Changes]
+	nextChanges *connect.Client[FollowRequest, Changes]
+	write       *connect.Client[WriteRequest, Committed]
+	delete      *connect.Client[DeleteRequest, Committed]
+	commit      *connect.Client[CommitRequest, Committed]
+	open        *connect.Client[OpenRequest, Session]
+	keepAlive   *connect.Client[SessionRequest, Lease]
+	close       *connect.Client[SessionRequest, Done]
+	acquire     *connect.Client[AcquireRequest, Grant]
+	release     *connect.Client[ReleaseRequest, Done]
+	frames      *connect.Client[FromClient, FromServer]
 }
 
 // Read calls bastion.v1.Bastion.Read.
@@ -281,6 +303,20 @@ func (c *bastionClient) Watch(ctx context.Context, req *WatchRequest) (*connect.
 // Poll calls bastion.v1.Bastion.Poll.
 func (c *bastionClient) Poll(ctx context.Context, req *WatchRequest) (*Node, error) {
 	response, err := c.poll.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Follow calls bastion.v1.Bastion.Follow.
+func (c *bastionClient) Follow(ctx context.Context, req *FollowRequest) (*connect.ServerStreamForClient[Changes], error) {
+	return c.follow.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// NextChanges calls bastion.v1.Bastion.NextChanges.
+func (c *bastionClient) NextChanges(ctx context.Context, req *FollowRequest) (*Changes, error) {
+	response, err := c.nextChanges.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -376,6 +412,10 @@ type BastionHandler interface {
 	// changes, which may be merged. If it fails, watch again from the last version.
 	Watch(context.Context, *WatchRequest, *connect.ServerStream[Node]) error
 	Poll(context.Context, *WatchRequest) (*Node, error)
+	// Follow tells of a whole subtree, unless it is given a revision, and then of every change to it, once and in order.
+	// It fails with MISSED if it cannot: then begin again. After any other failure, go on from the last revision and scan.
+	Follow(context.Context, *FollowRequest, *connect.ServerStream[Changes]) error
+	NextChanges(context.Context, *FollowRequest) (*Changes, error)
 	// These need a ticket only to be sent again safely, or for an ephemeral file.
 	Write(context.Context, *WriteRequest) (*Committed, error)
 	Delete(context.Context, *DeleteRequest) (*Committed, error)
@@ -439,6 +479,18 @@ func NewBastionHandler(svc BastionHandler, opts ...connect.HandlerOption) (strin
 		BastionPollProcedure,
 		svc.Poll,
 		connect.WithSchema(bastionMethods.ByName("Poll")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bastionFollowHandler := connect.NewServerStreamHandlerSimple(
+		BastionFollowProcedure,
+		svc.Follow,
+		connect.WithSchema(bastionMethods.ByName("Follow")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bastionNextChangesHandler := connect.NewUnaryHandlerSimple(
+		BastionNextChangesProcedure,
+		svc.NextChanges,
+		connect.WithSchema(bastionMethods.ByName("NextChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bastionWriteHandler := connect.NewUnaryHandlerSimple(
@@ -511,6 +563,10 @@ func NewBastionHandler(svc BastionHandler, opts ...connect.HandlerOption) (strin
 			bastionWatchHandler.ServeHTTP(w, r)
 		case BastionPollProcedure:
 			bastionPollHandler.ServeHTTP(w, r)
+		case BastionFollowProcedure:
+			bastionFollowHandler.ServeHTTP(w, r)
+		case BastionNextChangesProcedure:
+			bastionNextChangesHandler.ServeHTTP(w, r)
 		case BastionWriteProcedure:
 			bastionWriteHandler.ServeHTTP(w, r)
 		case BastionDeleteProcedure:
@@ -564,6 +620,14 @@ func (UnimplementedBastionHandler) Watch(context.Context, *WatchRequest, *connec
 
 func (UnimplementedBastionHandler) Poll(context.Context, *WatchRequest) (*Node, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bastion.v1.Bastion.Poll is not implemented"))
+}
+
+func (UnimplementedBastionHandler) Follow(context.Context, *FollowRequest, *connect.ServerStream[Changes]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bastion.v1.Bastion.Follow is not implemented"))
+}
+
+func (UnimplementedBastionHandler) NextChanges(context.Context, *FollowRequest) (*Changes, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bastion.v1.Bastion.NextChanges is not implemented"))
 }
 
 func (UnimplementedBastionHandler) Write(context.Context, *WriteRequest) (*Committed, error) {

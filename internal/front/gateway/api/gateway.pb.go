@@ -346,6 +346,136 @@ func (x *WatchRequest) GetKnown() uint64 {
 	return 0
 }
 
+type FollowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`                          // of the subtree's root, which need not exist
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`                 // from the last Changes, or 0 to begin with every node
+	Scan          string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`                          // likewise
+	StatOnly      bool                   `protobuf:"varint,4,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"` // leave out all contents
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FollowRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FollowRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetScan() string {
+	if x != nil {
+		return x.Scan
+	}
+	return ""
+}
+
+func (x *FollowRequest) GetStatOnly() bool {
+	if x != nil {
+		return x.StatOnly
+	}
+	return false
+}
+
+// Make the changes in order. Once scan is empty, you have the subtree as of the revision.
+// Until then the nodes come as CREATED, with no revision, and a change may be to one that has yet to come: ignore an ACL_SET of that.
+type Changes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*pb.FeedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"` // a transaction is never split; Follow sends none after 20 s of silence
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Scan          string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Changes) GetChanges() []*pb.FeedChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Changes) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Changes) GetScan() string {
+	if x != nil {
+		return x.Scan
+	}
+	return ""
+}
+
 // A Ticket names one change of one session. However often the change is sent,
 // and wherever to, it takes effect at most once. A different change with the
 // same number and lane has no effect.
@@ -362,7 +492,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +504,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +517,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{5}
+	return file_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ticket) GetSession() uint64 {
@@ -426,7 +556,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_gateway_proto_msgTypes[6]
+	mi := &file_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +568,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[6]
+	mi := &file_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +581,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{6}
+	return file_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteRequest) GetPath() string {
@@ -515,7 +645,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_gateway_proto_msgTypes[7]
+	mi := &file_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +657,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[7]
+	mi := &file_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +670,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{7}
+	return file_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteRequest) GetPath() string {
@@ -584,7 +714,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +726,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +739,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{8}
+	return file_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitRequest) GetOps() []*pb.Op {
@@ -649,7 +779,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +791,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +804,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Committed) GetRevision() uint64 {
@@ -696,7 +826,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +838,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +851,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenRequest) GetLease() *durationpb.Duration {
@@ -749,7 +879,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +891,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +904,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Session) GetSecret() uint64 {
@@ -807,7 +937,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +949,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +962,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -857,7 +987,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +999,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1012,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetRenew() *durationpb.Duration {
@@ -928,7 +1058,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1070,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1083,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 type AcquireRequest struct {
@@ -970,7 +1100,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1112,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1125,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireRequest) GetTicket() *Ticket {
@@ -1052,7 +1182,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1194,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1207,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseRequest) GetTicket() *Ticket {
@@ -1103,7 +1233,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1245,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1258,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckRequest) GetSequencer() string {
@@ -1150,7 +1280,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1292,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1305,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Grant) GetSequencer() string {
@@ -1217,7 +1347,7 @@ type FromClient struct {
 
 func (x *FromClient) Reset() {
 	*x = FromClient{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1359,7 @@ func (x *FromClient) String() string {
 func (*FromClient) ProtoMessage() {}
 
 func (x *FromClient) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1372,7 @@ func (x *FromClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromClient.ProtoReflect.Descriptor instead.
 func (*FromClient) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FromClient) GetHello() *pb.Hello {
@@ -1270,7 +1400,7 @@ type FromServer struct {
 
 func (x *FromServer) Reset() {
 	*x = FromServer{}
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1412,7 @@ func (x *FromServer) String() string {
 func (*FromServer) ProtoMessage() {}
 
 func (x *FromServer) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1425,7 @@ func (x *FromServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromServer.ProtoReflect.Descriptor instead.
 func (*FromServer) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FromServer) GetWelcome() *pb.Welcome {
@@ -1341,7 +1471,16 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\bchildren\x18\x02 \x01(\bR\bchildren\x12\x19\n" +
 	"\x05known\x18\x03 \x01(\x04H\x00R\x05known\x88\x01\x01B\b\n" +
-	"\x06_known\"N\n" +
+	"\x06_known\"p\n" +
+	"\rFollowRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x1b\n" +
+	"\tstat_only\x18\x04 \x01(\bR\bstatOnly\"k\n" +
+	"\aChanges\x120\n" +
+	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04scan\x18\x03 \x01(\tR\x04scan\"N\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1416,7 +1555,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FromServer\x12-\n" +
 	"\awelcome\x18\x01 \x01(\v2\x13.bastion.v1.WelcomeR\awelcome\x12-\n" +
-	"\x05frame\x18\x02 \x01(\v2\x17.bastion.v1.ServerFrameR\x05frame2\x8c\a\n" +
+	"\x05frame\x18\x02 \x01(\v2\x17.bastion.v1.ServerFrameR\x05frame2\x87\b\n" +
 	"\aBastion\x121\n" +
 	"\x04Read\x12\x17.bastion.v1.ReadRequest\x1a\x10.bastion.v1.Node\x121\n" +
 	"\x04Stat\x12\x17.bastion.v1.ReadRequest\x1a\x10.bastion.v1.Node\x124\n" +
@@ -1424,7 +1563,9 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05Check\x12\x18.bastion.v1.CheckRequest\x1a\x11.bastion.v1.Grant\x128\n" +
 	"\aInspect\x12\x17.bastion.v1.ReadRequest\x1a\x14.bastion.v1.LockInfo\x125\n" +
 	"\x05Watch\x12\x18.bastion.v1.WatchRequest\x1a\x10.bastion.v1.Node0\x01\x122\n" +
-	"\x04Poll\x12\x18.bastion.v1.WatchRequest\x1a\x10.bastion.v1.Node\x128\n" +
+	"\x04Poll\x12\x18.bastion.v1.WatchRequest\x1a\x10.bastion.v1.Node\x12:\n" +
+	"\x06Follow\x12\x19.bastion.v1.FollowRequest\x1a\x13.bastion.v1.Changes0\x01\x12=\n" +
+	"\vNextChanges\x12\x19.bastion.v1.FollowRequest\x1a\x13.bastion.v1.Changes\x128\n" +
 	"\x05Write\x12\x18.bastion.v1.WriteRequest\x1a\x15.bastion.v1.Committed\x12:\n" +
 	"\x06Delete\x12\x19.bastion.v1.DeleteRequest\x1a\x15.bastion.v1.Committed\x12:\n" +
 	"\x06Commit\x12\x19.bastion.v1.CommitRequest\x1a\x15.bastion.v1.Committed\x124\n" +
@@ -1447,98 +1588,106 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_gateway_proto_goTypes = []any{
 	(*ReadRequest)(nil),         // 0: bastion.v1.ReadRequest
 	(*Node)(nil),                // 1: bastion.v1.Node
 	(*ListRequest)(nil),         // 2: bastion.v1.ListRequest
 	(*Listing)(nil),             // 3: bastion.v1.Listing
 	(*WatchRequest)(nil),        // 4: bastion.v1.WatchRequest
-	(*Ticket)(nil),              // 5: bastion.v1.Ticket
-	(*WriteRequest)(nil),        // 6: bastion.v1.WriteRequest
-	(*DeleteRequest)(nil),       // 7: bastion.v1.DeleteRequest
-	(*CommitRequest)(nil),       // 8: bastion.v1.CommitRequest
-	(*Committed)(nil),           // 9: bastion.v1.Committed
-	(*OpenRequest)(nil),         // 10: bastion.v1.OpenRequest
-	(*Session)(nil),             // 11: bastion.v1.Session
-	(*SessionRequest)(nil),      // 12: bastion.v1.SessionRequest
-	(*Lease)(nil),               // 13: bastion.v1.Lease
-	(*Done)(nil),                // 14: bastion.v1.Done
-	(*AcquireRequest)(nil),      // 15: bastion.v1.AcquireRequest
-	(*ReleaseRequest)(nil),      // 16: bastion.v1.ReleaseRequest
-	(*CheckRequest)(nil),        // 17: bastion.v1.CheckRequest
-	(*Grant)(nil),               // 18: bastion.v1.Grant
-	(*FromClient)(nil),          // 19: bastion.v1.FromClient
-	(*FromServer)(nil),          // 20: bastion.v1.FromServer
-	(*pb.Stat)(nil),             // 21: bastion.v1.Stat
-	(*pb.DirEntry)(nil),         // 22: bastion.v1.DirEntry
-	(*pb.Op)(nil),               // 23: bastion.v1.Op
-	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
-	(*pb.Hello)(nil),            // 25: bastion.v1.Hello
-	(*pb.ClientFrame)(nil),      // 26: bastion.v1.ClientFrame
-	(*pb.Welcome)(nil),          // 27: bastion.v1.Welcome
-	(*pb.ServerFrame)(nil),      // 28: bastion.v1.ServerFrame
-	(*pb.LockInfo)(nil),         // 29: bastion.v1.LockInfo
+	(*FollowRequest)(nil),       // 5: bastion.v1.FollowRequest
+	(*Changes)(nil),             // 6: bastion.v1.Changes
+	(*Ticket)(nil),              // 7: bastion.v1.Ticket
+	(*WriteRequest)(nil),        // 8: bastion.v1.WriteRequest
+	(*DeleteRequest)(nil),       // 9: bastion.v1.DeleteRequest
+	(*CommitRequest)(nil),       // 10: bastion.v1.CommitRequest
+	(*Committed)(nil),           // 11: bastion.v1.Committed
+	(*OpenRequest)(nil),         // 12: bastion.v1.OpenRequest
+	(*Session)(nil),             // 13: bastion.v1.Session
+	(*SessionRequest)(nil),      // 14: bastion.v1.SessionRequest
+	(*Lease)(nil),               // 15: bastion.v1.Lease
+	(*Done)(nil),                // 16: bastion.v1.Done
+	(*AcquireRequest)(nil),      // 17: bastion.v1.AcquireRequest
+	(*ReleaseRequest)(nil),      // 18: bastion.v1.ReleaseRequest
+	(*CheckRequest)(nil),        // 19: bastion.v1.CheckRequest
+	(*Grant)(nil),               // 20: bastion.v1.Grant
+	(*FromClient)(nil),          // 21: bastion.v1.FromClient
+	(*FromServer)(nil),          // 22: bastion.v1.FromServer
+	(*pb.Stat)(nil),             // 23: bastion.v1.Stat
+	(*pb.DirEntry)(nil),         // 24: bastion.v1.DirEntry
+	(*pb.FeedChange)(nil),       // 25: bastion.v1.FeedChange
+	(*pb.Op)(nil),               // 26: bastion.v1.Op
+	(*durationpb.Duration)(nil), // 27: google.protobuf.Duration
+	(*pb.Hello)(nil),            // 28: bastion.v1.Hello
+	(*pb.ClientFrame)(nil),      // 29: bastion.v1.ClientFrame
+	(*pb.Welcome)(nil),          // 30: bastion.v1.Welcome
+	(*pb.ServerFrame)(nil),      // 31: bastion.v1.ServerFrame
+	(*pb.LockInfo)(nil),         // 32: bastion.v1.LockInfo
 }
 var file_gateway_proto_depIdxs = []int32{
-	21, // 0: bastion.v1.Node.stat:type_name -> bastion.v1.Stat
-	22, // 1: bastion.v1.Listing.entries:type_name -> bastion.v1.DirEntry
-	5,  // 2: bastion.v1.WriteRequest.ticket:type_name -> bastion.v1.Ticket
-	5,  // 3: bastion.v1.DeleteRequest.ticket:type_name -> bastion.v1.Ticket
-	23, // 4: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
-	5,  // 5: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
-	24, // 6: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
-	24, // 7: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
-	13, // 8: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
-	24, // 9: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
-	24, // 10: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
-	24, // 11: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
-	24, // 12: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
-	24, // 13: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
-	5,  // 14: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
-	24, // 15: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
-	5,  // 16: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
-	25, // 17: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
-	26, // 18: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
-	27, // 19: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
-	28, // 20: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
-	0,  // 21: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
-	0,  // 22: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
-	2,  // 23: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
-	17, // 24: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
-	0,  // 25: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
-	4,  // 26: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
-	4,  // 27: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
-	6,  // 28: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
-	7,  // 29: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
-	8,  // 30: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
-	10, // 31: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
-	12, // 32: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
-	12, // 33: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
-	15, // 34: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
-	16, // 35: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
-	19, // 36: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
-	1,  // 37: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
-	1,  // 38: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
-	3,  // 39: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
-	18, // 40: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
-	29, // 41: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
-	1,  // 42: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
-	1,  // 43: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
-	9,  // 44: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
-	9,  // 45: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
-	9,  // 46: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
-	11, // 47: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
-	13, // 48: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
-	14, // 49: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
-	18, // 50: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
-	14, // 51: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
-	20, // 52: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
-	37, // [37:53] is the sub-list for method output_type
-	21, // [21:37] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 0: bastion.v1.Node.stat:type_name -> bastion.v1.Stat
+	24, // 1: bastion.v1.Listing.entries:type_name -> bastion.v1.DirEntry
+	25, // 2: bastion.v1.Changes.changes:type_name -> bastion.v1.FeedChange
+	7,  // 3: bastion.v1.WriteRequest.ticket:type_name -> bastion.v1.Ticket
+	7,  // 4: bastion.v1.DeleteRequest.ticket:type_name -> bastion.v1.Ticket
+	26, // 5: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
+	7,  // 6: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
+	27, // 7: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
+	27, // 8: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
+	15, // 9: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
+	27, // 10: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
+	27, // 11: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
+	27, // 12: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
+	27, // 13: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
+	27, // 14: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
+	7,  // 15: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
+	27, // 16: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
+	7,  // 17: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
+	28, // 18: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
+	29, // 19: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
+	30, // 20: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
+	31, // 21: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
+	0,  // 22: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
+	0,  // 23: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
+	2,  // 24: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
+	19, // 25: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
+	0,  // 26: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
+	4,  // 27: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
+	4,  // 28: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
+	5,  // 29: bastion.v1.Bastion.Follow:input_type -> bastion.v1.FollowRequest
+	5,  // 30: bastion.v1.Bastion.NextChanges:input_type -> bastion.v1.FollowRequest
+	8,  // 31: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
+	9,  // 32: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
+	10, // 33: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
+	12, // 34: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
+	14, // 35: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
+	14, // 36: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
+	17, // 37: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
+	18, // 38: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
+	21, // 39: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
+	1,  // 40: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
+	1,  // 41: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
+	3,  // 42: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
+	20, // 43: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
+	32, // 44: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
+	1,  // 45: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
+	1,  // 46: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
+	6,  // 47: bastion.v1.Bastion.Follow:output_type -> bastion.v1.Changes
+	6,  // 48: bastion.v1.Bastion.NextChanges:output_type -> bastion.v1.Changes
+	11, // 49: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
+	11, // 50: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
+	11, // 51: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
+	13, // 52: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
+	15, // 53: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
+	16, // 54: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
+	20, // 55: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
+	16, // 56: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
+	22, // 57: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -1547,16 +1696,16 @@ func file_gateway_proto_init() {
 		return
 	}
 	file_gateway_proto_msgTypes[4].OneofWrappers = []any{}
-	file_gateway_proto_msgTypes[6].OneofWrappers = []any{}
-	file_gateway_proto_msgTypes[7].OneofWrappers = []any{}
 	file_gateway_proto_msgTypes[8].OneofWrappers = []any{}
+	file_gateway_proto_msgTypes[9].OneofWrappers = []any{}
+	file_gateway_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
