@@ -54,6 +54,8 @@ type proposal struct {
 	contents int // of that size
 	stepWork int // of its paced changes, in the unit of state.Work
 	encoded  int // bytes, once it is proposed
+
+	expiryWork int // of its expiries that are not paced, likewise
 }
 
 // depth returns how many entries may be in flight, with this full one among them.
@@ -83,6 +85,7 @@ type batcher struct {
 	unproposed, proposed []*proposal // oldest first
 	proposedAt           clock.Instant
 	stepWork             int                  // the sum of all those proposals'
+	expiryWork           int                  // likewise
 	removing             map[interestKey]bool // those that removeInterest has put in them
 
 	encoding   []byte       // of the last
@@ -117,6 +120,9 @@ func (b *batcher) add(changes []*change) {
 			p.stepWork += work
 			b.stepWork += work
 			p.batch.RemovedInterests = append(p.batch.RemovedInterests, b.state.Interests.NextToRemove(ch.command.Session)...)
+		} else if ch.command.Expire {
+			p.expiryWork += work
+			b.expiryWork += work
 		}
 		p.batch.Commands = append(p.batch.Commands, ch.command)
 		p.changes = append(p.changes, ch)
@@ -316,6 +322,7 @@ func (b *batcher) applied() *proposal {
 	b.proposed[0] = nil
 	b.proposed = b.proposed[1:]
 	b.stepWork -= p.stepWork
+	b.expiryWork -= p.expiryWork
 	for _, in := range p.batch.RemovedInterests {
 		delete(b.removing, interestKey{in.Session, in.Name})
 	}

@@ -12,8 +12,9 @@ import (
 
 // An expiry is a few bytes in the log, and much work to apply. Thousands in one
 // entry once kept a master from its heartbeats until it was deposed.
-func TestExpiriesAreSpreadOverEntries(t *testing.T) {
-	const sessions, interests = 500, 20
+func TestExpiriesAreSpreadOverEntriesAsFastAsTheLogTakesThem(t *testing.T) {
+	const sessions, interests = 1200, 20
+	const window = 6144/(1+interests) + 1
 	c := newCell(t)
 	for i := range sessions {
 		c.open(fmt.Sprint(i), administrator)
@@ -23,8 +24,8 @@ func TestExpiriesAreSpreadOverEntries(t *testing.T) {
 		for i := range interests {
 			c.read(cl, fmt.Sprint("/", i))
 		}
+		c.settle()
 	}
-	c.settle()
 	for _, cl := range c.clients {
 		cl.frozen = true
 	}
@@ -33,6 +34,10 @@ func TestExpiriesAreSpreadOverEntries(t *testing.T) {
 	c.advance(13 * time.Second)
 	c.logHeld = false
 	c.settle()
+	if ended := sessions - c.state.Sessions.Len(); ended > window {
+		t.Errorf("%d expiries had piled up in a log that stood still", ended)
+	}
+	c.advance(50 * time.Millisecond)
 	if left := c.state.Sessions.Len(); left > 0 || c.largestEntry*interests > 1024 {
 		t.Fatalf("%d sessions are left; one entry ended %d, with %d interests each", left, c.largestEntry, interests)
 	}

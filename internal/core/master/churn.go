@@ -6,6 +6,9 @@ package master
 //
 // So the listings that churn, which is to keep changing, take turns at telling their watchers. One that churns
 // alone is never put off for this, and one with few watchers waits only for as many of each other's (P11).
+//
+// The slower the master, the less often any one listing changes. So while it has no time to spare, every listing
+// that changes takes turns. Their watchers then cost a fixed number of answers a second, whatever the rate of joins.
 
 import (
 	"time"
@@ -20,6 +23,11 @@ const (
 	churnStreak = 8
 	// churnAnswerTime is what one answer counts for in a round of turns. It allows 12,500 a second.
 	churnAnswerTime = 80 * time.Microsecond
+
+	// overloadedAfter is how long the master must have had no time to spare. The backlog of a failover takes less.
+	overloadedAfter = maxWatchersLag / 2
+	// maxOverloadedLag bounds a round however long that lasts, within the 5 s of P10.
+	maxOverloadedLag = 4 * maxWatchersLag
 )
 
 // A churnHistory is one name's part in the churnTable.
@@ -30,7 +38,21 @@ type churnHistory struct {
 }
 
 // The churnTable sums the listings that churn.
-type churnTable struct{ listings, cachers int }
+type churnTable struct {
+	listings, cachers int
+	// overload is how much longer the master has lately been saturated than not.
+	// A round may be that long, since watchers that asked more often would only queue.
+	overload time.Duration
+}
+
+// NoteLoad says whether the master's loop was saturated, with no time to spare, in a period that has just ended.
+func (m *Master) NoteLoad(period time.Duration, saturated bool) {
+	if !saturated {
+		period = -period
+	}
+	t := &m.invalidator.churn
+	t.overload = min(max(t.overload+period, 0), maxOverloadedLag)
+}
 
 // noteChange takes a change that has been applied to a name with a history.
 func (t *churnTable) noteChange(now clock.Instant, of string, h *changeHistory) {
@@ -38,8 +60,10 @@ func (t *churnTable) noteChange(now clock.Instant, of string, h *changeHistory) 
 		return
 	}
 	h.churn.changes++
-	if h.churn.changes >= churnStreak {
+	if h.churn.changes >= churnStreak || t.overload >= overloadedAfter {
 		t.count(h, h.cachers)
+	} else {
+		t.count(h, 0)
 	}
 	if h.churn.turnAt < now {
 		h.churn.turnAt = max(now, h.churn.turnAt.Add(t.round(h)))
@@ -48,10 +72,15 @@ func (t *churnTable) noteChange(now clock.Instant, of string, h *changeHistory) 
 
 // review takes a name out of the table once it is quiet, as it is before its history is dropped.
 func (t *churnTable) review(now clock.Instant, h *changeHistory) {
-	if now >= h.changedAt.Add(quietAfter) {
+	if now >= t.quietAt(h) {
 		t.count(h, 0)
 		h.churn.turnAt = 0
 	}
+}
+
+// quietAt returns when a name will be quiet if it changes no more. That takes at least a round, or none would merge anything.
+func (t *churnTable) quietAt(h *changeHistory) clock.Instant {
+	return h.changedAt.Add(max(quietAfter, t.round(h)))
 }
 
 // count sets how many of a name's cachers take turns.
@@ -65,7 +94,7 @@ func (t *churnTable) count(h *changeHistory, cachers int) {
 func (t *churnTable) round(h *changeHistory) time.Duration {
 	own := h.churn.cachers
 	ahead := min(t.cachers-own, (t.listings-1)*own)
-	return min(time.Duration(ahead)*churnAnswerTime, maxWatchersLag)
+	return min(time.Duration(ahead)*churnAnswerTime, max(maxWatchersLag, t.overload))
 }
 
 // lag returns how long after its last change a name has its turn.

@@ -104,3 +104,31 @@ func TestListingsThatChurnSlowlyLeaveCachesButAreNotPutOff(t *testing.T) {
 		t.Error("the next join would wait for the watchers")
 	}
 }
+
+// No group has a streak here, as when a slow master lets in few joins.
+func TestEveryListingThatChangesTakesTurnsWhileTheMasterIsSaturated(t *testing.T) {
+	c := newChurningCell(t)
+	eventsOfEach := func() int {
+		c.advance(3 * time.Second)
+		c.events = 0
+		for range 6 {
+			c.join(0, churningGroups)
+			c.advance(50 * time.Millisecond)
+		}
+		c.advance(500 * time.Millisecond)
+		for group := range churningGroups {
+			if !c.isCurrent(group) {
+				t.Fatalf("a watcher of group %d has not been told of its last change", group)
+			}
+		}
+		return c.events / churningGroups / watchersOfEach
+	}
+	c.master.NoteLoad(time.Second, true)
+	if events := eventsOfEach(); events > 2 {
+		t.Errorf("at a saturated master, 6 changes in 300 ms made %d events for each watcher", events)
+	}
+	c.master.NoteLoad(time.Second, false)
+	if events := eventsOfEach(); events != 6 {
+		t.Errorf("with time to spare again, they made %d", events)
+	}
+}

@@ -51,7 +51,7 @@ func TestAHerdWaitsAtTheProxyAndNothingIsDoneForThoseWhoGaveUp(t *testing.T) {
 
 func TestHoldersAreTheFirstOfACrowdToExpire(t *testing.T) {
 	r := newRig(t, version.Cell.Newest)
-	fleet, living := r.sessions("fleet", 20_000), r.sessions("fleet", 1)
+	fleet, living := r.sessions("fleet", 60_000), r.sessions("fleet", 1)
 	leaders := r.settleIn(fleet, 50)
 	r.living = slices.Concat(living, fleet)
 	r.tick(tick)

@@ -214,7 +214,7 @@ func (iv *invalidator) review(now clock.Instant) {
 		w := iv.reviews[0].write
 		iv.reviews[0], iv.reviews = review{}, iv.reviews[1:]
 		iv.churn.review(now, &w.history)
-		quietAt := w.history.changedAt.Add(quietAfter)
+		quietAt := iv.churn.quietAt(&w.history)
 		if w.changes == 0 && now.Add(reviewEvery) >= quietAt {
 			iv.withdrawWait(w) // in time for the next review
 		}

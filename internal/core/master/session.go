@@ -68,7 +68,7 @@ func (m *Master) Evict(now clock.Instant, id uint64) (certain bool) {
 
 // expireSessions starts one Tick's expiries. One that is expensive waits for its turn, and so delays no other.
 func (m *Master) expireSessions() {
-	for _, e := range m.sessions.Sweep(m.now) {
+	for _, e := range m.sessions.Sweep(m.now, m.batcher.expiryWork) {
 		if e.Expensive {
 			m.steps.push(stepOwner{principal: e.Principal}, &change{command: e.Command})
 		} else {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"math"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
@@ -105,9 +104,6 @@ func (n *Node) dropMaster(now clock.Instant) {
 
 // IsLargeMaster reports whether this is a master that gains by passing work to other threads.
 func (n *Node) IsLargeMaster() bool { return n.master != nil && n.master.IsLarge() }
-
-// Busy says that the process has used much of the CPU that it can, for a period: see consensus.Busy.
-func (n *Node) Busy(now clock.Instant, period time.Duration) { n.consensus.Busy(now, period) }
 
 // resignIfUnfit passes the mastership on if this replica is sick (P10), or its state has been
 // in doubt for long. If no other can take over, it goes on serving what it can, and auditing.

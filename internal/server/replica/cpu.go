@@ -6,26 +6,26 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/node"
 )
 
-// A cpuMeter tells a process that is slow for its own work from one that is kept from running.
+// A cpuMeter measures how hard the process and its loop work. Its fields are totals, as of its last reading.
 type cpuMeter struct {
-	used time.Duration // by the process in all, when it was last read
+	used time.Duration // by the process
+	loop time.Duration // that the loop did not wait for input
 	at   clock.Instant
 }
 
-// busyPeriod returns the time since the last call if the process has kept half of its
-// threads running in it, and otherwise zero.
-func (m *cpuMeter) busyPeriod(now clock.Instant) time.Duration {
+// load returns the load since the last call, given the loop's total. It is zero if that is not known.
+func (m *cpuMeter) load(now clock.Instant, loop time.Duration) node.Load {
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
-		return 0
+		return node.Load{}
 	}
 	last := *m
-	*m = cpuMeter{used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), at: now}
-	period := now.Sub(last.at)
-	if last.at == 0 || 2*(m.used-last.used) <= period*time.Duration(runtime.GOMAXPROCS(0)) {
-		return 0
+	*m = cpuMeter{used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), loop: loop, at: now}
+	if last.at == 0 {
+		return node.Load{}
 	}
-	return period
+	return node.Load{Period: now.Sub(last.at), Loop: loop - last.loop, CPU: m.used - last.used, Threads: runtime.GOMAXPROCS(0)}
 }

@@ -112,7 +112,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.node.Durable(r.disk.store.Durable())
 	r.node.SetSpace(r.watch.report(r.cfg.standby || r.disk.dir.WaitingForSpace(), r.cfg.MemoryBytes, r.cfg.Logger))
 	r.unpinStore()
-	r.node.Busy(now, r.cpu.busyPeriod(now))
+	r.node.NoteLoad(now, r.cpu.load(now, r.busy))
 	r.crawl.measure(r.inputs.now)
 	r.publishCell()
 	r.status.Store(r.node.Status(now))

@@ -31,7 +31,7 @@ func TestSweepReturnsASilentSessionOnce(t *testing.T) {
 	for now := start; now < leaseEnd.Add(time.Minute); now = now.Add(100 * time.Millisecond) {
 		streaks.hear(now, proxy)
 		table.extend(now, living, table.Of(living), streaks.with(now, proxy))
-		for _, e := range table.Sweep(now) {
+		for _, e := range table.Sweep(now, 0) {
 			expired++
 			if e.Command.Session != silent.Token || now != leaseEnd {
 				t.Errorf("%v came %v after the end of the silent session's lease", e.Command, now.Sub(leaseEnd))

@@ -2,9 +2,10 @@ package lease
 
 // The sweep looks at every session twice a second, and starts the end of those that may be expired (expiry.go).
 //
-// When a zone is lost, a third of the sessions are overdue at once. They are expired at a pace that leaves
-// most of the time to the living, which can take half a minute. Others are waiting for the
-// locks of a few of them, so meanwhile a second sweep goes ahead, and expires only those.
+// When a zone is lost, a third of the sessions are overdue at once. Only a window of their expiries is in the log
+// at a time, so they go as fast as the cell can apply them, and the living wait behind no more than that.
+// It can still take many seconds. Others are waiting for the locks of a few of them,
+// so meanwhile a second sweep goes ahead, and expires only those.
 
 import (
 	"time"
@@ -17,9 +18,10 @@ import (
 const (
 	// sweepTicks is how many Ticks it takes to look at every session.
 	sweepTicks = 50
-	// When many sessions die together, these leave time and room for clients' changes.
+	// maxExpiring bounds the expiries that have begun, with those that wait for cachers.
 	maxExpiring = 4096
-	expiryWork  = 1500 // sessions, and things that they leave, for each sweep at each Tick
+	// expiryWindow bounds the sessions in the log, and the things that they leave. Holders have a quarter more.
+	expiryWindow = 6144
 	// smallExpiry is the most that an expiry may cost and not wait for a turn.
 	smallExpiry = 256
 	// maxSkip is the longest that the sweep goes by what it has found of a session's grace period.
@@ -34,29 +36,30 @@ type expiration struct {
 }
 
 // Sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
-func (t *Table) Sweep(now clock.Instant) []expiration {
+// It is given the work of those that are still in the log.
+func (t *Table) Sweep(now clock.Instant, logged int) []expiration {
 	t.Lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
 	t.sweptAt = now
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
 
-	due, isBehind := t.sweepOn(now, &t.sweepSlot, false)
+	due, isBehind := t.sweepOn(now, &t.sweepSlot, expiryWindow-logged, false)
 	if !isBehind {
 		t.holdersSlot = t.sweepSlot
 		return due
 	}
-	holders, _ := t.sweepOn(now, &t.holdersSlot, true)
+	holders, _ := t.sweepOn(now, &t.holdersSlot, expiryWindow/4, true)
 	return append(holders, due...)
 }
 
 // sweepOn goes on from a slot, and reports whether it had to stop short of its share.
-func (t *Table) sweepOn(now clock.Instant, slot *int, holdersOnly bool) (due []expiration, isBehind bool) {
+func (t *Table) sweepOn(now clock.Instant, slot *int, room int, holdersOnly bool) (due []expiration, isBehind bool) {
 	slots, work := t.state.Sessions.Slots(), 0
 	mostExpiring := maxExpiring
 	if holdersOnly {
 		mostExpiring += maxExpiring / 4
 	}
 	for left := min(len(slots), max(len(slots)/sweepTicks, 256)); left > 0; left-- {
-		if t.expiring >= mostExpiring || work >= expiryWork {
+		if t.expiring >= mostExpiring || work >= room {
 			return due, true
 		}
 		*slot++
