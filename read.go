@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
@@ -22,6 +23,31 @@ type Stat struct {
 	Checksum      uint64 // XXH64 of a file's contents
 	Size          int
 	ACL           ACL
+
+	// When it was made, and when and by which principal its contents were last written.
+	// What was done before the cell had version 5 has neither time nor writer.
+	Created, Modified Timestamp
+	Writer            string
+}
+
+// A Timestamp is milliseconds since 1970 by the master's clock, or 0 if the time was not
+// recorded. Clocks can be wrong, so to put changes in order compare their generations.
+type Timestamp int64
+
+// Time returns the zero Time for 0.
+func (t Timestamp) Time() time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(t))
+}
+
+// String gives the time in UTC, as in RFC 3339, or else "not recorded".
+func (t Timestamp) String() string {
+	if t == 0 {
+		return "not recorded"
+	}
+	return t.Time().UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
 // A File is a node's contents and metadata at one moment.
@@ -117,6 +143,7 @@ func node(a *session.Answer) File {
 			Dir: n.Dir, Ephemeral: n.Ephemeral,
 			Instance: n.Instance, Generation: n.Generation, ACLGeneration: n.ACLGeneration,
 			Checksum: n.Checksum, Size: int(n.Size), ACL: n.ACL,
+			Created: Timestamp(n.Created), Modified: Timestamp(n.Modified), Writer: n.Writer,
 		},
 		Data: n.Data,
 	}

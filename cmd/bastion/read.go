@@ -24,10 +24,32 @@ type metadata struct {
 	ACLGeneration uint64 `json:"acl_generation"`
 	Checksum      string `json:"checksum"` // in hex: many JSON readers round a 64-bit number
 	Size          int    `json:"size"`
+
+	// Each is null if it was not recorded.
+	Created  *string `json:"created"`
+	Modified *string `json:"modified"`
+	Writer   *string `json:"writer"`
 }
 
 func metadataOf(path string, s bastion.Stat) metadata {
-	return metadata{path, s.Dir, s.Ephemeral, s.Instance, s.Generation, s.ACLGeneration, fmt.Sprintf("%016x", s.Checksum), s.Size}
+	return metadata{
+		path, s.Dir, s.Ephemeral, s.Instance, s.Generation, s.ACLGeneration, fmt.Sprintf("%016x", s.Checksum), s.Size,
+		ifRecorded(s.Created, s.Created.String()), ifRecorded(s.Modified, s.Modified.String()), ifRecorded(s.Modified, s.Writer),
+	}
+}
+
+func ifRecorded(t bastion.Timestamp, text string) *string {
+	if t == 0 {
+		return nil
+	}
+	return &text
+}
+
+func orNotRecorded(text *string) string {
+	if text == nil {
+		return "not recorded"
+	}
+	return *text
 }
 
 func kindOf(dir, ephemeral bool) string {
@@ -74,6 +96,9 @@ func (s statResult) String() string {
 		"kind\t"+kindOf(s.Dir, s.Ephemeral),
 		fmt.Sprint("size\t", s.Size),
 		"checksum\t"+s.Checksum,
+		"created\t"+orNotRecorded(s.Created),
+		"modified\t"+orNotRecorded(s.Modified),
+		"writer\t"+orNotRecorded(s.Writer),
 		fmt.Sprint("instance\t", s.Instance),
 		fmt.Sprint("content generation\t", s.Generation),
 		fmt.Sprint("lock generation\t", s.LockGeneration),

@@ -95,8 +95,23 @@ func (a *Answer) ComputeChecksum(name string) uint32 {
 	return crc32.Update(in.end(), crc32.IEEETable, a.Contents)
 }
 
+// ComputeStampsChecksum covers the times and the writer of a Stat, which may be nil. It is zero if there are none.
+// They cannot be in the answer's checksum, which clients that do not know them must be able to work out.
+func (s *Stat) ComputeStampsChecksum() uint32 {
+	if s.GetModified() == 0 {
+		return 0
+	}
+	in := checksumInputs.Get().(*checksumInput)
+	in.numbers(s.Generation, s.Created, s.Modified)
+	in.texts(s.Writer)
+	return in.end()
+}
+
 // IsAltered reports whether the answer for a name fails its checksum. The master held
 // the contents to Stat.Checksum as it made that, so they need no check of their own.
 func (a *Answer) IsAltered(name string) bool {
+	if a.StampsChecksum != 0 && a.Stat.ComputeStampsChecksum() != a.StampsChecksum {
+		return true
+	}
 	return a.Checksum != 0 && a.ComputeChecksum(name) != a.Checksum
 }

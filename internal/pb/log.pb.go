@@ -96,6 +96,7 @@ type Batch struct {
 	// of the state that the entry meets, its commands and interests have no effect: see state/basis.go.
 	Basis         uint64    `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`
 	Confirmed     *StateSum `protobuf:"bytes,81,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // from cell version 4: the latest that a majority had confirmed; the state ignores it
+	Time          uint64    `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`           // from cell version 5, with commands: the master's time of day, in milliseconds since 1970
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +227,13 @@ func (x *Batch) GetConfirmed() *StateSum {
 		return x.Confirmed
 	}
 	return nil
+}
+
+func (x *Batch) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // A StateSum is the sum of a state that has applied the log up to an index.
@@ -1107,6 +1115,10 @@ type NodeRecord struct {
 	Writer        string                 `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
 	ExternalSize  uint32                 `protobuf:"varint,12,opt,name=external_size,json=externalSize,proto3" json:"external_size,omitempty"` // the size of contents that have a record of their own, whose value they are
 	Lock          *LockRecord            `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`                                      // from cell version 3, if the path is long and its lock has no claims: see state/lockrecords.go
+	// From cell version 5: the times of the entries that made it and last wrote it.
+	Created       uint64  `protobuf:"varint,14,opt,name=created,proto3" json:"created,omitempty"`
+	Modified      uint64  `protobuf:"varint,15,opt,name=modified,proto3" json:"modified,omitempty"`
+	Author        *string `protobuf:"bytes,16,opt,name=author,proto3,oneof" json:"author,omitempty"` // who last wrote it, if that is not the writer that it is charged to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1242,27 @@ func (x *NodeRecord) GetLock() *LockRecord {
 		return x.Lock
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetModified() uint64 {
+	if x != nil {
+		return x.Modified
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetAuthor() string {
+	if x != nil && x.Author != nil {
+		return *x.Author
+	}
+	return ""
 }
 
 // From cell version 2 a lock's claims have records of their own: see state/lockrecords.go.
@@ -1712,7 +1745,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xc5\x04\n" +
+	"link.proto\x1a\rrequest.proto\"\xd9\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1728,7 +1761,8 @@ const file_log_proto_rawDesc = "" +
 	"memberCaps\x12\x17\n" +
 	"\askip_to\x18Z \x01(\x04R\x06skipTo\x12\x14\n" +
 	"\x05basis\x18P \x01(\x06R\x05basis\x122\n" +
-	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\"2\n" +
+	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\x12\x12\n" +
+	"\x04time\x18\a \x01(\x04R\x04time\"2\n" +
 	"\bStateSum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"O\n" +
@@ -1827,7 +1861,7 @@ const file_log_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
 	"\anumbers\x18\x03 \x03(\x04R\anumbers\x12\x16\n" +
-	"\x06events\x18\x04 \x01(\fR\x06events\"\x91\x03\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\"\xef\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -1845,7 +1879,11 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x16\n" +
 	"\x06writer\x18\v \x01(\tR\x06writer\x12#\n" +
 	"\rexternal_size\x18\f \x01(\rR\fexternalSize\x12*\n" +
-	"\x04lock\x18\r \x01(\v2\x16.bastion.v1.LockRecordR\x04lock\"\x92\x01\n" +
+	"\x04lock\x18\r \x01(\v2\x16.bastion.v1.LockRecordR\x04lock\x12\x18\n" +
+	"\acreated\x18\x0e \x01(\x04R\acreated\x12\x1a\n" +
+	"\bmodified\x18\x0f \x01(\x04R\bmodified\x12\x1b\n" +
+	"\x06author\x18\x10 \x01(\tH\x00R\x06author\x88\x01\x01B\t\n" +
+	"\a_author\"\x92\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1e\n" +
 	"\n" +
@@ -1954,6 +1992,7 @@ func file_log_proto_init() {
 	}
 	file_link_proto_init()
 	file_request_proto_init()
+	file_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

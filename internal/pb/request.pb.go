@@ -1072,20 +1072,21 @@ func (x *Read) GetPacked() bool {
 }
 
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
-	Cacheable     bool                   `protobuf:"varint,2,opt,name=cacheable,proto3" json:"cacheable,omitempty"`
-	Unchanged     bool                   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // it is the known version, and the rest is left out
-	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
-	Entries       []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                   // further pages follow
-	NotDir        bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
-	Edits         []*ListingEdit         `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`                  // only from an older proxy, to a read that accepts them
-	Checksum      uint32                 `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"`         // the master's, unless the name is absent or unchanged. See proto/README.md.
-	Listing       *PackedListing         `protobuf:"bytes,12,opt,name=listing,proto3" json:"listing,omitempty"`             // in place of entries, if the read asked for it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
+	Cacheable      bool                   `protobuf:"varint,2,opt,name=cacheable,proto3" json:"cacheable,omitempty"`
+	Unchanged      bool                   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // it is the known version, and the rest is left out
+	Stat           *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
+	Contents       []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
+	Entries        []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	More           bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                                             // further pages follow
+	NotDir         bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"`                           // a listing was asked of a file
+	Edits          []*ListingEdit         `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`                                            // only from an older proxy, to a read that accepts them
+	Checksum       uint32                 `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"`                                   // the master's, unless the name is absent or unchanged. See proto/README.md.
+	Listing        *PackedListing         `protobuf:"bytes,12,opt,name=listing,proto3" json:"listing,omitempty"`                                       // in place of entries, if the read asked for it
+	StampsChecksum uint32                 `protobuf:"fixed32,13,opt,name=stamps_checksum,json=stampsChecksum,proto3" json:"stamps_checksum,omitempty"` // of the stat's times and writer, which checksum leaves out
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -1193,6 +1194,13 @@ func (x *Answer) GetListing() *PackedListing {
 		return x.Listing
 	}
 	return nil
+}
+
+func (x *Answer) GetStampsChecksum() uint32 {
+	if x != nil {
+		return x.StampsChecksum
+	}
+	return 0
 }
 
 // A PackedListing is a page of a listing, or what has changed in it, or both. Each string of bytes is entries in order of
@@ -1826,6 +1834,11 @@ type Stat struct {
 	Checksum      uint64                 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"` // XXH64 of a file's contents
 	Size          uint32                 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	Acl           *ACL                   `protobuf:"bytes,8,opt,name=acl,proto3" json:"acl,omitempty"`
+	// When it was made, and when and by which principal it was last written. Times are the master's, in
+	// milliseconds since 1970. What was done before cell version 5 has neither time nor writer.
+	Created       uint64 `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
+	Modified      uint64 `protobuf:"varint,10,opt,name=modified,proto3" json:"modified,omitempty"`
+	Writer        string `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1914,6 +1927,27 @@ func (x *Stat) GetAcl() *ACL {
 		return x.Acl
 	}
 	return nil
+}
+
+func (x *Stat) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Stat) GetModified() uint64 {
+	if x != nil {
+		return x.Modified
+	}
+	return 0
+}
+
+func (x *Stat) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
 }
 
 // An ACL holds three names. Each is that of a list in /acl, or "*" for
@@ -3469,7 +3503,7 @@ const file_request_proto_rawDesc = "" +
 	"\raccepts_edits\x18\b \x01(\bR\facceptsEdits\x12\x1d\n" +
 	"\n" +
 	"at_version\x18\t \x01(\x04R\tatVersion\x12\x16\n" +
-	"\x06packed\x18\f \x01(\bR\x06packed\"\xfd\x02\n" +
+	"\x06packed\x18\f \x01(\bR\x06packed\"\xa6\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcacheable\x18\x02 \x01(\bR\tcacheable\x12\x1c\n" +
@@ -3482,7 +3516,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05edits\x18\t \x03(\v2\x17.bastion.v1.ListingEditR\x05edits\x12\x1a\n" +
 	"\bchecksum\x18\n" +
 	" \x01(\aR\bchecksum\x123\n" +
-	"\alisting\x18\f \x01(\v2\x19.bastion.v1.PackedListingR\alisting\"o\n" +
+	"\alisting\x18\f \x01(\v2\x19.bastion.v1.PackedListingR\alisting\x12'\n" +
+	"\x0fstamps_checksum\x18\r \x01(\aR\x0estampsChecksum\"o\n" +
 	"\rPackedListing\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x12\x12\n" +
@@ -3534,7 +3569,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04good\x18\x01 \x03(\bR\x04good\"8\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\binterest\x18\x02 \x01(\x04R\binterest\"\xec\x01\n" +
+	"\binterest\x18\x02 \x01(\x04R\binterest\"\xba\x02\n" +
 	"\x04Stat\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x1c\n" +
 	"\tephemeral\x18\x02 \x01(\bR\tephemeral\x12\x1a\n" +
@@ -3545,7 +3580,11 @@ const file_request_proto_rawDesc = "" +
 	"\x0eacl_generation\x18\x05 \x01(\x04R\raclGeneration\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x12\x12\n" +
 	"\x04size\x18\a \x01(\rR\x04size\x12!\n" +
-	"\x03acl\x18\b \x01(\v2\x0f.bastion.v1.ACLR\x03acl\"G\n" +
+	"\x03acl\x18\b \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x18\n" +
+	"\acreated\x18\t \x01(\x04R\acreated\x12\x1a\n" +
+	"\bmodified\x18\n" +
+	" \x01(\x04R\bmodified\x12\x16\n" +
+	"\x06writer\x18\v \x01(\tR\x06writer\"G\n" +
 	"\x03ACL\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\tR\x05write\x12\x16\n" +

@@ -76,7 +76,8 @@ type batcher struct {
 	version uint32        // the cell version
 	cap     *pb.Footprint // the cell's cap, or nil (B1)
 
-	skipTo uint64 // the first entries carry it: see history.go
+	skipTo    uint64           // the first entries carry it: see history.go
+	timeOfDay func() time.Time // or nil: see StampWith
 
 	confirmedIndex, confirmedSum uint64 // see SetConfirmed
 
@@ -278,6 +279,7 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 		p.batch.Cap = b.cap
 	}
 	p.batch.SkipTo = b.pendingSkip()
+	p.batch.Time = b.stamp(&p.batch)
 	p.batch.MemberCaps = nil
 	if p.batch.Audit != nil && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
 		p.batch.MemberCaps = b.memberCaps.Proto()

@@ -21,3 +21,14 @@ func (b *batcher) pendingSkip() uint64 {
 	}
 	return b.skipTo
 }
+
+// StampWith has the master stamp its entries by a wall clock. Without one, nodes have no times.
+func (m *Master) StampWith(timeOfDay func() time.Time) { m.batcher.timeOfDay = timeOfDay }
+
+// stamp returns the time for an entry to carry, or zero.
+func (b *batcher) stamp(batch *pb.Batch) uint64 {
+	if b.version < state.StampVersion || b.timeOfDay == nil || len(batch.Commands) == 0 {
+		return 0
+	}
+	return state.StampOf(b.timeOfDay())
+}

@@ -128,6 +128,7 @@ func (k *call) answerAt(version uint64, cacheable bool) *pb.Answer {
 		a.Unchanged = true
 	case cached.GetVersion():
 		a.Stat, a.Contents, a.Entries, a.More, a.NotDir = cached.Stat, cached.Contents, cached.Entries, cached.More, cached.NotDir
+		a.StampsChecksum = cached.StampsChecksum
 		a.Listing = cached.Listing
 		a.Checksum = cached.Checksum
 	default:

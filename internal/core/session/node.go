@@ -15,6 +15,8 @@ type Node struct {
 	Size                                uint32
 	Dir, Ephemeral                      bool
 	ACL                                 struct{ Read, Write, Change string }
+	Created, Modified                   uint64
+	Writer                              string
 }
 
 func nodeOf(a *pb.Answer) Node {
@@ -23,6 +25,7 @@ func nodeOf(a *pb.Answer) Node {
 		Data:     unsafe.String(unsafe.SliceData(a.GetContents()), len(a.GetContents())), // an Answer never changes
 		Instance: s.GetInstance(), Generation: s.GetGeneration(), ACLGeneration: s.GetAclGeneration(),
 		Checksum: s.GetChecksum(), Size: s.GetSize(), Dir: s.GetDir(), Ephemeral: s.GetEphemeral(),
+		Created: s.GetCreated(), Modified: s.GetModified(), Writer: s.GetWriter(),
 	}
 	n.ACL.Read = s.GetAcl().GetRead()
 	n.ACL.Write = s.GetAcl().GetWrite()

@@ -43,6 +43,7 @@ type account struct {
 	slot      uint32
 	sessions  []*Session // in no order
 	interests int        // of all those
+	authored  int        // the nodes that it last wrote, but is not charged for
 	fileUsage
 	footprints [reckonings]footprints // of the same nodes
 
@@ -78,7 +79,7 @@ func (at *AccountTable) account(principal string) *account {
 
 // prune forgets an account that has nothing in it.
 func (at *AccountTable) prune(a *account) {
-	if len(a.sessions) == 0 && a.files == 0 {
+	if len(a.sessions) == 0 && a.files == 0 && a.authored == 0 {
 		delete(at.byName, a.name)
 		at.bySlot.remove(a.slot)
 		a.slot = 0
@@ -93,12 +94,18 @@ func (at *AccountTable) chargeNode(path string, old, n *node) {
 	if old != nil {
 		at.countNode(path, old, -1)
 		at.prune(old.writer)
+		if old.author != nil {
+			at.prune(old.author)
+		}
 	}
 }
 
 // countNode adds a node to its writer's account and the cell's footprints, or with a sign of -1 takes it away.
 func (at *AccountTable) countNode(path string, n *node, sign int) {
 	n.writer.count(n, sign)
+	if n.author != nil {
+		n.author.authored += sign
+	}
 	if path == name.Root {
 		return
 	}
@@ -117,6 +124,7 @@ func (at *AccountTable) adoptFiles(other *account) *account {
 	a := at.account(other.name)
 	a.files += other.files
 	a.bytes += other.bytes
+	a.authored += other.authored
 	for by := range reckonings {
 		for class := range nodeClasses {
 			at.countFootprint(a, by, class, other.footprints[by][class], +1)

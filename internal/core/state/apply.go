@@ -51,6 +51,7 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.skip(b.SkipTo)
 	s.Locks.beginEntry()
 	s.limits = s.meta.limits(capOf(b))
+	s.time = stamp(min(b.Time, maxStamp))
 	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
 	logged := s.Interests.log.bytes

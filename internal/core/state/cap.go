@@ -162,7 +162,7 @@ func (d *draft) checkBorrowing(limit, over Footprint) *pb.Error {
 func (d *draft) keepWriters() {
 	for e := range d.edits.made {
 		if e.old.sameInstance(e.next) && e.next.size() <= e.old.size() {
-			e.next.writer = e.old.writer
+			e.next.chargeTo(e.old.writer)
 		}
 	}
 }

@@ -116,6 +116,12 @@ func (n *node) computeSum(path string) uint64 {
 	if !sameACL(n.acl, nil) {
 		h = h.text(n.acl.Read).text(n.acl.Write).text(n.acl.Change)
 	}
+	if n.stamps != (stamps{}) {
+		h = h.number(uint64(n.created)).number(uint64(n.modified))
+	}
+	if n.author != nil {
+		h = h.text(n.author.name)
+	}
 	return h.text(n.writer.name).end()
 }
 

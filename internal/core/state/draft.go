@@ -161,6 +161,7 @@ func checkInstance(path string, n *node, want uint64) *pb.Error {
 
 func (d *draft) create(op *pb.Op) *pb.Error {
 	n := newNode(d.revision, d.session.account)
+	n.stamps = stamps{created: d.state.time, modified: d.state.time}
 	n.dir = op.Kind == pb.Op_MKDIR
 	if !n.dir {
 		d.state.Contents.setContents(n, op.Path, op.Contents)
@@ -187,6 +188,8 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	}
 	n := *old
 	n.generation, n.writer = d.revision, d.session.account
+	n.author = nil
+	n.modified = d.state.time
 	d.state.Contents.setContents(&n, op.Path, op.Contents)
 	d.set(op.Path, &n)
 	return nil

@@ -176,6 +176,7 @@ func appendNode(b []byte, n *node, kind pb.FeedChange_Kind) []byte {
 		return b
 	}
 	b = appendNumbers(append(b, byte(n.childKind())), n.instance, n.generation, n.aclGeneration, n.checksum, uint64(n.size()))
+	b = appendText(appendNumbers(b, uint64(n.created), uint64(n.modified)), n.lastWriter())
 	b = appendText(appendText(appendText(b, n.acl.GetRead()), n.acl.GetWrite()), n.acl.GetChange())
 	if kind == pb.FeedChange_ACL_SET && (n.isExternal() || n.size() > maxPackedContents) {
 		return b
@@ -193,6 +194,9 @@ func parseNode(f fields, stat *pb.Stat, acl *pb.ACL) (contents []byte) {
 	stat.AclGeneration = f.number()
 	stat.Checksum = f.number()
 	stat.Size = uint32(f.number())
+	stat.Created = f.number()
+	stat.Modified = f.number()
+	stat.Writer = asString(f.bytes())
 	acl.Read = asString(f.bytes())
 	acl.Write = asString(f.bytes())
 	acl.Change = asString(f.bytes())

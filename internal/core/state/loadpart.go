@@ -117,7 +117,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 		p.others = append(p.others, keyed[[]byte]{nodeKey(path), bytes.Clone(value)})
 		return nil
 	}
-	n := nodeOf(r, p.accounts.account(r.Writer))
+	n := nodeOf(r, &p.accounts)
 	if !n.hasItsContents() || n.isExternal() && n.contents != "" { // mutant:S5-load-contents
 		return fmt.Errorf("%w: its contents are altered", ErrCorrupt)
 	}
@@ -132,10 +132,14 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	return nil
 }
 
-func nodeOf(r *pb.NodeRecord, writer *account) node {
+func nodeOf(r *pb.NodeRecord, accounts *AccountTable) node {
 	n := node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
-		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum, writer: writer,
+		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum, writer: accounts.account(r.Writer),
+		stamps: stamps{stamp(r.Created), stamp(r.Modified)},
+	}
+	if r.Author != nil {
+		n.author = accounts.account(*r.Author)
 	}
 	if !sameACL(r.Acl, nil) {
 		n.acl = r.Acl

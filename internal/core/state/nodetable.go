@@ -58,6 +58,8 @@ func (t *nodeTable) unpack(p packedNode, n *node) *node {
 	n.dir, n.seal, n.count = h.dir, h.seal, h.count
 	n.instance, n.generation, n.checksum = h.instance, h.generation, h.checksum
 	n.owner, n.aclGeneration, n.listing = extras.owner, extras.aclGeneration, extras.listing
+	n.stamps = p.stamps()
+	n.author = t.writers.at(extras.author)
 
 	n.contents = t.held.at(h.held)
 	if h.contentsLen > 0 {
@@ -85,6 +87,9 @@ func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (a
 		change: notChanged, count: n.count, writer: n.writer.slot, pathLen: uint16(len(path)), seal: n.seal, dir: n.dir,
 	}
 	extras := packedExtras{owner: n.owner, aclGeneration: n.aclGeneration, listing: n.listing, lock: lock}
+	if n.author != nil {
+		extras.author = n.author.slot
+	}
 	var acl []byte
 	switch {
 	case sameACL(n.acl, nil):
@@ -105,13 +110,14 @@ func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (a
 		h.held = t.held.add(n.contents)
 	}
 	h.hasExtras = extras != h.defaultExtras()
+	h.hasStamps = n.stamps != stamps{}
 
 	item := old
 	if size := itemSizeFor(h.size()); size != len(old) {
 		at = t.items.allocate(size)
 		item = t.items.at(at)
 	}
-	item.fill(&h, extras, path, n.contents[:h.contentsLen], acl)
+	item.fill(&h, extras, n.stamps, path, n.contents[:h.contentsLen], acl)
 	return at
 }
 
@@ -185,7 +191,7 @@ func (t *nodeTable) setIdleLock(path string, l idleLock) bool {
 		h.hasExtras = true
 		extras.lock = l
 		at := t.items.allocate(itemSizeFor(h.size()))
-		packedNode(t.items.at(at)).fill(&h, extras, path, p.contents(), p.acl())
+		packedNode(t.items.at(at)).fill(&h, extras, p.stamps(), path, p.contents(), p.acl())
 		t.byPath.move(hash, oldAt, at)
 		t.free(oldAt)
 	}

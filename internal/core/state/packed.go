@@ -10,7 +10,7 @@ const maxPackedContents = inlineBytes
 
 // A packedNode is a node as an item in a slab, so that all of it is one visit to memory. In order it has:
 //
-//	packedHeader │ packedExtras, if any │ path │ contents, if small │ encoded ACL, unless that is shared
+//	packedHeader │ packedExtras, if any │ packedStamps, if any │ path │ contents, if small │ encoded ACL, unless that is shared
 //
 // The form is never saved. A field that every node has belongs in the header, and one that few have in the extras.
 type packedNode []byte
@@ -28,13 +28,14 @@ type (
 
 		pathLen, contentsLen, aclLen uint16
 
-		seal           seal
-		dir, hasExtras bool
+		seal                      seal
+		dir, hasExtras, hasStamps bool
 	}
 
 	packedExtras struct {
 		owner, aclGeneration, listing uint64 // without extras these are 0, the instance and the instance
 		lock                          idleLock
+		author                        uint32 // the slot of its account, or 0
 	}
 )
 
@@ -47,6 +48,13 @@ const (
 )
 
 func (h *packedHeader) pathAt() int {
+	if h.hasStamps {
+		return h.stampsAt() + len(packedStamps{})
+	}
+	return h.stampsAt()
+}
+
+func (h *packedHeader) stampsAt() int {
 	if h.hasExtras {
 		return headerSize + extrasSize
 	}
@@ -77,16 +85,26 @@ func (p packedNode) extras() packedExtras {
 	return *p.ownExtras()
 }
 
+func (p packedNode) stamps() stamps {
+	if !p.header().hasStamps {
+		return stamps{}
+	}
+	return (*packedStamps)(p[p.header().stampsAt():]).unpack()
+}
+
 // These share the item's bytes.
 func (p packedNode) path() string     { return asString(p[p.header().pathAt():p.header().contentsAt()]) }
 func (p packedNode) contents() string { return asString(p[p.header().contentsAt():p.header().aclAt()]) }
 func (p packedNode) acl() []byte      { return p[p.header().aclAt():p.header().size()] }
 
 // fill writes a whole item. The header must have the lengths of the rest.
-func (p packedNode) fill(h *packedHeader, extras packedExtras, path, contents string, acl []byte) {
+func (p packedNode) fill(h *packedHeader, extras packedExtras, times stamps, path, contents string, acl []byte) {
 	*p.header() = *h
 	if h.hasExtras {
 		*p.ownExtras() = extras
+	}
+	if h.hasStamps {
+		*(*packedStamps)(p[h.stampsAt():]) = times.pack()
 	}
 	copy(p[h.pathAt():], path)
 	copy(p[h.contentsAt():], contents)

@@ -76,6 +76,7 @@ func (s *State) Answer(l Lookup, r *pb.Read) *pb.Answer {
 		panic("state: read of contents that are not in memory")
 	default:
 		a.Stat = n.stat()
+		a.StampsChecksum = a.Stat.ComputeStampsChecksum()
 		if !r.StatOnly {
 			n.detach()
 			s.tree.verifyContents(l.path, n)

@@ -141,6 +141,10 @@ func (s *State) adoptNodes(parts []*LoadPart, parallel Parallel) {
 		for packed := range parts[i].nodes.all() {
 			h := packed.header()
 			h.writer = writers[i].at(h.writer)
+			if h.hasExtras {
+				extras := packed.ownExtras()
+				extras.author = writers[i].at(extras.author)
+			}
 			h.acl = acls[i].at(h.acl)
 		}
 	})
@@ -217,7 +221,7 @@ func (s *State) restoreNode(path string, value []byte) error {
 	if r.Owner != 0 && s.Session(r.Owner) == nil {
 		return errOrphan
 	}
-	n := nodeOf(r, s.Accounts.account(r.Writer))
+	n := nodeOf(r, &s.Accounts)
 	if n.isExternal() {
 		s.Contents.hashBalance += contentsHash(path, n.checksum)
 	}

@@ -1,7 +1,7 @@
 // Package state is what the replicas agree on: the tree, the locks, the
 // sessions and their interest.
 //
-// It is a deterministic function of the log. It knows no time: whatever must
+// It is a deterministic function of the log. It reads no clock: whatever must
 // happen after a while, the master decides and writes in the log.
 //
 // One counter, the revision, numbers all that must rise: instances,
@@ -36,6 +36,7 @@ type State struct {
 	Locks     LockTable
 
 	limits          capLimits // those of the entry being applied; they are not saved
+	time            stamp     // likewise
 	savePrefetcher  Prefetcher
 	writePrefetcher WritePrefetcher
 	lastDraft       draft     // its memory is used again

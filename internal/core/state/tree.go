@@ -21,6 +21,8 @@ type node struct {
 	owner  uint64   // the token of an ephemeral file's session
 	acl    *pb.ACL  // shared with other nodes; nil if all its names are empty
 	writer *account // which it is charged to
+	author *account // which last wrote it, if that is another
+	stamps
 
 	instance      uint64
 	generation    uint64
@@ -155,6 +157,7 @@ func (n *node) stat() *pb.Stat {
 		Dir: n.dir, Ephemeral: n.owner != 0,
 		Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
 		Checksum: n.checksum, Size: uint32(n.size()), Acl: n.acl,
+		Created: uint64(n.created), Modified: uint64(n.modified), Writer: n.lastWriter(),
 	}
 }
 
@@ -171,6 +174,10 @@ func (n *node) record() *pb.NodeRecord {
 	r := &pb.NodeRecord{
 		Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
 		Listing: n.listing, Checksum: n.checksum, Acl: n.acl, Writer: n.writer.name,
+		Created: uint64(n.created), Modified: uint64(n.modified),
+	}
+	if n.author != nil {
+		r.Author = &n.author.name
 	}
 	if n.isExternal() {
 		r.ExternalSize = n.count

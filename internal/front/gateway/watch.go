@@ -112,6 +112,7 @@ func (w *watch) node(e bastion.Event) *api.Node {
 		Dir: f.Dir, Ephemeral: f.Ephemeral,
 		Instance: f.Instance, Generation: f.Generation, AclGeneration: f.ACLGeneration,
 		Checksum: f.Checksum, Size: uint32(f.Size), Acl: acl(f.ACL),
+		Created: uint64(f.Created), Modified: uint64(f.Modified), Writer: f.Writer,
 	}}
 }
 

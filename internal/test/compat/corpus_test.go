@@ -75,6 +75,9 @@ func (g *generator) apply(entry string) []state.Outcome {
 
 func (g *generator) propose(b *pb.Batch) {
 	b.Version, b.Epoch = g.version, b.Epoch+g.state.Epoch(term)
+	if g.version >= state.StampVersion {
+		b.Time = 1_800_000_000_000 + uint64(len(g.lines))
+	}
 	for _, out := range g.apply(hex.EncodeToString(pb.Encode(b))) {
 		if out.Opened != nil {
 			g.sessions = latest(g.sessions, out.Opened)
