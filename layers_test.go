@@ -16,7 +16,7 @@ import (
 const module = "github.com/tallowmere/bastion"
 
 // shared lists the packages that lie below all the groups of internal, and that any may import.
-var shared = []string{"address", "budget", "clock", "listing", "name", "pagecache", "pb", "version"}
+var shared = []string{"address", "budget", "clock", "listing", "name", "pagecache", "pb", "prefetch", "version"}
 
 // groups has, for each folder of packages in internal, the other such folders that it may import.
 var groups = map[string][]string{
@@ -30,7 +30,7 @@ var groups = map[string][]string{
 // coreImports has the cores that each core may import. One that is not listed imports none.
 var coreImports = map[string][]string{
 	"state":  {"share"},
-	"master": {"feed", "share", "state", "stats", "wide", "link", "lease", "shard"},
+	"master": {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard"},
 	"lease":  {"share", "state", "link"},
 	"shard":  {"share", "state", "link", "lease"},
 	"node":   {"state", "master", "consensus"},
@@ -109,7 +109,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "dialer", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
+	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "prefetch", "dialer", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {
