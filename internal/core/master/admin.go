@@ -22,7 +22,7 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 		return
 	}
 	l.Standalone = true
-	m.prefetch.uplink(up)
+	m.prefetchUnlessDone(up)
 	isAdmin := func(token uint64) bool {
 		sess := m.state.Session(token)
 		return sess != nil && sess.Admin()

@@ -121,7 +121,6 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 		delays:    newLockDelays(now, st, handover.GetDelays()),
 		auditor:   auditor{state: st, lastSession: cfg.AuditedSession},
 	}
-	m.prefetch = prefetcher{state: st}
 	m.diag = newDiagnostics(now, epoch, st, m.sessions)
 	m.invalidator = newInvalidator(epoch, st, m.sessions, m.links, waits.takeRoster(), m.diag.stats.Stats)
 	m.invalidator.alwaysWideFrom = cfg.AlwaysWideFrom
@@ -180,7 +179,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	m.proceed(m.invalidator.acknowledgeWide(now, up))
 	via := m.sessions.Receive(now, l, up)
 	if !l.Standalone { // or RefuseAdministrators has
-		m.prefetch.uplink(up)
+		m.prefetchUnlessDone(up)
 	}
 	for _, acks := range up.Acks {
 		m.dealAcks(l, acks)

@@ -1,28 +1,77 @@
 package master
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
-// A prefetcher brings what a batch will need into the processor's caches. Nothing depends on it but speed.
+// A prefetcher has the buffers of Prefetch.
 type prefetcher struct {
-	state   *state.State
-	lookups state.Prefetcher
-	writes  state.WritePrefetcher
+	writes state.WritePrefetcher
+	calls  []*pb.Call
+	checks []*pb.Sequencer
+
+	batches []*pb.Uplink // of the last Prefetch; nil once they have been received
+	next    int          // the first that has not
 }
 
-// uplink prefetches for all of a batch that is not left to the shards.
-func (p *prefetcher) uplink(up *pb.Uplink) {
-	for _, a := range up.Locations {
-		p.lookups.Sessions(a.Session)
+// Prefetch brings into the processor's caches what some batches will need, but for what is left to the shards. It changes nothing.
+// Each proxy's batch may have only a change or two, and misses overlap only within one call. So pass all that are waiting, in order.
+func (m *Master) Prefetch(batches []*pb.Uplink) {
+	p := &m.prefetch
+	clear(p.batches)
+	p.batches = append(p.batches[:0], batches...)
+	p.next = 0
+	m.prefetchBatches(batches)
+}
+
+// prefetchUnlessDone takes a batch as it is received.
+func (m *Master) prefetchUnlessDone(up *pb.Uplink) {
+	if p := &m.prefetch; p.next < len(p.batches) && p.batches[p.next] == up {
+		p.batches[p.next] = nil
+		p.next++
+	} else if !up.Reads && len(up.Calls)+len(up.Locations) > 0 {
+		m.prefetchBatches([]*pb.Uplink{up})
 	}
-	for _, call := range up.Calls {
-		if call.Request.GetRead() == nil {
-			p.lookups.Sessions(call.Session)
-			p.writes.Add(call.Session, call.Request.GetChange())
+}
+
+func (m *Master) prefetchBatches(batches []*pb.Uplink) {
+	p := &m.prefetch
+	for _, up := range batches {
+		prefetch.Object(up)
+	}
+	for _, up := range batches {
+		prefetch.Slice(up.Calls)
+		for _, a := range up.Locations {
+			p.writes.Add(a.Session, nil)
 		}
 	}
-	p.lookups.Prefetch(p.state)
-	p.writes.Prefetch(p.state)
+	for _, up := range batches {
+		for _, call := range up.Calls {
+			p.calls = append(p.calls, call)
+			prefetch.Object(call)
+		}
+	}
+	for _, call := range p.calls {
+		prefetch.Object(call.Request)
+	}
+	for _, call := range p.calls {
+		if call.Request.GetRead() == nil {
+			p.writes.Add(call.Session, call.Request.GetChange())
+		}
+		if check := call.Request.GetCheck(); check != nil {
+			p.checks = append(p.checks, check)
+			prefetch.Object(check)
+		}
+	}
+	for _, path := range p.writes.Paths() {
+		prefetch.Object(m.invalidator.pending[path])
+	}
+	m.sessions.Prefetch(p.writes.ForAdmission(m.state))
+	m.state.Locks.PrefetchChecks(p.checks)
+	p.calls = slices.Delete(p.calls, 0, len(p.calls))
+	p.checks = slices.Delete(p.checks, 0, len(p.checks))
 }

@@ -153,6 +153,13 @@ func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
 // Receiving says that some more bytes have come of a message that is slow to arrive from another replica.
 func (n *Node) Receiving(now clock.Instant, name string) { n.consensus.Receiving(now, name) }
 
+// Prefetch takes the batches that FromProxy is about to be given: see master.Master.Prefetch.
+func (n *Node) Prefetch(batches []*pb.Uplink) {
+	if n.master != nil {
+		n.master.Prefetch(batches)
+	}
+}
+
 // FromPeer takes a message from another replica.
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
@@ -319,6 +326,7 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		n.out.Notice(fmt.Sprintf("the cell's version is %d, from log entry %d on", batch.Version, e.Index))
 	}
 	n.sums.hearConfirmed(stateSumFrom(batch.Confirmed))
+	n.state.Prepare(batch)
 	outcomes := n.state.Apply(e.Term, batch)
 	if n.stopIfDamaged(now) {
 		return

@@ -17,6 +17,9 @@ type changeSet struct {
 	prepared   []changedRecord     // captured values; a key that has changed again is also in dirty
 	unprepared int                 // how many keys and nodes the last quota left
 
+	sessions         []uint64 // by token, those whose own records have changed; likewise
+	preparedSessions int      // so many of the first are in prepared
+
 	nodes         []changedNode // a path may come again, and then the later counts
 	preparedNodes int           // so many of the first have been captured, and change no more
 }
@@ -33,7 +36,16 @@ func newChangeSet() changeSet { return changeSet{dirty: map[string]struct{}{}} }
 
 func (c *changeSet) mark(key string) { c.dirty[key] = struct{}{} }
 
-// markNode takes a node as it is now in the tree. Its item remembers where it was last put, so that no map need be searched.
+// markSession takes a session whose own record will change. The session remembers where it was last put, so that no map need be searched.
+func (c *changeSet) markSession(sess *Session) {
+	i := int(sess.change)
+	if i < c.preparedSessions || i >= len(c.sessions) || c.sessions[i] != sess.Token {
+		sess.change = uint32(len(c.sessions))
+		c.sessions = append(c.sessions, sess.Token)
+	}
+}
+
+// markNode takes a node as it is now in the tree. Its item remembers its place likewise.
 func (c *changeSet) markNode(t *tree, changed changedNode) {
 	if p := t.nodes.find(changed.path); p != nil {
 		i := int(p.header().change)
@@ -55,9 +67,11 @@ func (c *changeSet) markPath(t *tree, path string) {
 	}
 }
 
-func (c *changeSet) len() int { return len(c.dirty) + len(c.prepared) + len(c.nodes) }
+func (c *changeSet) len() int { return c.left() + len(c.prepared) + c.preparedNodes }
 
-func (c *changeSet) left() int { return len(c.dirty) + len(c.nodes) - c.preparedNodes }
+func (c *changeSet) left() int {
+	return len(c.dirty) + len(c.sessions) - c.preparedSessions + len(c.nodes) - c.preparedNodes
+}
 
 // quota returns how many keys to prepare now, so that a step's worth fewer are left than after the last
 // call, however many were marked since. It reports ready instead once no more than that were left.
@@ -87,13 +101,19 @@ func (c *changeSet) prepare(limit int) []changedRecord {
 	return c.prepared[first:]
 }
 
-// prepareNodes captures up to so many nodes, and returns how much of that limit is left.
-func (c *changeSet) prepareNodes(limit int, capture func(*changedNode)) int {
-	for ; limit > 0 && c.preparedNodes < len(c.nodes); limit-- {
-		capture(&c.nodes[c.preparedNodes])
-		c.preparedNodes++
-	}
-	return limit
+// prepareSessions returns up to so many tokens. The caller must add their records to those that are prepared.
+func (c *changeSet) prepareSessions(limit int) []uint64 {
+	first := c.preparedSessions
+	c.preparedSessions = min(first+limit, len(c.sessions))
+	c.prepared = slices.Grow(c.prepared, len(c.sessions)-first+len(c.dirty))
+	return c.sessions[first:c.preparedSessions]
+}
+
+// prepareNodes returns up to so many nodes, which the caller must capture.
+func (c *changeSet) prepareNodes(limit int) []changedNode {
+	first := c.preparedNodes
+	c.preparedNodes = min(first+limit, len(c.nodes))
+	return c.nodes[first:c.preparedNodes]
 }
 
 // takeNodes is take for the nodes.
@@ -108,7 +128,9 @@ func (c *changeSet) takeNodes() []changedNode {
 func (c *changeSet) take() []changedRecord {
 	records := c.prepared
 	c.prepared = nil
-	c.dirty = make(map[string]struct{}, min(len(records), defaultStepLimits.Records))
+	c.dirty = make(map[string]struct{}, min(len(records)-len(c.sessions), defaultStepLimits.Records))
+	c.sessions = make([]uint64, 0, min(len(c.sessions), 2*defaultStepLimits.Records))
+	c.preparedSessions = 0
 	return records
 }
 

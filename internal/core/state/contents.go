@@ -66,8 +66,6 @@ type ContentStore struct {
 	// hashBalance is the sum of the hashes that the restored nodes expect,
 	// less those of the restored contents. It ends at zero if they match.
 	hashBalance uint64
-
-	sink int // see Prefetcher
 }
 
 // cachedContents stand for one generation of a file. If the file has changed since, its
@@ -131,7 +129,7 @@ func (cs *ContentStore) spill() (done bool) {
 			paths[n] = cs.recent[n].path
 			cs.recentBytes -= cs.recent[n].size
 		}
-		cs.sink += cs.tree.nodes.prefetch(paths[:n])
+		cs.tree.nodes.prefetchPaths(paths[:n])
 		for _, oldest := range cs.recent[:n] {
 			if p := cs.tree.nodes.find(oldest.path); p != nil && p.header().generation == oldest.generation {
 				cs.tree.nodes.hold(p, "")

@@ -30,7 +30,7 @@ func (cs *ContentStore) Fetch(path string) *Fetch {
 // FetchAll is Fetch for several files, whose nodes it brings into the processor's caches together.
 func (cs *ContentStore) FetchAll(paths []string) (fetches []*Fetch) {
 	for part := range slices.Chunk(paths, PrefetchBatch) {
-		cs.sink += cs.tree.nodes.prefetch(part)
+		cs.tree.nodes.prefetchPaths(part)
 		for _, path := range part {
 			fetches = append(fetches, cs.Fetch(path))
 		}

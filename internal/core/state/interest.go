@@ -3,7 +3,6 @@ package state
 import (
 	"iter"
 	"math/bits"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,12 +32,11 @@ type InterestTable struct {
 	accounts *AccountTable
 	sessions *SessionTable
 
-	topics     topicSet
-	count      int    // of all sessions' interests
-	sum        uint64 // of their checksums
-	log        interestLog
-	prefetcher Prefetcher
-	relogged   []interest // a buffer
+	topics   topicSet
+	count    int    // of all sessions' interests
+	sum      uint64 // of their checksums
+	log      interestLog
+	relogged []interest // a buffer
 }
 
 func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) InterestTable {
@@ -64,7 +62,7 @@ func (it *InterestTable) Sessions(name string) iter.Seq[*Session] {
 		}
 		for i, slot := range slots {
 			if i%PrefetchBatch == 0 {
-				it.prefetcher.touchSessions(it.sessions, slots[i:min(i+PrefetchBatch, len(slots))])
+				it.sessions.prefetchSessions(slots[i:min(i+PrefetchBatch, len(slots))])
 			}
 			if !yield(it.sessions.bySlot[slot]) {
 				return
@@ -91,21 +89,11 @@ func sortSlots(slots []int32, limit int) []int32 {
 
 // apply makes an entry's losses, and then its gains.
 func (it *InterestTable) apply(lost, gained []*pb.Interest) {
-	it.applyEach(lost, it.lose)
-	it.applyEach(gained, it.gain)
-}
-
-// applyEach gains or loses each in turn.
-func (it *InterestTable) applyEach(all []*pb.Interest, change func(*pb.Interest)) {
-	for part := range slices.Chunk(all, PrefetchBatch) {
-		for _, in := range part {
-			it.prefetcher.Sessions(in.Session)
-			it.prefetcher.Names(in.Name)
-		}
-		it.prefetcher.prefetchInterestChanges(it.sessions, &it.topics)
-		for _, in := range part {
-			change(in)
-		}
+	for _, in := range lost {
+		it.lose(in)
+	}
+	for _, in := range gained {
+		it.gain(in)
 	}
 }
 

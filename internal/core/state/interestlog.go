@@ -24,6 +24,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -180,7 +181,7 @@ func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 func (it *InterestTable) relogAll(sess *Session) {
 	it.relogged = append(it.relogged[:0], sess.interests...)
 	for _, in := range it.relogged {
-		it.prefetcher.sink += int(it.topic(in).alias) + len(it.topic(in).name)
+		prefetch.Object(it.topic(in))
 	}
 	slices.SortFunc(it.relogged, func(a, b interest) int {
 		if it.meta.version >= CompactVersion && a.number != b.number {

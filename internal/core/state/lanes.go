@@ -107,7 +107,7 @@ func (st *SessionTable) setLane(sess *Session, i int, r *pb.Reply) {
 
 // mark notes that a session's own record must be saved.
 func (st *SessionTable) mark(sess *Session) {
-	st.changes.mark(sessionKey(sess.Token))
+	st.changes.markSession(sess)
 	if !sess.paged && st.meta.boundsWork() {
 		sess.paged = true
 		st.markLanePages(sess)

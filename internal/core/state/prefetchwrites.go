@@ -1,92 +1,278 @@
 package state
 
 import (
-	"encoding/binary"
+	"slices"
 
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
-// A WritePrefetcher is a Prefetcher for changes: their lanes, and the nodes that their
-// first operations name. The zero value is ready, and its buffer is used again.
+// fewItems is how many operations of a change, cachers of a name, or interests and files
+// of a session are prefetched. So no command that will be refused can make much work here.
+const fewItems = 16
+
+// A WritePrefetcher is a Prefetcher for commands. The zero value is ready, and its buffers are used again.
 type WritePrefetcher struct {
-	sessions Prefetcher
-	writes   []prefetchedWrite
-	paths    []string
-	sink     int
+	Prefetcher
+	changes []*pb.Change // one for each token
+	ops     []*pb.Op
+	cachers []int32
+	dropped []*topic // by the sessions that end
 }
 
-type prefetchedWrite struct {
-	token  uint64
-	change *pb.Change
-
-	last *pb.Reply // in its lane
-}
+// expiry stands in for the change of a command that expires its session.
+var expiry = &pb.Change{Close: true}
 
 // Add notes a session's change, which may be nil and need not be valid.
 func (p *WritePrefetcher) Add(token uint64, c *pb.Change) {
-	if c != nil {
-		p.writes = append(p.writes, prefetchedWrite{token: token, change: c})
+	p.tokens = append(p.tokens, token)
+	p.changes = append(p.changes, c)
+	prefetch.Object(c)
+}
+
+// Paths asks for the changes that have been noted, and returns the paths that they name. It comes before ForAdmission, which takes the slice back.
+func (p *WritePrefetcher) Paths() []string {
+	for _, c := range p.changes {
+		prefetch.Object(c.GetTxn())
+		prefetch.Object(c.GetAcquire())
+	}
+	for _, c := range p.changes {
+		prefetch.Slice(c.GetTxn().GetOps())
+	}
+	for _, c := range p.changes {
+		for _, op := range few(c.GetTxn().GetOps()) {
+			p.ops = append(p.ops, op)
+			prefetch.Object(op)
+		}
+		if a := c.GetAcquire(); a != nil {
+			p.paths = append(p.paths, a.Path)
+		}
+	}
+	for _, op := range p.ops {
+		if op != nil {
+			p.paths = append(p.paths, op.Path)
+			prefetch.Object(op.IfGeneration)
+		}
+	}
+	prefetchStrings(p.paths)
+	for _, op := range p.ops {
+		prefetch.Slice(op.GetContents())
+	}
+	p.ops = emptied(p.ops)
+	return p.paths
+}
+
+func few[T any](s []T) []T { return s[:min(len(s), fewItems)] }
+
+// ForAdmission asks for all that a master needs to draft the changes, and to list their names' cachers.
+// It returns the likely slots of their sessions and of those cachers, in a slice that is good until the next call.
+func (p *WritePrefetcher) ForAdmission(s *State) []int32 {
+	p.names = append(p.names, p.paths...)
+	p.find(s)
+	for _, t := range p.topics {
+		if t != nil {
+			prefetch.Slice(t.sessions)
+		}
+	}
+	p.prefetchLanes()
+	p.cachers = p.cachers[:0]
+	for _, t := range p.topics {
+		if t != nil {
+			p.cachers = append(p.cachers, few(t.sessions)...)
+		}
+	}
+	s.Sessions.prefetchSlots(p.cachers)
+	p.prefetchReplies()
+	s.Sessions.prefetchSessions(p.cachers)
+	p.changes = emptied(p.changes)
+	p.cachers = append(p.cachers, p.slots...)
+	return p.cachers
+}
+
+// lane returns that of one of the changes, or nil.
+func (p *WritePrefetcher) lane(i int) *lane {
+	if sess, c := p.sessions[i], p.changes[i]; sess != nil && c != nil && c.Lane < uint32(len(sess.lanes)) {
+		return &sess.lanes[c.Lane]
+	}
+	return nil
+}
+
+func (p *WritePrefetcher) prefetchLanes() {
+	for i := range p.changes {
+		prefetch.Object(p.lane(i))
 	}
 }
 
-// Prefetch touches what has been noted.
-func (p *WritePrefetcher) Prefetch(s *State) {
-	all := p.writes
-	for i := range all {
-		p.sessions.Sessions(all[i].token)
-	}
-	p.sessions.prefetchLanes(&s.Sessions)
-	for i := range all {
-		if ops := all[i].change.Txn.GetOps(); len(ops) > 0 {
-			p.paths = append(p.paths, ops[0].GetPath())
-			p.sink += loadEnds(ops[0].GetPath())
+func (p *WritePrefetcher) prefetchReplies() {
+	for i := range p.changes {
+		if l := p.lane(i); l != nil {
+			prefetch.Object(l.Reply)
 		}
 	}
-	for i := range all {
-		if sess, lane := s.Session(all[i].token), all[i].change.Lane; sess != nil && lane < uint32(len(sess.lanes)) {
-			all[i].last = sess.lanes[lane].Reply
-		}
-	}
-	p.sink += s.tree.nodes.prefetch(p.paths)
-	for i := range all {
-		p.sink += int(all[i].last.GetId())
-	}
-	clear(all) // they would keep contents alive
-	clear(p.paths)
-	p.writes = all[:0]
-	p.paths = p.paths[:0]
 }
 
-func (s *State) prefetchCommands(commands []*pb.Command) {
+// Prepare brings into the processor's caches what Apply will need for a batch, so that Apply is short.
+// It writes nothing that a query reads, and so may run beside reads. Nothing depends on it but speed.
+func (s *State) Prepare(b *pb.Batch) {
+	p := &s.writePrefetcher
+	for _, interests := range [][]*pb.Interest{b.RemovedInterests, b.AddedInterests} {
+		for _, in := range interests {
+			prefetch.Object(in)
+		}
+	}
+	for commands := range slices.Chunk(b.Commands, PrefetchBatch) {
+		p.forCommands(s, commands)
+	}
+	for lost := range slices.Chunk(b.RemovedInterests, PrefetchBatch) {
+		p.forInterests(s, lost)
+		p.dropped = append(p.dropped, p.topics...)
+		p.forDrops(s)
+	}
+	for gained := range slices.Chunk(b.AddedInterests, PrefetchBatch) {
+		p.forInterests(s, gained)
+		for _, t := range p.topics {
+			if t != nil {
+				prefetch.End(t.sessions)
+			}
+		}
+	}
+}
+
+func (p *WritePrefetcher) forInterests(s *State, interests []*pb.Interest) {
+	for _, in := range interests {
+		p.tokens = append(p.tokens, in.Session)
+		p.names = append(p.names, in.Name)
+	}
+	p.Prefetch(s)
+}
+
+func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
 	for _, c := range commands {
-		s.writePrefetcher.Add(c.Session, c.Change)
+		prefetch.Object(c)
 	}
-	s.writePrefetcher.Prefetch(s)
+	for _, c := range commands {
+		prefetch.Slice(c.Invalidated)
+		if c.Expire {
+			p.Add(c.Session, expiry)
+		} else {
+			p.Add(c.Session, c.Change)
+		}
+	}
+	p.addParents(s, p.Paths())
+	p.find(s)
+	p.prefetchLanes()
+	p.prefetchReplies()
+	ending := p.sessions[:0]
+	for i, sess := range p.sessions {
+		if sess != nil && p.changes[i].GetClose() {
+			ending = append(ending, sess)
+		}
+	}
+	p.changes = emptied(p.changes)
+	if len(ending) > 0 {
+		p.forEnds(s, ending)
+	}
 }
 
-// prefetchRecords touches the sessions whose records are about to be saved.
-func (p *Prefetcher) prefetchRecords(sessions *SessionTable, records []changedRecord) {
-	for _, r := range records {
-		if r.key[0] == kindSession {
-			p.Sessions(binary.BigEndian.Uint64([]byte(r.key[1:])))
-		}
-	}
-	p.prefetchLanes(sessions)
-	for _, slot := range p.sessions {
-		lanes := sessions.bySlot[slot].lanes
-		for _, l := range lanes[:min(len(lanes), pageLanes)] {
-			p.sink += int(l.Id + l.Revision + l.Fingerprint)
+// addParents notes the directories of some paths, since a feed needs to know who may read them.
+func (p *WritePrefetcher) addParents(s *State, paths []string) {
+	for _, path := range paths {
+		if path != "" {
+			dir, _ := name.Split(path)
+			p.paths = append(p.paths, dir)
+			prefetch.Object(s.tree.readers.slot(dir))
 		}
 	}
 }
 
-// prefetchLanes touches the sessions that have been noted, and their first lanes.
-func (p *Prefetcher) prefetchLanes(sessions *SessionTable) {
-	p.prefetchSessions(sessions)
-	p.tokens = p.tokens[:0]
-	for _, slot := range p.sessions {
-		if lanes := sessions.bySlot[slot].lanes; len(lanes) > 0 {
-			p.sink += int(lanes[0].sum)
+// forEnds asks for the interests and the files of sessions that end.
+func (p *WritePrefetcher) forEnds(s *State, ending []*Session) {
+	for _, sess := range ending {
+		prefetch.Slice(few(sess.interests))
+		prefetch.Slice(few(sess.ephemerals))
+		prefetch.Slice(few(sess.lanes))
+	}
+	for _, sess := range ending {
+		p.paths = append(p.paths, few(sess.ephemerals)...)
+		for _, in := range few(sess.interests) {
+			t := s.Interests.topics.inSlot(in.topic)
+			p.dropped = append(p.dropped, t)
+			prefetch.Object(t)
+		}
+	}
+	prefetchStrings(p.paths)
+	p.forDrops(s)
+	p.addParents(s, p.paths)
+	p.find(s)
+}
+
+// forDrops asks for what it takes to remove a session from each of the dropped topics: the last of its
+// sessions, which moves to that one's place, or else the topic's own place in the index.
+func (p *WritePrefetcher) forDrops(s *State) {
+	p.dropped = slices.DeleteFunc(p.dropped, func(t *topic) bool { return t == nil || len(t.sessions) == 0 })
+	for _, t := range p.dropped {
+		prefetch.String(t.name)
+		prefetch.Object(&t.sessions[len(t.sessions)-1])
+	}
+	p.cachers = p.cachers[:0]
+	for _, t := range p.dropped {
+		p.cachers = append(p.cachers, t.sessions[len(t.sessions)-1])
+		if len(t.sessions) == 1 {
+			p.nameHashes = s.Interests.topics.byName.prefetchNames(p.nameHashes[:0], []string{t.name})
+		}
+	}
+	p.dropped = emptied(p.dropped)
+	s.Sessions.prefetchSlots(p.cachers)
+	s.Sessions.prefetchSessions(p.cachers)
+	for _, slot := range p.cachers {
+		if sess := s.Sessions.inSlot(slot); sess != nil {
+			prefetch.Slice(few(sess.interests))
 		}
 	}
 }
+
+// prefetchRecords asks for all that the records of some sessions hold.
+func (p *Prefetcher) prefetchRecords(s *State, tokens []uint64) {
+	p.Sessions(tokens...)
+	p.find(s)
+	p.sessions = slices.DeleteFunc(p.sessions, func(sess *Session) bool { return sess == nil })
+	for _, sess := range p.sessions {
+		prefetch.Slice(few(sess.lanes))
+	}
+	for _, sess := range p.sessions {
+		for _, l := range few(sess.lanes) {
+			prefetch.Object(l.Reply)
+		}
+	}
+}
+
+// prefetchChangedNodes asks for what captureNode checks.
+func prefetchChangedNodes(nodes []changedNode) {
+	for _, c := range nodes {
+		prefetch.String(c.path)
+		prefetch.Object(c.node)
+	}
+	for _, c := range nodes {
+		if c.node != nil {
+			prefetch.String(c.node.contents)
+		}
+	}
+}
+
+// PrefetchChecks asks for what Check will need. Go's maps cannot be prefetched, but lookups that come close together overlap.
+func (lt *LockTable) PrefetchChecks(all []*pb.Sequencer) {
+	for _, seq := range all {
+		prefetch.String(seq.Path)
+		prefetch.Object(lt.claims.granted[seq.Number])
+		lt.claims.grants.has(seq.Number)
+	}
+	for _, seq := range all {
+		if c := lt.claims.granted[seq.Number]; c != nil {
+			prefetch.String(c.path)
+			lt.sessions.byToken.prefetchBucket(lt.sessions.byToken.hashToken(c.Token))
+		}
+	}
+}
+
+func (s *State) prefetchCommands([]*pb.Command) {}

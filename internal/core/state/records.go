@@ -30,7 +30,9 @@ func lockKey(path string) string { return string(rune(kindLock)) + path }
 func quotaKey(principal string) string { return string(rune(kindQuota)) + principal }
 
 func sessionKey(token uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte{kindSession}, token))
+	key := [1 + tokenLen]byte{kindSession}
+	binary.BigEndian.PutUint64(key[1:], token)
+	return string(key[:])
 }
 
 // MostlyOverwrites reports whether the changes since TakeChanges are many, and mostly
@@ -55,14 +57,26 @@ func (s *State) PrepareChanges() (ready bool) {
 	return ready
 }
 
-// prepare captures the present values of up to so many dirty keys and nodes.
+// prepare captures the present values of up to so many dirty keys, sessions and nodes.
 func (s *State) prepare(limit int) {
-	limit = s.changes.prepareNodes(limit, s.captureNode)
-	for records := range slices.Chunk(s.changes.prepare(limit), PrefetchBatch) {
-		s.savePrefetcher.prefetchRecords(&s.Sessions, records)
-		for i := range records {
-			records[i].value = s.record(records[i].key)
+	nodes := s.changes.prepareNodes(limit)
+	for part := range slices.Chunk(nodes, PrefetchBatch) {
+		prefetchChangedNodes(part)
+		for i := range part {
+			s.captureNode(&part[i])
 		}
+	}
+	tokens := s.changes.prepareSessions(limit - len(nodes))
+	for part := range slices.Chunk(tokens, PrefetchBatch) {
+		s.savePrefetcher.prefetchRecords(s, part)
+		for _, token := range part {
+			key := sessionKey(token)
+			s.changes.prepared = append(s.changes.prepared, changedRecord{key: key, value: s.record(key)})
+		}
+	}
+	records := s.changes.prepare(limit - len(nodes) - len(tokens))
+	for i := range records {
+		records[i].value = s.record(records[i].key)
 	}
 }
 

@@ -52,6 +52,7 @@ type Session struct {
 	namesHash uint64          // the sum of the hashes of its interests' names, for audits
 	charged   Weight          // what the account has been charged for it; see chargeSession
 	text      int32           // bytes of the error messages and paths in lanes
+	change    uint32          // see changeSet.markSession
 
 	lanes      []lane
 	ephemerals []string // the paths of its files, in order

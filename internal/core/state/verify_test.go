@@ -73,7 +73,9 @@ func (c *sampleCell) saveAllAndLoad() any {
 			disk[key] = pb.Encode(r)
 		}
 	}
-	nodes.prepareNodes(nodes.left(), c.captureNode)
+	for i := range nodes.nodes {
+		c.captureNode(&nodes.nodes[i])
+	}
 	for r := range (Changes{nodes: nodes.takeNodes()}).Records() {
 		disk[string(r.Key)] = r.Value
 	}

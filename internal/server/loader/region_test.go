@@ -162,10 +162,12 @@ func (r *region) timeWrites(b *testing.B, suffix string) {
 		for _, c := range batch.Commands {
 			prefetcher.Add(c.Session, c.Change)
 		}
-		prefetcher.Prefetch(r.State)
+		prefetcher.Paths()
+		prefetcher.ForAdmission(r.State)
 		for _, c := range batch.Commands {
 			c.Invalidated = r.Touches(c)
 		}
+		r.Prepare(batch)
 		r.Apply(0, batch)
 		if entry%perSave == 0 {
 			for !r.PrepareChanges() {

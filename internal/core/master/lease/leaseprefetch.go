@@ -1,6 +1,16 @@
 package lease
 
-import "github.com/tallowmere/bastion/internal/core/state"
+import (
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/prefetch"
+)
+
+// Prefetch asks for the leases of the sessions in some slots, and reads none of them.
+func (t *Table) Prefetch(slots []int32) {
+	for _, slot := range slots {
+		prefetch.Object(t.leases.find(int(max(slot, 0))))
+	}
+}
 
 // A Prefetcher is a state.Prefetcher that also loads sessions' leases, with their pendingAcks.
 type Prefetcher struct {
