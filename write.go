@@ -89,14 +89,20 @@ func OpCheck(path string, guards ...WriteOption) Op { return newOp(pb.Op_CHECK, 
 // cache holds what it replaced. It returns its revision, which is the new
 // Generation of each file that it wrote.
 func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err error) {
+	results, err := c.Transact(ctx, ops...)
+	return results.Revision, err
+}
+
+// Transact is Commit, and also returns the sequential paths and the sums.
+func (c *Client) Transact(ctx context.Context, ops ...Op) (Results, error) {
 	txn := &pb.Txn{Ops: make([]*pb.Op, len(ops))}
 	for i, op := range ops {
 		txn.Ops[i] = op.op
 		if op.op == nil {
-			return 0, pb.Errorf(pb.Code_INVALID, "step %d of the commit is the zero Op", i)
+			return Results{}, pb.Errorf(pb.Code_INVALID, "step %d of the commit is the zero Op", i)
 		}
 		if op.invalid != "" {
-			return 0, pb.Errorf(pb.Code_INVALID, "step %d has %s", i, op.invalid)
+			return Results{}, pb.Errorf(pb.Code_INVALID, "step %d has %s", i, op.invalid)
 		}
 	}
 	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
@@ -105,7 +111,11 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err er
 		}
 		return c.driver.session.Change(now, txn, done)
 	})
-	return reply.GetRevision(), err
+	if err != nil {
+		return Results{}, err
+	}
+	paths, sums, err := txn.ReadResults(reply)
+	return Results{reply.Revision, paths, sums}, err
 }
 
 // Write replaces a file's contents, creating it if need be, and returns its new Generation.

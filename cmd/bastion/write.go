@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // change makes one change. People are told nothing of a success; scripts get
@@ -21,11 +23,13 @@ func (g *globals) change(path string, op func(context.Context, *bastion.Client) 
 	return g.printChange(path, revision)
 }
 
+type changed struct {
+	Path       string `json:"path"`
+	Generation uint64 `json:"generation"`
+}
+
 func (g *globals) printChange(path string, revision uint64) error {
-	return g.out.print(struct {
-		Path       string `json:"path"`
-		Generation uint64 `json:"generation"`
-	}{path, revision}, "")
+	return g.out.print(changed{path, revision}, "")
 }
 
 func (g *globals) put() *cobra.Command {
@@ -34,8 +38,15 @@ func (g *globals) put() *cobra.Command {
 		Short: "Write a file, from stdin without VALUE, creating its parents",
 		Example: `  bastion put /config/limits < limits.yaml
   bastion put /counter 8 --if-generation 41                    # compare and swap
-  bastion put /db/owner me --sequencer "$BASTION_SEQUENCER"    # only while the lock is held`,
-		Args: pathArgs(1, 2),
+  bastion put /db/owner me --sequencer "$BASTION_SEQUENCER"    # only while the lock is held
+  bastion put --sequential /jobs/job- resize                   # prints the new file's path`,
+	}
+	sequential := cmd.Flags().Bool("sequential", false, "make a new file whose path begins with PATH and sorts after those made before, and print that path")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *sequential && len(args) > 0 && pb.CheckPrefix(args[0]) == nil {
+			args = append([]string{name.Root}, args[1:]...) // a prefix need not be a path
+		}
+		return pathArgs(1, 2)(cmd, args)
 	}
 	guards := guardFlags(cmd)
 	// --allow-empty has no gain to measure. It is off because a command that fails, or a variable that
@@ -55,6 +66,9 @@ func (g *globals) put() *cobra.Command {
 			return fmt.Errorf("standard input is empty, as after a command that failed, so %s is unchanged; to store nothing, give --allow-empty", args[0])
 		}
 		opts = append(opts, bastion.Parents())
+		if *sequential {
+			return g.putSequential(args[0], value, opts)
+		}
 		return g.change(args[0], func(ctx context.Context, c *bastion.Client) (uint64, error) {
 			if mayBeMistake {
 				return writeOverNothing(ctx, c, args[0], opts, cmd.Flags().Changed("if-generation"))

@@ -167,12 +167,12 @@ func (c *Change) validate() *Error {
 }
 
 func (op *Op) validate() *Error {
-	if err := CheckPath(op.Path); err != nil {
+	if err := op.validateTarget(); err != nil {
 		return err
 	}
 	writes := op.Kind == Op_WRITE || op.Kind == Op_CREATE
 	switch {
-	case op.Kind < Op_CHECK || op.Kind > Op_SET_ACL:
+	case op.Kind < Op_CHECK || op.Kind > Op_ADD:
 		return Errorf(Code_INVALID, "%s: operation %d is unknown to this cell", op.Path, op.Kind)
 	case len(op.Contents) > MaxFile:
 		return Errorf(Code_TOO_LARGE, "%s: %d bytes is over the limit of %d for a file", op.Path, len(op.Contents), MaxFile)

@@ -15,6 +15,8 @@ func TestForKeepsEveryField(t *testing.T) {
 	m := whole.ProtoReflect()
 	for i, fields := 0, m.Descriptor().Fields(); i < fields.Len(); i++ {
 		switch f := fields.Get(i); {
+		case f.IsList() && f.Kind() == protoreflect.StringKind:
+			m.Mutable(f).List().Append(protoreflect.ValueOfString("x"))
 		case f.IsList():
 			m.Mutable(f).List().AppendMutable()
 		case f.Message() != nil:

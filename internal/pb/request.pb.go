@@ -243,6 +243,7 @@ const (
 	Op_MKDIR   Op_Kind = 3
 	Op_DELETE  Op_Kind = 4
 	Op_SET_ACL Op_Kind = 5
+	Op_ADD     Op_Kind = 6 // adds delta to the decimal number in a file; an absent or empty one has 0. From cell version 5.
 )
 
 // Enum value maps for Op_Kind.
@@ -254,6 +255,7 @@ var (
 		3: "MKDIR",
 		4: "DELETE",
 		5: "SET_ACL",
+		6: "ADD",
 	}
 	Op_Kind_value = map[string]int32{
 		"CHECK":   0,
@@ -262,6 +264,7 @@ var (
 		"MKDIR":   3,
 		"DELETE":  4,
 		"SET_ACL": 5,
+		"ADD":     6,
 	}
 )
 
@@ -474,9 +477,11 @@ type Reply struct {
 	Usage       []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	Revalidated *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
 	Feed        *FeedPages             `protobuf:"bytes,12,opt,name=feed,proto3" json:"feed,omitempty"`
-	Zk          *ZKReply               `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`
-	ZkEvents    *FeedPage              `protobuf:"bytes,49,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // see ZKCall.events_since
-	Fingerprint uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`         // of the Change whose result this is
+	// For a Txn, in order: what was appended to the path of each sequential CREATE, and the sum of each ADD in decimal.
+	Results     []string  `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	Zk          *ZKReply  `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`
+	ZkEvents    *FeedPage `protobuf:"bytes,49,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // see ZKCall.events_since
+	Fingerprint uint64    `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`         // of the Change whose result this is
 	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node, its instance.
 	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -593,6 +598,13 @@ func (x *Reply) GetRevalidated() *Revalidated {
 func (x *Reply) GetFeed() *FeedPages {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *Reply) GetResults() []string {
+	if x != nil {
+		return x.Results
 	}
 	return nil
 }
@@ -2244,8 +2256,11 @@ type Op struct {
 	IfHeld          *Sequencer             `protobuf:"bytes,8,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"`
 	Acl             *ACL                   `protobuf:"bytes,9,opt,name=acl,proto3" json:"acl,omitempty"` // for SET_ACL
 	IfAclGeneration uint64                 `protobuf:"varint,10,opt,name=if_acl_generation,json=ifAclGeneration,proto3" json:"if_acl_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For CREATE, from cell version 5: path is a prefix, to which the cell appends up to 32 bytes. Later suffixes sort later.
+	Sequential    bool  `protobuf:"varint,20,opt,name=sequential,proto3" json:"sequential,omitempty"`
+	Delta         int64 `protobuf:"varint,21,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
@@ -2344,6 +2359,20 @@ func (x *Op) GetAcl() *ACL {
 func (x *Op) GetIfAclGeneration() uint64 {
 	if x != nil {
 		return x.IfAclGeneration
+	}
+	return 0
+}
+
+func (x *Op) GetSequential() bool {
+	if x != nil {
+		return x.Sequential
+	}
+	return false
+}
+
+func (x *Op) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
 	}
 	return 0
 }
@@ -3443,7 +3472,7 @@ const file_request_proto_rawDesc = "" +
 	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
 	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
 	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x12+\n" +
-	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xae\x05\n" +
+	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xc8\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -3457,7 +3486,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
 	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12)\n" +
-	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12#\n" +
+	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12\x18\n" +
+	"\aresults\x18\x14 \x03(\tR\aresults\x12#\n" +
 	"\x02zk\x180 \x01(\v2\x13.bastion.v1.ZKReplyR\x02zk\x121\n" +
 	"\tzk_events\x181 \x01(\v2\x14.bastion.v1.FeedPageR\bzkEvents\x12 \n" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x120\n" +
@@ -3604,7 +3634,7 @@ const file_request_proto_rawDesc = "" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06cancel\x18) \x01(\bR\x06cancel\"'\n" +
 	"\x03Txn\x12 \n" +
-	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xbf\x03\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xfe\x03\n" +
 	"\x02Op\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.bastion.v1.Op.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -3617,7 +3647,11 @@ const file_request_proto_rawDesc = "" +
 	"\aif_held\x18\b \x01(\v2\x15.bastion.v1.SequencerR\x06ifHeld\x12!\n" +
 	"\x03acl\x18\t \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12*\n" +
 	"\x11if_acl_generation\x18\n" +
-	" \x01(\x04R\x0fifAclGeneration\"L\n" +
+	" \x01(\x04R\x0fifAclGeneration\x12\x1e\n" +
+	"\n" +
+	"sequential\x18\x14 \x01(\bR\n" +
+	"sequential\x12\x14\n" +
+	"\x05delta\x18\x15 \x01(\x03R\x05delta\"U\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\n" +
@@ -3626,7 +3660,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05MKDIR\x10\x03\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x04\x12\v\n" +
-	"\aSET_ACL\x10\x05B\x10\n" +
+	"\aSET_ACL\x10\x05\x12\a\n" +
+	"\x03ADD\x10\x06B\x10\n" +
 	"\x0e_if_generation\"\xa1\x01\n" +
 	"\aAcquire\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +

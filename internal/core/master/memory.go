@@ -142,6 +142,7 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 	}
 	command.BriefError = true
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
+	hasShortResult := c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long) && c.Txn.CountResults() <= 1
 	switch needsBar := p.lacksLane(used, sess, c, expected.frees) || p.lacksCancellation(used, sess, c, expected.frees); {
 	case needsBar && passing:
 		return nil, short.errWait
@@ -151,7 +152,7 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 	case needsBar:
 		command.NoNewLane = true
 		return short.errFull, nil
-	case expected.frees, c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long):
+	case expected.frees, hasShortResult:
 	case passing:
 		return nil, short.errWait
 	default:

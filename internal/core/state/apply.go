@@ -127,6 +127,9 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		out.Reply.Error = s.Accounts.setQuota(sess, c.Change.Quota, out)
 	default:
 		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
+		if d != nil {
+			out.Reply.Results = d.results
+		}
 	}
 	s.Sessions.finish(sess, c, out.Reply)
 }

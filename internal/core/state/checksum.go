@@ -102,6 +102,9 @@ func (h checksum) outcome(out *Outcome) checksum {
 
 func (h checksum) reply(r *pb.Reply) checksum {
 	h = h.number(r.Id).number(uint64(r.Error.GetCode())).number(r.Revision).number(r.Fingerprint)
+	for _, result := range r.Results {
+		h = h.text(result)
+	}
 	if g := r.Grant; g != nil {
 		h = h.text(g.Path).flags(g.Shared).number(g.Number).number(g.Tag)
 	}

@@ -22,7 +22,8 @@ type draft struct {
 	session    *Session
 	revision   uint64
 	edits      edits
-	ephemerals int // that the session would own
+	ephemerals int      // that the session would own
+	results    []string // as in a Reply
 
 	keepsWriters bool // see Outcome
 }
@@ -89,6 +90,9 @@ func (d *draft) touched() []string {
 	}
 	var names []string
 	for e := range d.edits.made {
+		if e.isUncached {
+			continue
+		}
 		path, old, n := e.path, e.old, e.next
 		if n.version() != old.version() {
 			names = append(names, path)
@@ -106,6 +110,9 @@ func (d *draft) at(path string) *node     { return d.edits.at(&d.state.tree, pat
 func (d *draft) set(path string, n *node) { d.edits.at(&d.state.tree, path).next = n }
 
 func (d *draft) do(op *pb.Op) *pb.Error {
+	if op.Sequential {
+		return d.createSequential(op)
+	}
 	n := d.at(op.Path)
 	if err := d.permit(op, n); err != nil {
 		return err
@@ -120,6 +127,8 @@ func (d *draft) do(op *pb.Op) *pb.Error {
 		return d.delete(op.Path, n)
 	case op.Kind == pb.Op_SET_ACL:
 		return d.setACL(op, n)
+	case op.Kind == pb.Op_ADD:
+		return d.add(op, n)
 	case n == nil:
 		return d.create(op)
 	case op.Kind == pb.Op_WRITE:

@@ -8,6 +8,8 @@ const fewEdits = 8
 type edit struct {
 	path      string
 	old, next *node
+
+	isUncached bool // it is a new path that no cache can know of, so it needs no invalidation: see sequential.go
 }
 
 // edits are those of one draft, in the order of its first look at each.
@@ -51,7 +53,7 @@ func (e *edits) at(t *tree, path string) *edit {
 	if i >= fewEdits {
 		e.index[path] = i
 	}
-	e.all = append(e.all, edit{path, n, n})
+	e.all = append(e.all, edit{path: path, old: n, next: n})
 	return &e.all[i]
 }
 

@@ -37,6 +37,8 @@ const (
 	laneBytes  = 208
 	claimBytes = 256 + name.MaxPath
 	topicBytes = 96 // and its name
+	// A remembered result. A lane's first takes the place of the BriefError that it has paid for.
+	resultBytes = 24 + pb.MaxSuffix
 
 	// A session's first interests are in a small list. A long one has room to spare, and may have an index.
 	// Each weighs about 18 bytes more: see withLog.
@@ -125,7 +127,7 @@ func (sess *Session) countText(lane *pb.Reply, sign int) {
 		return
 	}
 	bytes := sign * (max(len(lane.Error.GetMessage())-len(BriefError), 0) + len(lane.Grant.GetPath()))
-	sess.text += int32(bytes)
+	sess.text += int32(bytes + sign*resultBytes*max(len(lane.Results)-1, 0))
 }
 
 // chargeInterest counts an interest of a session that has so many others, or with a sign of -1 takes it off.
@@ -190,7 +192,7 @@ func ChangeGrowth(command *pb.Command, newLanes int) int {
 	for _, op := range c.Txn.GetOps() {
 		path = max(path, len(op.Path), len(op.IfHeld.GetPath()))
 	}
-	growth := newLanes*laneBytes + wording + path
+	growth := newLanes*laneBytes + wording + path + resultBytes*c.Txn.CountResults()
 	if c.Acquire != nil {
 		growth += claimWeight.Disk
 	}

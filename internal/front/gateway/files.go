@@ -76,14 +76,22 @@ func (s service) Write(ctx context.Context, r *api.WriteRequest) (*api.Committed
 			return nil, err
 		}
 	}
+	kind := pb.Op_WRITE
+	if r.Sequential {
+		kind = pb.Op_CREATE
+	}
 	return s.commit(ctx, r.Ticket, r.IfHeld, &pb.Op{
-		Kind: pb.Op_WRITE, Path: r.Path, Contents: r.Contents,
+		Kind: kind, Path: r.Path, Contents: r.Contents, Sequential: r.Sequential,
 		Parents: true, Ephemeral: r.Ephemeral, IfGeneration: r.IfGeneration,
 	})
 }
 
 func (s service) Delete(ctx context.Context, r *api.DeleteRequest) (*api.Committed, error) {
 	return s.commit(ctx, r.Ticket, r.IfHeld, &pb.Op{Kind: pb.Op_DELETE, Path: r.Path, IfGeneration: r.IfGeneration})
+}
+
+func (s service) Add(ctx context.Context, r *api.AddRequest) (*api.Committed, error) {
+	return s.commit(ctx, r.Ticket, r.IfHeld, &pb.Op{Kind: pb.Op_ADD, Path: r.Path, Delta: r.Delta, Parents: true})
 }
 
 func (s service) Commit(ctx context.Context, r *api.CommitRequest) (*api.Committed, error) {
@@ -104,13 +112,21 @@ func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld *string, ops 
 			return nil, errOwnerless
 		}
 		reply, err := s.forward(ctx, &pb.Request{Change: change})
-		return &api.Committed{Revision: reply.GetRevision()}, err
+		return committed(change.Txn, reply, err)
 	}
 	reply, err := s.change(ctx, t, change)
 	if errors.Is(err, bastion.ErrExpired) { // the doubt matters most here, so it is the error's kind
 		return nil, fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, bastion.ErrExpired)
 	}
-	return &api.Committed{Revision: reply.GetRevision()}, err
+	return committed(change.Txn, reply, err)
+}
+
+func committed(txn *pb.Txn, reply *pb.Reply, err error) (*api.Committed, error) {
+	if err != nil {
+		return nil, err
+	}
+	paths, sums, err := txn.ReadResults(reply)
+	return &api.Committed{Revision: reply.Revision, Paths: paths, Sums: sums}, err
 }
 
 // guard makes a Txn depend on a sequencer, if one is given (P3).

@@ -33,6 +33,7 @@ func proceduresOf(s api.BastionHandler) procedures {
 		api.BastionPollProcedure:      unary(s.Poll),
 		api.BastionWriteProcedure:     unary(s.Write),
 		api.BastionDeleteProcedure:    unary(s.Delete),
+		api.BastionAddProcedure:       unary(s.Add),
 		api.BastionCommitProcedure:    unary(s.Commit),
 		api.BastionOpenProcedure:      unary(s.Open),
 		api.BastionKeepAliveProcedure: unary(s.KeepAlive),

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -208,7 +209,9 @@ func (g *generator) op() *pb.Op {
 	switch op.Kind {
 	case pb.Op_WRITE, pb.Op_CREATE:
 		inline := state.DefaultContentsLimits.Inline
-		op.Contents = pick(g, nil, []byte("alice"), []byte("alice\nbob"), []byte("*"), make([]byte, inline), make([]byte, inline+1))
+		op.Contents = pick(g, nil, []byte("alice"), []byte("alice\nbob"), []byte("*"), []byte(" -7\n"), make([]byte, inline), make([]byte, inline+1))
+	case pb.Op_ADD:
+		op.Delta = pick[int64](g, 1, -3, math.MaxInt64, math.MinInt64)
 	case pb.Op_SET_ACL:
 		op.Path = pick(g, "/", op.Path)
 		op.Acl = &pb.ACL{Read: pick(g, aclNames...), Write: pick(g, aclNames...), Change: pick(g, aclNames...)}

@@ -58,6 +58,8 @@ const (
 	BastionWriteProcedure = "/bastion.v1.Bastion/Write"
 	// BastionDeleteProcedure is the fully-qualified name of the Bastion's Delete RPC.
 	BastionDeleteProcedure = "/bastion.v1.Bastion/Delete"
+	// BastionAddProcedure is the fully-qualified name of the Bastion's Add RPC.
+	BastionAddProcedure = "/bastion.v1.Bastion/Add"
 	// BastionCommitProcedure is the fully-qualified name of the Bastion's Commit RPC.
 	BastionCommitProcedure = "/bastion.v1.Bastion/Commit"
 	// BastionOpenProcedure is the fully-qualified name of the Bastion's Open RPC.
@@ -93,6 +95,7 @@ type BastionClient interface {
 	// These need a ticket only to be sent again safely, or for an ephemeral file.
 	Write(context.Context, *WriteRequest) (*Committed, error)
 	Delete(context.Context, *DeleteRequest) (*Committed, error)
+	Add(context.Context, *AddRequest) (*Committed, error)
 	Commit(context.Context, *CommitRequest) (*Committed, error)
 	// A session lasts for as long as its owner calls KeepAlive.
 	Open(context.Context, *OpenRequest) (*Session, error)
@@ -183,6 +186,12 @@ func NewBastionClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(bastionMethods.ByName("Delete")),
 			connect.WithClientOptions(opts...),
 		),
+		add: connect.NewClient[AddRequest, Committed](
+			httpClient,
+			baseURL+BastionAddProcedure,
+			connect.WithSchema(bastionMethods.ByName("Add")),
+			connect.WithClientOptions(opts...),
+		),
 		commit: connect.NewClient[CommitRequest, Committed](
 			httpClient,
 			baseURL+BastionCommitProcedure,
@@ -241,6 +250,7 @@ type bastionClient struct {
 	nextChanges *connect.Client[FollowRequest, Changes]
 	write       *connect.Client[WriteRequest, Committed]
 	delete      *connect.Client[DeleteRequest, Committed]
+	add         *connect.Client[AddRequest, Committed]
 	commit      *connect.Client[CommitRequest, Committed]
 	open        *connect.Client[OpenRequest, Session]
 	keepAlive   *connect.Client[SessionRequest, Lease]
@@ -341,6 +351,15 @@ func (c *bastionClient) Delete(ctx context.Context, req *DeleteRequest) (*Commit
 	return nil, err
 }
 
+// Add calls bastion.v1.Bastion.Add.
+func (c *bastionClient) Add(ctx context.Context, req *AddRequest) (*Committed, error) {
+	response, err := c.add.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Commit calls bastion.v1.Bastion.Commit.
 func (c *bastionClient) Commit(ctx context.Context, req *CommitRequest) (*Committed, error) {
 	response, err := c.commit.CallUnary(ctx, connect.NewRequest(req))
@@ -419,6 +438,7 @@ type BastionHandler interface {
 	// These need a ticket only to be sent again safely, or for an ephemeral file.
 	Write(context.Context, *WriteRequest) (*Committed, error)
 	Delete(context.Context, *DeleteRequest) (*Committed, error)
+	Add(context.Context, *AddRequest) (*Committed, error)
 	Commit(context.Context, *CommitRequest) (*Committed, error)
 	// A session lasts for as long as its owner calls KeepAlive.
 	Open(context.Context, *OpenRequest) (*Session, error)
@@ -505,6 +525,12 @@ func NewBastionHandler(svc BastionHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(bastionMethods.ByName("Delete")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bastionAddHandler := connect.NewUnaryHandlerSimple(
+		BastionAddProcedure,
+		svc.Add,
+		connect.WithSchema(bastionMethods.ByName("Add")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bastionCommitHandler := connect.NewUnaryHandlerSimple(
 		BastionCommitProcedure,
 		svc.Commit,
@@ -571,6 +597,8 @@ func NewBastionHandler(svc BastionHandler, opts ...connect.HandlerOption) (strin
 			bastionWriteHandler.ServeHTTP(w, r)
 		case BastionDeleteProcedure:
 			bastionDeleteHandler.ServeHTTP(w, r)
+		case BastionAddProcedure:
+			bastionAddHandler.ServeHTTP(w, r)
 		case BastionCommitProcedure:
 			bastionCommitHandler.ServeHTTP(w, r)
 		case BastionOpenProcedure:
@@ -636,6 +664,10 @@ func (UnimplementedBastionHandler) Write(context.Context, *WriteRequest) (*Commi
 
 func (UnimplementedBastionHandler) Delete(context.Context, *DeleteRequest) (*Committed, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bastion.v1.Bastion.Delete is not implemented"))
+}
+
+func (UnimplementedBastionHandler) Add(context.Context, *AddRequest) (*Committed, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bastion.v1.Bastion.Add is not implemented"))
 }
 
 func (UnimplementedBastionHandler) Commit(context.Context, *CommitRequest) (*Committed, error) {

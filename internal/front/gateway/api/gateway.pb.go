@@ -550,6 +550,7 @@ type WriteRequest struct {
 	Ephemeral     bool                   `protobuf:"varint,5,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	Ticket        *Ticket                `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Checksum      *uint64                `protobuf:"fixed64,7,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"` // of the contents, as in a Stat; if they arrive with another, nothing is written
+	Sequential    bool                   `protobuf:"varint,8,opt,name=sequential,proto3" json:"sequential,omitempty"`    // make a new file, whose path begins with this one and sorts after those made so before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +634,81 @@ func (x *WriteRequest) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *WriteRequest) GetSequential() bool {
+	if x != nil {
+		return x.Sequential
+	}
+	return false
+}
+
+type AddRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Delta         int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	IfHeld        *string                `protobuf:"bytes,3,opt,name=if_held,json=ifHeld,proto3,oneof" json:"if_held,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddRequest) Reset() {
+	*x = AddRequest{}
+	mi := &file_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddRequest) ProtoMessage() {}
+
+func (x *AddRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
+func (*AddRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AddRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *AddRequest) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+func (x *AddRequest) GetIfHeld() string {
+	if x != nil && x.IfHeld != nil {
+		return *x.IfHeld
+	}
+	return ""
+}
+
+func (x *AddRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type DeleteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -645,7 +721,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +733,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +746,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteRequest) GetPath() string {
@@ -714,7 +790,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +802,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +815,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitRequest) GetOps() []*pb.Op {
@@ -773,13 +849,15 @@ func (x *CommitRequest) GetChecksums() []uint64 {
 type Committed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the new generation of each file written
+	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`        // of the sequential files, in order
+	Sums          []int64                `protobuf:"varint,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`  // of the adds, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +869,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +882,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Committed) GetRevision() uint64 {
@@ -812,6 +890,20 @@ func (x *Committed) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Committed) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Committed) GetSums() []int64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
 }
 
 type OpenRequest struct {
@@ -826,7 +918,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +930,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +943,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenRequest) GetLease() *durationpb.Duration {
@@ -879,7 +971,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +983,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +996,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Session) GetSecret() uint64 {
@@ -937,7 +1029,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1041,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1054,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -987,7 +1079,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1091,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1104,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetRenew() *durationpb.Duration {
@@ -1058,7 +1150,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1162,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1175,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 type AcquireRequest struct {
@@ -1100,7 +1192,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1204,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1217,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcquireRequest) GetTicket() *Ticket {
@@ -1182,7 +1274,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1286,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1299,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseRequest) GetTicket() *Ticket {
@@ -1233,7 +1325,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1337,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1350,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckRequest) GetSequencer() string {
@@ -1280,7 +1372,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1384,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1397,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Grant) GetSequencer() string {
@@ -1347,7 +1439,7 @@ type FromClient struct {
 
 func (x *FromClient) Reset() {
 	*x = FromClient{}
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1451,7 @@ func (x *FromClient) String() string {
 func (*FromClient) ProtoMessage() {}
 
 func (x *FromClient) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1464,7 @@ func (x *FromClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromClient.ProtoReflect.Descriptor instead.
 func (*FromClient) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{21}
+	return file_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FromClient) GetHello() *pb.Hello {
@@ -1400,7 +1492,7 @@ type FromServer struct {
 
 func (x *FromServer) Reset() {
 	*x = FromServer{}
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1504,7 @@ func (x *FromServer) String() string {
 func (*FromServer) ProtoMessage() {}
 
 func (x *FromServer) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1517,7 @@ func (x *FromServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromServer.ProtoReflect.Descriptor instead.
 func (*FromServer) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FromServer) GetWelcome() *pb.Welcome {
@@ -1484,7 +1576,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\x9c\x02\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xbc\x02\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12(\n" +
@@ -1492,11 +1584,22 @@ const file_gateway_proto_rawDesc = "" +
 	"\aif_held\x18\x04 \x01(\tH\x01R\x06ifHeld\x88\x01\x01\x12\x1c\n" +
 	"\tephemeral\x18\x05 \x01(\bR\tephemeral\x12*\n" +
 	"\x06ticket\x18\x06 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\x12\x1f\n" +
-	"\bchecksum\x18\a \x01(\x06H\x02R\bchecksum\x88\x01\x01B\x10\n" +
+	"\bchecksum\x18\a \x01(\x06H\x02R\bchecksum\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"sequential\x18\b \x01(\bR\n" +
+	"sequentialB\x10\n" +
 	"\x0e_if_generationB\n" +
 	"\n" +
 	"\b_if_heldB\v\n" +
-	"\t_checksum\"\xb5\x01\n" +
+	"\t_checksum\"\x8c\x01\n" +
+	"\n" +
+	"AddRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x1c\n" +
+	"\aif_held\x18\x03 \x01(\tH\x00R\x06ifHeld\x88\x01\x01\x12*\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x12.bastion.v1.TicketR\x06ticketB\n" +
+	"\n" +
+	"\b_if_held\"\xb5\x01\n" +
 	"\rDeleteRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12(\n" +
 	"\rif_generation\x18\x02 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1c\n" +
@@ -1511,9 +1614,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18\x03 \x01(\v2\x12.bastion.v1.TicketR\x06ticket\x12\x1c\n" +
 	"\tchecksums\x18\x04 \x03(\x06R\tchecksumsB\n" +
 	"\n" +
-	"\b_if_held\"'\n" +
+	"\b_if_held\"Q\n" +
 	"\tCommitted\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"o\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x12\n" +
+	"\x04sums\x18\x03 \x03(\x03R\x04sums\"o\n" +
 	"\vOpenRequest\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12/\n" +
 	"\x05grace\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05grace\"Z\n" +
@@ -1555,7 +1660,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FromServer\x12-\n" +
 	"\awelcome\x18\x01 \x01(\v2\x13.bastion.v1.WelcomeR\awelcome\x12-\n" +
-	"\x05frame\x18\x02 \x01(\v2\x17.bastion.v1.ServerFrameR\x05frame2\x87\b\n" +
+	"\x05frame\x18\x02 \x01(\v2\x17.bastion.v1.ServerFrameR\x05frame2\xbd\b\n" +
 	"\aBastion\x121\n" +
 	"\x04Read\x12\x17.bastion.v1.ReadRequest\x1a\x10.bastion.v1.Node\x121\n" +
 	"\x04Stat\x12\x17.bastion.v1.ReadRequest\x1a\x10.bastion.v1.Node\x124\n" +
@@ -1567,7 +1672,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06Follow\x12\x19.bastion.v1.FollowRequest\x1a\x13.bastion.v1.Changes0\x01\x12=\n" +
 	"\vNextChanges\x12\x19.bastion.v1.FollowRequest\x1a\x13.bastion.v1.Changes\x128\n" +
 	"\x05Write\x12\x18.bastion.v1.WriteRequest\x1a\x15.bastion.v1.Committed\x12:\n" +
-	"\x06Delete\x12\x19.bastion.v1.DeleteRequest\x1a\x15.bastion.v1.Committed\x12:\n" +
+	"\x06Delete\x12\x19.bastion.v1.DeleteRequest\x1a\x15.bastion.v1.Committed\x124\n" +
+	"\x03Add\x12\x16.bastion.v1.AddRequest\x1a\x15.bastion.v1.Committed\x12:\n" +
 	"\x06Commit\x12\x19.bastion.v1.CommitRequest\x1a\x15.bastion.v1.Committed\x124\n" +
 	"\x04Open\x12\x17.bastion.v1.OpenRequest\x1a\x13.bastion.v1.Session\x12:\n" +
 	"\tKeepAlive\x12\x1a.bastion.v1.SessionRequest\x1a\x11.bastion.v1.Lease\x125\n" +
@@ -1588,7 +1694,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_gateway_proto_goTypes = []any{
 	(*ReadRequest)(nil),         // 0: bastion.v1.ReadRequest
 	(*Node)(nil),                // 1: bastion.v1.Node
@@ -1599,95 +1705,99 @@ var file_gateway_proto_goTypes = []any{
 	(*Changes)(nil),             // 6: bastion.v1.Changes
 	(*Ticket)(nil),              // 7: bastion.v1.Ticket
 	(*WriteRequest)(nil),        // 8: bastion.v1.WriteRequest
-	(*DeleteRequest)(nil),       // 9: bastion.v1.DeleteRequest
-	(*CommitRequest)(nil),       // 10: bastion.v1.CommitRequest
-	(*Committed)(nil),           // 11: bastion.v1.Committed
-	(*OpenRequest)(nil),         // 12: bastion.v1.OpenRequest
-	(*Session)(nil),             // 13: bastion.v1.Session
-	(*SessionRequest)(nil),      // 14: bastion.v1.SessionRequest
-	(*Lease)(nil),               // 15: bastion.v1.Lease
-	(*Done)(nil),                // 16: bastion.v1.Done
-	(*AcquireRequest)(nil),      // 17: bastion.v1.AcquireRequest
-	(*ReleaseRequest)(nil),      // 18: bastion.v1.ReleaseRequest
-	(*CheckRequest)(nil),        // 19: bastion.v1.CheckRequest
-	(*Grant)(nil),               // 20: bastion.v1.Grant
-	(*FromClient)(nil),          // 21: bastion.v1.FromClient
-	(*FromServer)(nil),          // 22: bastion.v1.FromServer
-	(*pb.Stat)(nil),             // 23: bastion.v1.Stat
-	(*pb.DirEntry)(nil),         // 24: bastion.v1.DirEntry
-	(*pb.FeedChange)(nil),       // 25: bastion.v1.FeedChange
-	(*pb.Op)(nil),               // 26: bastion.v1.Op
-	(*durationpb.Duration)(nil), // 27: google.protobuf.Duration
-	(*pb.Hello)(nil),            // 28: bastion.v1.Hello
-	(*pb.ClientFrame)(nil),      // 29: bastion.v1.ClientFrame
-	(*pb.Welcome)(nil),          // 30: bastion.v1.Welcome
-	(*pb.ServerFrame)(nil),      // 31: bastion.v1.ServerFrame
-	(*pb.LockInfo)(nil),         // 32: bastion.v1.LockInfo
+	(*AddRequest)(nil),          // 9: bastion.v1.AddRequest
+	(*DeleteRequest)(nil),       // 10: bastion.v1.DeleteRequest
+	(*CommitRequest)(nil),       // 11: bastion.v1.CommitRequest
+	(*Committed)(nil),           // 12: bastion.v1.Committed
+	(*OpenRequest)(nil),         // 13: bastion.v1.OpenRequest
+	(*Session)(nil),             // 14: bastion.v1.Session
+	(*SessionRequest)(nil),      // 15: bastion.v1.SessionRequest
+	(*Lease)(nil),               // 16: bastion.v1.Lease
+	(*Done)(nil),                // 17: bastion.v1.Done
+	(*AcquireRequest)(nil),      // 18: bastion.v1.AcquireRequest
+	(*ReleaseRequest)(nil),      // 19: bastion.v1.ReleaseRequest
+	(*CheckRequest)(nil),        // 20: bastion.v1.CheckRequest
+	(*Grant)(nil),               // 21: bastion.v1.Grant
+	(*FromClient)(nil),          // 22: bastion.v1.FromClient
+	(*FromServer)(nil),          // 23: bastion.v1.FromServer
+	(*pb.Stat)(nil),             // 24: bastion.v1.Stat
+	(*pb.DirEntry)(nil),         // 25: bastion.v1.DirEntry
+	(*pb.FeedChange)(nil),       // 26: bastion.v1.FeedChange
+	(*pb.Op)(nil),               // 27: bastion.v1.Op
+	(*durationpb.Duration)(nil), // 28: google.protobuf.Duration
+	(*pb.Hello)(nil),            // 29: bastion.v1.Hello
+	(*pb.ClientFrame)(nil),      // 30: bastion.v1.ClientFrame
+	(*pb.Welcome)(nil),          // 31: bastion.v1.Welcome
+	(*pb.ServerFrame)(nil),      // 32: bastion.v1.ServerFrame
+	(*pb.LockInfo)(nil),         // 33: bastion.v1.LockInfo
 }
 var file_gateway_proto_depIdxs = []int32{
-	23, // 0: bastion.v1.Node.stat:type_name -> bastion.v1.Stat
-	24, // 1: bastion.v1.Listing.entries:type_name -> bastion.v1.DirEntry
-	25, // 2: bastion.v1.Changes.changes:type_name -> bastion.v1.FeedChange
+	24, // 0: bastion.v1.Node.stat:type_name -> bastion.v1.Stat
+	25, // 1: bastion.v1.Listing.entries:type_name -> bastion.v1.DirEntry
+	26, // 2: bastion.v1.Changes.changes:type_name -> bastion.v1.FeedChange
 	7,  // 3: bastion.v1.WriteRequest.ticket:type_name -> bastion.v1.Ticket
-	7,  // 4: bastion.v1.DeleteRequest.ticket:type_name -> bastion.v1.Ticket
-	26, // 5: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
-	7,  // 6: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
-	27, // 7: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
-	27, // 8: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
-	15, // 9: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
-	27, // 10: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
-	27, // 11: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
-	27, // 12: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
-	27, // 13: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
-	27, // 14: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
-	7,  // 15: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
-	27, // 16: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
-	7,  // 17: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
-	28, // 18: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
-	29, // 19: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
-	30, // 20: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
-	31, // 21: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
-	0,  // 22: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
-	0,  // 23: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
-	2,  // 24: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
-	19, // 25: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
-	0,  // 26: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
-	4,  // 27: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
-	4,  // 28: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
-	5,  // 29: bastion.v1.Bastion.Follow:input_type -> bastion.v1.FollowRequest
-	5,  // 30: bastion.v1.Bastion.NextChanges:input_type -> bastion.v1.FollowRequest
-	8,  // 31: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
-	9,  // 32: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
-	10, // 33: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
-	12, // 34: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
-	14, // 35: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
-	14, // 36: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
-	17, // 37: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
-	18, // 38: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
-	21, // 39: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
-	1,  // 40: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
-	1,  // 41: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
-	3,  // 42: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
-	20, // 43: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
-	32, // 44: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
-	1,  // 45: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
-	1,  // 46: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
-	6,  // 47: bastion.v1.Bastion.Follow:output_type -> bastion.v1.Changes
-	6,  // 48: bastion.v1.Bastion.NextChanges:output_type -> bastion.v1.Changes
-	11, // 49: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
-	11, // 50: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
-	11, // 51: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
-	13, // 52: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
-	15, // 53: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
-	16, // 54: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
-	20, // 55: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
-	16, // 56: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
-	22, // 57: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 4: bastion.v1.AddRequest.ticket:type_name -> bastion.v1.Ticket
+	7,  // 5: bastion.v1.DeleteRequest.ticket:type_name -> bastion.v1.Ticket
+	27, // 6: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
+	7,  // 7: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
+	28, // 8: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
+	28, // 9: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
+	16, // 10: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
+	28, // 11: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
+	28, // 12: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
+	28, // 13: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
+	28, // 14: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
+	28, // 15: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
+	7,  // 16: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
+	28, // 17: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
+	7,  // 18: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
+	29, // 19: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
+	30, // 20: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
+	31, // 21: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
+	32, // 22: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
+	0,  // 23: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
+	0,  // 24: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
+	2,  // 25: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
+	20, // 26: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
+	0,  // 27: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
+	4,  // 28: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
+	4,  // 29: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
+	5,  // 30: bastion.v1.Bastion.Follow:input_type -> bastion.v1.FollowRequest
+	5,  // 31: bastion.v1.Bastion.NextChanges:input_type -> bastion.v1.FollowRequest
+	8,  // 32: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
+	10, // 33: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
+	9,  // 34: bastion.v1.Bastion.Add:input_type -> bastion.v1.AddRequest
+	11, // 35: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
+	13, // 36: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
+	15, // 37: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
+	15, // 38: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
+	18, // 39: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
+	19, // 40: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
+	22, // 41: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
+	1,  // 42: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
+	1,  // 43: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
+	3,  // 44: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
+	21, // 45: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
+	33, // 46: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
+	1,  // 47: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
+	1,  // 48: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
+	6,  // 49: bastion.v1.Bastion.Follow:output_type -> bastion.v1.Changes
+	6,  // 50: bastion.v1.Bastion.NextChanges:output_type -> bastion.v1.Changes
+	12, // 51: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
+	12, // 52: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
+	12, // 53: bastion.v1.Bastion.Add:output_type -> bastion.v1.Committed
+	12, // 54: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
+	14, // 55: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
+	16, // 56: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
+	17, // 57: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
+	21, // 58: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
+	17, // 59: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
+	23, // 60: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
+	42, // [42:61] is the sub-list for method output_type
+	23, // [23:42] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -1699,13 +1809,14 @@ func file_gateway_proto_init() {
 	file_gateway_proto_msgTypes[8].OneofWrappers = []any{}
 	file_gateway_proto_msgTypes[9].OneofWrappers = []any{}
 	file_gateway_proto_msgTypes[10].OneofWrappers = []any{}
+	file_gateway_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,47 @@
+package state
+
+// A sequential name ends with the revision that made it. So names sort in the order in which they
+// came to exist, none is ever made twice, and a directory needs no counter.
+//
+// The master cannot know that revision when it invalidates (C2), and need not. An absence is cached only
+// under a committed interest (C1), and every replica knows the interests. So the state chooses a name
+// in which nobody has one. Contenders then cost one command each, and no cacher can delay them by guessing.
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// ResultsVersion is the first cell version that has sequential names and ADD.
+const ResultsVersion = 5
+
+// RefuseTooNew refuses a change that the cell's version does not have. A master must log that in its place (V1).
+func (s *State) RefuseTooNew(c *pb.Change) *pb.Error {
+	if s.meta.version < ResultsVersion && c.Txn.CountResults() > 0 { // mutant:V1-RefuseTooNew
+		return pb.Errorf(pb.Code_INVALID, "sequential names and atomic adds need cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
+			ResultsVersion, s.meta.version)
+	}
+	return nil
+}
+
+func (d *draft) createSequential(op *pb.Op) *pb.Error {
+	suffix := fmt.Sprintf("%020d", d.revision)
+	if len(d.results) > 0 || !d.isUnclaimed(op.Path+suffix) { // mutant:sequential-unclaimed
+		// The place keeps a transaction's names in order. No other session can guess the tag.
+		suffix += fmt.Sprintf("-%03d%08x", len(d.results), uint32(digest(^d.session.Token, d.revision)))
+	}
+	path := op.Path + suffix
+	d.results = append(d.results, suffix)
+	d.edits.at(&d.state.tree, path).isUncached = !d.state.mayBeCached(path) // mutant:C2-sequential
+	return d.do(&pb.Op{Kind: pb.Op_CREATE, Path: path, Contents: op.Contents, Parents: op.Parents, Ephemeral: op.Ephemeral, IfHeld: op.IfHeld})
+}
+
+// isUnclaimed reports whether a path is absent, and no session may have cached that.
+func (d *draft) isUnclaimed(path string) bool { return d.at(path) == nil && !d.state.mayBeCached(path) }
+
+// mayBeCached reports whether any session has an interest in either name of a path.
+func (s *State) mayBeCached(path string) bool {
+	return s.Interests.MaxCachers(path)+s.Interests.MaxCachers(name.Listing(path)) > 0
+}

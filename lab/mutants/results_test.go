@@ -1,0 +1,12 @@
+package mutants
+
+func init() { table = append(table, resultMutants...) }
+
+var resultMutants = []mutant{
+	{"C2", "a sequential name is made while its absence is cached", catcher{"state", "TestACachedAbsenceOfASequentialNameIsInvalidated"},
+		edit("C2-sequential", "!d.state.mayBeCached(path)", "true")},
+	{"C2", "a cacher can hold up sequential names by guessing them", catcher{"state", "TestASequentialNameAvoidsWhatIsTakenOrCached"},
+		never("sequential-unclaimed")},
+	{"A1", "an add tells a sum that may not be read", catcher{"state", "TestAnAddNeedsBothRights"}, edit("A1-add", "toRead", "toWrite")},
+	{"V1", "an add reaches the log of a cell that is too old for it", catcher{"state", "TestResultsAreRefusedBeforeTheirVersion"}, never("V1-RefuseTooNew")},
+}
