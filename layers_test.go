@@ -40,8 +40,10 @@ var coreImports = map[string][]string{
 
 var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/rand", "syscall"}
 
-// excused has the one lock that shards share, by which they report a corrupt state.
-var excused = map[string]string{"internal/core/state/corruption.go": "imports sync"}
+// mayLock reports whether a file is among those that a master's shards share, and so may have locks.
+func mayLock(file string) bool {
+	return strings.HasPrefix(file, "internal/core/master/") || file == "internal/core/share/pool.go" || file == "internal/core/state/corruption.go"
+}
 
 func TestGroupsImportOneWay(t *testing.T) {
 	out, err := exec.Command("go", "list", "-f", "{{range .Imports}}{{$.ImportPath}} {{.}}\n{{end}}", "./internal/...").Output()
@@ -73,7 +75,9 @@ func TestEverythingUnderCoreIsPure(t *testing.T) {
 		checked++
 		allowed := slices.Concat(shared, coreImports[tree.Name.Name])
 		ast.Inspect(tree, func(n ast.Node) bool {
-			if sin := impurity(n, allowed); sin != "" && sin != excused[filepath.ToSlash(file)] {
+			sin := impurity(n, allowed)
+			isExcused := strings.HasPrefix(sin, "imports sync") && mayLock(filepath.ToSlash(file))
+			if sin != "" && !isExcused {
 				t.Errorf("%s %s", file, sin)
 			}
 			return true

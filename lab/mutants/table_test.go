@@ -109,7 +109,7 @@ var table = []mutant{
 		skip("L4-drop")},
 
 	{"L5", "a session expires while its KeepAlive waits for a shard", catcher{"master", "TestWaitingKeepAliveIsRenewedBeforeTheSweep"},
-		skip("L5-runPhase")},
+		edit("L5-HeardUntil", "m.shards.HeardUntil(m.now)", "m.now")},
 	{"L5", "a master that stalled expires sessions at once", script("stall_short"),
 		never("L5-lagged")},
 	{"L5", "a master does not notice that it has stalled", script("stall_short"),
@@ -118,7 +118,7 @@ var table = []mutant{
 		skip("L5-sendAnswers")},
 
 	{"C1", "a removal overtakes a read that waits for its shard", catcher{"master", "TestRemovalOvertakesNoGatheredRead"},
-		always("C1-removeInterests-phase")},
+		edit("C1-takeCalls", "len(call.Request.GetForgets()) > 0", "false")},
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
 		edit("C1-mayCache", "interest != 0 && f.Found.HasInterest(sess, interest) &&", "interest != 0 &&")},
 	{"C1", "a removal is answered though its interest was added after it", catcher{"master", "TestInterestIsRemovedThoughItWasStillOnItsWay"},

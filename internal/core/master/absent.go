@@ -60,6 +60,8 @@ func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r 
 		rd.answer(now, sess, r, f)
 	case rd.park(rd.admission.pools.reads, sess, &r):
 		r.Held = true
+		rd.invalidator.mu.Lock()
+		defer rd.invalidator.mu.Unlock()
 		rd.invalidator.absent.add(now, r)
 	default:
 		r.Caller.Fail(rd.admission.pools.errReadsFull)

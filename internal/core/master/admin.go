@@ -13,33 +13,28 @@ import (
 
 var errAdminByProxy = pb.Errorf(pb.Code_PERMISSION, "an administrator must connect to a replica, not to a proxy")
 
-// RefuseAdministrators removes from a batch all that is done as an administrator, and fails
-// those calls. Call it before Receive for a link that was made with a proxy's certificate.
-// Reads, KeepAlives and acknowledgements are refused later, when a shard finds their session.
+// RefuseAdministrators has all that a batch does as an administrator refused. Call it before Receive for a link
+// that was made with a proxy's certificate. Calls, KeepAlives and acknowledgements are refused when their session is found.
 func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 	l := m.links.Find(from)
 	if l == nil || up.Epoch != m.epoch {
 		return
 	}
-	l.Standalone = true
-	m.prefetchUnlessDone(up)
-	isAdmin := func(token uint64) bool {
-		sess := m.state.Session(token)
-		return sess != nil && sess.Admin()
+	if !l.Standalone {
+		m.meet()
+		l.Standalone = true
 	}
-	wasBulk := up.IsBulk()
-	up.Calls = slices.DeleteFunc(up.Calls, func(call *pb.Call) bool {
-		refused := needsAdministrator(call.Request) || call.Request.GetRead() == nil && isAdmin(call.Session) // mutant:revocation-RefuseAdministrators
-		if refused {
-			l.CallerOf(call).Fail(errAdminByProxy)
-		}
-		return refused
-	})
-	up.Forgets = slices.DeleteFunc(up.Forgets, func(i *pb.Interest) bool { return isAdmin(i.Session) })
-	if wasBulk && !up.IsBulk() && !up.Reads {
-		l.TakenCalls++ // Receive gives no credit for what is left
-	}
-	up.Locations = slices.DeleteFunc(up.Locations, func(a *pb.SessionLocation) bool { return isAdmin(a.Session) })
+	up.Forgets = slices.DeleteFunc(up.Forgets, func(i *pb.Interest) bool { return m.isAdmin(i.Session) })
+	up.Locations = slices.DeleteFunc(up.Locations, func(a *pb.SessionLocation) bool { return m.isAdmin(a.Session) })
+}
+
+func (m *Master) isAdmin(token uint64) bool {
+	sess := m.state.Session(token)
+	return sess != nil && sess.Admin()
+}
+
+func (m *Master) isAdministrators(call *pb.Call) bool {
+	return needsAdministrator(call.Request) || m.isAdmin(call.Session) // mutant:revocation-RefuseAdministrators
 }
 
 // needsAdministrator reports whether a request is an administrator's, whichever session it names.

@@ -60,7 +60,7 @@ type pools struct {
 func newPools(b budget.Server) pools {
 	size := b.MasterPool()
 	return pools{
-		changes: share.NewPool(size), reserve: share.NewPool(b.MasterReserve()), reads: share.NewPool(size), fetches: share.NewPool(size),
+		changes: share.NewPool(size), reserve: share.NewPool(b.MasterReserve()), reads: share.NewSharedPool(size), fetches: share.NewSharedPool(size),
 		restoring:      share.NewPool(size),
 		errChangesFull: poolFull(size, "changes in progress"),
 		errReadsFull:   poolFull(size, "reads and watches that wait"),
@@ -77,6 +77,7 @@ func (p *pools) isContended(principal string) bool {
 // admission decides whether the master takes on a call. It has the pools of memory,
 // the budget of time, each principal's rates, and the room on the disks. It keeps
 // no call: what it turns away is refused, or must be sent again.
+// Readers may use only the budget of time, and the pools for reads and fetches.
 type admission struct {
 	state *state.State
 

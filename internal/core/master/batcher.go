@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -46,10 +45,10 @@ const (
 // A proposal is one log entry, with those who wait for it.
 type proposal struct {
 	batch    pb.Batch
-	changes  []*change    // one for each of batch.Commands
-	deferred []*change    // claims that were taken out of it, and are added again once it is applied: see claims.go
-	reads    []shard.Read // whose interests become batch.AddedInterests
-	removals []removal    // answered, or looked at again, once it is applied
+	changes  []*change        // one for each of batch.Commands
+	deferred []*change        // claims that were taken out of it, and are added again once it is applied: see claims.go
+	reads    []*interestGroup // whose interests are batch.AddedInterests
+	removals []removal        // answered, or looked at again, once it is applied
 	size     int
 	contents int // of that size
 	stepWork int // of its paced changes, in the unit of state.Work
@@ -89,8 +88,7 @@ type batcher struct {
 	expiryWork           int                  // likewise
 	removing             map[interestKey]bool // those that removeInterest has put in them
 
-	encoding   []byte       // of the last
-	spareReads []shard.Read // room for the next that has any
+	encoding []byte // of the last
 }
 
 // An interestKey names one session's interest in one name.
@@ -138,13 +136,11 @@ func interestSize(name string) int {
 	return max(len(name)+interestOverhead, state.InterestWork(name)-interestOverhead)
 }
 
-// addInterest logs the interest of a read, which then waits for the entry.
-func (b *batcher) addInterest(r shard.Read) {
-	p := b.reserve(interestSize(r.Name))
-	if p.reads == nil {
-		p.reads, b.spareReads = b.spareReads, nil
-	}
-	p.reads = append(p.reads, r)
+// addInterests logs the interests of reads, which then wait for the entry.
+func (b *batcher) addInterests(g *interestGroup) {
+	p := b.reserve(g.size)
+	p.reads = append(p.reads, g)
+	p.batch.AddedInterests = append(p.batch.AddedInterests, g.interests...)
 }
 
 // removeInterest logs the removal of an interest, unless there is no such interest to remove,
@@ -274,7 +270,7 @@ func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) 
 // offer encodes a proposal, and reports whether the log took it.
 func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	b.screenClaims(p) // mutant:Q2-offer
-	p.batch.Version, p.batch.AddedInterests, p.batch.Cap = b.version, interestsOf(p.reads), nil
+	p.batch.Version, p.batch.Cap = b.version, nil
 	if len(p.batch.Commands) > 0 {
 		p.batch.Cap = b.cap
 	}
@@ -299,16 +295,6 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	return true
 }
 
-// interestsOf returns the interests of reads, all in two allocations.
-func interestsOf(reads []shard.Read) []*pb.Interest {
-	room, all := make([]pb.Interest, len(reads)), make([]*pb.Interest, len(reads))
-	for i, r := range reads {
-		room[i] = pb.Interest{Session: r.Session, Name: r.Name, Number: r.Interest}
-		all[i] = &room[i]
-	}
-	return all
-}
-
 // committed returns the batch of the oldest entry in flight, given that entry.
 func (b *batcher) committed(data []byte) *pb.Batch {
 	p := b.proposed[0]
@@ -329,12 +315,4 @@ func (b *batcher) applied() *proposal {
 		delete(b.removing, interestKey{in.Session, in.Name})
 	}
 	return p
-}
-
-// recycle keeps the room of an applied proposal, which must not be used again.
-func (b *batcher) recycle(p *proposal) {
-	if cap(p.reads) > cap(b.spareReads) {
-		clear(p.reads)
-		b.spareReads = p.reads[:0]
-	}
 }

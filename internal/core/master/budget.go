@@ -11,6 +11,7 @@ package master
 // such a turn. So while others are calling, each has only a quarter of the time for this work.
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -35,8 +36,9 @@ const (
 	callingFor = 100 * time.Millisecond
 )
 
-// The cpuBudget accounts for each principal's expensive work, in units of cost.
+// The cpuBudget accounts for each principal's expensive work, in units of cost. The coordinator and the shards share it.
 type cpuBudget struct {
+	mu      sync.Mutex
 	turn    *share.Pool
 	callers share.Recent[string]
 	time    share.Limiter[string] // by principal
@@ -54,26 +56,46 @@ func (b *cpuBudget) allowsRead(now clock.Instant, principal string) bool {
 
 // allows reports whether a principal may do so much now.
 func (b *cpuBudget) allows(now clock.Instant, principal string, n int, maxDebt time.Duration) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return b.turn.Fits(principal, n) && b.time.Debt(now, principal) <= maxDebt // mutant:B3-allows
 }
 
 func (b *cpuBudget) charge(now clock.Instant, principal string, n int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.turn.Force(principal, n)
 	if n > 0 && b.callers.Besides(now, principal) {
 		b.time.Charge(now, principal, time.Duration(n)*timePerCost)
 	}
 }
 
-func (b *cpuBudget) endTurn() { b.turn.Reset() }
+func (b *cpuBudget) endTurn() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.turn.Reset()
+}
+
+// isShared reports whether several principals are calling.
+func (b *cpuBudget) isShared(now clock.Instant) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.callers.Several(now)
+}
 
 // noteCall counts a principal as calling.
 func (b *cpuBudget) noteCall(now clock.Instant, principal string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.callers.Note(principal, now.Add(callingFor))
 }
 
 // admit charges a change's cost, unless the principal must wait.
 func (b *cpuBudget) admit(now clock.Instant, principal string, n int) bool {
-	if n > 0 && !b.allows(now, principal, n, 2*maxTimeOwed) {
+	if n == 0 {
+		return true
+	}
+	if !b.allows(now, principal, n, 2*maxTimeOwed) {
 		return false
 	}
 	b.charge(now, principal, n)

@@ -2,6 +2,7 @@ package master
 
 import (
 	"math"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -22,33 +23,30 @@ const (
 // busiest estimates who asks for what, from a sample of the requests.
 type busiest struct {
 	reads, changes traffic
+	changeSampler  stats.Sampler
+	readSamplers   []*stats.Sampler // one for each reader
 	decayedAt      clock.Instant
 	seconds        float64 // that had been watched by then, decayed as the requests are
 }
 
 type traffic struct {
-	stats.Sampler
+	mu                sync.Mutex // for readers, which add to it side by side
 	files, principals stats.Top
 }
 
-// countCall is on the path of every request, and nearly always only counts. The session is nil if it has ended.
-func (d *diagnostics) countCall(sess *state.Session, r *pb.Request) {
-	switch b := &d.busiest; {
-	case r.Read != nil:
-		d.stats.Reads++
-		if !b.reads.Skip() {
-			b.reads.sample(sess, r)
-		}
-	case r.Change != nil && !b.changes.Skip():
-		b.changes.sample(sess, r)
+// countChange is on the path of every change, and nearly always does nothing. The session is nil if it has ended.
+func (b *busiest) countChange(sess *state.Session, r *pb.Request) {
+	if !b.changeSampler.Skip() {
+		b.changes.add(sess, r, b.changeSampler.Take())
 	}
 }
 
-func (t *traffic) sample(sess *state.Session, r *pb.Request) {
-	weight := t.Take()
+func (t *traffic) add(sess *state.Session, r *pb.Request, weight float64) {
 	if sess == nil {
 		return
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.principals.Add(sess.Principal(), weight)
 	if name := subject(sess, r); name != "" {
 		t.files.Add(name, weight)
@@ -77,8 +75,11 @@ func (b *busiest) decay(now clock.Instant) {
 	}
 	factor := math.Exp(-elapsed.Seconds() / decayTime.Seconds())
 	b.decayedAt, b.seconds = now, (b.seconds+elapsed.Seconds())*factor
+	b.changeSampler.Relax()
+	for _, sampler := range b.readSamplers {
+		sampler.Relax()
+	}
 	for _, t := range []*traffic{&b.reads, &b.changes} {
-		t.Relax()
 		t.files.Decay(factor)
 		t.principals.Decay(factor)
 	}

@@ -48,6 +48,7 @@ const (
 // A changeHistory is what is remembered of a name that has cachers and has lately changed.
 type changeHistory struct {
 	busy      bool
+	calming   bool          // it stops being busy at the next meeting
 	changedAt clock.Instant // when a change was last applied
 	cachers   int           // the sessions with an interest in it, as of the last change
 	// Since then, or since it stopped being busy: the answers with leave to cache or,
@@ -65,15 +66,15 @@ func (h *changeHistory) noteChange(overBudget bool) {
 }
 
 // noteAnswer counts an answer to a read that asked for leave to cache.
-// It reports whether the name has thereby stopped being busy.
-func (h *changeHistory) noteAnswer(cacheable bool, readers int) (calmed bool) {
+// It reports whether the name has just become due to stop being busy.
+func (h *changeHistory) noteAnswer(cacheable bool, readers int) (calms bool) {
 	if cacheable || h.busy {
 		h.reads += readers
 	}
-	if !h.busy || h.reads < readsPerCacher*h.cachers {
+	if !h.busy || h.calming || h.reads < readsPerCacher*h.cachers {
 		return false
 	}
-	h.busy, h.reads = false, 0
+	h.calming = true
 	return true
 }
 

@@ -107,6 +107,10 @@ func (m *Master) accept(ch *change) {
 // invalidate clears the names that a change touches from every cache, and only
 // then lets it be proposed (C2).
 func (m *Master) invalidate(ch *change, touches []string) {
+	if !m.IsMeeting() {
+		m.agenda.unbegun = append(m.agenda.unbegun, unbegunChange{ch, touches})
+		return
+	}
 	if len(touches) > 0 && m.state.WritesBlocked() { // R1 // mutant:R1-invalidate
 		m.restore.hold(ch)
 		return
@@ -143,21 +147,24 @@ func (m *Master) enqueue(ch *change) {
 
 // ProposeAt returns when Propose will next have something to do, unless
 // something happens first.
-func (m *Master) ProposeAt() clock.Instant { return min(m.batcher.proposeAt(), m.phaseAt()) }
+func (m *Master) ProposeAt() clock.Instant { return min(m.batcher.proposeAt(), m.meetingAt()) }
 
 // Propose offers the log what is ready, in order, until the log refuses. The log must not keep the data.
 func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
 	m.now = now
 	if now >= m.ProposeAt() {
-		m.runPhase(false)
+		m.meet()
 	}
 	m.batcher.add(m.scheduler.release(now))
 	m.batcher.propose(now, func(data []byte) bool { return m.isNextEntrySound() && appendToLog(data) })
 }
 
 // Committed returns the oldest batch that this master has proposed and not yet
-// heard of, given its entry, which then need not be decoded.
-func (m *Master) Committed(data []byte) *pb.Batch { return m.batcher.committed(data) }
+// heard of, given its entry, which then need not be decoded. It holds a meeting, so the batch may be applied.
+func (m *Master) Committed(data []byte) *pb.Batch {
+	m.meet()
+	return m.batcher.committed(data)
+}
 
 // Applied takes the outcomes of that batch.
 func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
@@ -176,10 +183,9 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 			m.finish(ch, out)
 		}
 	}
-	m.reader.resumeRemovals(now, p.removals)
-	m.resume(p.reads)
+	m.resumeRemovals(p.removals)
+	m.resumeInterests(p.reads)
 	m.rosterCommitted(p.batch.Roster)
-	m.batcher.recycle(p)
 }
 
 // finish gives back all that a change holds, and acts on its outcome.
@@ -221,6 +227,6 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 	}
 	for _, name := range c.Invalidated {
 		m.invalidator.end(m.now, name)
-		m.reader.resume(m.now, m.reader.takeIfResident(name))
+		m.resumeAtOnce(m.takeIfResident(name))
 	}
 }

@@ -39,15 +39,20 @@ func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
 	rd.deferCall(r.Caller, sess, r.SizeVT(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
 }
 
-// beginTurn gives the deferred calls the first use of a turn's budget. It reports whether the next turn could do more of them.
-func (rd *reader) beginTurn(now clock.Instant) (more bool) {
+// isWaiting reports whether BeginTurn has anything to do.
+func (rd *reader) isWaiting(now clock.Instant) bool {
+	return !rd.deferred.IsEmpty() || rd.feeds.IsDue(now, rd.state.Revision())
+}
+
+// BeginTurn implements shard.Reader. The deferred calls have the first use of a turn's budget.
+func (rd *reader) BeginTurn(now clock.Instant) {
 	rd.wakeFeeds(now)
 	if rd.deferred.IsEmpty() {
-		return false
+		return
 	}
 	cpu := &rd.admission.cpu
 	rd.deferred.Pause(func(d deferredCall) bool { return !cpu.allowsRead(now, d.principal) })
-	more = rd.deferred.Len() > 0
+	rd.hadDeferred = rd.deferred.Len() > 0
 	for rd.deferred.Len() > 0 {
 		rd.deferred.Pop(func(d deferredCall) (cost int) {
 			before := cpu.turn.Used()
@@ -63,5 +68,4 @@ func (rd *reader) beginTurn(now clock.Instant) (more bool) {
 			return cpu.turn.Used() - before
 		})
 	}
-	return more
 }

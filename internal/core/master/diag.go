@@ -50,6 +50,7 @@ func (m *Master) diagnose(q *pb.Question) *pb.Reply {
 	if !d.mayAnswer() {
 		return &pb.Reply{Error: errOverloaded}
 	}
+	m.StopShards()
 	f := &pb.Diagnostics{}
 	var err *pb.Error
 	switch {

@@ -42,7 +42,6 @@ type fanout struct {
 type fanoutQueue struct {
 	running []fanout // in the order of their next turns
 	delayed delayedFanouts
-	woken   []shard.Read // in the last turn; kept only for its memory
 }
 
 // addInvalidation starts to send an invalidation that has all its cachers, from the first of them.
@@ -66,14 +65,12 @@ func (q *fanoutQueue) addWatchers(now, startAt clock.Instant, watchers []shard.R
 }
 
 // turn gives each fan-out its share of a window. It calls send to have up to so many more cachers
-// told, and learns how many were. It returns the watchers to look at again, which are good until
-// the next turn, and whether that turn could do more.
-func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalidation, most int) int) (watchers []shard.Read, more bool) {
+// told, and learns how many were. It returns the watchers to look at again,
+// and whether the next turn could do more.
+func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalidation, most int) int) (watchers [][]shard.Read, more bool) {
 	for len(q.delayed) > 0 && q.delayed[0].startAt <= now {
 		q.running = append(q.running, heap.Pop(&q.delayed).(fanout))
 	}
-	clear(q.woken)
-	q.woken = q.woken[:0]
 	if len(q.running) == 0 {
 		return nil, false
 	}
@@ -88,7 +85,8 @@ func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalid
 			continue
 		}
 		n := min(len(f.watchers), share)
-		q.woken, f.watchers = append(q.woken, f.watchers[:n]...), f.watchers[n:]
+		watchers = append(watchers, f.watchers[:n])
+		f.watchers = f.watchers[n:]
 		room -= n
 		more = more || len(f.watchers) > 0
 	}
@@ -96,7 +94,7 @@ func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalid
 		q.running, more = slices.Concat(q.running[served:], q.running[:served]), true
 	}
 	q.running = slices.DeleteFunc(q.running, fanout.finished)
-	return q.woken, more
+	return watchers, more
 }
 
 func (f fanout) finished() bool {

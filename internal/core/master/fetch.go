@@ -6,6 +6,7 @@ package master
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
@@ -18,12 +19,15 @@ const fetchCost = 4 << 10
 
 // A fetchQueue is the reads that wait for contents.
 type fetchQueue struct {
+	mu      sync.Mutex                  // for readers, which add to it side by side
 	waiting map[string][]shard.Read     // by path
 	wanted  share.Queue[uint64, string] // paths that have yet to be asked for, by session
 }
 
 func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
-	f, pool := &rd.fetches, rd.admission.pools.fetches
+	f, pool := rd.fetches, rd.admission.pools.fetches
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	// This bounds the paths that stay queued after a write has answered their reads.
 	// Those that reads still wait for are fewer, for they are bounded by the pool.
 	maxWanted := pool.Size() / readOverhead
@@ -37,9 +41,13 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
 	f.waiting[r.Name] = append(f.waiting[r.Name], r)
 }
 
-func (rd *reader) nextFetches(limit int) []*state.Fetch {
+// NextFetches returns up to limit of those that reads are waiting for, or none while the shards run.
+func (m *Master) NextFetches(limit int) []*state.Fetch {
+	if !m.IsMeeting() {
+		return nil
+	}
 	var paths []string
-	for f := &rd.fetches; f.wanted.Len() > 0 && len(paths) < limit; {
+	for f := &m.fetches; f.wanted.Len() > 0 && len(paths) < limit; {
 		f.wanted.Pop(func(path string) int {
 			if f.waiting[path] != nil {
 				paths = append(paths, path)
@@ -47,34 +55,33 @@ func (rd *reader) nextFetches(limit int) []*state.Fetch {
 			return fetchCost
 		})
 	}
-	return rd.state.Contents.FetchAll(paths)
+	return m.state.Contents.FetchAll(paths)
 }
 
 // takeIfResident returns the reads that wait for a name, if they need wait no longer. It is also called for each
 // name that a change has touched. New contents are in memory, so a file that keeps changing cannot outrun its readers.
-func (rd *reader) takeIfResident(name string) []shard.Read {
-	reads := rd.fetches.waiting[name]
-	if reads == nil || rd.state.Lookup(name).Spilled() {
+func (m *Master) takeIfResident(name string) []shard.Read {
+	reads := m.fetches.waiting[name]
+	if reads == nil || m.state.Lookup(name).Spilled() {
 		return nil
 	}
-	delete(rd.fetches.waiting, name)
+	delete(m.fetches.waiting, name)
 	return reads
 }
-
-// NextFetches returns up to limit of those that reads are waiting for.
-func (m *Master) NextFetches(limit int) []*state.Fetch { return m.reader.nextFetches(limit) }
 
 // Fetched takes a verified Fetch, which an earlier master may have asked for.
 func (m *Master) Fetched(now clock.Instant, f *state.Fetch) {
 	m.now = now
+	m.StopShards()
 	m.state.Contents.Fetched(f)
-	reads := m.reader.takeIfResident(f.Path)
+	reads := m.takeIfResident(f.Path)
 	if slices.ContainsFunc(reads, func(r shard.Read) bool { return r.Fetched }) { // mutant:P10-Fetched
-		m.reader.resume(now, reads) // the contents may again be gone by the next phase
+		m.resumeAtOnce(reads) // the contents may again be gone before their shards run
 		return
 	}
 	for i := range reads {
 		reads[i].Fetched = true
 	}
 	m.resume(reads)
+	m.runShardsIfSmall()
 }

@@ -12,7 +12,7 @@ import (
 func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) {
 	r := newRig(t, 4)
 	r.state = state.NewWith(state.ContentsLimits{}) // so only the last to be fetched is in memory
-	r.shards = master.Shards{Count: 2, GatherFrom: 1, Run: func(_, _ int, do func(int)) { do(1); do(0) }}
+	r.shards = master.Shards{Count: 2, RunFrom: 1, Runner: &r.runner}
 	r.takeOver()
 	sess, contents := r.sessions("p", 1)[0], []byte("contents")
 	paths := []string{"/a", "/b", "/c", "/d"}
@@ -22,8 +22,10 @@ func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) 
 	r.state.TakeChanges()
 	r.state.Saved()
 	phase := func() {
-		r.now = r.now.Add(2 * time.Millisecond)
-		r.turn()
+		for range 2 {
+			r.now = r.now.Add(2 * time.Millisecond)
+			r.turn()
+		}
 	}
 	for _, path := range paths {
 		r.send(sess, &pb.Request{Read: &pb.Read{Name: path}})

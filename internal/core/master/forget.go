@@ -3,7 +3,6 @@ package master
 import (
 	"slices"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -22,13 +21,13 @@ type removal struct {
 // removeInterests answers a removal once its interests are gone. Only those that exist
 // are logged, so to forget costs the log no more than the interests did. But one may still
 // be on its way, so the removal always waits for an entry, and is then checked again.
-func (rd *reader) removeInterests(now clock.Instant, r removal) {
-	sess := rd.state.Session(r.session)
+func (m *Master) removeInterests(r removal) {
+	sess := m.state.Session(r.session)
 	if sess == nil {
 		r.caller.Fail(state.ErrExpired)
 		return
 	}
-	remains := func(f *pb.Forget) bool { return rd.state.Interests.WouldForget(sess, f.Name, f.Interest) }
+	remains := func(f *pb.Forget) bool { return m.state.Interests.WouldForget(sess, f.Name, f.Interest) }
 	if r.proposed && !slices.ContainsFunc(r.forgets, remains) { // mutant:C1-removeInterests
 		r.caller.Reply(&pb.Reply{})
 		return
@@ -38,39 +37,39 @@ func (rd *reader) removeInterests(now clock.Instant, r removal) {
 		size += f.SizeVT() + opOverhead
 	}
 	var ok bool
-	r.charge, ok = rd.admission.pools.reads.Take(sess.Principal(), size)
+	r.charge, ok = m.admission.pools.reads.Take(sess.Principal(), size)
 	switch {
 	case !ok:
-		r.caller.Fail(rd.admission.pools.errReadsFull)
+		r.caller.Fail(m.admission.pools.errReadsFull)
 		return
-	case !slices.ContainsFunc(r.forgets, remains) && !rd.admission.rates.admitsNoOpRemoval(now, sess.Principal(), rd.state.Accounts.Quota(sess)):
+	case !slices.ContainsFunc(r.forgets, remains) && !m.admission.rates.admitsNoOpRemoval(m.now, sess.Principal(), m.state.Accounts.Quota(sess)):
 		r.charge.Release()
 		r.caller.Fail(errNoOpRemovalRate)
 		return
 	}
 	for _, f := range r.forgets {
-		rd.batcher.removeInterest(sess, f.Name, f.Interest)
+		m.batcher.removeInterest(sess, f.Name, f.Interest)
 	}
 	r.proposed = true
-	rd.batcher.addRemoval(r)
+	m.batcher.addRemoval(r)
 }
 
 // resumeRemovals looks again at removals whose entry has been applied.
-func (rd *reader) resumeRemovals(now clock.Instant, removals []removal) {
+func (m *Master) resumeRemovals(removals []removal) {
 	for _, r := range removals {
 		r.charge.Release()
-		rd.removeInterests(now, r)
+		m.removeInterests(r)
 	}
 }
 
 // forget removes interests that came in frames, not in requests. Nobody waits for those, so they may be dropped.
-func (rd *reader) forget(interests []*pb.Interest) {
-	if rd.batcher.isFarBehind() {
+func (m *Master) forget(interests []*pb.Interest) {
+	if m.batcher.isFarBehind() {
 		return
 	}
 	for _, in := range interests {
-		if sess := rd.state.Session(in.Session); sess != nil {
-			rd.batcher.removeInterest(sess, in.Name, in.Number)
+		if sess := m.state.Session(in.Session); sess != nil {
+			m.batcher.removeInterest(sess, in.Name, in.Number)
 		}
 	}
 }

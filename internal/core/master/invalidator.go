@@ -3,6 +3,7 @@ package master
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
@@ -39,6 +40,10 @@ type invalidator struct {
 	// inheritedRevocations counts the pending writes that are revocations and came from the last master (F5).
 	// Any other revocation has that of its list beside it.
 	inheritedRevocations int
+
+	// Readers hold the lock to change anything here. They only park watchers, spend budgets and count their answers.
+	mu      sync.Mutex
+	calming []*pendingWrite
 
 	reviews []review // in order of time
 	absent  absentWatchers
@@ -236,10 +241,25 @@ func (iv *invalidator) review(now clock.Instant) {
 
 // noteAnswer takes the answer to a read that asked for leave to cache, on behalf of so many sessions.
 func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool, readers int) {
+	w := iv.pending[name]
+	iv.mu.Lock()
+	defer iv.mu.Unlock()
 	if cacheable && readers > 1 { // they waited at their proxy, so wake did not count them
 		iv.budget.spend(now, readers, iv.proxies())
 	}
-	if w := iv.pending[name]; w != nil && w.changes == 0 && w.history.noteAnswer(cacheable, readers) {
+	if w != nil && w.changes == 0 && w.history.noteAnswer(cacheable, readers) {
+		iv.calming = append(iv.calming, w)
+	}
+}
+
+// calm lets the busy names that have been read enough into caches again.
+func (iv *invalidator) calm(now clock.Instant) {
+	calming := iv.calming
+	iv.calming = nil
+	for _, w := range calming {
+		w.history.busy = false
+		w.history.calming = false
+		w.history.reads = 0
 		iv.stats.CalmedByReads++ // mutant:C9-noteAnswer
 		iv.wake(now, w)
 	}
@@ -289,7 +309,7 @@ func (iv *invalidator) proxies() int { return min(max(iv.links.WithClients(), 1)
 
 // endTurn does one turn's part of the fan-outs. It returns the watchers to look at
 // again, and whether another turn could do more.
-func (iv *invalidator) endTurn(now clock.Instant) (watchers []shard.Read, more bool) {
+func (iv *invalidator) endTurn(now clock.Instant) (watchers [][]shard.Read, more bool) {
 	iv.listed = 0
 	return iv.fanouts.turn(now, windowPerLink*iv.proxies(), func(inv *invalidation, most int) int {
 		return iv.send(now, inv, most)

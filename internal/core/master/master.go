@@ -5,7 +5,7 @@
 // replicated state, but changes it only through the log. It is made of parts that
 // own their data. A part uses only parts in the rows below it, and never the Master:
 //
-//	reader        read.go         answers reads, and parks those that must wait
+//	reader        read.go         answers one shard's reads, and parks those that must wait
 //	diagnostics   diag.go         counts what happens, and answers operators
 //
 //	invalidator   invalidator.go  clears a name from every cache before it changes
@@ -13,7 +13,7 @@
 //	scheduler     scheduler.go    divides the log fairly among sessions and principals
 //	batcher       batcher.go      packs changes into log entries
 //
-//	shard.Set     shard/          renews sessions and looks up their reads, on many cores (phase.go)
+//	shard.Set     shard/          renews sessions and runs the readers, on many cores (meeting.go)
 //
 //	lease.Table   lease/          each session's leases and route, and when it may expire
 //	link.Table    link/           the connections from proxies, and what is to be sent on each
@@ -63,9 +63,10 @@ type Master struct {
 	invalidator *invalidator
 	scheduler   *scheduler
 	batcher     *batcher
-	reader      *reader
+	readers     []*reader // by shard
 	diag        *diagnostics
 
+	fetches  fetchQueue
 	waiters  lockWaiters
 	delays   lockDelays
 	steps    stepPacer
@@ -73,11 +74,9 @@ type Master struct {
 	auditor  auditor
 	prefetch prefetcher
 
-	renewer     shard.Renewer
-	shards      shard.Set
+	shards      *shard.Set
 	shardConfig Shards
-	removals    []removal     // that wait for the next phase
-	lastPhaseAt clock.Instant // that had more than KeepAlives
+	agenda      agenda
 }
 
 // A LinkID names one connection from a proxy.
@@ -112,10 +111,11 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	m := &Master{
 		epoch: epoch, state: st, now: now, shardConfig: cfg.Shards,
 		changes:   map[requestID]*change{},
-		links:     &link.Table{},
+		links:     &link.Table{Shards: cfg.Shards.Count},
 		sessions:  lease.NewTable(now, st, cfg.Leases, cfg.LeaseBounds, handover),
 		admission: newAdmission(st, cfg.Budget, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
 		scheduler: newScheduler(),
+		fetches:   fetchQueue{waiting: map[string][]shard.Read{}},
 		batcher:   newBatcher(epoch, st),
 		waiters:   lockWaiters{state: st, byClaim: map[requestID]link.Caller{}},
 		delays:    newLockDelays(now, st, handover.GetDelays()),
@@ -125,9 +125,14 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	m.invalidator = newInvalidator(epoch, st, m.sessions, m.links, waits.takeRoster(), m.diag.stats.Stats)
 	m.invalidator.alwaysWideFrom = cfg.AlwaysWideFrom
 	m.invalidator.budget.rate = cfg.FanoutRate
-	m.reader = newReader(st, m.invalidator, m.admission, m.batcher)
-	m.renewer = shard.Renewer{Epoch: epoch, Sessions: m.sessions, Ledger: m.invalidator.ledger, CompleteUntracked: m.invalidator.completeUntracked}
-	m.shards = shard.NewSet(cfg.Shards, st, m.invalidator, m.renewer)
+	var readers []shard.Reader
+	for range max(cfg.Shards.Count, 1) {
+		rd := newReader(st, m.invalidator, m.admission, &m.fetches, m.diag)
+		m.readers = append(m.readers, rd)
+		readers = append(readers, rd)
+	}
+	renewer := shard.Renewer{Epoch: epoch, Sessions: m.sessions, Ledger: m.invalidator.ledger, CompleteUntracked: m.invalidator.completeUntracked}
+	m.shards = shard.NewSet(cfg.Shards.Runner, st, renewer, readers)
 
 	m.commitLeases(m.sessions.InitialLengths())
 	m.delays.inherit(now, st)
@@ -145,12 +150,14 @@ func (m *Master) Epoch() uint64 { return m.epoch }
 // LinkUp notes a new connection from a proxy.
 func (m *Master) LinkUp(now clock.Instant, id LinkID) {
 	m.now = now
+	m.StopShards()
 	m.links.Add(id)
 	m.invalidator.resend()
 }
 
 // LinkDown notes its end, which says nothing about the sessions behind it (L4).
 func (m *Master) LinkDown(id LinkID) {
+	m.meet()
 	m.invalidator.wide.LinkDown(m.links.Find(id))
 	m.links.Remove(id)
 }
@@ -158,6 +165,7 @@ func (m *Master) LinkDown(id LinkID) {
 // ReplaceLink ends a link, if it is still open, whose proxy has turned to another. Its sessions are found there
 // from now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
 func (m *Master) ReplaceLink(old, next LinkID) {
+	m.meet()
 	replaced := m.links.Find(old)
 	if m.links.Replace(old, next) != nil {
 		m.invalidator.wide.LinkDown(replaced)
@@ -176,92 +184,77 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if !m.admitOrHold(from, up) {
 		return
 	}
-	m.proceed(m.invalidator.acknowledgeWide(now, up))
-	via := m.sessions.Receive(now, l, up)
-	if !l.Standalone { // or RefuseAdministrators has
-		m.prefetchUnlessDone(up)
+	batch := shard.Batch{From: l, ArrivedAt: now, Acks: up.Acks, Tracker: up.Tracker, Tracked: up.Tracked && up.Tracker != 0}
+	if tokens, stamps := up.KeepAlives.GetSessions(), up.KeepAlives.GetStamps(); len(tokens) == len(stamps) {
+		batch.Tokens = tokens
+		batch.Stamps = stamps
 	}
-	for _, acks := range up.Acks {
-		m.dealAcks(l, acks)
-	}
-	m.dealKeepAlives(l, via, up)
-	for _, call := range up.Calls {
-		m.call(l, call)
-	}
-	m.runPhaseUnlessGathering()
-	m.sessions.Locate(up.Locations)
-	m.reader.forget(up.Forgets)
 	if up.Reads {
-		l.TakenReads++
-	} else if up.IsBulk() {
-		l.TakenCalls++
+		batch.Calls = up.Calls
+		batch.EarnsCredit = true
+	} else {
+		batch.Calls = m.takeCalls(l, up)
 	}
+	m.arrive(arrival{up, batch})
+	m.sessions.Locate(up.Locations)
+	m.forget(up.Forgets)
 }
 
-// dealAcks gives acknowledgements to their sessions' shards.
-func (m *Master) dealAcks(from *link.Link, acks *pb.Acks) {
-	if acks.Ack.GetEpoch() != m.epoch { // mutant:C7-acknowledge
-		return // C7
+// takeCalls takes those of a batch that is not of reads, and returns the ones that are for a shard.
+func (m *Master) takeCalls(l *link.Link, up *pb.Uplink) (forShard []*pb.Call) {
+	m.prefetchUnlessDone(up)
+	for _, call := range up.Calls {
+		// A removal goes that way too, so as not to overtake the read that brings its interest.
+		isRemoval := len(call.Request.GetForgets()) > 0 // mutant:C1-takeCalls
+		if isRemoval || isQuery(call.Request) {
+			forShard = append(forShard, call)
+		} else {
+			m.call(l, call)
+		}
 	}
-	for _, token := range acks.Sessions {
-		m.shards.AddAck(shard.Ack{Sender: shard.SenderOf(from, token), ID: acks.Ack.GetId()})
+	if up.IsBulk() {
+		l.Taken++
 	}
+	return forShard
 }
 
-// call takes one request.
+// call takes one request that is not a query.
 func (m *Master) call(l *link.Link, call *pb.Call) {
 	from, r := l.CallerOf(call), call.Request
-	if r.GetRead() != nil && call.Session != 0 { // its shard checks it
-		m.shards.AddQuery(shard.SenderOf(l, call.Session), r, shard.NewRead(from, call))
-		return
-	}
-	switch err := shard.CheckRequest(r); {
+	switch err := refuseCall(call); {
+	case l.Standalone && m.isAdministrators(call):
+		from.Fail(errAdminByProxy)
 	case err != nil:
 		from.Fail(err)
 	case r.Question != nil:
 		from.Reply(m.diagnose(r.Question))
 	case r.Open != nil:
 		m.open(from, r.Open)
-	case call.Session == 0:
-		from.Fail(errUnopened)
 	default:
 		m.sessionCall(from, call)
 	}
 }
 
-// noteCall counts a valid request that is made in the name of a session, which is nil if it has ended.
-func (m *Master) noteCall(sess *state.Session, r *pb.Request) {
-	m.diag.countCall(sess, r)
-	if sess != nil {
-		m.admission.cpu.noteCall(m.now, sess.Principal())
-	}
-}
-
-// sessionCall takes such a request, other than a read.
+// sessionCall takes such a request that is made in the name of a session.
 func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 	token, r := call.Session, call.Request
 	sess := m.state.Session(token)
-	m.noteCall(sess, r)
+	if r.Change != nil {
+		m.diag.busiest.countChange(sess, r)
+	}
 	if sess == nil {
 		from.Fail(state.ErrExpired)
 		return
 	}
-	m.sessions.Of(sess).NoteCall(from.Link)
+	m.admission.cpu.noteCall(m.now, sess.Principal())
+	m.sessions.NoteCall(m.now, sess, from.Link)
 	switch {
-	case r.Revalidate != nil:
-		m.revalidate(from, sess, r)
 	case len(r.Forgets) > 0:
 		m.removeInterests(removal{caller: from, session: token, forgets: r.Forgets})
 	case r.Change != nil:
 		m.change(from, sess, r)
 	case r.Await != nil:
 		m.waiters.await(from, requestID{token, r.Await.Claim})
-	case r.Check != nil:
-		from.Reply(&pb.Reply{Error: m.state.Locks.Check(r.Check)})
-	case r.Feed != nil:
-		m.reader.feed(m.now, from, sess, r.Feed, 0)
-	case r.Inspect != nil:
-		m.reader.inspect(m.now, from, sess, r.Inspect.Path)
 	case r.Usage != nil:
 		from.Reply(m.diag.usage(sess, r.Usage.Principal))
 	default:
@@ -272,7 +265,7 @@ func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 // Tick does what has fallen due. Call it every few milliseconds.
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
-	m.runPhase(true) // before any lease is found to have ended // mutant:L5-runPhase
+	m.meet()
 	m.proceed(m.invalidator.tick(now))
 	m.delays.inherit(now, m.state)
 	m.delays.queueEnded(now, &m.steps)
@@ -300,18 +293,41 @@ func (m *Master) Tick(now clock.Instant) {
 // Flush hands over what is to be sent, and reports whether another would have more.
 // A turn is the time from one Flush to the next. Several parts bound their work by it.
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
-	watchers, more := m.invalidator.endTurn(m.now)
-	m.resume(watchers)
-	m.admission.cpu.endTurn()
-	more = m.reader.beginTurn(m.now) || more
-	m.reader.endTurn()
+	if m.IsMeeting() {
+		more = m.endTurn()
+	}
 	m.diag.endTurn()
 	reads, calls := m.batcher.hasRoom()
 	if calls {
 		m.roomAt = m.now
 	}
-	m.links.GrantCredit(reads, calls)
-	m.links.Flush(m.epoch, m.state.Revision(), m.admission.cpu.callers.Several(m.now), send)
+	m.links.Flush(link.Turn{
+		Epoch: m.epoch, Revision: m.state.Revision(), Shared: m.admission.cpu.isShared(m.now),
+		RoomForReads: reads, RoomForCalls: calls, WithShards: m.IsMeeting(),
+	}, send)
+	return more
+}
+
+// endTurn is the part of a Flush that needs the shards to stand still.
+func (m *Master) endTurn() (more bool) {
+	m.agenda.isUnflushed = false
+	watchers, more := m.invalidator.endTurn(m.now)
+	for _, reads := range watchers {
+		m.resume(reads)
+	}
+	m.runShardsIfSmall()
+	m.admission.cpu.endTurn()
+	for i, rd := range m.readers {
+		if rd.isWaiting(m.now) {
+			m.shards.BeginTurn(i)
+		}
+	}
+	m.runShardsIfSmall()
+	for _, rd := range m.readers {
+		more = more || rd.hadDeferred
+		rd.hadDeferred = false
+		clear(rd.answers)
+	}
 	return more
 }
 

@@ -117,14 +117,6 @@ func (p *sessionMemory) refuse(principal string, used state.Memory, n need) *pb.
 	}
 }
 
-// refuseInterest returns why a session may not gain an interest in a name, or nil.
-func (p *sessionMemory) refuseInterest(st *state.State, sess *state.Session, name string) *pb.Error {
-	if !st.Accounts.CanAddInterest(sess) {
-		return st.Accounts.InterestLimit(sess)
-	}
-	return p.refuse(sess.Principal(), st.MemoryOf(sess), toCache)
-}
-
 // refuseSession returns why a principal may not open a session, or nil. Such a refusal
 // need not be logged: were a copy of the request to succeed, its session would only expire.
 func (p *sessionMemory) refuseSession(st *state.State, who *pb.Principal) *pb.Error {

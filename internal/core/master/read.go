@@ -1,48 +1,53 @@
 package master
 
 import (
-	"slices"
-
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/feed"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/core/stats"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// The reader answers the calls that change no file or lock: reads and watches, revalidations
-// (revalidate.go), removals of interests (forget.go) and inspections of locks.
+// From sharedContents on, it costs less to keep a file's answer for other links than to check its contents again.
+const sharedContents = 1 << 10
+
+// A reader answers one shard's queries (query.go), above all its reads and watches. Readers run side by side.
 //
-// A read that must wait is parked: with the batcher until its interest is committed, with
-// the invalidator until a pending write is applied, or here until its contents are fetched
-// (fetch.go). Whoever gets it back passes it to resume, which decides it afresh.
+// A read that must wait is parked: with the batcher until its interest is committed (interest.go), with
+// the invalidator until a pending write is applied, or until its contents are fetched
+// (fetch.go). Whoever gets it back gives it to its shard, and it is decided afresh.
 type reader struct {
 	state       *state.State
 	invalidator *invalidator
 	admission   *admission
-	batcher     *batcher
+	fetches     *fetchQueue
+	diag        *diagnostics
 	finder      shard.Finder
 
-	parked   int                           // reads, wherever they are
-	listings map[link.AnswerKey]*pb.Answer // made in this turn; they are expensive to make
-	fetches  fetchQueue
-	deferred share.Queue[uint64, deferredCall]
-	feeds    feed.Waiters[heldFeed]
-	prefetch state.Prefetcher
+	parked      int                         // reads, wherever they are
+	answers     link.AnswerTable[*pb.Reply] // of this turn, that were expensive to make
+	deferred    share.Queue[uint64, deferredCall]
+	hadDeferred bool // the last turn had time for some
+	feeds       feed.Waiters[heldFeed]
+	sampler     stats.Sampler
+	lastCaller  notedCaller
+
+	// The coordinator takes these at each meeting.
+	reads     uint64
+	interests []*interestGroup
+	passedOn  []linkCall // the calls that are not queries
 }
 
-func newReader(st *state.State, iv *invalidator, a *admission, b *batcher) *reader {
-	return &reader{
-		state: st, invalidator: iv, admission: a, batcher: b, finder: shard.NewFinder(st, iv),
-		listings: map[link.AnswerKey]*pb.Answer{},
-		fetches:  fetchQueue{waiting: map[string][]shard.Read{}},
+func newReader(st *state.State, iv *invalidator, a *admission, fetches *fetchQueue, diag *diagnostics) *reader {
+	rd := &reader{
+		state: st, invalidator: iv, admission: a, fetches: fetches, diag: diag,
+		finder: shard.NewFinder(st, iv), answers: link.AnswerTable[*pb.Reply]{},
 	}
-}
-
-func (rd *reader) endTurn() {
-	clear(rd.listings)
+	diag.busiest.readSamplers = append(diag.busiest.readSamplers, &rd.sampler)
+	return rd
 }
 
 // park charges for a read that is to wait until it is resumed, and reports whether there was room.
@@ -54,45 +59,25 @@ func (rd *reader) park(pool *share.Pool, sess *state.Session, r *shard.Read) (ok
 	return ok
 }
 
-// parkFirst parks a read of which isFirst and mayParkFirst are true, and reports whether there was room.
-func (rd *reader) parkFirst(now clock.Instant, sess *state.Session, r shard.Read) bool {
-	return rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
+// parkFirst parks a read that says that its interest is new, and reports whether it had the right and the room.
+func (rd *reader) parkFirst(sess *state.Session, r shard.Read) bool {
+	return rd.finder.MayParkFirst(sess, &r) && rd.state.Accounts.CanAddInterest(sess) && rd.awaitInterest(sess, r)
 }
 
-// awaitInterest parks a read until its interest is committed, or returns why there is no room.
-func (rd *reader) awaitInterest(now clock.Instant, sess *state.Session, r shard.Read) *pb.Error {
-	if !rd.admission.space.admitsInterest(now, sess.Principal(), r.Name) {
-		return errDisksBehind
-	}
-	if !rd.park(rd.admission.pools.reads, sess, &r) {
-		return rd.admission.pools.errReadsFull
-	}
-	r.Proposed, r.Growth = true, rd.admission.memory.coming.Force(sess.Principal(), state.InterestGrowth(r.Name))
-	rd.batcher.addInterest(r)
-	return nil
-}
-
-// read answers a read, or parks it, without the help of a shard.
+// read decides a read whose session has yet to be found.
 func (rd *reader) read(now clock.Instant, r shard.Read) {
 	sess := rd.state.Session(r.Session)
 	if sess == nil {
 		r.Caller.Fail(state.ErrExpired)
 		return
 	}
-	var f shard.Finding
-	rd.finder.Find(sess, &r, &f)
-	rd.decide(now, sess, r, &f)
+	rd.decide(now, sess, r)
 }
 
-// decide answers a read that has been looked up, or parks it.
-func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read, f *shard.Finding) {
-	var pending *pendingWrite
-	if f.Blocked {
-		pending = rd.invalidator.blocker(sess, r.Name, f.List)
-	}
-	if f.Blocked && pending == nil { // an answer since then has ended its being busy
-		rd.finder.Find(sess, &r, f)
-	}
+// decide answers a read, or parks it.
+func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read) {
+	f := &shard.Finding{}
+	rd.finder.Find(sess, &r, f)
 	if f.Refusal != nil {
 		r.Caller.Reply(&pb.Reply{Error: f.Refusal, Unreadable: rd.state.Access.DescribeUnreadable(sess, f.Found)})
 		return
@@ -105,22 +90,21 @@ func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read, f
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4). Any other read can do without.
 	noNews := r.Wait && f.Found.Version() == r.Known
-	if pending == nil && !rd.state.Access.MayReadNear(sess, r.Name) { // mutant:A1-read
+	noRoom := rd.admission.pools.errReadsFull
+	switch {
+	case f.Blocked:
+		if r.Wait && rd.holdWatcher(now, sess, r, rd.invalidator.blocker(sess, r.Name, f.List), noNews) {
+			return
+		}
+	case !rd.state.Access.MayReadNear(sess, r.Name): // mutant:A1-read
 		rd.readWithoutInterest(now, sess, r, f, noNews)
 		return
-	}
-	noRoom := rd.admission.memory.refuseInterest(rd.state, sess, r.Name)
-	switch {
-	case pending != nil:
-		if r.Wait && rd.holdWatcher(now, sess, r, pending, noNews) {
-			return
-		}
-		noRoom = rd.admission.pools.errReadsFull
-	case noRoom == nil && !r.Proposed:
-		noRoom = rd.awaitInterest(now, sess, r)
-		if noRoom == nil {
-			return
-		}
+	case !rd.state.Accounts.CanAddInterest(sess):
+		noRoom = rd.state.Accounts.InterestLimit(sess)
+	case r.Proposed:
+		noRoom = r.NoRoom
+	case rd.awaitInterest(sess, r):
+		return
 	}
 	if noNews && noRoom != nil {
 		r.Caller.Fail(noRoom)
@@ -132,6 +116,8 @@ func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read, f
 // holdWatcher parks the read of a watcher whose name cannot be cached, and reports whether it did.
 // With no news it waits for the next change. With news it waits only if fan-outs are over their budget, and only once.
 func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r shard.Read, pending *pendingWrite, noNews bool) bool {
+	rd.invalidator.mu.Lock()
+	defer rd.invalidator.mu.Unlock()
 	until := now
 	if !noNews && !r.Held { // mutant:C9-holdWatcher
 		until = rd.invalidator.chargeLateWatcher(now, pending, r.Readers())
@@ -166,53 +152,41 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 	if r.Caller.Join(key) {
 		return
 	}
-	if f.Reply != (link.Addressed{}) {
-		r.Caller.Answer(key, f.Reply)
-		return
-	}
 	if !r.StatOnly && found.Spilled() {
 		rd.awaitContents(sess, r)
 		return
 	}
-	a := rd.listings[key]
-	if a == nil {
+	reply := rd.answers[key]
+	if reply == nil {
 		if found.IsListing() && !rd.admission.cpu.allowsRead(now, sess.Principal()) {
 			rd.deferRead(sess, r)
 			return
 		}
-		if found.IsDirListing() {
-			var work int
-			a, work = rd.state.List(*found, r.Read, r.Packed)
-			rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
-			rd.listings[key] = a
-		} else {
-			a = rd.state.Answer(f.Found, r.Read)
-		}
-		shard.SealAnswer(a, key)
+		reply = rd.makeAnswer(now, sess, &r, found, key)
 	}
-	r.Caller.Answer(key, r.Caller.Address(&pb.Reply{Answer: a}))
+	r.Caller.Answer(key, reply)
+}
+
+func (rd *reader) makeAnswer(now clock.Instant, sess *state.Session, r *shard.Read, found *state.Lookup, key link.AnswerKey) *pb.Reply {
+	var a *pb.Answer
+	if found.IsDirListing() {
+		var work int
+		a, work = rd.state.List(*found, r.Read, r.Packed)
+		rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
+	} else {
+		a = rd.state.Answer(*found, r.Read)
+	}
+	reply := &pb.Reply{Answer: shard.SealAnswer(a, key)}
+	if found.IsDirListing() || len(a.Contents) >= sharedContents {
+		rd.answers[key] = reply
+	}
+	return reply
 }
 
 // unpark gives back what a parked read was charged.
 func (rd *reader) unpark(r *shard.Read) {
 	rd.parked--
 	r.Charge.Release()
-	r.Growth.Release()
-}
-
-// resume looks again at reads that were parked, and cannot wait for the shards.
-func (rd *reader) resume(now clock.Instant, reads []shard.Read) {
-	for part := range slices.Chunk(reads, state.PrefetchBatch) {
-		for _, r := range part {
-			rd.prefetch.Sessions(r.Session)
-			rd.prefetch.Names(r.Name)
-		}
-		rd.prefetch.Prefetch(rd.state)
-		for _, r := range part {
-			rd.unpark(&r)
-			rd.read(now, r)
-		}
-	}
 }
 
 // inspect says who holds a lock, and who waits for it.

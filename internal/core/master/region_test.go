@@ -118,7 +118,9 @@ func (r *region) millisecond(mix regionMix) {
 		up.Calls = append(up.Calls, &pb.Call{Session: session, Request: r.write(firstWritten + r.dice.Uint64N(regionFiles-firstWritten))})
 	})
 	r.timed(r.process)
+	r.master.StopShards()
 	r.state.TakeChanges()
+	r.timed(r.master.StartShards)
 }
 
 func (r *region) process() {
@@ -151,7 +153,8 @@ func BenchmarkRegion(b *testing.B) {
 	for _, mix := range mixes {
 		for _, count := range []int{1, pool.Shards()} {
 			r.log = nil
-			r.takeOver(master.Shards{Count: count, Run: pool.Run})
+			r.master.StopShards()
+			r.takeOver(master.Shards{Count: count, Runner: pool})
 			for range 200 {
 				r.millisecond(regionMix{keepAlives: regionSessions / 50}) // so that it knows their routes
 			}

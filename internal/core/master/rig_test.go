@@ -21,6 +21,7 @@ type rig struct {
 	state  *state.State
 	master *master.Master
 	shards master.Shards // of the next master
+	runner lazyRunner
 	disk   map[string][]byte
 
 	unsent  []*pb.Call
@@ -133,6 +134,7 @@ func (r *rig) turn() {
 		}
 		var sent []*pb.Downlink
 		r.timed("flush", func() { r.master.Flush(func(_ master.LinkID, d *pb.Downlink) { sent = append(sent, d) }) })
+		r.master.StartShards()
 		open := r.open
 		for _, d := range sent {
 			r.hear(d)

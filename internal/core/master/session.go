@@ -68,7 +68,9 @@ func (m *Master) Evict(now clock.Instant, id uint64) (certain bool) {
 
 // expireSessions starts one Tick's expiries. One that is expensive waits for its turn, and so delays no other.
 func (m *Master) expireSessions() {
-	for _, e := range m.sessions.Sweep(m.now, m.batcher.expiryWork) {
+	heardUntil := m.shards.HeardUntil(m.now) // a KeepAlive that waits for its shard came in time // mutant:L5-HeardUntil
+	m.sessions.Lagged(m.now, m.now.Sub(heardUntil))
+	for _, e := range m.sessions.Sweep(heardUntil, m.batcher.expiryWork) {
 		if e.Expensive {
 			m.steps.push(stepOwner{principal: e.Principal}, &change{command: e.Command})
 		} else {
@@ -91,12 +93,12 @@ func (m *Master) continueEnd(sess *state.Session, last *change) {
 
 // ended tells a client of its session's end, now that the log has it (L4).
 func (m *Master) ended(sess *state.Session) {
-	lease := m.sessions.Remove(sess)
-	if lease.Reachable() {
-		out := lease.Route.UrgentBatch()
+	route, settled := m.sessions.Remove(sess)
+	if route != nil {
+		out := route.UrgentBatch()
 		out.Ended = append(out.Ended, sess.Token)
 	}
-	m.proceed(m.invalidator.acknowledged(m.now, lease.SettleAll())) // it dropped its cache before it closed (L4)
+	m.proceed(m.invalidator.acknowledged(m.now, settled)) // it dropped its cache before it closed (L4)
 }
 
 // GraceStatus says how many locks a grace period is keeping for silent sessions, or returns "".
@@ -106,7 +108,8 @@ func (m *Master) GraceStatus(now clock.Instant) string { return m.sessions.Grace
 // some milliseconds for a million. No renewal that is made afterwards may be sent.
 func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
 	m.now = now
-	m.runPhase(true)
+	m.meet()
+	m.runShards()
 	note := m.sessions.HandOver(now)
 	note.Delays = m.delays.handOver(now) // mutant:handover-HandoverState
 	return note

@@ -96,11 +96,11 @@ func (s *diskSpace) holdsBack(now clock.Instant, sess *state.Session, c *pb.Chan
 	return !s.others.admit(now, sess.Principal(), size) // mutant:B2-holdsBack-2
 }
 
-// admitsInterest reports whether there is room to log an interest, and later its removal. Like large
+// admitsInterests reports whether there is room to log so many interests, and later their removal. Like large
 // writes, interests may use only the first half of an allowance. After that they go at a low rate, so that watches go on.
-func (s *diskSpace) admitsInterest(now clock.Instant, principal, name string) bool {
+func (s *diskSpace) admitsInterests(now clock.Instant, principal string, count, nameBytes int) bool {
 	const framing = 16
-	size := 2 * (len(name) + framing)
+	size := 2 * (nameBytes + count*framing)
 	if (s.Full || s.Limited && s.spent >= s.allowance/2) && !s.interests.admit(now, principal, size) {
 		return false
 	}

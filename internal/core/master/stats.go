@@ -50,10 +50,14 @@ func (m *Master) RecordStatsIn(s *Stats) {
 	m.invalidator.stats = s
 }
 
-// Backlog takes constant time.
+// Backlog takes constant time. It stops the shards, which also brings the Stats up to date.
 func (m *Master) Backlog() Backlog {
-	p := m.admission.pools
-	return Backlog{len(m.invalidator.active), len(m.changes), m.reader.parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
+	m.StopShards()
+	p, parked := m.admission.pools, 0
+	for _, rd := range m.readers {
+		parked += rd.parked
+	}
+	return Backlog{len(m.invalidator.active), len(m.changes), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
 }
 
 // countRetry takes the reason for which a change must be sent again.

@@ -111,11 +111,8 @@ func (iv *invalidator) withOpenWide(sess *state.Session, owed []*pb.Invalidation
 // listInterests returns a session's interests for a proxy that is to track it, or nil if there is no time for that now.
 func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, proxy uint64) *pb.InterestKeys {
 	n := sess.InterestCount()
-	if n > shard.FreeListedInterests {
-		if iv.listingBudget.Debt(now) > maxListingDebt {
-			return nil
-		}
-		iv.listingBudget.Charge(now, time.Duration(n)*timePerInterest)
+	if n > shard.FreeListedInterests && !iv.admitListing(now, n) {
+		return nil
 	}
 	list := &pb.InterestKeys{Keys: make([]uint64, 0, n)}
 	for name := range iv.state.Interests.Names(sess) {
@@ -126,10 +123,23 @@ func (iv *invalidator) listInterests(now clock.Instant, sess *state.Session, pro
 	return list
 }
 
+func (iv *invalidator) admitListing(now clock.Instant, interests int) bool {
+	iv.mu.Lock()
+	defer iv.mu.Unlock()
+	if iv.listingBudget.Debt(now) > maxListingDebt {
+		return false
+	}
+	iv.listingBudget.Charge(now, time.Duration(interests)*timePerInterest)
+	return true
+}
+
 // completeUntracked adds to a renewal what is needed if the proxy does not know what the session may cache.
 func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r shard.Renewal) shard.Renewal {
 	if sess.InterestCount() > 0 {
 		r.Owed = iv.withOpenWide(sess, r.Owed)
+		iv.mu.Lock()
+		iv.wide.NoteMoved(now)
+		iv.mu.Unlock()
 	}
 	if iv.wide.AnyEnded() { // mutant:C6-completeUntracked
 		r.Epoch = 0

@@ -27,7 +27,10 @@ func (n *Node) save(now clock.Instant) {
 	}
 	s := &n.saves
 	if n.incoming == nil && !s.saving && s.due(now, n.state) {
-		s.begin(now, n.state, n.consensus.Position(), n.sums.indexOf(n.sum()))
+		n.stopShards()
+		if n.state.PrepareChanges() { // if it has not finished, the next call goes on
+			s.begin(now, n.state, n.consensus.Position(), n.sums.indexOf(n.sum()))
+		}
 	}
 	if n.stopIfDamaged(now) {
 		return
@@ -43,6 +46,7 @@ func (n *Node) save(now clock.Instant) {
 // Saved reports that the Save is done.
 func (n *Node) Saved() {
 	n.saves.saving = false
+	n.stopShards()
 	n.state.Saved()
 	reportStateSize(n.consensus, n.state)
 }

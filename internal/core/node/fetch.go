@@ -35,6 +35,8 @@ type fetcher struct {
 	reading []*Fetch      // oldest first; at most maxFetches
 	ticked  clock.Instant // when their waits were last brought up to date
 
+	done []*Fetch // they wait for a master's shards to stand still
+
 	scrubbing *Fetch // nil between steps
 	scrubAt   clock.Instant
 }
@@ -108,6 +110,23 @@ func (n *Node) startFetches(now clock.Instant) {
 
 // Fetched reports that a Fetch is done.
 func (n *Node) Fetched(now clock.Instant, f *Fetch) {
+	n.fetches.done = append(n.fetches.done, f)
+	n.takeFetched(now)
+}
+
+// takeFetched takes in the contents that have come, unless shards are reading the state.
+func (n *Node) takeFetched(now clock.Instant) {
+	if n.master != nil && !n.master.IsMeeting() {
+		return
+	}
+	done := n.fetches.done
+	n.fetches.done = nil
+	for _, f := range done {
+		n.takeContents(now, f)
+	}
+}
+
+func (n *Node) takeContents(now clock.Instant, f *Fetch) {
 	scrubbed := n.fetches.finish(f)
 	if n.incoming != nil || n.halted != nil {
 		return // a snapshot may have taken the store ahead of our state

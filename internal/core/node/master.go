@@ -98,9 +98,17 @@ func (n *Node) dropMasterIfDeposed(now clock.Instant) {
 
 // dropMaster drops the master with all its work: proxies send the next one what is unanswered (F3).
 func (n *Node) dropMaster(now clock.Instant) {
+	n.stopShards()
 	n.master, n.outbox, n.proxies.reportAt = nil, outbox{}, now
 	n.polls = poller{}
 	n.isAnnounced = false
+}
+
+// stopShards must come before anything that writes to the state, which a master's shards may be reading.
+func (n *Node) stopShards() {
+	if n.master != nil {
+		n.master.StopShards()
+	}
 }
 
 // IsLargeMaster reports whether this is a master that gains by passing work to other threads.

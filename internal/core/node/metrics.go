@@ -29,6 +29,7 @@ type Metrics struct {
 // Metrics takes constant time.
 func (n *Node) Metrics(now clock.Instant) Metrics {
 	status := n.consensus.Status(now)
+	n.stopShards()
 	v := Metrics{Term: status.Term, ElectionsWon: n.electionsWon, Size: n.state.Size(), Stats: n.masterStats, Disagreements: n.audits.disagreements}
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
 	v.Succession, v.RoundTrips = status.Succession, n.consensus.RoundTrips(now)

@@ -209,6 +209,7 @@ func (n *Node) Process(now clock.Instant) (more bool) {
 	more = n.handleReady(now)
 	n.becomeMaster(now)
 	n.propose(now) // what the entries just applied have made room for
+	n.takeFetched(now)
 	n.report(now)
 	more = n.sendAnswers(now) || more
 	n.announceIfConfirmed(now)
@@ -222,6 +223,9 @@ func (n *Node) Process(now clock.Instant) (more bool) {
 	n.polls.isFresh = false
 	n.startFetches(now)
 	n.save(now)
+	if n.master != nil {
+		n.master.StartShards()
+	}
 	return more
 }
 

@@ -30,16 +30,13 @@ type saver struct {
 	isConfirmed bool   // a later sum has been confirmed and saved, so the store is right whatever it was loaded from
 }
 
-// due reports whether a Save may begin, given that none is under way. If so, st has prepared its changes.
+// due reports whether a Save may begin, given that none is under way.
 func (s *saver) due(now clock.Instant, st *state.State) bool {
 	if now < s.saveAt {
 		return false
 	}
 	s.flush = s.flushes.due(now, s.savedIndex) || s.flush
-	if st.MostlyOverwrites() && !s.flush && now < s.saveAt.Add(maxSaveDelay) {
-		return false
-	}
-	return st.PrepareChanges() // if it has not finished, the next call goes on
+	return !st.MostlyOverwrites() || s.flush || now >= s.saveAt.Add(maxSaveDelay)
 }
 
 // begin takes the Save that is due from a state that is at a position, if there is anything to do.

@@ -6,10 +6,10 @@ import (
 )
 
 // corruption remembers the first check that failed. It is all that a read of the state may write
-// to, and reads run side by side. So it has the cores' only lock, which a sound state never takes.
+// to, and reads run side by side.
 type corruption struct {
 	reporting sync.Mutex
-	first     error // read only while no reads are running
+	first     error
 }
 
 func (c *corruption) report(format string, args ...any) {

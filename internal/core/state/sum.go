@@ -45,6 +45,8 @@ func (s *State) Sum() uint64 {
 // said or handed over since Damage last returned nil must then be dropped.
 func (s *State) Damage() error {
 	s.meta.verify()
+	s.corruption.reporting.Lock()
+	defer s.corruption.reporting.Unlock()
 	return s.corruption.first
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -28,7 +27,7 @@ func (r *Replica) publishMetrics(now clock.Instant) {
 	for i := range writers {
 		writers[i] = time.Duration(r.toProxies[i].busy.Load())
 	}
-	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, slices.Clone(r.shards.Busy()), writers})
+	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, r.shards.Busy(), writers})
 }
 
 // Metrics returns the latest snapshot.

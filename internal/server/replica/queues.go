@@ -11,9 +11,8 @@ const (
 	// turn is how long the loop takes calls, and then reads, before it processes
 	// them and looks for something urgent again.
 	turn = 500 * time.Microsecond
-	// A large master only deals reads to its shards in their turn, and most of their cost comes
-	// after it. So there calls have a longer one, or they would queue while reads did not.
-	callTurnBesideShards = 8 * turn
+	// A large master's shards run while it takes calls, and stop for much of the rest. So there calls have a longer turn.
+	callTurnBesideShards = 4 * turn
 	// leaseTurn gives leases most of the time if they need it (L5). But not all: a new
 	// master is owed a whole fleet's at once, and must keep up its own heartbeats.
 	leaseTurn = 25 * time.Millisecond

@@ -139,7 +139,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Zone:        r.cfg.Zone,
 			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,
-			Shards:      master.Shards{Count: r.shards.Shards(), Run: r.shards.Run},
+			Shards:      master.Shards{Count: r.shards.Shards(), Runner: r.shards},
 		}, found, st, effects{r})
 	}
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package workers runs the shards of a core side by side.
+// Package workers runs the shards of a core beside the goroutine that owns it.
 package workers
 
 import (
@@ -9,88 +9,148 @@ import (
 )
 
 const (
-	// workPerHelper is the least work that is worth waking a thread for.
-	// Go wakes them one after another, and on a virtual machine each can take 0.2 ms.
-	workPerHelper = 200 * time.Microsecond
-	// The cost of a unit of work is that of about the last so many.
-	unitsAveraged = 4096
-	minPerUnit    = 100 * time.Nanosecond
-	// The caller spins for so long while the last shards finish. To sleep and be woken takes longer.
-	maxSpin = 200 * time.Microsecond
+	// More shards than maxShards would only make their batches smaller, since the owner is then the limit.
+	maxShards = 6
+	// workPerThread is the least work that is worth waking a thread for. On a virtual machine that can take 0.2 ms.
+	workPerThread = 300 * time.Microsecond
+	// The owner spins for so long while the last steps finish. To sleep and be woken takes longer.
+	maxSpin = workPerThread
+	// Shards that are behind may run for as long as they were stopped, up to maxOwed. So a busy owner cannot starve them.
+	maxOwed = 2 * time.Millisecond
 )
 
-// A Pool runs shards, and measures how busy each is.
+// A Pool runs shards, and measures how busy each is. Only the owner calls its methods.
 type Pool struct {
-	helpers int
-	perUnit time.Duration   // of work, as measured
-	busy    []time.Duration // by shard
+	busy  []atomic.Int64 // nanoseconds, by shard
+	round *round
+
+	// From the last round.
+	threads   int // for the next
+	isBehind  bool
+	stoppedAt time.Time
+
+	owed time.Duration // to the present round, if the last left it behind
 }
 
-// New returns a pool for the threads of this process. A quarter of them are left to sockets and disks.
+// New returns a pool for the threads of this process. It leaves some of them to the owner, to sockets and to disks.
 func New() *Pool {
-	threads := runtime.GOMAXPROCS(0)
-	return &Pool{helpers: max(threads*3/4-1, 0), perUnit: time.Microsecond}
+	shards := min(max((runtime.GOMAXPROCS(0)+1)*5/9, 1), maxShards)
+	return &Pool{busy: make([]atomic.Int64, shards), threads: 1}
 }
 
-// Shards returns how many the pool is best used with. There are more than threads, so that a late one delays nothing.
-func (p *Pool) Shards() int {
-	if p.helpers == 0 {
-		return 1
+// Shards returns how many the pool is for.
+func (p *Pool) Shards() int { return len(p.busy) }
+
+// Busy returns for how long each shard has run.
+func (p *Pool) Busy() []time.Duration {
+	busy := make([]time.Duration, len(p.busy))
+	for i := range busy {
+		busy[i] = time.Duration(p.busy[i].Load())
 	}
-	return 2 * (p.helpers + 1)
+	return busy
 }
 
-// Run calls do for each shard below count, and returns when all have returned. Work is in proportion to the time
-// that they take. The caller takes shards too, so it never waits for a thread that has yet to wake.
-func (p *Pool) Run(count, work int, do func(shard int)) {
-	for len(p.busy) < count {
-		p.busy = append(p.busy, 0)
-	}
-	r := &round{do: do, busy: p.busy[:count]}
-	r.running.Add(count)
-	expected := time.Duration(work) * p.perUnit
-	for range min(int(expected/workPerHelper)-1, p.helpers) {
-		go r.takeShards()
-	}
-	r.takeShards()
-	r.wait()
-	took := min(time.Duration(r.took.Load()), 4*expected) // more is likely to be a wait for a core
-	p.perUnit = max(p.perUnit+(took-expected)/time.Duration(work+unitsAveraged), minPerUnit)
+// Start implements shard.Runner.
+func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
+	r := &round{shards: shards, step: step, busy: p.busy}
+	p.round = r
+	p.owed = min(time.Since(p.stoppedAt), maxOwed)
+	others := min(p.threads, len(shards)) - 1
+	go func() {
+		for range others {
+			go r.work(time.Time{})
+		}
+		r.work(time.Time{})
+	}()
 }
 
-// Busy returns for how long each shard has run. It must not be called beside Run, and is good until the next.
-func (p *Pool) Busy() []time.Duration { return p.busy }
+// Stop implements shard.Runner. It never waits for a thread that has yet to wake.
+func (p *Pool) Stop() {
+	r := p.round
+	if p.isBehind {
+		r.catchUp(p.owed)
+	}
+	r.stop()
+	p.stoppedAt = time.Now()
+	p.isBehind = !r.isFinished()
+	needed := int(time.Duration(r.took.Load())/workPerThread) + 1
+	if p.isBehind && r.ranFor() >= workPerThread/2 {
+		needed = p.threads + 1
+	} else if p.isBehind {
+		needed = p.threads
+	}
+	p.threads = min(max(needed, p.threads-1), len(p.busy))
+}
 
-// A round is one call of Run.
+// A round lasts from a Start to its Stop.
 type round struct {
-	do              func(shard int)
-	busy            []time.Duration
-	taken, finished atomic.Int64
-	took            atomic.Int64 // nanoseconds, by all shards
-	running         sync.WaitGroup
+	shards []int
+	step   func(shard int) bool
+	busy   []atomic.Int64
+
+	working  sync.RWMutex // threads hold it to read, and stop takes it for good
+	stopping atomic.Bool
+
+	beganAt         atomic.Pointer[time.Time] // when the first thread woke
+	taken, finished atomic.Int64              // shards
+	took            atomic.Int64              // nanoseconds, by all of them
 }
 
-func (r *round) takeShards() {
-	for began := time.Now(); ; {
-		shard := int(r.taken.Add(1)) - 1
-		if shard >= len(r.busy) {
+func (r *round) isFinished() bool { return int(r.finished.Load()) == len(r.shards) }
+
+func (r *round) ranFor() time.Duration {
+	if began := r.beganAt.Load(); began != nil {
+		return time.Since(*began)
+	}
+	return 0
+}
+
+// work takes one shard after another, until there are none, the round stops, or the deadline passes if there is one.
+func (r *round) work(deadline time.Time) {
+	if !r.working.TryRLock() {
+		return
+	}
+	defer r.working.RUnlock()
+	began := time.Now()
+	r.beganAt.CompareAndSwap(nil, new(began))
+	mayGoOn := func() bool { return !r.stopping.Load() && (deadline.IsZero() || time.Now().Before(deadline)) }
+	for more := false; !more && !r.stopping.Load(); {
+		next := int(r.taken.Add(1)) - 1
+		if next >= len(r.shards) {
 			return
 		}
-		r.do(shard)
+		shard := r.shards[next]
+		for more = r.step(shard); more && mayGoOn(); {
+			more = r.step(shard)
+		}
 		took := time.Since(began)
 		began = began.Add(took)
-		r.busy[shard] += took
+		r.busy[shard].Add(int64(took))
 		r.took.Add(int64(took))
-		r.running.Done()
-		r.finished.Add(1)
+		if !more {
+			r.finished.Add(1)
+		}
 	}
 }
 
-func (r *round) wait() {
+// catchUp lets the shards run for so long in all. The caller takes those that no thread has.
+func (r *round) catchUp(owed time.Duration) {
+	left := owed - r.ranFor()
+	if left <= 0 {
+		return
+	}
+	deadline := time.Now().Add(left)
+	r.work(deadline)
+	for !r.isFinished() && time.Now().Before(deadline) {
+	}
+}
+
+func (r *round) stop() {
+	r.stopping.Store(true)
 	for began := time.Now(); time.Since(began) < maxSpin; {
-		if int(r.finished.Load()) == len(r.busy) {
+		if r.working.TryLock() {
 			return
 		}
 	}
-	r.running.Wait()
+	r.working.Lock()
 }

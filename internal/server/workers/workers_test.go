@@ -1,16 +1,46 @@
 package workers
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+)
 
-func TestEachShardRunsOnceBeforeRunReturns(t *testing.T) {
-	p := &Pool{helpers: 3}
-	runs := make([]int, p.Shards())
-	for round := 1; round <= 1000; round++ {
-		p.Run(len(runs), round%6*2000, func(shard int) { runs[shard]++ })
-		for shard, n := range runs {
-			if n != round {
-				t.Fatalf("after %d rounds, shard %d has run %d times", round, shard, n)
+func newPool(shards int) *Pool { return &Pool{busy: make([]atomic.Int64, shards), threads: shards} }
+
+// Under the race detector this also shows that the owner may touch the shards between a Stop and a Start.
+func TestNoStepRunsAfterStopAndNoneIsLost(t *testing.T) {
+	p := newPool(4)
+	left := []int{1, 10_000, 100, 50_000}
+	var isRunning atomic.Bool
+	step := func(shard int) bool {
+		if !isRunning.Load() || left[shard] == 0 {
+			t.Errorf("shard %d was stepped after Stop, or with no work", shard)
+		}
+		left[shard]--
+		return left[shard] > 0
+	}
+	for {
+		var busy []int
+		for shard, n := range left {
+			if n > 0 {
+				busy = append(busy, shard)
 			}
 		}
+		if busy == nil {
+			return
+		}
+		isRunning.Store(true)
+		p.Start(busy, step)
+		p.Stop()
+		isRunning.Store(false)
+	}
+}
+
+func TestOwnerStepsShardsThatNoThreadHasTaken(t *testing.T) {
+	p, steps := newPool(1), 0
+	p.round = &round{shards: []int{0}, busy: p.busy, step: func(int) bool { steps++; return true }}
+	p.isBehind, p.owed = true, maxOwed
+	if p.Stop(); steps == 0 || !p.isBehind {
+		t.Errorf("a shard with endless work had %d steps, and is behind: %v", steps, p.isBehind)
 	}
 }

@@ -139,7 +139,7 @@ func (r *replica) start() {
 		AlwaysWideFrom: r.settings.alwaysWideFrom,
 		FanoutRate:     r.settings.fanoutRate,
 		SessionMemory:  r.settings.sessionMemory,
-		Shards:         r.shards,
+		Shards:         r.shards(),
 	}, found, r.state, r)
 	must(err)
 	r.checkInheritedProof()

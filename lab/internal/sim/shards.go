@@ -2,21 +2,44 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/master"
 )
 
-// shardsFor has the masters of one seed in three gather their work for several shards, as those of a large cell do.
-// The order of the shards has dice of its own, since nothing may depend on it.
-func shardsFor(seed uint64) master.Shards {
+// A sharding returns the shards for one run of a replica.
+type sharding func() master.Shards
+
+// shardsFor gives the masters of one seed in three several shards that run beside them, as those of a large cell have.
+func shardsFor(seed uint64) sharding {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	if dice.IntN(3) != 0 {
-		return master.Shards{}
+		return func() master.Shards { return master.Shards{} }
 	}
-	shuffled := func(count, _ int, do func(int)) {
-		for _, shard := range dice.Perm(count) {
-			do(shard)
+	count := 2 + dice.IntN(4)
+	return func() master.Shards { return master.Shards{Count: count, Runner: &shardRunner{dice: dice}, RunFrom: 1} }
+}
+
+// A shardRunner steps shards in a random order, both before and after what the coordinator does meanwhile. It may leave work undone.
+type shardRunner struct {
+	dice *rand.Rand
+	busy []int
+	step func(shard int) bool
+}
+
+func (r *shardRunner) Start(shards []int, step func(shard int) (more bool)) {
+	r.busy = slices.Clone(shards)
+	r.step = step
+	r.stepSome(2)
+}
+
+func (r *shardRunner) Stop() { r.stepSome(12) }
+
+// stepSome stops before each step with a chance of one in n.
+func (r *shardRunner) stepSome(n int) {
+	for len(r.busy) > 0 && r.dice.IntN(n) != 0 {
+		if i := r.dice.IntN(len(r.busy)); !r.step(r.busy[i]) {
+			r.busy = slices.Delete(r.busy, i, i+1)
 		}
 	}
-	return master.Shards{Count: 2 + dice.IntN(4), Run: shuffled, GatherFrom: 1}
 }

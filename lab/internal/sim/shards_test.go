@@ -7,30 +7,26 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 )
 
-func runInTurn(count, _ int, do func(int)) {
-	for shard := range count {
-		do(shard)
+// A threadedRunner gives each shard a goroutine, until it has done all its work.
+type threadedRunner struct{ running sync.WaitGroup }
+
+func (r *threadedRunner) Start(shards []int, step func(int) bool) {
+	for _, shard := range shards {
+		r.running.Go(func() {
+			for step(shard) {
+			}
+		})
 	}
 }
 
-func runAtOnce(count, _ int, do func(int)) {
-	var running sync.WaitGroup
-	for shard := range count {
-		running.Go(func() { do(shard) })
-	}
-	running.Wait()
-}
+func (r *threadedRunner) Stop() { r.running.Wait() }
 
-// Under the race detector this also shows that shards share nothing that they write.
-func TestHistoryDependsNeitherOnShardsNorOnWorkers(t *testing.T) {
-	for seed := range uint64(9) {
-		few := runSharded(seed, nil, master.Shards{Count: 2, Run: runInTurn, GatherFrom: 1})
-		many := runSharded(seed, nil, master.Shards{Count: 5, Run: runAtOnce, GatherFrom: 1})
-		if few.Violation != nil {
-			t.Error(few.Violation)
-		}
-		if few.Hash != many.Hash {
-			t.Errorf("seed %d has one history with two shards in turn, and another with five at once", seed)
+// Under the race detector this also shows that nothing writes to what running shards use.
+func TestShardsRunBesideTheCoordinator(t *testing.T) {
+	for seed := range uint64(12) {
+		threaded := func() master.Shards { return master.Shards{Count: 3, Runner: &threadedRunner{}, RunFrom: 1} }
+		if result := runSharded(seed, nil, threaded); result.Violation != nil {
+			t.Error(result.Violation)
 		}
 	}
 }

@@ -25,7 +25,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tallowmere/bastion/internal/core/master"
 )
 
 // A Violation is a broken promise.
@@ -54,7 +53,7 @@ type Result struct {
 
 // A simulation is all that one seed simulates, which may include a second cell.
 type simulation struct {
-	shards master.Shards // of every master
+	shards sharding // of every master
 
 	schedule
 	rng
@@ -100,7 +99,7 @@ type world struct {
 // Run simulates one seed. If trace is not nil, it is told all that happens.
 func Run(seed uint64, trace io.Writer) Result { return runSharded(seed, trace, shardsFor(seed)) }
 
-func runSharded(seed uint64, trace io.Writer, shards master.Shards) (result Result) {
+func runSharded(seed uint64, trace io.Writer, shards sharding) (result Result) {
 	u := &simulation{
 		runs:   map[uint64]*world{},
 		rng:    rng{rand.New(rand.NewPCG(seed, 0))},

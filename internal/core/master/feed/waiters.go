@@ -51,6 +51,11 @@ func (ws *Waiters[T]) Add(now clock.Instant, root string, revision uint64, call 
 	ws.byRoot[root] = append(ws.byRoot[root], ws.byAge.PushBack(&waiter[T]{Woken[T]{call, revision}, root, now.Add(MaxWait)}))
 }
 
+// IsDue reports whether Wake may find any, given the present revision.
+func (ws *Waiters[T]) IsDue(now clock.Instant, revision uint64) bool {
+	return ws.byAge.Len() > 0 && (ws.seen != revision || now >= ws.byAge.Front().Value.(*waiter[T]).until)
+}
+
 // Wake removes and returns the calls whose subtrees may have changed, and those that have waited long enough.
 func (ws *Waiters[T]) Wake(now clock.Instant, record Record) (woken []Woken[T]) {
 	if ws.byAge.Len() == 0 {

@@ -61,13 +61,10 @@ func (l *Record) Acknowledge(id uint64, settled []uint64) []uint64 {
 	return settled
 }
 
-// SettleAll stops waiting for a session that has ended. It returns what settle does.
-func (l *Record) SettleAll() []uint64 { return settle(l.pendingAcks, nil) }
-
 // ListCachers returns those of the sessions that an invalidation must wait for. It waits for none past expiredBy.
 func (t *Table) ListCachers(now clock.Instant, message *pb.Invalidation, sessions []*state.Session, expiredBy clock.Instant) []Cacher {
 	for _, sess := range sessions {
-		t.touched += t.Of(sess).touch()
+		t.touched = t.touched != t.Of(sess).touch()
 	}
 	cachers := make([]Cacher, 0, len(sessions))
 	for _, sess := range sessions {

@@ -34,7 +34,7 @@ func (t *Table) HandOver(now clock.Instant) *pb.HandoverState {
 	e.inheritedHeardAt = e.streaks.inheritedHeardAt()
 	n := handoverWriter{now: now, expiry: e, unlistedGrace: e.unlistedGrace}
 	for _, c := range e.streaks.current {
-		if c.heardAt < c.leasesUntil && !e.streaks.isBroken(now, c.heardAt) {
+		if c.heardAt < c.lastLeaseEnd() && !e.streaks.isBroken(now, c.heardAt) {
 			n.proxyNumber(c)
 		}
 	}
@@ -139,7 +139,7 @@ func (n *handoverWriter) finish() *pb.HandoverState {
 		note.Sessions = append(note.Sessions, n.list(c))
 	}
 	for _, c := range n.proxies {
-		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.ID, Heard: n.left(c.heardAt), Leases: n.left(c.leasesUntil)})
+		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.ID, Heard: n.left(c.heardAt), Leases: n.left(c.lastLeaseEnd())})
 	}
 	note.Failover = &pb.HandoverState_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace), Began: n.left(e.failoverAt)}
 	note.UnlistedGrace, note.ExpirySuspended = max(n.left(n.unlistedGrace), 0), max(n.left(e.suspendedUntil), 0)
@@ -156,7 +156,8 @@ func (t *Table) inherit(now clock.Instant, note *pb.HandoverState) {
 	e.failoverAt = at(note.Failover.Began)                                               // mutant:own-grace-inherit
 	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended) // mutant:handover-inherit-2
 	for _, p := range note.Proxies {
-		c := &Streak{proxy: link.ProxyKey{ID: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}
+		c := &Streak{proxy: link.ProxyKey{ID: p.Id}, heardAt: at(p.Heard)}
+		c.noteLease(at(p.Leases))
 		e.streaks.inherited = append(e.streaks.inherited, c)
 	}
 	e.streaks.current = slices.Clone(e.streaks.inherited)

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -24,11 +25,17 @@ const (
 type Streak struct {
 	proxy       link.ProxyKey
 	heardAt     clock.Instant // its last answer
-	leasesUntil clock.Instant // the end of the last session lease that was granted through it
+	leasesUntil atomic.Int64  // the end of the last session lease that was granted through it
 }
 
-// NoteLease takes the end of a session lease that was granted through the streak.
-func (c *Streak) NoteLease(until clock.Instant) { c.leasesUntil = max(c.leasesUntil, until) }
+// noteLease takes the end of a session lease that was granted through the streak. Shards call it side by side.
+func (c *Streak) noteLease(until clock.Instant) {
+	for old := c.leasesUntil.Load(); old < int64(until) && !c.leasesUntil.CompareAndSwap(old, int64(until)); {
+		old = c.leasesUntil.Load()
+	}
+}
+
+func (c *Streak) lastLeaseEnd() clock.Instant { return clock.Instant(c.leasesUntil.Load()) }
 
 // A streakTable holds the Streaks of a master's proxies.
 type streakTable struct {
@@ -81,7 +88,7 @@ func (t *streakTable) hear(now clock.Instant, proxy link.ProxyKey) {
 	t.current = append(t.current, &Streak{proxy: proxy, heardAt: now})
 }
 
-// receive takes any batch from a link, and returns its proxy's streak.
+// receive takes any batch from a link, and returns its proxy's streak if the batch has KeepAlives.
 // A proxy of an earlier release answers no heartbeats, so whatever it sends must do.
 func (t *streakTable) receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
 	if up.ProxyId != 0 && up.ProxyId != l.ProxyID {
@@ -93,6 +100,12 @@ func (t *streakTable) receive(now clock.Instant, l *link.Link, up *pb.Uplink) *S
 	}
 	if up.Echo || l.ProxyID == 0 { // mutant:contact-receive
 		t.hear(now, l.Proxy())
+	}
+	if len(up.KeepAlives.GetSessions()) == 0 {
+		return nil
+	}
+	if !l.Renews { // to write it each time would take the link out of its shard's cache
+		l.Renews = true
 	}
 	return t.with(now, l.Proxy())
 }

@@ -1,12 +1,12 @@
 // Package lease has what a master has promised each session, and what each still owes it.
 //
-// A Record belongs to its session's shard. Its methods, Table.Find and Table.Renew write to nothing else but the session's
-// own places among cachers, and so may run side by side for different sessions. So may Ledger.Unacknowledged if
-// the session OwesLittle. All the rest is for the coordinator, while no shard is running.
+// Shards may call Table.Of, and with a Record's lock its methods, Table.Renew and Ledger.Unacknowledged.
+// All that changes the Table is for the coordinator, while no shard is running.
 package lease
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -55,7 +55,7 @@ type Table struct {
 
 	leasedUntil paged[clock.Instant] // by page of leases: no session lease there ends sooner
 
-	touched int // see Prefetcher
+	touched bool // see Prefetcher
 
 	// The lengths of leases.
 	configured *pb.Leases
@@ -76,11 +76,13 @@ type Table struct {
 // A Record is what this master knows of one session. The zero value is
 // right for a session that it has not heard from.
 type Record struct {
+	listed bool // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
+
+	// The lock guards all but the first and last fields while shards run. Two want it only as a session moves between proxies.
+	sync.Mutex
 	sessionUntil clock.Instant
 	cacheUntil   clock.Instant    // zero until this master renews it
 	skipUntil    clock.Instant    // for the sweep; zero unless it has been found overdue, and without claims, since it was renewed
-	Expiring     bool             // it will be renewed no more (L4)
-	listed       bool             // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
 	streak       *Streak          // through which it was last renewed; nil if that is not known
 	earlier      *earlierContacts // nil unless a streak before that one may still matter
 
@@ -89,6 +91,8 @@ type Record struct {
 
 	pendingAcks []pendingAck         // the invalidator's, oldest first; some may be settled
 	missed      *missedInvalidations // nil if there are none
+
+	Expiring bool // it will be renewed no more (L4)
 }
 
 // Reachable reports whether route is an open link, having first brought it up to date.
@@ -107,8 +111,15 @@ func (l *Record) NoteKeepAlive(by *link.Link, stamp int64) {
 	}
 }
 
-// NoteCall takes the link by which a call has come for the route, if there is no better.
-func (l *Record) NoteCall(by *link.Link) {
+// NoteCall takes the link by which a call has come for a session's route, if there is no better. That is of use only
+// to a new master, since a session whose cache lease is this master's has sent it a KeepAlive. Shards may call it.
+func (t *Table) NoteCall(now clock.Instant, sess *state.Session, by *link.Link) {
+	if now >= t.inheritedCache {
+		return
+	}
+	l := t.Of(sess)
+	l.Lock()
+	defer l.Unlock()
 	if !l.Reachable() {
 		l.Route = by
 	}
@@ -138,8 +149,8 @@ func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds
 // Of returns what this master knows of a session.
 func (t *Table) Of(sess *state.Session) *Record { return t.leases.at(sess.Slot) }
 
-// Find is Of for a shard, which may not make room in the table. It returns nil if there is none yet.
-func (t *Table) Find(sess *state.Session) *Record { return t.leases.find(sess.Slot) }
+// MakeRoom lets shards call Of for the sessions that are open now.
+func (t *Table) MakeRoom() { t.leases.makeRoom(len(t.state.Sessions.Slots())) }
 
 // Lengths returns those that a session is granted unless it has chosen any.
 func (t *Table) Lengths() *pb.Leases { return t.granted }
@@ -158,17 +169,19 @@ func (t *Table) Add(now clock.Instant, sess *state.Session, by *link.Link) *pb.L
 	lease := t.Of(sess)
 	lease.Route = by
 	*t.leasedUntil.at(sess.Slot / pageLen) = 0 // mutant:L4-leasedUntil
-	via := t.expiry.streaks.with(now, by.Proxy())
-	granted := t.extend(now, sess, lease, via)
-	via.NoteLease(lease.sessionUntil)
-	return granted
+	return t.extend(now, sess, lease, t.expiry.streaks.with(now, by.Proxy()))
 }
 
-// Remove clears the slot of a session that has ended, and returns what was in it.
-func (t *Table) Remove(sess *state.Session) Record {
-	old := *t.Of(sess)
-	*t.Of(sess) = Record{}
-	return old
+// Remove clears the slot of a session that has ended. It returns where that can be reached, or nil,
+// and the ids of the invalidations that wait for it no more.
+func (t *Table) Remove(sess *state.Session) (route *link.Link, settled []uint64) {
+	lease := t.Of(sess)
+	if lease.Reachable() {
+		route = lease.Route
+	}
+	settled = settle(lease.pendingAcks, nil)
+	*lease = Record{}
+	return route, settled
 }
 
 // InitialLengths returns the lengths for a new master to commit. They cover both its own leases and those that may still be running.
@@ -236,12 +249,10 @@ func (t *Table) lengthsFor(sess *state.Session) *pb.Leases {
 	}
 }
 
-// Renew takes a KeepAlive, and returns the leases that it has granted and when the session's ends. It
-// writes only to the session's own lease, and so the caller must pass that time to the streak's NoteLease.
-func (t *Table) Renew(now clock.Instant, sess *state.Session, lease *Record, via *Streak) (*pb.Leases, clock.Instant) {
+// Renew takes a KeepAlive, and returns the leases that it has granted.
+func (t *Table) Renew(now clock.Instant, sess *state.Session, lease *Record, via *Streak) *pb.Leases {
 	t.expiry.noteContact(now, sess, lease, via)
-	granted := t.extend(now, sess, lease, via)
-	return granted, lease.sessionUntil
+	return t.extend(now, sess, lease, via)
 }
 
 // extend renews a session through a proxy, and returns the leases that it has granted.
@@ -252,5 +263,6 @@ func (t *Table) extend(now clock.Instant, sess *state.Session, lease *Record, vi
 	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))
 	lease.cacheUntil = max(lease.cacheUntil, now.Add(time.Duration(granted.Cache)))
 	lease.streak = via
+	via.noteLease(lease.sessionUntil)
 	return granted
 }

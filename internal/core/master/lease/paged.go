@@ -1,27 +1,28 @@
 package lease
 
+import "sync/atomic"
+
 const pageLen = 512
 
 // A paged table has an entry for each session's slot, which starts as zero and
 // never moves. It grows by a page at a time: one array for a million sessions
 // would stop the loop while it was made, and again at each doubling.
-type paged[T any] struct{ pages []*[pageLen]T }
-
-func (p *paged[T]) at(slot int) *T {
-	page := slot / pageLen
-	for page >= len(p.pages) {
-		p.pages = append(p.pages, nil)
-	}
-	if p.pages[page] == nil {
-		p.pages[page] = new([pageLen]T)
-	}
-	return &p.pages[page][slot%pageLen]
+type paged[T any] struct {
+	pages []atomic.Pointer[[pageLen]T]
 }
 
-// find is at for those who may not make a page. It returns nil if there is none.
-func (p *paged[T]) find(slot int) *T {
-	if page := slot / pageLen; page < len(p.pages) && p.pages[page] != nil {
-		return &p.pages[page][slot%pageLen]
+// makeRoom lets at be called side by side for the slots below n.
+func (p *paged[T]) makeRoom(n int) {
+	if lacking := (n+pageLen-1)/pageLen - len(p.pages); lacking > 0 {
+		p.pages = append(p.pages, make([]atomic.Pointer[[pageLen]T], lacking)...)
 	}
-	return nil
+}
+
+func (p *paged[T]) at(slot int) *T {
+	p.makeRoom(slot + 1)
+	page := &p.pages[slot/pageLen]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([pageLen]T))
+	}
+	return &page.Load()[slot%pageLen]
 }

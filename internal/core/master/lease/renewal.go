@@ -12,6 +12,7 @@ package lease
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -59,6 +60,7 @@ func (lg *Ledger) NewMessage(name string) *pb.Invalidation {
 
 // A namingBudget bounds the bytes of all the invalidations that renewals name.
 type namingBudget struct {
+	mu      sync.Mutex
 	pool    *share.Pool
 	resetAt clock.Instant
 }
@@ -68,6 +70,8 @@ func (b *namingBudget) admit(now clock.Instant, principal string, size int) bool
 	if size <= freeNamedBytes {
 		return true
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if now >= b.resetAt {
 		b.pool.Reset()
 		b.resetAt = now.Add(namedPeriod)
@@ -77,20 +81,6 @@ func (b *namingBudget) admit(now clock.Instant, principal string, size int) bool
 	}
 	_, ok := b.pool.Take(principal, size)
 	return ok
-}
-
-// OwesLittle reports whether the session's renewal is sure to take nothing from the namingBudget.
-func (l *Record) OwesLittle() bool {
-	if l.missed != nil || len(l.pendingAcks)*scanBytes > freeNamedBytes {
-		return false
-	}
-	size := 0
-	for _, a := range l.pendingAcks {
-		if !a.settled() {
-			size += a.invalidation.Message.SizeVT()
-		}
-	}
-	return size <= freeNamedBytes
 }
 
 // Unacknowledged returns what a session's renewal must carry (C5).

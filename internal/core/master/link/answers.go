@@ -1,5 +1,7 @@
 package link
 
+import "github.com/tallowmere/bastion/internal/pb"
+
 // An AnswerKey tells apart all answers that can differ.
 type AnswerKey struct {
 	Name, After                 string
@@ -10,19 +12,9 @@ type AnswerKey struct {
 // An AnswerTable has something for each distinct answer of one turn.
 type AnswerTable[V any] map[AnswerKey]V
 
-// Emptied keeps the table's room only while it is well used, since clearing costs as much as the room.
-func (t AnswerTable[V]) Emptied() AnswerTable[V] {
-	const wellUsed = 16
-	if len(t) > 0 && len(t) < wellUsed {
-		return AnswerTable[V]{}
-	}
-	clear(t)
-	return t
-}
-
 // Join adds the caller to an answer that is queued on its link already, and reports whether there is one.
 func (c Caller) Join(key AnswerKey) bool {
-	r := c.Link.answers[key]
+	r := c.queue.answers[key]
 	if r == nil {
 		return false
 	}
@@ -32,7 +24,9 @@ func (c Caller) Join(key AnswerKey) bool {
 }
 
 // Answer queues an answer, which others on the link may join. The caller must not be Gone.
-func (c Caller) Answer(key AnswerKey, a Addressed) {
-	c.Link.queue(a)
-	c.Link.answers[key] = a.replies
+func (c Caller) Answer(key AnswerKey, r *pb.Reply) {
+	if c.queue.answers == nil {
+		c.queue.answers = AnswerTable[*pb.Replies]{}
+	}
+	c.queue.answers[key] = c.address(r)
 }

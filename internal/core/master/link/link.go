@@ -17,9 +17,10 @@ const (
 // An ID names one connection from a proxy. It is never used again.
 type ID uint64
 
-// A Link gathers what is to be sent to one proxy.
+// A Link is one connection from a proxy. Its shard reads it, so it changes only in a meeting.
 type Link struct {
 	id         ID
+	Shard      int    // that serves it
 	ProxyID    uint64 // zero until the proxy gives it
 	Closed     bool
 	Renews     bool // a KeepAlive has come by it
@@ -27,15 +28,22 @@ type Link struct {
 	// Successor is the link that its proxy uses instead, if it is closed for that reason.
 	Successor *Link
 
-	full         []*pb.Downlink // urgent batches that have no more room; they are sent first
-	renewalBytes int            // in the urgent batch, apart from the short form
+	// The coordinator and the shard each have their own.
+	*Queue
+	OfShard *Queue
+}
 
-	urgent  *pb.Downlink   // renewals, invalidations and small replies
-	bulk    []*pb.Downlink // answers to reads, and large replies
-	room    int            // left in the last of bulk
-	answers AnswerTable[*pb.Replies]
+// A Queue gathers what is to be sent on a link.
+type Queue struct {
+	Taken uint32 // batches for which the proxy has yet to be given credit
 
-	TakenReads, TakenCalls uint32 // batches for which the proxy has yet to be given credit
+	urgent *pb.Downlink   // renewals, invalidations and small replies
+	full   []*pb.Downlink // urgent batches that have no more room; they are sent first
+	bulk   []*pb.Downlink // answers to reads, and large replies
+
+	renewalBytes int                      // in the urgent batch, apart from the short form
+	room         int                      // left in the last of bulk
+	answers      AnswerTable[*pb.Replies] // in bulk
 }
 
 // Proxy says which proxy the link is from.
@@ -49,21 +57,34 @@ func (l *Link) Proxy() ProxyKey {
 // A Caller is where a reply goes. The zero caller is the master itself.
 type Caller struct {
 	Link       *Link
+	queue      *Queue
 	client, id uint64
 }
 
-// CallerOf returns where the reply to a call goes.
-func (l *Link) CallerOf(call *pb.Call) Caller { return Caller{l, call.Client, call.Request.GetId()} }
+// CallerOf returns where the coordinator's reply to a call goes.
+func (l *Link) CallerOf(call *pb.Call) Caller {
+	return Caller{l, l.Queue, call.Client, call.Request.GetId()}
+}
+
+// ShardCallerOf returns where the shard's does.
+func (l *Link) ShardCallerOf(call *pb.Call) Caller {
+	return Caller{l, l.OfShard, call.Client, call.Request.GetId()}
+}
 
 // The Table has the connections from proxies. Other parts queue what is to be
 // sent on a link, and the table hands it all over at the end of the turn.
 type Table struct {
-	Open []*Link // oldest first
+	Open   []*Link // oldest first
+	Shards int     // among which they are divided; zero is one
 }
 
 // Add opens a link.
 func (t *Table) Add(id ID) *Link {
-	l := &Link{id: id, answers: AnswerTable[*pb.Replies]{}}
+	links := make([]int, max(t.Shards, 1))
+	for _, l := range t.Open {
+		links[l.Shard]++
+	}
+	l := &Link{id: id, Shard: slices.Index(links, slices.Min(links)), Queue: &Queue{}, OfShard: &Queue{}}
 	t.Open = append(t.Open, l)
 	return l
 }
@@ -81,7 +102,9 @@ func (t *Table) Find(id ID) *Link {
 // Remove closes a link, if it is open, and drops what was queued on it. Routes and callers may still point to it.
 func (t *Table) Remove(id ID) {
 	if l := t.Find(id); l != nil {
-		*l = Link{Closed: true, ProxyID: l.ProxyID}
+		l.Closed = true
+		*l.Queue = Queue{}
+		*l.OfShard = Queue{}
 		t.Open = slices.DeleteFunc(t.Open, func(l *Link) bool { return l.Closed })
 	}
 }
@@ -108,35 +131,52 @@ func (t *Table) WithClients() (n int) {
 	return n
 }
 
-// GrantCredit lets each proxy send as many more batches of reads, or of other calls, as were taken from it.
-func (t *Table) GrantCredit(reads, calls bool) {
+// A Turn is what all the batches of one Flush have in common.
+type Turn struct {
+	Epoch, Revision uint64
+	Shared          bool // several principals are calling (B3)
+	// A proxy may send as many more batches of each kind as were taken from it, if there is room for that kind.
+	RoomForReads, RoomForCalls bool
+	WithShards                 bool // they stand still, so their queues are flushed too
+}
+
+// Flush hands over what is queued. The coordinator's goes first, so that no renewal overtakes a wide invalidation (C10).
+func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
 	for _, l := range t.Open {
-		if l.TakenReads > 0 && reads {
-			l.batch(true).Taken, l.TakenReads = l.TakenReads, 0
+		if l.Taken > 0 && turn.RoomForCalls {
+			l.batch(false).Taken, l.Taken = l.Taken, 0
 		}
-		if l.TakenCalls > 0 && calls {
-			l.batch(false).Taken, l.TakenCalls = l.TakenCalls, 0
+		l.flush(l.id, &turn, send)
+	}
+	if !turn.WithShards {
+		return
+	}
+	for _, l := range t.Open {
+		q := l.OfShard
+		if q.Taken > 0 && turn.RoomForReads {
+			q.batch(true).Taken, q.Taken = q.Taken, 0
 		}
+		q.flush(l.id, &turn, send)
 	}
 }
 
-// Flush hands over all that is queued. Shared tells the proxies that several principals are calling (B3).
-func (t *Table) Flush(epoch, revision uint64, shared bool, send func(to ID, batch *pb.Downlink)) {
-	for _, l := range t.Open {
-		l.endUrgentBatch()
-		for _, batch := range l.full {
-			batch.Epoch, batch.Shared = epoch, shared
-			batch.Revision = revision
-			send(l.id, batch)
-		}
-		for _, batch := range l.bulk {
-			batch.Epoch, batch.Shared = epoch, shared
-			batch.Revision = revision
-			send(l.id, batch)
-		}
-		l.full, l.bulk = slices.Delete(l.full, 0, len(l.full)), nil
-		l.answers = l.answers.Emptied()
+func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
+	if q.urgent == nil && len(q.full)+len(q.bulk) == 0 {
+		return
 	}
+	q.endUrgentBatch()
+	for _, batches := range [...][]*pb.Downlink{q.full, q.bulk} {
+		for _, batch := range batches {
+			batch.Epoch = turn.Epoch
+			batch.Shared = turn.Shared
+			batch.Revision = turn.Revision
+			send(to, batch)
+		}
+		clear(batches)
+	}
+	q.full = q.full[:0]
+	q.bulk = q.bulk[:0]
+	q.answers = nil
 }
 
 // Invalidate adds a session to the invalidation's one message for this proxy.
@@ -150,37 +190,37 @@ func (l *Link) Invalidate(message *pb.Invalidation, token uint64) {
 }
 
 // Renew queues a renewal in the long form. Any number may come in one turn, and a frame has a bound.
-func (l *Link) Renew(r *pb.SessionRenewal) {
-	out := l.UrgentBatch()
+func (q *Queue) Renew(r *pb.SessionRenewal) {
+	out := q.UrgentBatch()
 	out.Renewals = append(out.Renewals, r)
-	l.renewalBytes += r.SizeVT()
-	if l.renewalBytes >= bulkBytes {
-		l.endUrgentBatch()
+	q.renewalBytes += r.SizeVT()
+	if q.renewalBytes >= bulkBytes {
+		q.endUrgentBatch()
 	}
 }
 
-func (l *Link) endUrgentBatch() {
-	if l.urgent != nil {
-		l.full, l.urgent, l.renewalBytes = append(l.full, l.urgent), nil, 0
+func (q *Queue) endUrgentBatch() {
+	if q.urgent != nil {
+		q.full, q.urgent, q.renewalBytes = append(q.full, q.urgent), nil, 0
 	}
 }
 
 // UrgentBatch returns the one that is being filled.
-func (l *Link) UrgentBatch() *pb.Downlink {
-	if l.urgent == nil {
-		l.urgent = &pb.Downlink{Renewed: &pb.KeepAlives{}}
+func (q *Queue) UrgentBatch() *pb.Downlink {
+	if q.urgent == nil {
+		q.urgent = &pb.Downlink{Renewed: &pb.KeepAlives{}}
 	}
-	return l.urgent
+	return q.urgent
 }
 
-func (l *Link) batch(bulk bool) *pb.Downlink {
+func (q *Queue) batch(bulk bool) *pb.Downlink {
 	if !bulk {
-		return l.UrgentBatch()
+		return q.UrgentBatch()
 	}
-	if len(l.bulk) == 0 || l.room <= 0 {
-		l.bulk, l.room = append(l.bulk, &pb.Downlink{Bulk: true, Versions: &pb.Versions{}}), bulkBytes
+	if len(q.bulk) == 0 || q.room <= 0 {
+		q.bulk, q.room = append(q.bulk, &pb.Downlink{Bulk: true, Versions: &pb.Versions{}}), bulkBytes
 	}
-	return l.bulk[len(l.bulk)-1]
+	return q.bulk[len(q.bulk)-1]
 }
 
 // Gone reports whether no reply can reach the caller.
@@ -189,19 +229,11 @@ func (c Caller) Gone() bool { return c.Link == nil || c.Link.Closed }
 // Reply queues a reply.
 func (c Caller) Reply(r *pb.Reply) {
 	if !c.Gone() {
-		c.Link.queue(c.Address(r))
+		c.address(r)
 	}
 }
 
-// An Addressed is a reply that is ready to be queued. The zero value is none.
-type Addressed struct {
-	replies *pb.Replies
-	size    int
-	bulk    bool
-}
-
-// Address addresses a reply to the caller. It does not touch the link, so a shard may call it.
-func (c Caller) Address(r *pb.Reply) Addressed {
+func (c Caller) address(r *pb.Reply) *pb.Replies {
 	one := &struct { // one allocation, not three
 		pb.Replies
 		client, id [1]uint64
@@ -209,24 +241,22 @@ func (c Caller) Address(r *pb.Reply) Addressed {
 	replies := &one.Replies
 	replies.Reply, replies.Clients, replies.Ids = r, one.client[:], one.id[:]
 	size := replies.SizeVT()
-	return Addressed{replies, size, r.IsRead() || size > smallReply}
-}
-
-func (l *Link) queue(a Addressed) {
-	batch := l.batch(a.bulk)
-	batch.Replies = append(batch.Replies, a.replies)
-	if a.bulk {
-		l.room -= a.size
+	isBulk := r.IsRead() || size > smallReply
+	batch := c.queue.batch(isBulk)
+	batch.Replies = append(batch.Replies, replies)
+	if isBulk {
+		c.queue.room -= size
 	}
+	return replies
 }
 
 // ReplyVersion answers a read with a version whose bytes are at the other end already.
 func (c Caller) ReplyVersion(version uint64, cacheable bool) {
 	const size = 16
-	v := c.Link.batch(true).Versions
+	v := c.queue.batch(true).Versions
 	v.Clients, v.Ids = append(v.Clients, c.client), append(v.Ids, c.id)
 	v.Versions, v.Cacheable = append(v.Versions, version), append(v.Cacheable, cacheable)
-	c.Link.room -= size
+	c.queue.room -= size
 }
 
 // Fail replies with an error.

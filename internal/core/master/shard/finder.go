@@ -16,14 +16,14 @@ type pendingNames interface {
 
 // A Finder works out what a session may be told of a name. It writes only to itself, so each shard has one.
 type Finder struct {
-	state   *state.State
-	pending pendingNames
-	replies link.AnswerTable[*pb.Reply] // made in this phase
+	state    *state.State
+	pending  pendingNames
+	prefetch state.Prefetcher
 }
 
 // NewFinder returns a finder that reads the state and the pending names.
 func NewFinder(st *state.State, pending pendingNames) Finder {
-	return Finder{state: st, pending: pending, replies: link.AnswerTable[*pb.Reply]{}}
+	return Finder{state: st, pending: pending}
 }
 
 // A Finding is all that deciding a read needs. It is good until an entry is applied or an invalidation begins.
@@ -33,7 +33,6 @@ type Finding struct {
 	Blocked   bool      // a change keeps the answer out of its cache
 	Cacheable bool
 	IsPending bool
-	Reply     link.Addressed // with a file's answer, if that has been prepared
 	Found     state.Lookup
 }
 
@@ -46,7 +45,7 @@ func (fd *Finder) Find(sess *state.Session, r *Read, f *Finding) {
 }
 
 // MayParkFirst reports whether a session has the right to a new interest, without a look at the name itself.
-func (fd *Finder) mayParkFirst(sess *state.Session, r *Read) bool {
+func (fd *Finder) MayParkFirst(sess *state.Session, r *Read) bool {
 	return fd.state.Access.MayReadNear(sess, r.Name) // mutant:A1-parkFirst
 }
 
@@ -66,29 +65,9 @@ func mayCache(sess *state.Session, interest uint64, f *Finding) bool {
 		!f.Blocked // C3, A2 // mutant:C3-mayCache
 }
 
-// prepareReply makes the reply to the read of a file, if that is sure to be answered at once and with its bytes.
-func (fd *Finder) prepareReply(r *Read, f *Finding) {
-	isAnswered := f.Refusal == nil && (f.Cacheable || r.Interest == 0)
-	if !isAnswered || f.Found.IsListing() || !r.NeedsBytes(f.Found.Version()) {
-		return
-	}
-	if !r.StatOnly && f.Found.Spilled() {
-		return
-	}
-	key := r.AnswerKey(f)
-	reply := fd.replies[key]
-	if reply == nil {
-		reply = &pb.Reply{Answer: SealAnswer(fd.state.Answer(f.Found, r.Read), key)}
-		fd.replies[key] = reply
-	}
-	f.Reply = r.Caller.Address(reply)
-}
-
 // SealAnswer completes an answer that the state has made.
 func SealAnswer(a *pb.Answer, key link.AnswerKey) *pb.Answer {
 	a.Cacheable = key.Cacheable
 	a.Checksum = a.ComputeChecksum(key.Name) // mutant:S4-answer
 	return a
 }
-
-func (fd *Finder) forgetReplies() { fd.replies = fd.replies.Emptied() }

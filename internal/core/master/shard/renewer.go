@@ -3,7 +3,6 @@ package shard
 import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
-	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -11,25 +10,13 @@ import (
 // FreeListedInterests is how many interests an untracked session's renewal may list without any budget.
 const FreeListedInterests = 64
 
-// A KeepAliveBatch is what the KeepAlives of one Uplink have in common.
-type KeepAliveBatch struct {
-	Size    int // how many there are
-	From    *link.Link
-	Via     *lease.Streak
-	Tracker uint64
-	Tracked bool // the proxy knows what these sessions may cache
-}
-
-// A KeepAlive is one session's request for a renewal, and then the decision.
-type KeepAlive struct {
+// A leaseRequest is one session's KeepAlive, or its acknowledgement of an invalidation of this epoch.
+type leaseRequest struct {
 	Sender
-	Batch *KeepAliveBatch
-	Stamp int64
-
-	Decided bool
-	Until   clock.Instant      // the end of the session's lease; zero if it was not renewed
-	Epoch   uint64             // of the renewal
-	Long    *pb.SessionRenewal // nil if the short form will do
+	batch *Batch
+	isAck bool
+	id    uint64 // of the invalidation
+	stamp int64  // of the KeepAlive
 }
 
 // A Renewal is what the answer to a KeepAlive says, beside the leases.
@@ -39,39 +26,96 @@ type Renewal struct {
 	Interests *pb.InterestKeys
 }
 
-// isRoutine reports whether the renewal would write to nothing but the session's own lease, so that a shard may make it.
-func (k *KeepAlive) isRoutine(record *lease.Record) bool {
-	listsLittle := k.Batch.Tracked || k.Session.InterestCount() <= FreeListedInterests
-	return listsLittle && record.OwesLittle()
-}
-
-// A Renewer decides KeepAlives.
+// A Renewer has what it takes to decide KeepAlives.
 type Renewer struct {
 	Epoch    uint64
 	Sessions *lease.Table
 	Ledger   *lease.Ledger
-	// CompleteUntracked adds what is needed if the proxy does not know what the session may cache.
-	// It must write nothing, unless the session has more than FreeListedInterests.
+	// CompleteUntracked adds what is needed if the proxy does not know what the session may cache. Shards call it side by side.
 	CompleteUntracked func(now clock.Instant, sess *state.Session, tracker uint64, r Renewal) Renewal
 }
 
-// Renew renews a session, whatever it owes, unless the cell has decided to end it (L4).
-func (rn Renewer) Renew(now clock.Instant, k *KeepAlive, record *lease.Record) {
-	sess := k.Session
-	k.Decided = true
-	record.NoteKeepAlive(k.Batch.From, k.Stamp)
+// unpackLeases puts a batch's acknowledgements first, so that renewals need not repeat their invalidations.
+func (s *shard) unpackLeases(b Batch) {
+	for _, acks := range b.Acks {
+		if acks.Ack.GetEpoch() != s.renewer.Epoch { // mutant:C7-acknowledge
+			continue // C7
+		}
+		for _, token := range acks.Sessions {
+			s.leases.push(leaseRequest{Sender: Sender{Token: token}, batch: &b, isAck: true, id: acks.Ack.GetId()})
+		}
+	}
+	for i, token := range b.Tokens {
+		s.leases.push(leaseRequest{Sender: Sender{Token: token}, batch: &b, stamp: b.Stamps[i]})
+	}
+}
+
+func (s *shard) stepLeases(now clock.Instant) {
+	for s.leases.len() < leasesPerStep && s.leaseBatches.size > 0 {
+		s.unpackLeases(s.leaseBatches.pop())
+	}
+	requests := s.leases.peek(leasesPerStep)
+	for i := range requests {
+		s.prefetch.Sessions(requests[i].Token)
+	}
+	s.prefetch.Prefetch(s.state)
+	for i := range requests {
+		r := &requests[i]
+		if s.identify(&r.Sender, r.batch.From); r.Session != nil {
+			s.prefetch.AddLease(s.renewer.Sessions.Of(r.Session))
+		}
+	}
+	s.prefetch.LoadLeases()
+	for i := range requests {
+		s.answerLease(now, &requests[i])
+	}
+	s.leases.drop(len(requests))
+}
+
+func (s *shard) answerLease(now clock.Instant, r *leaseRequest) {
+	if r.Session == nil {
+		if !r.isAck && !r.Refused {
+			out := r.batch.From.OfShard.UrgentBatch()
+			out.Ended = append(out.Ended, r.Token)
+		}
+		return
+	}
+	record := s.renewer.Sessions.Of(r.Session)
+	record.Lock()
+	defer record.Unlock()
+	if r.isAck {
+		s.acknowledged = record.Acknowledge(r.id, s.acknowledged)
+	} else {
+		s.renew(now, r, record)
+	}
+}
+
+// renew renews a session, whatever it owes, unless the cell has decided to end it (L4).
+func (s *shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) {
+	rn, sess, b := &s.renewer, k.Session, k.batch
+	record.NoteKeepAlive(b.From, k.stamp)
 	if record.Expiring || sess.Evicted || sess.Ending() { // mutant:L4-keepAlive
 		return
 	}
 	r := Renewal{Owed: rn.Ledger.Unacknowledged(now, sess, record), Epoch: rn.Epoch}
-	if !k.Batch.Tracked {
-		r = rn.CompleteUntracked(now, sess, k.Batch.Tracker, r)
+	if !b.Tracked {
+		r = rn.CompleteUntracked(now, sess, b.Tracker, r)
 	}
-	granted, until := rn.Sessions.Renew(now, sess, record, k.Batch.Via)
-	k.Until = until
-	k.Epoch = r.Epoch
+	granted := rn.Sessions.Renew(now, sess, record, b.Via)
+	s.renewals++
 	if len(r.Owed) > 0 || r.Interests != nil || granted != rn.Sessions.Lengths() { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
-		long := &pb.Renewal{KeepAlive: k.Stamp, Leases: granted, Unacknowledged: r.Owed, Epoch: r.Epoch}
-		k.Long = &pb.SessionRenewal{Session: k.Token, Renewal: long, Interests: r.Interests}
+		long := &pb.Renewal{KeepAlive: k.stamp, Leases: granted, Unacknowledged: r.Owed, Epoch: r.Epoch}
+		b.From.OfShard.Renew(&pb.SessionRenewal{Session: k.Token, Renewal: long, Interests: r.Interests})
+		return
 	}
+	out := b.From.OfShard.UrgentBatch()
+	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
+		out.Leases = granted
+		out.RenewedEpoch = rn.Epoch
+		out.Renewed.Sessions = make([]uint64, 0, len(b.Tokens))
+		out.Renewed.Stamps = make([]int64, 0, len(b.Tokens))
+	}
+	out.RenewedEpoch = min(out.RenewedEpoch, r.Epoch)
+	out.Renewed.Sessions = append(out.Renewed.Sessions, k.Token)
+	out.Renewed.Stamps = append(out.Renewed.Stamps, k.stamp)
 }

@@ -5,24 +5,22 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A Revalidation says which of a session's entries are still good (C8). It waits for
-// nothing but its turn, and changes nothing: the client reads the others in the ordinary way.
-type Revalidation struct {
-	Reply  *pb.Reply
-	Absent int // how many of the names were
-}
-
-func (fd *Finder) revalidate(sess *state.Session, entries []*pb.Revalidate_Entry) (r Revalidation) {
+// Revalidate says which of a session's entries are still good (C8), and counts the names that are absent.
+// It changes nothing: the client reads the others in the ordinary way.
+func (fd *Finder) Revalidate(sess *state.Session, entries []*pb.Revalidate_Entry) (reply *pb.Reply, absent int) {
+	for _, e := range entries {
+		fd.prefetch.Names(e.Name)
+	}
+	fd.prefetch.Prefetch(fd.state)
 	good := make([]bool, len(entries))
 	for i, e := range entries {
 		found := fd.state.Lookup(e.Name)
 		if found.Version() == 0 {
-			r.Absent++
+			absent++
 		}
 		good[i] = fd.stillGood(sess, e, found)
 	}
-	r.Reply = &pb.Reply{Revalidated: &pb.Revalidated{Good: good}}
-	return r
+	return &pb.Reply{Revalidated: &pb.Revalidated{Good: good}}, absent
 }
 
 // stillGood reports whether a read of the entry would be answered, at this

@@ -1,164 +1,149 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
-	// Work is counted in KeepAlives: one for each request, and lookupWork for each name that it reads.
-	lookupWork = 8
-	// An untracked session's renewal looks up each of its interests.
-	untrackedWork = 4 * lookupWork
-	// maxShardWork is how much may wait for each shard, at most one batch over.
-	maxShardWork = 2048
-	maxShards    = 64
+	// maxWaiting is how many requests may wait for one shard, at most one batch over. A batch counts for at least minBatchSize.
+	maxWaiting   = 1 << 16
+	minBatchSize = 16
 )
 
-// Config says how a master divides its sessions' work. The zero value is one shard, which the caller's goroutine runs.
+// A Runner lends threads to the shards.
+type Runner interface {
+	// Start begins to call step for each of the shards, again and again until it reports that there is no more.
+	// Different shards may be stepped at once. Those that are listed first should be stepped first.
+	Start(shards []int, step func(shard int) (more bool))
+	// Stop ends that, whether or not there is more, and returns once no step is under way.
+	Stop()
+}
+
+// Config says how a master divides its work. The zero value is one shard, which the caller's goroutine runs.
 type Config struct {
-	Count int
-	// Run calls do for each shard below count, in any order or all at once, and returns when all
-	// have returned. Work is in proportion to the time that they take.
-	Run func(count, work int, do func(shard int))
-	// GatherFrom is from how many sessions work is gathered into phases. It is zero, unless a test has too few for the default.
-	GatherFrom int
+	Count  int
+	Runner Runner
+	// RunFrom is from how many sessions the Runner is used. It is zero, unless a test has too few for the default.
+	RunFrom int
 }
 
-// A Set has the shards, and remembers the order in which they were dealt their work.
+// A Set has the shards. Only the coordinator calls its methods. While they are running, it may call only IsRunning and Stop.
 type Set struct {
-	cfg Config
-	all []*shard
+	all     []*shard
+	renewer Renewer
+	runner  Runner
 
-	keepAliveOrder, queryOrder []uint8 // the shard of each
-	work                       int     // that waits, but for KeepAlives
-	keepAliveWork              int
-
-	acknowledged []uint64 // kept only for its memory
-	touched      int      // see lease.Prefetcher
+	now       clock.Instant // for every step; no request that has been added came after it
+	isRunning bool
+	first     int   // the shard that goes first. Each does in turn, for they share budgets
+	busy      []int // kept only for its memory
 }
 
-// NewSet returns shards that read the state and the pending names.
-func NewSet(cfg Config, st *state.State, pending pendingNames, rn Renewer) Set {
-	set := Set{cfg: cfg}
-	for range min(max(cfg.Count, 1), maxShards) {
-		set.all = append(set.all, &shard{state: st, finder: NewFinder(st, pending), renewer: rn})
+// NewSet returns a shard for each reader.
+func NewSet(runner Runner, st *state.State, rn Renewer, readers []Reader) *Set {
+	set := &Set{runner: runner, renewer: rn}
+	for _, reader := range readers {
+		set.all = append(set.all, &shard{state: st, renewer: rn, reader: reader})
 	}
 	return set
 }
 
-// numberOf returns the shard of a session. A token is a hash already.
-func (set *Set) numberOf(token uint64) uint8 {
-	return uint8(uint64(uint32(token)) * uint64(len(set.all)) >> 32)
-}
-
-// AddAck deals an acknowledgement to its shard.
-func (set *Set) AddAck(a Ack) {
-	s := set.all[set.numberOf(a.Token)]
-	s.acks = append(s.acks, a)
-	set.work++
-}
-
-// AddKeepAlive deals a KeepAlive to its shard.
-func (set *Set) AddKeepAlive(k KeepAlive) {
-	n := set.numberOf(k.Token)
-	set.all[n].keepAlives = append(set.all[n].keepAlives, k)
-	set.keepAliveOrder = append(set.keepAliveOrder, n)
-	set.keepAliveWork++
-	if !k.Batch.Tracked {
-		set.keepAliveWork += untrackedWork
+// Add gives a batch to the shard of its link. If too much is then waiting there, the caller's goroutine does some of it.
+func (set *Set) Add(now clock.Instant, b Batch) {
+	s := set.all[b.From.Shard]
+	if n := len(b.Acks) + len(b.Tokens); n > 0 {
+		s.leaseBatches.push(b, n)
+	}
+	if len(b.Calls) > 0 || b.EarnsCredit {
+		s.callBatches.push(b, len(b.Calls))
+	}
+	for s.leaseBatches.size+s.callBatches.size > maxWaiting {
+		set.renewer.Sessions.MakeRoom()
+		s.step(now)
 	}
 }
 
-// AddQuery deals a query to its shard.
-func (set *Set) AddQuery(from Sender, request *pb.Request, r Read) {
-	n := set.numberOf(from.Token)
-	set.all[n].queries = append(set.all[n].queries, Query{Sender: from, Request: request, Read: r})
-	set.queryOrder = append(set.queryOrder, n)
-	set.work += 1 + lookupWork*len(request.GetRevalidate().GetEntries())
-	if !isFirst(request.GetRead()) {
-		set.work += lookupWork
-	}
+// Resume has reads that were parked looked at again. They must be of one shard, which keeps the slice.
+func (set *Set) Resume(reads []Read) {
+	s := set.all[reads[0].Caller.Link.Shard]
+	s.resumed.push(reads)
 }
 
-// AddWork counts some that the coordinator keeps until the next phase, so that IsFull bounds it too.
-func (set *Set) AddWork(work int) { set.work += work }
+// BeginTurn has a shard call its reader's BeginTurn.
+func (set *Set) BeginTurn(shard int) { set.all[shard].isTurnDue = true }
 
-// HasWork reports whether anything but KeepAlives is waiting.
-func (set *Set) HasWork() bool { return set.work > 0 }
-
-// IsFull reports whether so much is waiting that it should be done now.
-func (set *Set) IsFull() bool {
-	return set.work+set.keepAliveWork >= maxShardWork*len(set.all)
-}
-
-// Run has the shards do their work, and reports whether there was any. If so the caller must
-// take all the results, before it deals them more or changes anything that they have read.
-func (set *Set) Run(now clock.Instant, withKeepAlives bool) bool {
-	work := set.work
-	set.work = 0
-	if withKeepAlives {
-		work += set.keepAliveWork
-		set.keepAliveWork = 0
-	}
-	switch {
-	case work == 0:
-	case len(set.all) == 1:
-		set.all[0].run(now, withKeepAlives)
-	default:
-		set.cfg.Run(len(set.all), work, func(n int) { set.all[n].run(now, withKeepAlives) })
-	}
-	return work > 0
-}
-
-// TakeAcknowledged returns the ids of the invalidations that may have ended, in order. They are good until the next call.
-func (set *Set) TakeAcknowledged() []uint64 {
-	all := set.acknowledged[:0]
-	for _, s := range set.all {
-		all = append(all, s.acknowledged...)
-		s.acknowledged = s.acknowledged[:0]
-		s.acks = emptied(s.acks)
-	}
-	slices.Sort(all)
-	set.acknowledged = slices.Compact(all)
-	return set.acknowledged
-}
-
-// TakeKeepAlives passes them on in the order in which they were dealt.
-func (set *Set) TakeKeepAlives(take func(*KeepAlive)) {
-	var next [maxShards]int
-	for _, n := range set.keepAliveOrder {
-		take(&set.all[n].keepAlives[next[n]])
-		next[n]++
-	}
-	for _, s := range set.all {
-		s.keepAlives = emptied(s.keepAlives)
-	}
-	set.keepAliveOrder = set.keepAliveOrder[:0]
-}
-
-// TakeQueries does the same for queries.
-func (set *Set) TakeQueries(take func(*Query)) {
-	for _, s := range set.all { // the sessions are in other cores' caches
-		for i := range s.queries {
-			if sess := s.queries[i].Session; sess != nil {
-				set.touched += len(sess.Principal()) + sess.InterestCount()
-			}
+// prepare returns the shards that have work.
+func (set *Set) prepare(now clock.Instant) []int {
+	set.busy = set.busy[:0]
+	for i := range set.all {
+		if n := (set.first + i) % len(set.all); set.all[n].hasWork() {
+			set.busy = append(set.busy, n)
 		}
 	}
-	var next [maxShards]int
-	for _, n := range set.queryOrder {
-		take(&set.all[n].queries[next[n]])
-		next[n]++
+	if len(set.busy) > 1 {
+		set.first = set.busy[1]
 	}
-	for _, s := range set.all {
-		s.queries = emptied(s.queries)
-	}
-	set.queryOrder = set.queryOrder[:0]
+	set.now = now
+	set.renewer.Sessions.MakeRoom()
+	return set.busy
 }
 
-// emptied returns a slice with no elements, which keeps its room but nothing that it pointed to.
-func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
+func (set *Set) step(shard int) (more bool) {
+	s := set.all[shard]
+	s.step(set.now)
+	return s.hasWork()
+}
+
+// Run does all the shards' work in the caller's goroutine, and reports whether there was any.
+func (set *Set) Run(now clock.Instant) bool {
+	busy := set.prepare(now)
+	for _, shard := range busy {
+		for set.step(shard) {
+		}
+	}
+	return len(busy) > 0
+}
+
+// Start has the shards that have work run beside the caller.
+func (set *Set) Start(now clock.Instant) {
+	if busy := set.prepare(now); len(busy) > 0 {
+		set.isRunning = true
+		set.runner.Start(busy, set.step)
+	}
+}
+
+// IsRunning reports whether they have been started, and not stopped.
+func (set *Set) IsRunning() bool { return set.isRunning }
+
+// Stop returns once they stand still. They keep the work that is left.
+func (set *Set) Stop() {
+	if set.isRunning {
+		set.runner.Stop()
+		set.isRunning = false
+	}
+}
+
+// HeardUntil returns a time before which every KeepAlive that came has been answered.
+func (set *Set) HeardUntil(now clock.Instant) clock.Instant {
+	for _, s := range set.all {
+		if s.leases.len() > 0 {
+			now = min(now, s.leases.first().batch.ArrivedAt)
+		}
+		if s.leaseBatches.batches.len() > 0 {
+			now = min(now, s.leaseBatches.batches.first().ArrivedAt)
+		}
+	}
+	return now
+}
+
+// TakeResults adds the ids of the invalidations that may have ended, and returns how many sessions have been renewed.
+func (set *Set) TakeResults(acknowledged []uint64) (_ []uint64, renewals uint64) {
+	for _, s := range set.all {
+		acknowledged = append(acknowledged, s.acknowledged...)
+		renewals += s.renewals
+		s.acknowledged = s.acknowledged[:0]
+		s.renewals = 0
+	}
+	return acknowledged, renewals
+}

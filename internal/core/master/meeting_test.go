@@ -10,10 +10,26 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// A lazyRunner does the shards' work only as they are stopped, and not at all while it is stalled.
+type lazyRunner struct {
+	stalled bool
+	shards  []int
+	step    func(int) bool
+}
+
+func (r *lazyRunner) Start(shards []int, step func(int) bool) { r.shards, r.step = shards, step }
+
+func (r *lazyRunner) Stop() {
+	for _, shard := range r.shards {
+		for !r.stalled && r.step(shard) {
+		}
+	}
+}
+
 // newGatheringRig returns a rig whose master gathers work for its shards as a large one does, and two sessions.
 func newGatheringRig(t *testing.T) (r *rig, a, b uint64) {
 	r = newRig(t, 4)
-	r.shards = master.Shards{Count: 2, GatherFrom: 1, Run: func(_, _ int, do func(int)) { do(1); do(0) }}
+	r.shards = master.Shards{Count: 2, RunFrom: 1, Runner: &r.runner}
 	r.takeOver()
 	tokens := r.sessions("p", 2)
 	return r, tokens[0], tokens[1]
@@ -24,8 +40,10 @@ func (r *rig) keepAlive(sessions ...uint64) {
 	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Tracker: 1, Tracked: true, KeepAlives: keepAlives})
 }
 
-// renewals returns how many a Flush sends in the short form, and those in the long.
+// renewals runs the shards, and returns how many a Flush then sends in the short form, and those in the long.
 func (r *rig) renewals() (short int, long []*pb.SessionRenewal) {
+	r.master.StartShards()
+	r.master.StopShards()
 	r.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
 		short += len(d.Renewed.GetSessions())
 		long = append(long, d.Renewals...)
@@ -43,6 +61,7 @@ func TestKeepAlivesGatherUntilTheTickOrTheirBound(t *testing.T) {
 	if n, _ := r.renewals(); n != 2 {
 		t.Errorf("the Tick renewed %d sessions", n)
 	}
+	r.runner.stalled = true
 	for range 10_000 {
 		r.keepAlive(a)
 	}
@@ -59,9 +78,14 @@ func TestWaitingKeepAliveIsRenewedBeforeTheSweep(t *testing.T) {
 		r.tick(tick)
 	}
 	r.keepAlive(waiting)
+	r.runner.stalled = true
+	for range 20 {
+		r.tick(tick)
+	}
+	r.runner.stalled = false
 	r.until("the silent session's end", func() bool { return r.state.Session(silent) == nil })
 	if r.state.Session(waiting) == nil {
-		t.Error("a session expired while its KeepAlive waited for a phase")
+		t.Error("a session expired while its KeepAlive waited for its shard")
 	}
 }
 
@@ -80,17 +104,31 @@ func TestWaitingKeepAliveCarriesALaterInvalidation(t *testing.T) {
 
 func TestGatheredReadNeedsNoTick(t *testing.T) {
 	r, a, _ := newGatheringRig(t)
-	for range 2 { // the first has a phase at once
-		r.send(a, &pb.Request{Read: &pb.Read{Name: "/f"}})
+	r.send(a, &pb.Request{Read: &pb.Read{Name: "/f"}})
+	r.turn()
+	for range 2 { // one meeting gives it to its shard, and the next takes the answer
+		r.now = max(r.now, min(r.master.ProposeAt(), r.now.Add(time.Millisecond)))
 		r.turn()
 	}
-	wait := r.master.ProposeAt().Sub(r.now)
-	if r.open != 1 || wait > time.Millisecond {
-		t.Fatalf("%d reads are to wait for %v", r.open, wait)
+	if r.open != 0 {
+		t.Error("the read was not answered within two meetings")
 	}
-	r.now = r.now.Add(wait)
-	if r.turn(); r.open != 0 {
-		t.Error("the read was not answered when its phase was due")
+}
+
+func TestChangeThatComesWhileShardsRunIsInvalidatedAfterTheirAnswers(t *testing.T) {
+	r, cacher, writer := newGatheringRig(t)
+	r.send(cacher, &pb.Request{Read: &pb.Read{Name: "/f", Interest: 1}})
+	r.finish()
+	r.keepAlive(cacher)
+	r.master.Tick(r.now)
+	r.master.StartShards()
+	r.send(writer, &pb.Request{Change: txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/f"})})
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+	if short, long := r.renewals(); short != 1 || len(long) != 0 {
+		t.Errorf("the change touched a lease while the shards ran: there were %d short renewals, and these: %v", short, long)
+	}
+	if n := r.master.Backlog().Invalidations; n != 1 {
+		t.Errorf("the meeting began %d invalidations", n)
 	}
 }
 

@@ -1,0 +1,131 @@
+package master
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// entryCost is the cost of one entry of a revalidation.
+	entryCost = 4
+	// absenceCost is what it costs besides to check that an entry's name is absent (S5).
+	absenceCost = 16
+)
+
+// A linkCall is a call, and the link by which it came.
+type linkCall struct {
+	from *link.Link
+	call *pb.Call
+}
+
+// isQuery reports whether a request, which may be nil, only reads the state, and so is for a reader to answer.
+func isQuery(r *pb.Request) bool {
+	switch {
+	case r == nil:
+		return false
+	case r.Read != nil, r.Check != nil, r.Revalidate != nil, r.Feed != nil, r.Inspect != nil:
+		return true
+	}
+	return false
+}
+
+// refuseCall returns why a call is not to be acted on: it was altered (S4), is malformed, or lacks the session that it needs.
+func refuseCall(call *pb.Call) *pb.Error {
+	r := call.Request
+	if r.IsAltered() { // mutant:S4-call
+		return pb.ErrAltered
+	}
+	if err := r.Validate(); err != nil {
+		return err
+	}
+	if call.Session == 0 && r.Question == nil && r.Open == nil {
+		return errUnopened
+	}
+	return nil
+}
+
+// Answer implements shard.Reader.
+func (rd *reader) Answer(now clock.Instant, q *shard.Query) {
+	from := q.Read.Caller
+	var err *pb.Error
+	switch {
+	case q.Call == nil:
+		rd.unpark(&q.Read)
+	case !isQuery(q.Call.Request):
+		rd.passedOn = append(rd.passedOn, linkCall{from.Link, q.Call})
+		return
+	default:
+		err = refuseCall(q.Call) // mutant:S4-lookUp
+		if err == nil && !q.Refused {
+			rd.noteCall(now, q.Session, q.Call.Request)
+		}
+	}
+	switch {
+	case err != nil:
+		from.Fail(err)
+	case q.Refused:
+		from.Fail(errAdminByProxy)
+	case q.Session == nil:
+		from.Fail(state.ErrExpired)
+	case q.Read.Read == nil:
+		rd.query(now, from, q.Session, q.Call.Request)
+	case q.IsNewInterest() && rd.parkFirst(q.Session, q.Read):
+	default:
+		rd.invalidator.sessions.NoteCall(now, q.Session, from.Link)
+		rd.decide(now, q.Session, q.Read)
+	}
+}
+
+// query answers one that is not a Read.
+func (rd *reader) query(now clock.Instant, from link.Caller, sess *state.Session, r *pb.Request) {
+	rd.invalidator.sessions.NoteCall(now, sess, from.Link)
+	switch {
+	case r.Check != nil:
+		from.Reply(&pb.Reply{Error: rd.state.Locks.Check(r.Check)})
+	case r.Revalidate != nil:
+		rd.revalidate(now, from, sess, r.Revalidate)
+	case r.Feed != nil:
+		rd.feed(now, from, sess, r.Feed, 0)
+	case r.Inspect != nil:
+		rd.inspect(now, from, sess, r.Inspect.Path)
+	}
+}
+
+// noteCall counts a valid query. Its session is nil if it has ended.
+func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request) {
+	if r.Read != nil {
+		rd.reads++
+		if !rd.sampler.Skip() {
+			rd.diag.busiest.reads.add(sess, r, rd.sampler.Take())
+		}
+	}
+	if sess == nil {
+		return
+	}
+	if caller := (notedCaller{sess.Principal(), now}); caller != rd.lastCaller {
+		rd.lastCaller = caller
+		rd.admission.cpu.noteCall(now, caller.principal)
+	}
+}
+
+// A notedCaller is what the budget was last told, which need not be told again.
+type notedCaller struct {
+	principal string
+	at        clock.Instant
+}
+
+// revalidate answers a revalidation, once its principal has the time.
+func (rd *reader) revalidate(now clock.Instant, from link.Caller, sess *state.Session, r *pb.Revalidate) {
+	cpu := &rd.admission.cpu
+	if !cpu.allowsRead(now, sess.Principal()) {
+		size := r.SizeVT() + entryOverhead*len(r.Entries)
+		rd.deferCall(from, sess, size, func(now clock.Instant, sess *state.Session) { rd.revalidate(now, from, sess, r) })
+		return
+	}
+	reply, absent := rd.finder.Revalidate(sess, r.Entries)
+	cpu.charge(now, sess.Principal(), entryCost*len(r.Entries)+absenceCost*absent)
+	from.Reply(reply)
+}
