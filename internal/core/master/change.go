@@ -160,11 +160,8 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 }
 
 // Committed returns the oldest batch that this master has proposed and not yet
-// heard of, given its entry, which then need not be decoded. It holds a meeting, so the batch may be applied.
-func (m *Master) Committed(data []byte) *pb.Batch {
-	m.meet()
-	return m.batcher.committed(data)
-}
+// heard of, given its entry, which then need not be decoded. Call StopShards before it is applied.
+func (m *Master) Committed(data []byte) *pb.Batch { return m.batcher.committed(data) }
 
 // Applied takes the outcomes of that batch.
 func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {

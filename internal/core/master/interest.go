@@ -15,8 +15,8 @@ const maxGroupSize = 32 * interestOverhead
 
 // An interestGroup has reads of one shard and one principal, which wait for their interests.
 type interestGroup struct {
-	sess      *state.Session // of the first
 	principal string
+	used      state.Memory // by the cell and the principal
 	reads     []shard.Read
 	interests []*pb.Interest // one for each
 
@@ -47,7 +47,7 @@ func (rd *reader) groupFor(sess *state.Session) *interestGroup {
 			return last
 		}
 	}
-	g := &interestGroup{sess: sess, principal: sess.Principal()}
+	g := &interestGroup{principal: sess.Principal(), used: rd.state.MemoryOf(sess)}
 	rd.interests = append(rd.interests, g)
 	return g
 }
@@ -55,7 +55,7 @@ func (rd *reader) groupFor(sess *state.Session) *interestGroup {
 // logInterests takes a group to the log, or else gives its reads back with the reason.
 func (m *Master) logInterests(g *interestGroup) {
 	a := m.admission
-	noRoom := a.memory.refuse(g.principal, m.state.MemoryOf(g.sess), toCache)
+	noRoom := a.memory.refuse(g.principal, g.used, toCache)
 	if noRoom == nil && !a.space.admitsInterests(m.now, g.principal, len(g.reads), g.nameBytes) {
 		noRoom = errDisksBehind
 	}

@@ -12,7 +12,6 @@ import (
 type prefetcher struct {
 	writes state.WritePrefetcher
 	calls  []*pb.Call
-	checks []*pb.Sequencer
 
 	batches []*pb.Uplink // of the last Prefetch; nil once they have been received
 	next    int          // the first that has not
@@ -59,19 +58,13 @@ func (m *Master) prefetchBatches(batches []*pb.Uplink) {
 		prefetch.Object(call.Request)
 	}
 	for _, call := range p.calls {
-		if call.Request.GetRead() == nil {
+		if !isQuery(call.Request) {
 			p.writes.Add(call.Session, call.Request.GetChange())
-		}
-		if check := call.Request.GetCheck(); check != nil {
-			p.checks = append(p.checks, check)
-			prefetch.Object(check)
 		}
 	}
 	for _, path := range p.writes.Paths() {
 		prefetch.Object(m.invalidator.pending[path])
 	}
 	m.sessions.Prefetch(p.writes.ForAdmission(m.state))
-	m.state.Locks.PrefetchChecks(p.checks)
 	p.calls = slices.Delete(p.calls, 0, len(p.calls))
-	p.checks = slices.Delete(p.checks, 0, len(p.checks))
 }

@@ -125,6 +125,7 @@ func (r *region) millisecond(mix regionMix) {
 
 func (r *region) process() {
 	for _, entry := range r.log {
+		r.master.StopShards()
 		r.master.Applied(r.now, r.state.Apply(r.term, r.master.Committed(entry)))
 	}
 	r.log = r.log[:0]

@@ -148,6 +148,7 @@ func (r *rig) apply(data []byte) {
 	var outcomes []state.Outcome
 	b, interests := r.master.Committed(data), r.state.Size().Interests
 	r.timed("apply", func() {
+		r.master.StopShards()
 		outcomes = r.state.Apply(r.term, b)
 		r.master.Applied(r.now, outcomes)
 	})

@@ -331,6 +331,7 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	}
 	n.sums.hearConfirmed(stateSumFrom(batch.Confirmed))
 	n.state.Prepare(batch)
+	n.stopShards()
 	outcomes := n.state.Apply(e.Term, batch)
 	if n.stopIfDamaged(now) {
 		return

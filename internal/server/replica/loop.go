@@ -25,6 +25,9 @@ const (
 	// writes to the proxies. Otherwise waking a thread costs more than it saves.
 	// The master of a large cell has no time to write at all.
 	longPass = 250 * time.Microsecond
+	// A large master that will wake within maxGathering anyway lets batches gather until then.
+	// That saves a waking for each, and their cache misses overlap.
+	maxGathering = time.Millisecond
 )
 
 func (r *Replica) loop() {
@@ -39,7 +42,8 @@ func (r *Replica) loop() {
 		now := clock.Now()
 		more := r.node.Process(now)
 		r.publishCell() // before any report says that this replica has joined
-		if at := r.node.Deadline(); at != alarmAt && now < at && at < now.Add(tick) {
+		at := r.node.Deadline()
+		if at != alarmAt && now < at && at < now.Add(tick) {
 			alarmAt = at
 			alarm.Reset(at.Sub(now))
 		} else if at > alarmAt { // most polls are answered before theirs
@@ -50,13 +54,14 @@ func (r *Replica) loop() {
 		r.busy += time.Since(began)
 		var first input
 		if !more {
-			first = r.await(ticker, alarm)
+			first = r.await(ticker, alarm, r.inputs.isLarge && now < at && at <= now.Add(maxGathering))
 		}
 		if began = time.Now(); first != nil {
 			first(clock.Now())
 		}
 		r.inputs.runUrgent()
 		r.inputs.takeTurns()
+		r.takeCalls()
 		select {
 		case <-ticker.C:
 			r.tick(clock.Now())
@@ -65,13 +70,17 @@ func (r *Replica) loop() {
 	}
 }
 
-// await returns the next input, or nil if there is only something to process.
-func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer) (in input) {
+// await returns the next input, or nil if there is only something to process. If it gathers, proxies' batches do not end the wait.
+func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer, gathers bool) (in input) {
+	var leases, calls, reads chan input
+	if !gathers {
+		leases, calls, reads = r.inputs.leases, r.inputs.calls, r.inputs.reads
+	}
 	select {
 	case in = <-r.inputs.urgent:
-	case in = <-r.inputs.leases:
-	case in = <-r.inputs.calls:
-	case in = <-r.inputs.reads:
+	case in = <-leases:
+	case in = <-calls:
+	case in = <-reads:
 	case <-ticker.C:
 		in = r.tick
 	case <-alarm.C:
@@ -100,7 +109,7 @@ func flushOutbox(out *wire.Outbox, aside bool) {
 
 func (r *Replica) tick(now clock.Instant) {
 	r.node.Tick(now)
-	r.inputs.gathersReads = r.node.IsLargeMaster()
+	r.inputs.isLarge = r.node.IsLargeMaster()
 	if now >= r.refreshAt {
 		r.refresh(now)
 	}

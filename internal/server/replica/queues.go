@@ -34,7 +34,7 @@ type inputQueues struct {
 	now        func() clock.Instant
 	leaseTurns int // since the others had theirs; only the loop uses it
 
-	gathersReads bool // the node is a large master; likewise
+	isLarge bool // the node is a large master; likewise
 }
 
 func newInputQueues(stopping <-chan struct{}) *inputQueues {
@@ -64,7 +64,7 @@ func (q *inputQueues) takeTurns() {
 		return
 	}
 	q.leaseTurns = 0
-	if q.gathersReads {
+	if q.isLarge {
 		q.takeTurn(q.calls, callTurnBesideShards)
 	} else {
 		q.takeTurn(q.calls, turn)

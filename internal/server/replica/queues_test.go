@@ -79,7 +79,7 @@ func TestSlowInputsStillEndATurn(t *testing.T) {
 func TestCallsHaveALongerTurnWhereReadsAreOnlyDealtInTheirs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, _ := slowClockQueues(0)
-		q.gathersReads = true
+		q.isLarge = true
 		for range 10 {
 			q.post(q.calls, func(clock.Instant) { time.Sleep(turn) })
 			q.post(q.reads, func(clock.Instant) { time.Sleep(turn) })

@@ -66,6 +66,7 @@ type Replica struct {
 	refreshAt clock.Instant
 	logWrites stats.Histogram
 	shards    *workers.Pool
+	gathered  gatheredCalls
 	busy      time.Duration // all the time in which it was not waiting for an input
 }
 

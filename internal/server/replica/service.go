@@ -127,7 +127,7 @@ func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink, standalone bool)
 	case up.Reads:
 		return r.inputs.post(r.inputs.reads, take)
 	case up.IsBulk():
-		return r.inputs.post(r.inputs.calls, take)
+		return r.inputs.post(r.inputs.calls, r.gatherCalls(up, take))
 	case up.IsAboutLink():
 		return r.inputs.postUrgent(take)
 	}

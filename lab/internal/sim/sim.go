@@ -24,7 +24,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
 )
 
 // A Violation is a broken promise.

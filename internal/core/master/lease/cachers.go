@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A CacherList has the sessions that one invalidation waits for.
@@ -64,7 +65,7 @@ func (l *Record) Acknowledge(id uint64, settled []uint64) []uint64 {
 // ListCachers returns those of the sessions that an invalidation must wait for. It waits for none past expiredBy.
 func (t *Table) ListCachers(now clock.Instant, message *pb.Invalidation, sessions []*state.Session, expiredBy clock.Instant) []Cacher {
 	for _, sess := range sessions {
-		t.touched = t.touched != t.Of(sess).touch()
+		prefetch.Object(t.Of(sess))
 	}
 	cachers := make([]Cacher, 0, len(sessions))
 	for _, sess := range sessions {

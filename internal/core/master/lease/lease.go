@@ -55,8 +55,6 @@ type Table struct {
 
 	leasedUntil paged[clock.Instant] // by page of leases: no session lease there ends sooner
 
-	touched bool // see Prefetcher
-
 	// The lengths of leases.
 	configured *pb.Leases
 	granted    *pb.Leases // no longer than those committed (L1); they never shrink
@@ -76,9 +74,11 @@ type Table struct {
 // A Record is what this master knows of one session. The zero value is
 // right for a session that it has not heard from.
 type Record struct {
-	listed bool // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
+	// Only the coordinator changes these.
+	Expiring bool // it will be renewed no more (L4)
+	listed   bool // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
 
-	// The lock guards all but the first and last fields while shards run. Two want it only as a session moves between proxies.
+	// The lock guards the rest while shards run. Two want it only as a session moves between proxies.
 	sync.Mutex
 	sessionUntil clock.Instant
 	cacheUntil   clock.Instant    // zero until this master renews it
@@ -91,8 +91,6 @@ type Record struct {
 
 	pendingAcks []pendingAck         // the invalidator's, oldest first; some may be settled
 	missed      *missedInvalidations // nil if there are none
-
-	Expiring bool // it will be renewed no more (L4)
 }
 
 // Reachable reports whether route is an open link, having first brought it up to date.

@@ -5,6 +5,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // FreeListedInterests is how many interests an untracked session's renewal may list without any budget.
@@ -56,16 +57,15 @@ func (s *shard) stepLeases(now clock.Instant) {
 	}
 	requests := s.leases.peek(leasesPerStep)
 	for i := range requests {
-		s.prefetch.Sessions(requests[i].Token)
+		s.lookups.Sessions(requests[i].Token)
 	}
-	s.prefetch.Prefetch(s.state)
+	s.lookups.Prefetch(s.state)
 	for i := range requests {
 		r := &requests[i]
 		if s.identify(&r.Sender, r.batch.From); r.Session != nil {
-			s.prefetch.AddLease(s.renewer.Sessions.Of(r.Session))
+			prefetch.Object(s.renewer.Sessions.Of(r.Session))
 		}
 	}
-	s.prefetch.LoadLeases()
 	for i := range requests {
 		s.answerLease(now, &requests[i])
 	}

@@ -4,9 +4,10 @@ package shard
 
 import (
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // One step does so many requests: enough that their cache misses overlap, and few enough that the coordinator can wait for it.
@@ -25,10 +26,11 @@ type Reader interface {
 
 // A shard serves some of the links, each in the order in which its batches came.
 type shard struct {
-	state    *state.State
-	renewer  Renewer
-	reader   Reader
-	prefetch lease.Prefetcher
+	state   *state.State
+	renewer Renewer
+	reader  Reader
+	lookups state.Prefetcher
+	checks  []*pb.Sequencer // kept only for its memory
 
 	// The coordinator adds to these.
 	leaseBatches, callBatches batchQueue
@@ -109,24 +111,49 @@ func (s *shard) unpackQueries() {
 func (s *shard) stepQueries(now clock.Instant) {
 	s.unpackQueries()
 	queries := s.queries.peek(queriesPerStep)
-	for i := range queries { // a loop of its own, since another core has decoded the calls
-		if q := &queries[i]; q.Call != nil {
-			q.Token = q.Call.Session
-			q.Read = newRead(q.Read.Caller.Link, q.Call)
-		}
-	}
-	for i := range queries {
-		q := &queries[i]
-		s.prefetch.Sessions(q.Token)
-		if q.Read.Read != nil && !q.IsNewInterest() {
-			s.prefetch.Names(q.Read.Name)
-		}
-	}
-	s.prefetch.Prefetch(s.state)
+	openCalls(queries)
+	s.prefetchQueries(queries)
 	for i := range queries {
 		q := &queries[i]
 		s.identify(&q.Sender, q.Read.Caller.Link)
 		s.reader.Answer(now, q)
 	}
 	s.queries.drop(len(queries))
+}
+
+// openCalls completes the queries that have just come. Another core has decoded them, so it takes a pass for each level.
+func openCalls(queries []Query) {
+	for i := range queries {
+		prefetch.Object(queries[i].Call)
+	}
+	for i := range queries {
+		prefetch.Object(queries[i].Call.GetRequest())
+	}
+	for i := range queries {
+		prefetch.Object(queries[i].Call.GetRequest().GetRead())
+		prefetch.Object(queries[i].Read.Read)
+	}
+	for i := range queries {
+		if q := &queries[i]; q.Call != nil {
+			q.Token = q.Call.Session
+			q.Read = newRead(q.Read.Caller.Link, q.Call)
+		}
+	}
+}
+
+func (s *shard) prefetchQueries(queries []Query) {
+	for i := range queries {
+		q := &queries[i]
+		s.lookups.Sessions(q.Token)
+		prefetch.String(q.Read.GetName())
+		if check := q.Call.GetRequest().GetCheck(); check != nil {
+			s.checks = append(s.checks, check)
+		} else if q.Read.Read != nil && !q.IsNewInterest() {
+			s.lookups.Names(q.Read.Name)
+		}
+	}
+	s.lookups.Prefetch(s.state)
+	s.state.Locks.PrefetchChecks(s.checks)
+	clear(s.checks)
+	s.checks = s.checks[:0]
 }
