@@ -76,7 +76,7 @@ func TestSlowInputsStillEndATurn(t *testing.T) {
 	}
 }
 
-func TestCallsHaveALongerTurnWhereReadsAreOnlyDealtInTheirs(t *testing.T) {
+func TestCallsHaveALongerTurnBesideShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, _ := slowClockQueues(0)
 		q.isLarge = true
