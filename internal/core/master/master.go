@@ -157,6 +157,7 @@ func (m *Master) LinkUp(now clock.Instant, id LinkID) {
 
 // LinkDown notes its end, which says nothing about the sessions behind it (L4).
 func (m *Master) LinkDown(id LinkID) {
+	m.hearHeldKeepAlives(id)
 	m.meet()
 	m.invalidator.wide.LinkDown(m.links.Find(id))
 	m.links.Remove(id)
@@ -184,11 +185,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if !m.admitOrHold(from, up) {
 		return
 	}
-	batch := shard.Batch{From: l, ArrivedAt: now, Acks: up.Acks, Tracker: up.Tracker, Tracked: up.Tracked && up.Tracker != 0}
-	if tokens, stamps := up.KeepAlives.GetSessions(), up.KeepAlives.GetStamps(); len(tokens) == len(stamps) {
-		batch.Tokens = tokens
-		batch.Stamps = stamps
-	}
+	batch := leaseBatch(now, l, up)
 	if up.Reads {
 		batch.Calls = up.Calls
 		batch.EarnsCredit = true
@@ -198,6 +195,16 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	m.arrive(arrival{up, batch})
 	m.sessions.Locate(up.Locations)
 	m.forget(up.Forgets)
+}
+
+// leaseBatch returns an Uplink's acknowledgements and KeepAlives.
+func leaseBatch(now clock.Instant, l *link.Link, up *pb.Uplink) shard.Batch {
+	batch := shard.Batch{From: l, ArrivedAt: now, Acks: up.Acks, Tracker: up.Tracker, Tracked: up.Tracked && up.Tracker != 0}
+	if tokens, stamps := up.KeepAlives.GetSessions(), up.KeepAlives.GetStamps(); len(tokens) == len(stamps) {
+		batch.Tokens = tokens
+		batch.Stamps = stamps
+	}
+	return batch
 }
 
 // takeCalls takes those of a batch that is not of reads, and returns the ones that are for a shard.

@@ -167,6 +167,17 @@ func (m *Master) admitOrHold(from LinkID, up *pb.Uplink) bool {
 	return admitted
 }
 
+// hearHeldKeepAlives takes those that wait for a roster on a link that is about to close. No renewal
+// will leave by it, so the roster does not matter. But their sessions are now behind a proxy that is out of reach (P6).
+func (m *Master) hearHeldKeepAlives(closing LinkID) {
+	l := m.links.Find(closing)
+	for _, h := range m.held {
+		if l != nil && h.from == closing {
+			m.arrive(arrival{h.batch, leaseBatch(m.now, l, h.batch)})
+		}
+	}
+}
+
 // keepRoster declares the roster when that is due, in a cell that is large enough to gain by one.
 func (m *Master) keepRoster() {
 	if len(m.held) > 0 {
