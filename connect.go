@@ -81,6 +81,7 @@ type link struct {
 }
 
 func (d *driver) useConnection(ctx context.Context, l *link, conn *wire.Conn, takesFragments bool) {
+	conn.PrefetchWith(d, l, l.past)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	conn.OnProgress(func() { d.step(func(now clock.Instant) { d.session.Receive(now, &pb.ServerFrame{Receiving: true}) }) })

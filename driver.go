@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // postponeEvery is how often the alarm may be put off. An idle session is thus not woken
@@ -63,6 +64,7 @@ func (d *driver) init(o options, stop context.CancelFunc) {
 		Unread:     func() bool { return d.conn.Unread() },
 	})
 	d.alarm.Ring = d.ring
+	d.alarm.Needs = prefetch.RegionOf(d)
 }
 
 // step runs f on the session, and then does what the session asks.
@@ -81,6 +83,7 @@ func (d *driver) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
 }
 
 func (d *driver) stepLocked(out *wire.Outbox, f func(now clock.Instant)) {
+	d.conn.Prefetch()
 	now := clock.Now()
 	f(now)
 	d.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(d.conn, f, urgent) })
@@ -113,6 +116,7 @@ func (d *driver) setAlarm(now, at clock.Instant) {
 // stepInTurn is step for the application's calls. Thousands may come at once;
 // they queue here, so that a KeepAlive or a renewal waits behind only one (L5).
 func (d *driver) stepInTurn(f func(now clock.Instant)) {
+	prefetch.Object(d)
 	var out wire.Outbox
 	defer out.Flush()
 	d.turn.Lock()
@@ -169,4 +173,11 @@ func (d *driver) watchLease(now clock.Instant) clock.Instant {
 func (d *driver) abandon() {
 	d.step(d.session.Abandon)
 	<-d.stopped
+}
+
+// PrefetchHit is session.PrefetchHit, for the lab.
+func (d *driver) PrefetchHit(name string, steps int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.PrefetchHit(name, steps)
 }

@@ -50,18 +50,33 @@ func (c *Client) State() State {
 // Lease returns the session's state, how long it is sure to stay Safe, and a
 // channel that is closed at the next change of state or renewal.
 func (c *Client) Lease() (state State, left time.Duration, changed <-chan struct{}) {
+	if left, changed = c.driver.safeFor(); left > 0 {
+		return Safe, left, changed
+	}
 	c.driver.step(func(now clock.Instant) {
 		s, until := c.driver.session.Lease(now)
 		state = State(s)
 		if state == Safe {
 			left = until.Sub(now)
 		}
-		if c.driver.changed == nil {
-			c.driver.changed = make(chan struct{})
-		}
-		changed = c.driver.changed
+		changed = c.driver.nextChange()
 	})
 	return state, left, changed
+}
+
+// safeFor is Lease for a session that is Safe, which needs no step. For any other it returns no time.
+func (d *driver) safeFor() (left time.Duration, changed <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.SafeUntil().Sub(clock.Now()), d.nextChange()
+}
+
+// nextChange is used under d.mu.
+func (d *driver) nextChange() <-chan struct{} {
+	if d.changed == nil {
+		d.changed = make(chan struct{})
+	}
+	return d.changed
 }
 
 // SessionLease returns the length of the session lease that the cell has granted: see [WithLease].

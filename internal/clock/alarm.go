@@ -1,8 +1,11 @@
 package clock
 
 import (
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // alarmResolution is that of Go's own timers on Linux.
@@ -14,6 +17,8 @@ const alarmResolution = time.Millisecond
 type Alarm struct {
 	// Ring is called when the time has come, and must not block. It may still be called just after Stop or Set.
 	Ring func()
+	// Needs is prefetched while the alarm before this one rings.
+	Needs prefetch.Region
 
 	// Guarded by alarms.mu.
 	batch *alarmBatch // nil unless it is set
@@ -24,7 +29,8 @@ type Alarm struct {
 type alarmBatch struct {
 	at     time.Duration // since start, by Go's monotonic clock
 	timer  *time.Timer
-	alarms []*Alarm
+	alarms []*Alarm // nil where one has left
+	left   int      // how many have
 }
 
 var alarms = struct {
@@ -76,12 +82,9 @@ func (a *Alarm) leaveBatch() {
 		return
 	}
 	a.batch = nil
-	last := len(b.alarms) - 1
-	b.alarms[a.index] = b.alarms[last]
-	b.alarms[a.index].index = a.index
-	b.alarms[last] = nil
-	b.alarms = b.alarms[:last]
-	if last == 0 {
+	b.alarms[a.index] = nil // to move another here would wait for its memory
+	b.left++
+	if b.left == len(b.alarms) {
 		b.timer.Stop()
 		b.close()
 	}
@@ -97,11 +100,18 @@ func (b *alarmBatch) close() {
 func (b *alarmBatch) ring() {
 	alarms.mu.Lock()
 	b.close()
+	b.alarms = slices.DeleteFunc(b.alarms, func(a *Alarm) bool { return a == nil })
+	for _, a := range b.alarms {
+		prefetch.Object(a)
+	}
 	for _, a := range b.alarms {
 		a.batch = nil
 	}
 	alarms.mu.Unlock()
-	for _, a := range b.alarms {
+	for i, a := range b.alarms {
+		if i+1 < len(b.alarms) {
+			b.alarms[i+1].Needs.Fetch()
+		}
 		a.Ring()
 	}
 }

@@ -79,7 +79,7 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 	switch q := request.Question; {
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
 		return nil, errNotAdmin
-	case len(c.calls) >= maxClientCalls, c.callBytes+size > maxClientBytes:
+	case c.calls.len() >= maxClientCalls, c.callBytes+size > maxClientBytes:
 		return nil, errClientFull
 	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[k.class()]):
 		return nil, errOverloaded

@@ -34,6 +34,7 @@ type client struct {
 	addr      netip.AddrPort
 	zone      string // empty if it names none
 	token     uint64 // 0 until its session is open, and then never changed
+	current   bool   // it is in bySession
 	opening   *call  // its unanswered Open, if it has one
 
 	seen        uint64 // the highest revision that it had seen when it connected
@@ -42,13 +43,14 @@ type client struct {
 	connectedAt clock.Instant
 	leaseUntil  clock.Instant // the end of the last session lease that was granted by this connection
 
-	calls     map[uint64]*call // unanswered, by id
-	callBytes int              // the sum of their sizes
+	calls     smallMap[*call] // unanswered, by id
+	callBytes int             // the sum of their sizes
 
-	stamp       int64   // of its newest KeepAlive
-	unrenewed   bool    // which has not been answered
-	sentStamps  []int64 // of its KeepAlives, in order, from the last one that was answered
-	pendingAcks int     // invalidations passed to it, less acknowledgements passed on
+	stamp       int64    // of its newest KeepAlive
+	unrenewed   bool     // which has not been answered
+	sentStamps  []int64  // of its KeepAlives, in order, from the last one that was answered
+	firstStamps [2]int64 // its memory, until it has had more
+	pendingAcks int      // invalidations passed to it, less acknowledgements passed on
 
 	// Other parts keep these here, to save a lookup for each frame.
 	cache                    clientCache
@@ -87,7 +89,9 @@ func (t *clientTable) len() int { return len(t.byID) }
 func (t *clientTable) ids() []ClientID { return slices.Sorted(maps.Keys(t.byID)) }
 
 func (t *clientTable) add(now clock.Instant, id ClientID, principal *pb.Principal, token uint64) {
-	t.byID[id] = &client{id: id, principal: principal, token: token, connectedAt: now, calls: map[uint64]*call{}}
+	c := &client{id: id, principal: principal, token: token, connectedAt: now}
+	c.sentStamps = c.firstStamps[:0]
+	t.byID[id] = c
 }
 
 // remove forgets a connection, and frees its calls.
@@ -96,20 +100,29 @@ func (t *clientTable) remove(id ClientID) {
 	delete(t.byID, id)
 	if t.isCurrent(c) {
 		delete(t.bySession, c.token)
+		c.current = false
 	}
-	for _, k := range c.calls {
+	for _, k := range c.calls.all() {
 		k.charge.Release()
 	}
-	c.calls, c.opening, c.unsent.calls = nil, nil, [classes][]*call{} // it may stay in the uplink's queues for a while
+	c.calls, c.opening, c.unsent.calls = smallMap[*call]{}, nil, [classes][]*call{} // it may stay in the uplink's queues for a while
 }
 
 // isCurrent reports whether a connection is the one that its session is using.
-func (t *clientTable) isCurrent(c *client) bool { return t.bySession[c.token] == c }
+func (t *clientTable) isCurrent(c *client) bool { return c.current }
+
+func (t *clientTable) makeCurrent(c *client) {
+	if other := t.bySession[c.token]; other != nil {
+		other.current = false
+	}
+	t.bySession[c.token] = c
+	c.current = true
+}
 
 // noteOpened records that the master has opened a session for a connection.
 func (t *clientTable) noteOpened(now clock.Instant, c *client, opened *pb.Opened) {
 	c.token = pb.Token(opened.Secret, c.principal)
-	t.bySession[c.token] = c
+	t.makeCurrent(c)
 	c.extendLease(now, opened.Leases)
 }
 
@@ -120,8 +133,11 @@ func (t *clientTable) noteKeepAlive(c *client, stamp int64) {
 		c.sentStamps = slices.Delete(c.sentStamps, 0, 1)
 	}
 	c.sentStamps = append(c.sentStamps, stamp)
+	if c.current {
+		return
+	}
 	if other := t.bySession[c.token]; other == nil || pb.Supersedes(c.stamp, other.stamp) {
-		t.bySession[c.token] = c
+		t.makeCurrent(c)
 	}
 }
 
@@ -179,12 +195,13 @@ func (c *client) findCall(id uint64) *call {
 	if c == nil {
 		return nil
 	}
-	return c.calls[id]
+	k, _ := c.calls.get(id)
+	return k
 }
 
 // awaitsMaster reports whether it has an unanswered call, other than a wait for a lock.
 func (c *client) awaitsMaster() bool {
-	for _, k := range c.calls {
+	for _, k := range c.calls.all() {
 		if k.Await == nil && !k.Feed.GetWait() {
 			return true
 		}
@@ -193,7 +210,7 @@ func (c *client) awaitsMaster() bool {
 }
 
 func (c *client) addCall(k *call) {
-	c.calls[k.Id] = k
+	c.calls.set(k.Id, k)
 	c.callBytes += k.size
 	if k.Open != nil {
 		c.opening = k
@@ -201,7 +218,7 @@ func (c *client) addCall(k *call) {
 }
 
 func (c *client) removeCall(k *call) {
-	delete(c.calls, k.Id)
+	c.calls.remove(k.Id)
 	c.callBytes -= k.size
 	if k == c.opening {
 		c.opening = nil

@@ -3,7 +3,6 @@ package relay
 // How a relay finds the master in the replicas' reports, and gives a new one all that is unanswered (F3).
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -100,8 +99,8 @@ func (r *Relay) requeue(c *client, current bool) {
 	if c.callBytes == 0 {
 		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
-		if k := c.calls[id]; !k.Status {
+	for _, id := range c.calls.sortedKeys() {
+		if k := c.findCall(id); !k.Status {
 			k.queuedAt = r.now // a failover says nothing of how long the queue is
 			r.forward(c, k)
 		}

@@ -40,13 +40,17 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 			continue
 		}
 		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
-		r.fanouts.start(len(f.Sessions), func(i int) { r.toSession(f.Sessions[i], frame, nil) })
+		r.fanouts.start(len(f.Sessions), func(i int) {
+			r.clients.prefetchSessions(f.Sessions, i)
+			r.toSession(f.Sessions[i], frame, nil)
+		})
 	}
 	if len(d.Renewed.GetSessions())+len(d.Renewals)+len(d.Ended) > 0 {
 		r.busy.noteKeepAlivesAnswered()
 	}
 	busy := r.busy.isBusy(r.now)
 	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
+		r.clients.prefetchSessions(d.Renewed.Sessions, i)
 		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases, Epoch: d.RenewedEpoch}, Busy: busy}, nil)
 	}
 	for _, sr := range d.Renewals {

@@ -109,7 +109,7 @@ func (r *Relay) mayShareFeed(c *client, k *call) bool {
 	if !k.Feed.Wait || k.Feed.Since == 0 || r.uplink.master == "" {
 		return false
 	}
-	if r.now >= c.leaseUntil || len(c.calls) > maxSharersCalls {
+	if r.now >= c.leaseUntil || c.calls.len() > maxSharersCalls {
 		return false
 	}
 	if r.holdsReads != nil && r.holdsReads(c.principal.GetName()) {

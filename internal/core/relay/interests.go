@@ -33,9 +33,9 @@ type interest struct {
 
 // A clientCache is what a relay knows of the cache behind one connection.
 type clientCache struct {
-	interests map[uint64]int32 // by key, its place in interestIndex.byKey
-	charge    share.Charge     // for those
-	tracked   bool             // it caches no other name
+	interests smallMap[int32] // by key, its place in interestIndex.byKey
+	charge    share.Charge    // for those
+	tracked   bool            // it caches no other name
 
 	// Its cache lease was asked for no later than this, whether through this connection or an earlier one.
 	leasedAt clock.Instant
@@ -52,7 +52,7 @@ func (r *Relay) LimitInterests(n int) { r.interests.pool = share.NewPool(n * int
 
 // find returns an interest, or nil. It is good until the next is added or removed.
 func (x *interestIndex) find(c *client, key uint64) *interest {
-	if at, ok := c.cache.interests[key]; ok {
+	if at, ok := c.cache.interests.get(key); ok {
 		return &x.byKey[key][at]
 	}
 	return nil
@@ -66,25 +66,25 @@ func (x *interestIndex) add(c *client, key uint64) *interest {
 	if !x.pool.Fits(c.principal.GetName(), interestBytes) {
 		return nil
 	}
-	if len(c.cache.interests) == 0 {
-		c.cache.interests = map[uint64]int32{}
+	if c.cache.interests.len() == 0 {
 		c.cache.charge = x.pool.Force(c.principal.GetName(), interestBytes)
 	} else {
 		c.cache.charge.Grow(interestBytes)
 	}
 	all := append(x.byKey[key], interest{client: c})
 	x.byKey[key] = all
-	c.cache.interests[key] = int32(len(all) - 1)
+	c.cache.interests.set(key, int32(len(all)-1))
 	return &all[len(all)-1]
 }
 
 // remove removes an interest that exists.
 func (x *interestIndex) remove(c *client, key uint64) {
-	all, at := x.byKey[key], c.cache.interests[key]
+	all := x.byKey[key]
+	at, _ := c.cache.interests.get(key)
 	x.setLeave(key, &all[at], 0)
 	last := len(all) - 1
 	all[at] = all[last]
-	all[at].client.cache.interests[key] = at
+	all[at].client.cache.interests.set(key, at)
 	all[last] = interest{}
 	switch {
 	case last == 0:
@@ -94,9 +94,8 @@ func (x *interestIndex) remove(c *client, key uint64) {
 	default:
 		x.byKey[key] = all[:last]
 	}
-	delete(c.cache.interests, key)
-	if len(c.cache.interests) == 0 {
-		c.cache.interests = nil
+	c.cache.interests.remove(key)
+	if c.cache.interests.len() == 0 {
 		c.cache.charge.Release()
 	} else {
 		c.cache.charge.Grow(-interestBytes)
@@ -104,7 +103,7 @@ func (x *interestIndex) remove(c *client, key uint64) {
 }
 
 func (x *interestIndex) removeAll(c *client) {
-	for key := range c.cache.interests { // in any order, since no two keys share a list
+	for key := range c.cache.interests.all() { // in any order, since no two keys share a list
 		x.remove(c, key)
 	}
 }

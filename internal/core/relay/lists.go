@@ -28,7 +28,7 @@ type departure struct {
 
 func (l *clientLists) add(c *client) {
 	if len(l.all) >= l.pruneAllAt {
-		l.all = slices.DeleteFunc(l.all, func(c *client) bool { return c.hasLeft && len(c.cache.interests) == 0 })
+		l.all = slices.DeleteFunc(l.all, func(c *client) bool { return c.hasLeft && c.cache.interests.len() == 0 })
 		l.pruneAllAt = 2*len(l.all) + minPruned
 	}
 	l.all = append(l.all, c)
@@ -73,7 +73,7 @@ func (l *clientLists) changersFirst() []*client {
 }
 
 func (c *client) awaitsChange() bool {
-	for _, k := range c.calls {
+	for _, k := range c.calls.all() {
 		if k.Change != nil {
 			return true
 		}
@@ -83,7 +83,7 @@ func (c *client) awaitsChange() bool {
 
 func (l *clientLists) noteLeft(now clock.Instant, c *client) {
 	c.hasLeft = true
-	if len(c.cache.interests) > 0 {
+	if c.cache.interests.len() > 0 {
 		l.departed = append(l.departed, departure{c, now.Add(pb.MaxCacheLease)}) // mutant:C10-noteLeft
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -94,7 +95,7 @@ func (r *Relay) mayShare(c *client, k *call) bool {
 	if read.GetInterest() == 0 || read.First {
 		return false
 	}
-	if r.now >= c.leaseUntil || len(c.calls) > maxSharersCalls {
+	if r.now >= c.leaseUntil || c.calls.len() > maxSharersCalls {
 		return false
 	}
 	key := pb.InterestKey(r.id, read.Name)
@@ -136,6 +137,12 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
 	r.fanouts.start(len(earlier), func(i int) {
+		for _, next := range prefetch.Next(earlier, i) {
+			prefetch.Object(next.client)
+		}
+		for _, next := range prefetch.Next(earlier, i) {
+			prefetch.Object(next.client.findCall(next.id))
+		}
 		c, k := earlier[i].client, earlier[i].call()
 		switch {
 		case k == nil, r.uplink.number != link: // then it has been sent again, and must have only one reply
@@ -181,7 +188,7 @@ func (r *Relay) sendNewest(s *sharedRead) {
 
 // sharedCalls returns, in order, the client's calls for which others may wait.
 func (c *client) sharedCalls() (calls []*call) {
-	for _, k := range c.calls {
+	for _, k := range c.calls.all() {
 		if k.shared != nil || k.Feed != nil {
 			calls = append(calls, k)
 		}

@@ -86,7 +86,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 		r.sendReply(c, request.Id, errSecondOpen)
 		return
 	}
-	if c.calls[request.Id] != nil {
+	if c.findCall(request.Id) != nil {
 		return
 	}
 	if request.Open != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // An event numbers something that happened at this relay. Later ones have higher numbers, and none has zero.
@@ -110,7 +111,10 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	r.findCachers(w, scope)
 	ws.open = append(ws.open, w)
 	cachers := w.cachers
-	r.fanouts.start(len(cachers), func(i int) { r.tell(cachers[i]) })
+	r.fanouts.start(len(cachers), func(i int) {
+		prefetchCachers(cachers, i)
+		r.tell(cachers[i])
+	})
 	r.advanceWide(w)
 }
 
@@ -119,20 +123,24 @@ func (r *Relay) findCachers(w *wideInvalidation, scope *pb.Wide) {
 	if w.message().All {
 		for _, c := range r.lists.all {
 			isRevoked := scope.Principal == pb.Everyone || scope.Principal == c.principal.GetName()
-			if isRevoked && len(c.cache.interests) > 0 { // mutant:A2-findCachers
+			if isRevoked && c.cache.interests.len() > 0 { // mutant:A2-findCachers
 				w.cachers = append(w.cachers, &wideCacher{client: c})
 			}
 		}
 	} else {
 		interests := r.interests.byKey[w.key]
 		w.cachers = make([]*wideCacher, 0, len(interests))
-		for _, in := range interests {
+		for i, in := range interests {
+			for _, next := range prefetch.Next(interests, i) {
+				prefetch.Object(next.client)
+			}
 			if in.leaveAt != 0 && scope.MayTell(in.client.principal) { // mutant:A2-mayTell
 				w.cachers = append(w.cachers, &wideCacher{client: in.client})
 			}
 		}
 	}
-	for _, cacher := range w.cachers {
+	for i, cacher := range w.cachers {
+		prefetchCachers(w.cachers, i)
 		cacher.of = w
 		cacher.until = cacher.client.cache.leasedAt.Add(time.Duration(scope.CacheLease))
 		r.owe(cacher)
@@ -168,7 +176,7 @@ func (r *Relay) settle(cacher *wideCacher) {
 		withdrawLeave(cacher.of.key)
 		return
 	}
-	for key := range cacher.client.cache.interests {
+	for key := range cacher.client.cache.interests.all() {
 		withdrawLeave(key)
 	}
 }

@@ -140,6 +140,14 @@ func (s *Session) Lease(now clock.Instant) (State, clock.Instant) {
 	return s.lease.state, s.lease.sessionUntil
 }
 
+// SafeUntil returns when the session ceases to be Safe unless it is renewed, or zero if it is not Safe. It needs no Flush.
+func (s *Session) SafeUntil() clock.Instant {
+	if s.lease.state != Safe {
+		return 0
+	}
+	return s.lease.sessionUntil
+}
+
 // Granted returns the length of the session lease, as the cell last granted it.
 func (s *Session) Granted() time.Duration { return s.lease.granted }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -49,6 +50,8 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 type Conn struct {
 	// ToOldPeer says that it is between replicas, and that their protocol IsOld.
 	ToOldPeer bool
+
+	parts prefetch.Set // see findParts
 
 	nc     net.Conn
 	limits Limits
@@ -85,6 +88,7 @@ func NewConn(nc net.Conn, limits Limits) *Conn {
 	if c.socket = socketUnder(c.nc); c.socket != nil {
 		c.socket.setNonblocking(limits.Queue)
 	}
+	c.findParts()
 	return c
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -76,9 +77,19 @@ func (o *Outbox) FlushAside() {
 }
 
 func flushAll(conns []*Conn) {
+	if len(conns) == 0 {
+		return
+	}
+	conns[0].Prefetch()
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	for _, c := range conns {
+	for i, c := range conns {
+		if i+2 < len(conns) {
+			prefetch.Object(conns[i+2])
+		}
+		if i+1 < len(conns) {
+			conns[i+1].Prefetch()
+		}
 		c.flush(buf)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -104,6 +105,9 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.
 		ready = append(ready, l.links...)
 	}
 	for _, e := range events {
+		prefetch.Object(l.byFD[e.Fd])
+	}
+	for _, e := range events {
 		p := l.byFD[e.Fd]
 		if p == nil {
 			continue
@@ -112,6 +116,7 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.
 			p.noteWritable()
 		}
 		if e.Events&^unix.EPOLLOUT != 0 && p.events&unix.EPOLLIN != 0 { // errors come unasked
+			prefetch.Object(p.conn)
 			ready = append(ready, p)
 		}
 	}
@@ -129,7 +134,13 @@ func visit(ready []*polled) {
 	}
 	scratch := scratches.Get().(*[scratchBytes]byte)
 	defer scratches.Put(scratch)
-	for _, p := range ready {
+	for i, p := range ready {
+		if i == 0 {
+			p.conn.Prefetch()
+		}
+		if i+1 < len(ready) {
+			ready[i+1].conn.Prefetch()
+		}
 		p.readBriefly(scratch[:])
 	}
 }

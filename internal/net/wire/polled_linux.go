@@ -31,7 +31,6 @@ type polled struct {
 	loop *loop
 	conn *Conn
 	key  int32 // the descriptor's number, for ever
-	fd   int   // the same until it is closed, then -1; guarded by the socket's mu
 
 	events uint32 // that the loop watches for; guarded by its mu
 
@@ -91,11 +90,11 @@ func (p *polled) takeOver() (err error) {
 	defer s.TCPConn.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	closed := s.raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	closed := s.raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := cmp.Or(closed, err); err != nil {
 		return err
 	}
-	p.key, s.polled = int32(p.fd), p
+	p.key, s.polled = int32(s.fd), p
 	return p.loop.add(p)
 }
 
@@ -138,11 +137,11 @@ func (p *polled) close() error {
 	s := p.conn.socket
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.fd < 0 {
+	if s.fd < 0 {
 		return net.ErrClosed
 	}
-	fd := p.fd
-	p.fd = -1
+	fd := s.fd
+	s.fd = -1
 	return unix.Close(fd)
 }
 
@@ -260,7 +259,7 @@ func (p *polled) read(buf []byte) (int, error) {
 	buf = buf[:min(len(buf), p.allowance)]
 	s := p.conn.socket
 	s.mu.Lock()
-	n, err := rawIO(unix.SYS_READ, p.fd, buf)
+	n, err := rawIO(unix.SYS_RECVFROM, s.fd, buf)
 	s.mu.Unlock()
 	p.bytesWithoutData += n
 	if p.allowance, p.more = p.allowance-n, n == len(buf); !p.more {
@@ -276,7 +275,7 @@ func (p *polled) read(buf []byte) (int, error) {
 func (p *polled) awaitWritable() error {
 	s := p.conn.socket
 	s.mu.Lock()
-	err := s.push(p.fd)
+	err := s.push(s.fd)
 	full := err == nil && len(s.unsent) > 0
 	s.mu.Unlock()
 	if !full {

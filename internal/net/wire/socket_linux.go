@@ -12,7 +12,12 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
+
+// usualFrame is the size of a renewal, or a little more.
+const usualFrame = 64
 
 // A socket is the TCP connection at the bottom of a Conn, under TLS or any
 // other wrapper. It is an ordinary net.Conn until the greeting is over. Then it
@@ -21,6 +26,7 @@ import (
 type socket struct {
 	*net.TCPConn // closed once the socket is polled
 	raw          syscall.RawConn
+	owner        *Conn     // nil until the greeting is over
 	progress     *progress // may be nil; it belongs to the reader
 	reading      rawCall   // likewise
 	doRead       func(fd uintptr) bool
@@ -30,6 +36,7 @@ type socket struct {
 	room    int    // for unsent; zero while writes block
 	unsent  []byte // what the kernel has yet to take
 	polled  *polled
+	fd      int // once it is polled, its descriptor; then -1 once that is closed
 	writing rawCall
 }
 
@@ -39,7 +46,7 @@ func WrapSocket(nc net.Conn) net.Conn {
 	if tcp, ok := nc.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			s := &socket{TCPConn: tcp, raw: raw}
-			s.doRead = s.reading.read
+			s.doRead = s.read
 			s.doWrite = s.writing.write
 			return s
 		}
@@ -51,6 +58,13 @@ func (s *socket) setNonblocking(room int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.room = room
+}
+
+// belongTo gives the socket to a Conn, whose parts it completes.
+func (s *socket) belongTo(c *Conn) {
+	s.owner = c
+	c.parts.Add(s.raw)
+	c.parts.AddFirstField(s.raw)
 }
 
 func (s *socket) reportTo(p *progress) { s.progress = p }
@@ -72,8 +86,13 @@ type rawCall struct {
 	err   error
 }
 
-func (c *rawCall) read(fd uintptr) (done bool) {
-	c.n, c.err = rawIO(unix.SYS_READ, int(fd), c.bytes)
+func (s *socket) read(fd uintptr) (done bool) {
+	c := &s.reading
+	if c.err != nil { // it has been waiting
+		s.owner.Prefetch()
+		prefetch.Slice(c.bytes[:min(len(c.bytes), usualFrame)])
+	}
+	c.n, c.err = rawIO(unix.SYS_RECVFROM, int(fd), c.bytes)
 	return !errors.Is(c.err, unix.EAGAIN)
 }
 
@@ -112,7 +131,7 @@ func (s *socket) Write(p []byte) (n int, err error) {
 		err = ErrBacklog
 	case len(s.unsent) > 0:
 	case s.polled != nil:
-		n, err = tryWrite(s.polled.fd, p)
+		n, err = tryWrite(s.fd, p)
 	default:
 		n, err = s.tryWrite(p)
 	}
@@ -202,7 +221,7 @@ func (s *socket) inspect(ask func(fd int)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.polled != nil {
-		ask(s.polled.fd)
+		ask(s.fd)
 	} else {
 		_ = s.raw.Control(func(fd uintptr) { ask(int(fd)) }) // it fails only if closed
 	}
@@ -253,17 +272,17 @@ func (s *socket) Close() error {
 
 // tryWrite returns how much of p the kernel took without waiting.
 func tryWrite(fd int, p []byte) (int, error) {
-	n, err := rawIO(unix.SYS_WRITE, fd, p)
+	n, err := rawIO(unix.SYS_SENDTO, fd, p)
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	}
 	return n, err
 }
 
-// rawIO reads or writes a descriptor that never blocks. It does not tell the
-// Go runtime, which would wake a thread to watch over the call.
+// rawIO receives or sends on a socket that never blocks; read and write would go through the kernel's
+// checks for files as well. It does not tell the Go runtime, which would wake a thread to watch over the call.
 func rawIO(call uintptr, fd int, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -33,3 +33,5 @@ func newLoop(func(), *atomic.Bool) (*loop, error) { return nil, nil }
 func (*loop) close()                              {}
 
 func (*loop) adopt(*Conn, time.Duration, func([]byte) error, func(error)) {}
+
+func (*socket) belongTo(*Conn) {}

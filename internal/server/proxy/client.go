@@ -57,6 +57,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
+		conn.PrefetchWith(p.relay.Record(id))
 		p.relay.SetClientSeen(id, hello.Seen)
 		p.relay.SetClientZone(id, hello.Zone)
 		p.relay.SetClientAddr(id, remoteAddr(nc))

@@ -66,6 +66,7 @@ type Proxy struct {
 	router     *relay.Router
 	links      map[relay.LinkID]*link
 	caller     wire.Caller
+	unqueued   []clientFrame
 	out        wire.Outbox
 	renewals   wire.Outbox   // they come by the hundred, and neither they nor calls should wait for the other
 	pacer      wire.Pacer    // for answers to reads
@@ -184,9 +185,11 @@ func (p *Proxy) Close() error {
 func (p *Proxy) step(f func()) {
 	p.mu.Lock()
 	f()
+	p.queueFrames()
 	p.pacer.Release(clock.Now(), &p.out)
 	p.relay.HoldReads(p.pacer.Behind())
 	p.relay.Flush()
+	p.queueFrames()
 	p.poller.SetShared(p.relay.Shared())
 	p.continueFanouts()
 	out, renewals := p.out.Take(), p.renewals.Take()
@@ -224,21 +227,3 @@ func (p *Proxy) tick() {
 		logged = via
 	}
 }
-
-// outbox is the relay's view of the proxy. It is used under p.mu.
-type outbox struct{ p *Proxy }
-
-func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
-	switch conn := o.p.clients[id]; {
-	case conn == nil:
-		o.p.locals[id](f)
-	case f.Renewal != nil:
-		o.p.renewals.Send(conn, f, urgent)
-	case len(f.Replies) > 0 && f.Replies[0].IsRead():
-		o.p.pacer.Send(&o.p.out, conn, f)
-	default:
-		o.p.out.Send(conn, f, urgent)
-	}
-}
-
-func (o outbox) ToReplica(name string, batch *pb.Uplink) { o.p.router.Send(name, batch) }

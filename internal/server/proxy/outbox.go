@@ -1,0 +1,58 @@
+package proxy
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
+)
+
+// outbox is the relay's view of the proxy. It is used under p.mu.
+type outbox struct{ p *Proxy }
+
+func (o outbox) ToReplica(name string, batch *pb.Uplink) { o.p.router.Send(name, batch) }
+
+func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	p := o.p
+	if deliver := p.locals[id]; deliver != nil {
+		deliver(f)
+		return
+	}
+	p.unqueued = append(p.unqueued, clientFrame{to: id, frame: f, urgent: urgent})
+	if len(p.unqueued) == prefetch.Batch {
+		p.queueFrames()
+	}
+}
+
+// A clientFrame has yet to be queued on its connection. Those wait so that their connections can be fetched together.
+type clientFrame struct {
+	to     relay.ClientID
+	conn   *wire.Conn
+	frame  *pb.ServerFrame
+	urgent bool
+}
+
+// queueFrames queues what the relay has sent to clients, in order. It is used under p.mu.
+func (p *Proxy) queueFrames() {
+	frames := p.unqueued
+	for i := range frames {
+		frames[i].conn = p.clients[frames[i].to]
+	}
+	for _, f := range frames {
+		prefetch.Object(f.conn)
+	}
+	for _, f := range frames {
+		switch {
+		case f.conn == nil: // it has left since
+		case f.frame.Renewal != nil:
+			p.renewals.Send(f.conn, f.frame, f.urgent)
+		case len(f.frame.Replies) > 0 && f.frame.Replies[0].IsRead():
+			p.pacer.Send(&p.out, f.conn, f.frame)
+		default:
+			p.out.Send(f.conn, f.frame, f.urgent)
+		}
+	}
+	p.unqueued = slices.Delete(frames, 0, len(frames))
+}
