@@ -16,6 +16,7 @@ trap 'rm -rf "$tree"' EXIT
 git archive "$1" | tar -xC "$tree"
 rm -r "$tree/lab"
 cp -r lab "$tree"
+[ -e "$tree/internal/prefetch/set.go" ] || cp -r internal/prefetch "$tree/internal"
 
 tags=against
 grep -qs '^func WithZone' "$tree"/*.go || tags+=,noterms

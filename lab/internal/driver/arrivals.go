@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -96,6 +95,7 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 		}
 		a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
 		if src.advance(); a.session != nil {
+			a.session.prefetchHead()
 			batch = append(batch, a)
 		}
 	}
@@ -106,20 +106,6 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 		a.session.busy.Add(1)
 	}
 	return batch
-}
-
-// findWorkingItems turns places in working sets into items. It also touches what a hit will
-// need, since in a loop without locks the processor waits for the memory of all at once.
-func (s *stream) findWorkingItems(batch []arrival) {
-	var touched uint64
-	for i := range batch {
-		a := &batch[i]
-		a.working = &a.session.working[s.firstWorking+a.item]
-		a.item = a.working.item
-		touched += uint64(a.working.path[0]) + a.session.id
-	}
-	runtime.KeepAlive(touched)
-	prefetch(batch)
 }
 
 // perform does an operation and times it.

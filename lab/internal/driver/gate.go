@@ -15,8 +15,9 @@ import (
 // What it tried to send goes out when the gate opens, as from a process that
 // wakes with its buffers full.
 type gate struct {
-	network system.Dialer
-	isShut  atomic.Bool
+	first             gatedConn // the memory of its first connection, so that a frame fetches both at once
+	isShut, hasDialed atomic.Bool
+	network           system.Dialer
 
 	mu      sync.Mutex
 	shutNow chan struct{} // closed when the gate shuts
@@ -88,7 +89,12 @@ func (g *gate) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gatedConn{Conn: conn, gate: g, closed: make(chan struct{})}, nil
+	c := &g.first
+	if g.hasDialed.Swap(true) {
+		c = new(gatedConn)
+	}
+	*c = gatedConn{Conn: conn, gate: g, closed: make(chan struct{})}
+	return c, nil
 }
 
 type gatedConn struct {
@@ -110,6 +116,9 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 
 func (c *gatedConn) Write(p []byte) (int, error) {
 	g := c.gate
+	if !g.isShut.Load() {
+		return c.Conn.Write(p)
+	}
 	g.mu.Lock()
 	if g.opened == nil {
 		g.mu.Unlock()

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bufio"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -48,6 +49,8 @@ type peer struct {
 const (
 	remembered = 8 // grants of each lock
 	outboxSize = 1 << 14
+	// gatherNotices is the least time between two writes to a peer.
+	gatherNotices = 10 * time.Millisecond
 )
 
 // NeedsBoard reports whether the shards of a workload must hear of each other's grants.
@@ -128,7 +131,11 @@ func (b *grantBoard) hear(from *peer) {
 }
 
 func (p *peer) tell(ctx context.Context) {
-	for encoder := gob.NewEncoder(p.conn); ; {
+	unsent := bufio.NewWriter(p.conn)
+	for encoder := gob.NewEncoder(unsent); ; {
+		if len(p.outbox) == 0 && (unsent.Flush() != nil || !sleep(ctx, gatherNotices)) {
+			return
+		}
 		select {
 		case n := <-p.outbox:
 			if encoder.Encode(n) != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/history"
-	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
@@ -26,15 +25,6 @@ type workingItem struct {
 type hitter struct {
 	meter *meter
 	done  []timing // since the last flush
-}
-
-// prefetch touches the clients of a batch, so that the processor waits for all of them at once.
-func prefetch(batch []arrival) {
-	for i := range batch {
-		if c, ok := batch[i].session.conn.(system.Prefetcher); ok {
-			c.Prefetch()
-		}
-	}
 }
 
 // perform does a read if it is a hit. For any other it does nothing, and returns false.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/prefetch"
 	"github.com/tallowmere/bastion/lab/internal/history"
 )
 
@@ -47,20 +48,34 @@ func (w *leaseWatch) takeJoining() (joining []watchedLease) {
 
 // watchLeases notes every session's lease, counts lapses, and replaces the sessions that have expired.
 func (sh *Shard) watchLeases(ctx context.Context) {
-	var leases []watchedLease
-	for sleep(ctx, leaseTick) {
-		leases = append(leases, sh.leases.takeJoining()...)
-		now := history.Now()
-		for i := len(leases) - 1; i >= 0; i-- {
-			switch l := &leases[i]; {
-			case l.lookAt > now:
-			case l.session.stay.Err() == nil:
-				sh.lookAtLease(ctx, l)
-			default:
-				last := len(leases) - 1
-				leases[i] = leases[last]
-				leases = slices.Delete(leases, last, last+1)
+	byTick := map[int][]watchedLease{} // those to look at, once that leaseTick has begun
+	start := history.Now()
+	for next := 0; sleepUntil(ctx, start.Add(time.Duration(next)*leaseTick)); next++ {
+		for due := range slices.Chunk(append(byTick[next], sh.leases.takeJoining()...), prefetch.Batch) {
+			prefetchLeases(due)
+			for _, l := range due {
+				if l.session.stay.Err() == nil {
+					sh.lookAtLease(ctx, &l)
+					tick := max(int(l.lookAt.Sub(start)/leaseTick), next) + 1
+					byTick[tick] = append(byTick[tick], l)
+				}
 			}
+		}
+		delete(byTick, next)
+	}
+}
+
+func prefetchLeases(leases []watchedLease) {
+	for _, l := range leases {
+		prefetch.Object(l.session)
+	}
+	for _, l := range leases {
+		l.session.prefetchClient()
+		prefetch.RegionOf(l.session.stay).Fetch()
+	}
+	for _, l := range leases {
+		if c := l.session.prefetcher; c != nil {
+			c.Prefetch()
 		}
 	}
 }

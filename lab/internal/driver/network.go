@@ -40,7 +40,7 @@ func (n *network) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	n.open.Add(1)
-	return countedConn{wire.WrapSocket(conn), &n.open}, nil
+	return &countedConn{wire.WrapSocket(conn), &n.open}, nil
 }
 
 // choosePortLate lets connections to different servers share a port.
@@ -55,9 +55,9 @@ type countedConn struct {
 	open *atomic.Int64
 }
 
-func (c countedConn) NetConn() net.Conn { return c.Conn }
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
 
-func (c countedConn) Close() error {
+func (c *countedConn) Close() error {
 	err := c.Conn.Close()
 	if err == nil {
 		c.open.Add(-1)

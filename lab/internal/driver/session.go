@@ -10,17 +10,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/prefetch"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
-// A session is one of the workload's clients.
-type session struct {
-	// A hit needs only these three.
+// A sessionHead is all of a session that a hit needs.
+type sessionHead struct {
 	*client
 	working []workingItem  // the working sets of all streams
 	busy    sync.WaitGroup // its operations, its locks and its campaign
+
+	prefetcher system.Prefetcher // conn, if it is one
+	connMemory prefetch.Region
+}
+
+// A session is one of the workload's clients.
+type session struct {
+	sessionHead
 
 	shard *Shard
 	group *group
@@ -57,6 +65,8 @@ func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, 
 	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd, Zone: zone}); err != nil {
 		return nil, err
 	}
+	s.prefetcher, _ = s.conn.(system.Prefetcher)
+	s.connMemory = prefetch.RegionOf(s.conn)
 	sh.cache.add(s.conn)
 	s.ctx, s.cancel = context.WithCancel(sh.working)
 	s.stay, s.leave = context.WithCancel(s.ctx)

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -110,11 +109,12 @@ func dialBastion(ctx context.Context, addrs []string, dial Dialer, terms Terms, 
 	if granted := grantedGrace(c); terms.Grace != 0 && granted != terms.Grace {
 		return nil, errors.Join(fmt.Errorf("the cell grants a grace period of %v, not %v", granted, terms.Grace), c.Shutdown(ctx))
 	}
-	return &client{c: c}, nil
+	return &client{c: c, hits: hitPrefetcherOf(c)}, nil
 }
 
 type client struct {
 	c        *bastion.Client
+	hits     hitPrefetcher // may be nil
 	follower follower
 }
 
@@ -129,9 +129,6 @@ func (c *client) Follow(ctx context.Context, path string, children bool, tell fu
 	}
 	return c.follower.add(c.c, w, tell)
 }
-
-// Prefetch implements Prefetcher. A Client begins with a field that never changes.
-func (c *client) Prefetch() byte { return *(*byte)(unsafe.Pointer(c.c)) }
 
 func (c *client) Read(ctx context.Context, path string) (File, error) {
 	f, err := c.c.Read(ctx, path)

@@ -111,9 +111,6 @@ type BatchFollower interface {
 	FollowAll(ctx context.Context, paths []string, tells []func(File)) error
 }
 
-// A Prefetcher is a Session that can have the processor start to fetch its memory. The result means nothing.
-type Prefetcher interface{ Prefetch() byte }
-
 // A File is one version of a file. In an event, version 0 is its absence.
 type File struct {
 	Version uint64
