@@ -73,6 +73,9 @@ func (r *Relay) SetID(id uint64) { r.id = id }
 // Master returns the name of the replica that is being sent to, or "".
 func (r *Relay) Master() string { return r.uplink.master }
 
+// Proxies returns how many the cell is known to have.
+func (r *Relay) Proxies() int { return len(r.cell.proxies) }
+
 // Shared reports whether several principals have lately made calls, here or through other proxies.
 func (r *Relay) Shared() bool { return r.uplink.shared(r.now) }
 

@@ -37,6 +37,13 @@ func NewPoller(afterBatch func()) (*Poller, error) {
 // have much to say are read for only a part of the time, so that the others find the server free.
 func (p *Poller) SetShared(shared bool) { p.shared.Store(shared) }
 
+// SetPeers says how many Pollers in all, this one included, send on to one server. Each turn costs that a system call, so many take longer turns.
+func (p *Poller) SetPeers(n int) {
+	if p.loop != nil {
+		p.loop.setPeers(n)
+	}
+}
+
 // Close stops the Poller, once every connection has ended.
 func (p *Poller) Close() { p.loop.close() }
 

@@ -17,11 +17,13 @@ import (
 )
 
 const (
-	// Clients are read once in a turn, which lasts at least this long for each connection,
-	// up to maxTurn. So a small cell pays nothing in latency, and a large one little.
-	turnPerConn = 100 * time.Nanosecond
-	minSleep    = 50 * time.Microsecond
-	maxTurn     = 500 * time.Microsecond
+	// Clients are read once in a turn. That lasts usualTurn, or turnPerPeer for each peer if that is
+	// longer, up to maxTurn. With under manyConns it is shorter in proportion, so that a small cell pays nothing.
+	usualTurn   = 500 * time.Microsecond
+	turnPerPeer = usualTurn / 8
+	maxTurn     = 5 * usualTurn
+	manyConns   = 5000
+	minSleep    = usualTurn / 10
 
 	maxReady     = 1024 // connections visited in one turn
 	perGoroutine = 128  // of those, by one goroutine
@@ -44,6 +46,7 @@ type loop struct {
 	// While shared is set, each principal is also held to this.
 	duty   *fair.DutyCycle
 	shared *atomic.Bool
+	peers  atomic.Int64
 
 	mu    sync.Mutex
 	byFD  []*polled // nil where the descriptor is not one of ours
@@ -120,7 +123,18 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.
 			ready = append(ready, p)
 		}
 	}
-	return ready, min(time.Duration(l.count)*turnPerConn, maxTurn)
+	return ready, turnLength(l.count, len(ready), int(l.peers.Load()))
+}
+
+func (l *loop) setPeers(n int) { l.peers.Store(int64(n)) }
+
+// turnLength returns the least time that a turn takes, if so many of the connections are ready in it.
+func turnLength(conns, ready, peers int) time.Duration {
+	if ready > perGoroutine {
+		return 0 // that is batch enough
+	}
+	longest := min(max(time.Duration(peers)*turnPerPeer, usualTurn), maxTurn)
+	return longest * time.Duration(min(conns, manyConns)) / manyConns
 }
 
 func visit(ready []*polled) {

@@ -30,6 +30,7 @@ func (*socket) drain() error       { return nil }
 func (*socket) failIfStuckFor(time.Duration) {}
 
 func newLoop(func(), *atomic.Bool) (*loop, error) { return nil, nil }
+func (*loop) setPeers(int)                        {}
 func (*loop) close()                              {}
 
 func (*loop) adopt(*Conn, time.Duration, func([]byte) error, func(error)) {}

@@ -209,6 +209,7 @@ func (p *Proxy) tick() {
 			now := clock.Now()
 			p.relay.Tick(now)
 			p.router.Tick(now)
+			p.poller.SetPeers(p.relay.Proxies())
 			via = p.relay.Stats().Via
 			wentBack = p.relay.WentBack(0)
 		})
