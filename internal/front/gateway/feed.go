@@ -139,7 +139,7 @@ func (s service) fillNode(ctx context.Context, node *pb.FeedChange) error {
 	if errors.Is(err, bastion.ErrPermission) {
 		return nil
 	}
-	if reply.GetAnswer().GetStat().GetGeneration() == node.Stat.Generation { // mutant:P14-fillNode
+	if reply.GetAnswer().GetStat().GetGeneration() == node.Stat.Generation {
 		node.Contents = reply.GetAnswer().GetContents()
 	}
 	return err
