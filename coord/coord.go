@@ -66,4 +66,6 @@ func await(ctx context.Context, c *bastion.Client, dir string, try func(bastion.
 	}
 }
 
-func gaveUp(ctx context.Context) error { return fmt.Errorf("%w: %w", bastion.ErrUnavailable, ctx.Err()) }
+func gaveUp(ctx context.Context) error {
+	return fmt.Errorf("%w: %w", bastion.ErrUnavailable, ctx.Err())
+}

@@ -138,7 +138,7 @@ func TestAPermitGoesWithItsSession(t *testing.T) {
 	expect.That(coord.Semaphore{Client: lives.Client, Dir: dir, Limit: 2}.Acquire(ctx)).Fails(t, bastion.ErrInvalid)
 	cell.Expire(dies)
 	expect.Is(t, expect.That(lives.Acquire(ctx)).OK(t).Err(), nil)
-	expect.That(lives.Client.Commit(ctx, lost.Check())).Fails(t, bastion.ErrConflict)
+	expect.That(lives.Client.Commit(ctx, lost.OpCheck())).Fails(t, bastion.ErrConflict)
 }
 
 func TestABarrierKeepsRoundsApartThroughAFailover(t *testing.T) {

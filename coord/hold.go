@@ -76,8 +76,10 @@ func (h *Hold) awaitSure(ctx context.Context) error {
 	}
 }
 
-// Check returns a step that makes a Commit fail with ErrConflict unless the hold still stands.
-func (h *Hold) Check() bastion.Op { return bastion.OpCheck(h.path, bastion.IfGeneration(h.generation)) }
+// OpCheck returns a step that makes a Commit fail with ErrConflict unless the hold still stands.
+func (h *Hold) OpCheck() bastion.Op {
+	return bastion.OpCheck(h.path, bastion.IfGeneration(h.generation))
+}
 
 // Release ends the hold. If ctx ends first, the release still goes on. It may be called more than once.
 func (h *Hold) Release(ctx context.Context) error {

@@ -77,7 +77,9 @@ func (q Queue) claim(ctx context.Context, path string) (*Item, error) {
 			bastion.OpCheck(path, bastion.IfGeneration(f.Generation)), bastion.OpCreate(path+takenSuffix, nil, bastion.Ephemeral()))
 	}
 	switch {
-	case errors.Is(err, bastion.ErrNotFound), errors.Is(err, bastion.ErrConflict), errors.Is(err, bastion.ErrExists):
+	case errors.Is(err, bastion.ErrConflict):
+		return q.claim(ctx, path) // it may only have been rewritten
+	case errors.Is(err, bastion.ErrNotFound), errors.Is(err, bastion.ErrExists):
 		return nil, nil
 	case err != nil:
 		return nil, err
@@ -88,7 +90,7 @@ func (q Queue) claim(ctx context.Context, path string) (*Item, error) {
 // Done removes the item, in one change with any further steps. It fails if the item
 // is no longer the caller's, so of all who ever take an item, only one's steps take effect.
 func (it *Item) Done(ctx context.Context, steps ...bastion.Op) error {
-	removal := []bastion.Op{it.Check(), bastion.OpDelete(it.path), bastion.OpDelete(it.Path)}
+	removal := []bastion.Op{it.OpCheck(), bastion.OpDelete(it.path), bastion.OpDelete(it.Path)}
 	if _, err := it.client.Commit(ctx, slices.Concat(removal, steps)...); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ A cell is one group of Bastion's servers. A client has one session with it, whic
 thread of its own, through the failure of any server. Its locks last as long as the session's lease.
 """
 
-from . import election, follow, op
+from . import coord, election, follow, op
 from ._core.addresses import Placement
 from ._core.lease import State
 from ._core.protocol import MAX_FILE as MAX_FILE_SIZE
@@ -43,12 +43,12 @@ from .errors import (
 from .feed import Change, ChangeKind, Commit, Feed, Tree
 from .lock import Guard, Lock
 from .mirror import Mirror
-from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats
+from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Results, Sequencer, Stat, Stats
 from .watch import Event, Watcher
 
 __all__ = [
-    "connect", "election", "follow", "op", "MAX_FILE_SIZE", "Client", "Guard", "Lock", "Placement", "State", "Watcher",
-    "ACL", "Claimant", "Entry", "Event", "File", "Lease", "Listing", "LockInfo", "Sequencer", "Stat", "Stats",
+    "connect", "coord", "election", "follow", "op", "MAX_FILE_SIZE", "Client", "Guard", "Lock", "Placement", "State", "Watcher",
+    "ACL", "Claimant", "Entry", "Event", "File", "Lease", "Listing", "LockInfo", "Results", "Sequencer", "Stat", "Stats",
     "Change", "ChangeKind", "Commit", "Feed", "Mirror", "Missed", "Tree",
     "Busy", "Closed", "Conflict", "Error", "Exists", "Expired", "Forked", "Gone", "Invalid", "IsDir", "Jeopardy",
     "LimitExceeded", "NotDir", "NotEmpty", "NotFound", "Overloaded", "PermissionDenied", "Released", "Stale",

@@ -19,7 +19,7 @@ from ._recovery import Recovery
 from .feed import Feed, Tree, _read_tree
 from .lock import Lock
 from .mirror import Mirror
-from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats, _node
+from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Results, Sequencer, Stat, Stats, _node, _results
 from .watch import Watcher
 
 STOP_TIMEOUT = 10.0  # seconds for which close waits for the driver's last step
@@ -201,6 +201,13 @@ class Client:
         It returns its revision, which is the new generation of each file that it wrote. It takes effect at most
         once. After UnknownOutcome, or an interruption, it may have done so or may yet; after any other Error it has not.
         """
+        return self._commit(ops, timeout).revision
+
+    def transact(self, *ops: op.Op, timeout: float | None = None) -> Results:
+        """Commit, and also return the sequential paths and the sums."""
+        return _results([step._message for step in ops], self._commit(ops, timeout))
+
+    def _commit(self, ops: tuple[op.Op, ...], timeout: float | None) -> messages.Reply:
         deadline, txn = _clock.deadline(timeout), messages.Txn([step._message for step in ops])
         size = len(codec.encode(txn))  # which also raises here, and not in the driver, if an argument has the wrong type
         if size > MAX_REQUEST:
@@ -208,7 +215,7 @@ class Client:
         if not 1 <= len(ops) <= MAX_OPS:
             raise errors.Invalid(f"a commit must have 1 to {MAX_OPS} steps, and this has {len(ops)}")
         outcome: Outcome[messages.Reply] = Outcome()
-        return self._driver.call(outcome, lambda: self._session.commit(txn, outcome.set, deadline), deadline).revision
+        return self._driver.call(outcome, lambda: self._session.commit(txn, outcome.set, deadline), deadline)
 
     def write(
         self,
@@ -240,6 +247,26 @@ class Client:
     ) -> int:
         """Make a file, or raise Exists."""
         return self.commit(op.create(path, data, parents=parents, ephemeral=ephemeral, if_held=if_held), timeout=timeout)
+
+    def create_sequential(
+        self,
+        prefix: str,
+        data: bytes | str = b"",
+        *,
+        parents: bool = False,
+        ephemeral: bool = False,
+        if_held: Sequencer | None = None,
+        timeout: float | None = None,
+    ) -> str:
+        """Make a file whose path begins with the prefix and sorts after those made before, and return that path."""
+        step = op.create_sequential(prefix, data, parents=parents, ephemeral=ephemeral, if_held=if_held)
+        return self.transact(step, timeout=timeout).paths[0]
+
+    def add(
+        self, path: str, delta: int = 1, *, parents: bool = False, if_held: Sequencer | None = None, timeout: float | None = None
+    ) -> int:
+        """Add to the decimal number in a file, creating it if need be, and return the sum."""
+        return self.transact(op.add(path, delta, parents=parents, if_held=if_held), timeout=timeout).sums[0]
 
     def mkdir(self, path: str, *, parents: bool = False, if_held: Sequencer | None = None, timeout: float | None = None) -> int:
         """Make a directory, or raise Exists. With parents, it is no error if the directory exists."""

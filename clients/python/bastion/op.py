@@ -14,10 +14,10 @@ from dataclasses import dataclass
 
 from . import errors
 from ._core import messages
-from ._core.protocol import MAX_FILE, OpKind, check_path
+from ._core.protocol import MAX_FILE, MAX_SUFFIX, OpKind, check_path
 from .values import ACL, Sequencer
 
-__all__ = ["Op", "check", "create", "delete", "mkdir", "set_acl", "write"]
+__all__ = ["Op", "add", "check", "create", "create_sequential", "delete", "mkdir", "set_acl", "write"]
 
 
 @dataclass(frozen=True)
@@ -46,6 +46,20 @@ def create(path: str, data: bytes | str = b"", *, parents: bool = False, ephemer
     return _guarded(messages.Op(OpKind.CREATE, path, _bytes(data), parents, ephemeral), None, None, if_held)
 
 
+def create_sequential(
+    prefix: str, data: bytes | str = b"", *, parents: bool = False, ephemeral: bool = False, if_held: Sequencer | None = None
+) -> Op:
+    """Make a file whose path is the prefix and a suffix. Suffixes sort in the order in which their files were made, and never repeat."""
+    return _guarded(messages.Op(OpKind.CREATE, prefix, _bytes(data), parents, ephemeral, sequential=True), None, None, if_held)
+
+
+def add(path: str, delta: int = 1, *, parents: bool = False, if_generation: int | None = None, if_held: Sequencer | None = None) -> Op:
+    """Add to the decimal number in a file, or to 0 if it is absent or empty. Raise Invalid if it holds anything else."""
+    if not isinstance(delta, int) or not -(1 << 63) <= delta < 1 << 63:
+        raise errors.Invalid(f"the amount to add must be a whole number of 64 bits, not {delta!r:.60}")
+    return _guarded(messages.Op(OpKind.ADD, path, parents=parents, delta=delta % (1 << 64)), if_generation, None, if_held)
+
+
 def mkdir(path: str, *, parents: bool = False, if_held: Sequencer | None = None) -> Op:
     """Make a directory, or raise Exists. With parents, it is no error if the directory exists."""
     return _guarded(messages.Op(OpKind.MKDIR, path, parents=parents), None, None, if_held)
@@ -69,7 +83,7 @@ def set_acl(path: str, acl: ACL, *, if_acl_generation: int | None = None, if_hel
 
 
 def _guarded(message: messages.Op, generation: int | None, instance: int | None, held: Sequencer | None) -> Op:
-    check_path(message.path)
+    check_path(message.path + "#" * MAX_SUFFIX if message.sequential else message.path)
     if len(message.contents) > MAX_FILE:
         raise errors.TooLarge(f"{message.path}: {len(message.contents)} bytes is over the limit of {MAX_FILE} for a file")
     message.if_generation, message.if_instance = generation, _revision("if_instance", instance)

@@ -13,7 +13,7 @@ from ._core.cache import Answer
 from ._core.lease import State
 from ._core.listing import Entry as Entry
 from ._core.listing import differences
-from ._core.protocol import check_path
+from ._core.protocol import OpKind, check_path
 
 
 class ACL(NamedTuple):
@@ -38,6 +38,21 @@ class Stat(NamedTuple):
     """The XXH64 of a file's contents."""
     size: int
     acl: ACL
+    created: float | None = None
+    """In seconds since 1970, by the master's clock. Each of these three is None for what was done before cell version 5."""
+    modified: float | None = None
+    writer: str | None = None
+    """The principal that last wrote its contents."""
+
+
+class Results(NamedTuple):
+    """What the cell worked out for a transaction."""
+
+    revision: int
+    paths: tuple[str, ...]
+    """One for each op.create_sequential, in order."""
+    sums: tuple[int, ...]
+    """One for each op.add, in order."""
 
 
 class File(NamedTuple):
@@ -146,6 +161,16 @@ class Stats(NamedTuple):
     reconnects: int
 
 
+def _results(ops: list[messages.Op], reply: messages.Reply) -> Results:
+    steps = [step for step in ops if step.sequential or step.kind == OpKind.ADD]
+    try:
+        pairs = list(zip(steps, reply.results, strict=True))
+        sums = tuple(int(result) for step, result in pairs if not step.sequential)
+    except ValueError:
+        raise errors.UnknownOutcome("the change took effect, but its results were altered on their way") from None
+    return Results(reply.revision, tuple(step.path + result for step, result in pairs if step.sequential), sums)
+
+
 def _node(answer: Answer) -> File:
     return _file_of(answer.message)
 
@@ -153,7 +178,8 @@ def _node(answer: Answer) -> File:
 def _file_of(message: messages.Answer | messages.FeedChange) -> File:
     stat = message.stat or messages.Stat()
     acl = ACL(stat.acl.read, stat.acl.write, stat.acl.change) if stat.acl else ACL()
+    stamps = stat.created / 1000 or None, stat.modified / 1000 or None, stat.writer if stat.modified else None
     return File(
         message.contents,
-        Stat(stat.dir, stat.ephemeral, stat.instance, stat.generation, stat.acl_generation, stat.checksum, stat.size, acl),
+        Stat(stat.dir, stat.ephemeral, stat.instance, stat.generation, stat.acl_generation, stat.checksum, stat.size, acl, *stamps),
     )

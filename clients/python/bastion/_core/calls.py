@@ -69,7 +69,7 @@ class Call:
                 return reply
         elif not read or not answer:
             return reply
-        elif not answer.checksum or answer.checksum == checksums.of_answer(read.name, answer):
+        elif checksums.is_intact(read.name, answer):
             return reply
         return messages.Reply(reply.id, messages.Error(Code.OVERLOADED, "the answer was altered on its way"))
 

@@ -61,6 +61,15 @@ def of_answer(name: str, answer: messages.Answer) -> int:
     return zlib.crc32(answer.contents, zlib.crc32(data))
 
 
+def is_intact(name: str, answer: messages.Answer) -> bool:
+    """Return whether an answer passes whichever of its two checksums it has."""
+    if answer.stamps_checksum:
+        s = answer.stat or messages.Stat()
+        if answer.stamps_checksum != zlib.crc32(struct.pack("<3Q", s.generation, s.created, s.modified) + _texts(s.writer)):
+            return False
+    return not answer.checksum or answer.checksum == of_answer(name, answer)
+
+
 def of_page(feed: messages.Feed, page: messages.FeedPage) -> int:
     data = _texts(feed.path, feed.scan, page.next)
     data += struct.pack("<??3Q", feed.stat_only, page.more, page.since, page.through, len(page.changes))

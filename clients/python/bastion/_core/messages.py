@@ -60,6 +60,9 @@ class Stat:
     checksum: int = scalar(6, "fixed64")
     size: int = scalar(7, "uint")
     acl: ACL | None = optional(8, ACL)
+    created: int = scalar(9, "uint")
+    modified: int = scalar(10, "uint")
+    writer: str = scalar(11, "string")
 
 
 @dataclass(slots=True)
@@ -102,6 +105,7 @@ class Answer:
     not_dir: bool = scalar(8, "bool")
     checksum: int = scalar(10, "fixed32")
     listing: PackedListing | None = optional(12, PackedListing)
+    stamps_checksum: int = scalar(13, "fixed32")
 
 
 @dataclass(slots=True)
@@ -186,6 +190,8 @@ class Op:
     if_held: Sequencer | None = optional(8, Sequencer)
     acl: ACL | None = optional(9, ACL)
     if_acl_generation: int = scalar(10, "uint")
+    sequential: bool = scalar(20, "bool")
+    delta: int = scalar(21, "uint")  # in two's complement
 
 
 @dataclass(slots=True)
@@ -266,6 +272,7 @@ class Reply:
     lock: LockInfo | None = optional(7, LockInfo)
     revalidated: Revalidated | None = optional(11, Revalidated)
     feed: FeedPages | None = optional(12, FeedPages)
+    results: list[str] = repeated(20, "string")
 
 
 @dataclass(slots=True)

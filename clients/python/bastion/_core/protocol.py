@@ -13,6 +13,7 @@ MAX_FILE = 256 << 10  # bytes in a file
 MAX_REQUEST = (1 << 20) - 64  # bytes in an encoded request, less room for its id, lane and timeout
 MAX_FRAME = 2 << 20  # bytes in a frame
 MAX_FRAME_REQUESTS = 4096
+MAX_SUFFIX = 32  # bytes that the cell appends to a sequential name
 MAX_OPS = 128  # steps in a commit
 MAX_LANES = 1024
 MAX_REVALIDATE = 256
@@ -31,6 +32,7 @@ class OpKind(enum.IntEnum):
     MKDIR = 3
     DELETE = 4
     SET_ACL = 5
+    ADD = 6
 
 
 class FeedChangeKind(enum.IntEnum):

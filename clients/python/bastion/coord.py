@@ -1,0 +1,232 @@
+"""A counter, a queue, a semaphore and a barrier. They need cell version 5.
+
+They outlast failovers of the cell, and work together with those of the Go package coord, which describes their files.
+Give each a path of its own. Any number of threads may use one. What one holds is lost with its
+session: after Expired, make another with the client that Client.recover returns.
+"""
+
+import contextlib
+import re
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import TypeVar
+
+from . import _clock, errors, op
+from ._core.protocol import NEVER, SECOND, check_path
+from ._hold import Hold
+from .client import Client
+from .lock import Lock
+from .values import Entry
+
+__all__ = ["Barrier", "Counter", "Hold", "Item", "Queue", "Semaphore"]
+
+T = TypeVar("T")
+
+_ITEM = "item-"
+_TAKEN = "+taken"
+_PERMIT = "permit-of-"
+_PARTY = "party-"
+
+
+@dataclass(frozen=True)
+class Counter:
+    """A decimal number in a file. It begins at 0."""
+
+    client: Client
+    path: str
+
+    def add(self, delta: int = 1, *, timeout: float | None = None) -> int:
+        """Return the sum. Of callers that add 1, no two get the same."""
+        return self.client.add(self.path, delta, parents=True, timeout=timeout)
+
+    def value(self, *, timeout: float | None = None) -> int:
+        """Read past the cache, so that no add waits for this client."""
+        try:
+            digits = self.client.fetch(self.path, timeout=timeout).data.removeprefix("\ufeff".encode()).strip() or b"0"
+        except errors.NotFound:
+            return 0
+        if not re.fullmatch(rb"[-+]?[0-9]{1,256}", digits):
+            raise errors.Invalid(f"{self.path} is not a counter")
+        return int(digits)
+
+
+class Item(Hold):
+    """What Queue.take returns. Call done to remove it, or release to put it back in its place.
+
+    Leaving a with block removes it, unless the block raised or released it.
+    """
+
+    def __init__(self, client: Client, path: str, data: bytes) -> None:
+        super().__init__(client)
+        self.path = path
+        self.data = data
+
+    def done(self, *steps: op.Op, timeout: float | None = None) -> None:
+        """Remove the item, in one change with any further steps. Of all who ever take an item, only one's steps take effect."""
+        self._client.commit(self.op_check(), op.delete(self._file()[0]), op.delete(self.path), *steps, timeout=timeout)
+        self._released = True
+
+    def __exit__(self, kind: type[BaseException] | None, *exception: object) -> None:
+        try:
+            if kind is None and not self._released:
+                self.done()
+        finally:
+            if not self._released:
+                self._start_release()
+
+
+@dataclass(frozen=True)
+class Queue:
+    """Gives each item to one consumer at a time, oldest first. If that one's session ends before it is done, another gets it."""
+
+    client: Client
+    path: str
+
+    def __post_init__(self) -> None:
+        check_path(self.path)
+
+    def put(self, data: bytes | str, *, timeout: float | None = None) -> str:
+        """Add an item, and return its path."""
+        return self.client.create_sequential(f"{self.path}/{_ITEM}", data, parents=True, timeout=timeout)
+
+    def take(self, *, timeout: float | None = None) -> Item:
+        """Wait for the oldest item that nobody has, or raise Unavailable after the timeout. If this raises, it leaves none taken."""
+        deadline = _clock.deadline(timeout)
+        return _await(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
+
+    def _claim_first(self, entries: tuple[Entry, ...], deadline: int) -> Item | None:
+        name = next(_free_items(entries), None)
+        if name is None:
+            return None
+        path = f"{self.path}/{name}"
+        try:
+            file = self.client.fetch(path, timeout=_left(deadline))
+            item = Item(self.client, path, file.data)
+            item._make(deadline, op.check(path, if_generation=file.stat.generation), op.create(path + _TAKEN, ephemeral=True))
+        except errors.Conflict:
+            return self._claim_first(entries, deadline)  # it may only have been rewritten
+        except (errors.NotFound, errors.Exists):
+            return None  # another was quicker, so the listing has changed
+        return item
+
+
+def _free_items(entries: tuple[Entry, ...]) -> Iterator[str]:
+    for i, (name, is_dir, ephemeral) in enumerate(entries):
+        is_taken = i + 1 < len(entries) and entries[i + 1].name == name + _TAKEN
+        if name.startswith(_ITEM) and not (is_dir or ephemeral or is_taken):
+            yield name
+
+
+@dataclass(frozen=True)
+class Semaphore:
+    """Has at most so many holders at once. It serves waiters in order of arrival."""
+
+    client: Client
+    path: str
+    limit: int
+
+    def __post_init__(self) -> None:
+        _check_count("a semaphore's limit", self.limit)
+
+    def acquire(self, *, timeout: float | None = None) -> Hold:
+        """Wait for a permit, or raise Unavailable after the timeout. Raise Invalid while there is a holder that gave another limit."""
+        deadline = _clock.deadline(timeout)
+        prefix = f"{_PERMIT}{self.limit:d}-"
+        turn = self._await_turn(deadline)
+        try:
+            _await(self.client, self.path, deadline, lambda entries: self._has_room(entries, prefix))
+            permit = Hold(self.client)
+            permit._make(deadline, op.create_sequential(f"{self.path}/{prefix}", ephemeral=True, if_held=turn.sequencer))
+            return permit
+        finally:
+            turn._start_release()
+
+    def _await_turn(self, deadline: int) -> Lock:
+        while True:
+            with contextlib.suppress(errors.NotFound):
+                return self.client.lock(self.path, timeout=_left(deadline))
+            self.client.mkdir(self.path, parents=True, timeout=_left(deadline))
+
+    def _has_room(self, entries: tuple[Entry, ...], prefix: str) -> bool:
+        held = [entry.name for entry in entries if entry.name.startswith(_PERMIT)]
+        for name in held:
+            if not name.startswith(prefix):
+                raise errors.Invalid(f"{self.path}/{name} is held under a limit other than {self.limit}")
+        return len(held) < self.limit
+
+
+@dataclass(frozen=True)
+class Barrier:
+    """Holds its callers until so many wait at once, and then lets those go. Later ones make up the next round."""
+
+    client: Client
+    path: str
+    parties: int
+    """All must give the same."""
+
+    def __post_init__(self) -> None:
+        check_path(self.path)
+        _check_count("a barrier's number of parties", self.parties)
+
+    def wait(self, *, timeout: float | None = None) -> None:
+        """Return once the caller's round is full. One that raises no longer counts, but its round may have filled just before."""
+        deadline = _clock.deadline(timeout)
+        place = Hold(self.client)
+        try:
+            place._make(deadline, op.create_sequential(f"{self.path}/{_PARTY}", parents=True, ephemeral=True))
+            own = place._file()[0].rpartition("/")[2]
+            _await(self.client, self.path, deadline, lambda entries: self._may_pass(entries, own, deadline))
+        finally:
+            place._start_release()  # which has the others look at the gate again
+
+    def _may_pass(self, entries: tuple[Entry, ...], own: str, deadline: int) -> bool:
+        """Open the gate if the caller's round is full."""
+        try:
+            gate = self.client.fetch(f"{self.path}/gate", timeout=_left(deadline))
+            last, generation = gate.text, gate.stat.generation
+        except errors.NotFound:
+            last, generation = "", 0
+        if own <= last:
+            return True
+        waiting = [entry.name for entry in entries if entry.name > last and entry.name.startswith(_PARTY)]
+        if len(waiting) < self.parties or own > waiting[self.parties - 1]:
+            return False
+        try:
+            self.client.write(f"{self.path}/gate", waiting[self.parties - 1], if_generation=generation, timeout=_left(deadline))
+        except errors.Conflict:
+            return self._may_pass(entries, own, deadline)
+        return True
+
+
+def _check_count(what: str, count: int) -> None:
+    if not isinstance(count, int) or count < 1:
+        raise errors.Invalid(f"{what} must be a whole number of at least 1, not {count!r}")
+
+
+def _left(deadline: int) -> float | None:
+    return None if deadline == NEVER else max(deadline - _clock.now(), 0) / SECOND
+
+
+def _await(client: Client, path: str, deadline: int, attempt: Callable[[tuple[Entry, ...]], T | None]) -> T:
+    """Return the first true result of an attempt, made now and after each change to a directory's children."""
+    if result := _attempt(client, path, deadline, attempt):
+        return result  # most calls need no watch
+    with client.watch_children(path, timeout=_left(deadline)) as watcher:
+        while watcher.get(_left(deadline)):
+            if result := _attempt(client, path, deadline, attempt):
+                return result
+    raise errors.Unavailable(f"the timeout passed while waiting at {path}")
+
+
+def _attempt(client: Client, path: str, deadline: int, attempt: Callable[[tuple[Entry, ...]], T]) -> T:
+    """Make one attempt, once the session is out of jeopardy."""
+    while True:
+        lease = client.lease()
+        try:
+            entries: tuple[Entry, ...] = ()
+            with contextlib.suppress(errors.NotFound):
+                entries = client.list(path, timeout=_left(deadline)).entries
+            return attempt(entries)
+        except errors.Jeopardy:
+            if client.lease(after=lease, timeout=_left(deadline)).serial == lease.serial:
+                raise client._driver.no_answer() from None

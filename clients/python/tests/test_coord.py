@@ -1,0 +1,87 @@
+import os
+import signal
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import bastion
+from bastion import coord, op
+
+from .cell import PATIENCE, Cell, eventually, needs_cell
+
+
+@needs_cell
+class CoordTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cell = Cell(cls.addClassCleanup, "--replicas=3", "--proxies=0")
+
+    def test_results_times_and_writer(self):
+        client, began = self.cell.connect(), time.time()
+        made = client.transact(op.add("/n", -2), op.create_sequential("/s/", "a", parents=True), op.create_sequential("/s/"), op.add("/n"))
+        self.assertEqual(made.sums, (-2, -1))
+        self.assertEqual(list(made.paths), ["/s/" + name for name in client.list("/s").names])
+        self.assertEqual(self.cell.command("add", "/n", "5"), "4\n")
+        self.assertEqual(coord.Counter(client, "/n").value(), 4)
+        self.assertRaises(bastion.Invalid, client.add, made.paths[0])
+        self.assertRaises(bastion.Invalid, coord.Counter(client, made.paths[0]).value)
+        stat = client.stat("/n")
+        self.assertAlmostEqual(stat.created, began, delta=10 * PATIENCE)
+        self.assertEqual((stat.writer, client.stat("/").modified), ("anonymous", None))
+
+    def test_an_item_returns_to_its_place(self):
+        ends, stays = (coord.Queue(self.cell.connect(), "/returns") for _ in range(2))
+        ends.put("first")
+        ends.put("second")
+        lost = ends.take()
+        with self.assertRaises(KeyError), stays.take() as second:
+            self.assertRaises(bastion.Unavailable, stays.take, timeout=0.1)
+            raise KeyError
+        second.release()
+        ends.client.close()
+        self.assertFalse(lost.held)
+        for data in b"first", b"second":
+            with stays.take(timeout=PATIENCE) as item:
+                self.assertEqual(item.data, data)
+                self.assertRaises(bastion.Conflict, second.done)
+        self.assertEqual(stays.client.list("/returns").names, [])
+
+    def test_a_hold_that_is_given_up_leaves_no_file(self):
+        client = self.cell.connect()
+        hold = coord.Hold(client)
+        hold._start_release()  # as when the wait ends before the answer comes
+        hold._make(bastion._clock.deadline(PATIENCE), op.create_sequential("/given-up/", parents=True, ephemeral=True))
+        eventually(lambda: not client.list("/given-up").names)
+
+    def test_a_semaphore_has_one_limit(self):
+        ends, stays = (coord.Semaphore(self.cell.connect(), "/one", 1) for _ in range(2))
+        with self.assertRaises(bastion.Closed), ends.acquire():
+            self.assertRaises(bastion.Unavailable, stays.acquire, timeout=0.1)
+            self.assertRaises(bastion.Invalid, coord.Semaphore(stays.client, "/one", 2).acquire)
+            ends.client.close()
+        stays.client.commit(stays.acquire(timeout=PATIENCE).op_check())
+
+    def test_with_the_master_killed(self):
+        master, arrivals, holders = self.cell.master(), [], []
+
+        def work(client):
+            queue, taken = coord.Queue(client, "/all/queue"), []
+            for turn in range(4):
+                arrivals.append(turn)
+                coord.Barrier(client, "/all/barrier", 3).wait(timeout=PATIENCE)
+                self.assertEqual(arrivals.count(turn), 3)
+                number = coord.Counter(client, "/all/ids").add()
+                if number == 5:
+                    os.kill(master["pid"], signal.SIGKILL)
+                with coord.Semaphore(client, "/all/semaphore", 1).acquire(timeout=PATIENCE):
+                    holders.append(client)
+                    queue.put(str(number))
+                    self.assertEqual(holders, [client])
+                    holders.clear()
+                with queue.take(timeout=PATIENCE) as item:
+                    taken.append(int(item.data))
+            return taken
+
+        with ThreadPoolExecutor(3) as pool:
+            taken = sum(pool.map(work, [self.cell.connect() for _ in range(3)]), [])
+        self.assertEqual(sorted(taken), list(range(1, 13)))
