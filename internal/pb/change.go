@@ -3,6 +3,9 @@ package pb
 // Frees reports whether a change can only delete, release or close. No quota
 // refuses such a change (Q1), and it may draw on the reserves of a full cell.
 func (c *Change) Frees() bool {
+	if c.GetZk() != nil {
+		return c.Zk.frees()
+	}
 	if c.GetTxn() == nil {
 		return c.GetRelease() != 0 || c.GetClose()
 	}

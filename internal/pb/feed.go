@@ -34,6 +34,9 @@ func (p *FeedPage) ComputeChecksum(of *Feed) uint32 {
 	in := checksumInputs.Get().(*checksumInput)
 	in.texts(of.Path, of.Scan, p.Next)
 	in.flags(of.StatOnly, p.More)
+	if of.ZkEvents {
+		in.flags(true)
+	}
 	in.numbers(p.Since, p.Through, uint64(len(p.Changes)))
 	return crc32.Update(crc32.Update(in.end(), crc32.IEEETable, p.Changes), crc32.IEEETable, p.Nodes)
 }
@@ -45,9 +48,13 @@ func (f *Feed) HasAltered(pages []*FeedPage) bool {
 
 // AppendTo adds the change to an encoded FeedChanges.
 func (c *FeedChange) AppendTo(changes []byte) []byte {
-	size := c.SizeVT()
-	changes = protowire.AppendVarint(protowire.AppendTag(changes, 1, protowire.BytesType), uint64(size))
-	changes = slices.Grow(changes, size)[:len(changes)+size]
+	changes = growList(changes, c.SizeVT())
 	_, _ = c.MarshalToSizedBufferVT(changes) // it fills the end, and never fails
 	return changes
+}
+
+// growList takes an encoded message whose first field is a list, and adds the header of an element and room for it.
+func growList(list []byte, size int) []byte {
+	list = protowire.AppendVarint(protowire.AppendTag(list, 1, protowire.BytesType), uint64(size))
+	return slices.Grow(list, size)[:len(list)+size]
 }

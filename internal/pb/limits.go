@@ -64,7 +64,7 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0, r.Feed != nil) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0, r.Feed != nil, r.ZkRead != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing, be well formed, and have at most %d nested messages", maxRequestParts)
 	}
 	var err *Error
@@ -79,6 +79,8 @@ func (r *Request) Validate() *Error {
 		err = checkName(r.Read.Name)
 	case r.Feed != nil:
 		err = r.Feed.validate()
+	case r.ZkRead != nil:
+		err = r.ZkRead.validate(false)
 	case r.Revalidate != nil:
 		err = r.Revalidate.validate()
 	case len(r.Forgets) > 0:
@@ -104,6 +106,8 @@ func (r *Request) maxSize() int {
 	switch {
 	case r.Change.GetTxn() != nil, r.Revalidate != nil, len(r.Forgets) > 0:
 		return MaxRequest
+	case r.Change.GetZk() != nil, r.ZkRead != nil:
+		return MaxZKRequest
 	case r.Await != nil:
 		return 128
 	case r.Feed != nil:
@@ -140,12 +144,16 @@ func (c *Change) validate() *Error {
 	switch {
 	case c.hasUnknown(): // to ignore it might be to ignore a guard
 		return Errorf(Code_INVALID, "the change has a field that is unknown to this cell; upgrade the cell, or do without it")
-	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close, c.Quota != nil):
+	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close, c.Quota != nil, c.Zk != nil):
 		return Errorf(Code_INVALID, "a change must do exactly one thing")
 	case c.Cancel && c.Release == 0:
 		return Errorf(Code_INVALID, "only a release can cancel a claim")
 	case c.Lane >= MaxLanes:
 		return Errorf(Code_INVALID, "lane %d is not below %d", c.Lane, MaxLanes)
+	case c.Zk != nil && c.Lane != 0:
+		return Errorf(Code_INVALID, "a ZooKeeper call must be in lane 0")
+	case c.Zk != nil:
+		return c.Zk.validate(true)
 	case c.Quota != nil:
 		return c.Quota.validate()
 	case c.Acquire != nil:

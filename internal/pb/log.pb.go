@@ -567,6 +567,7 @@ type Command struct {
 	UnblockWrites bool                   `protobuf:"varint,20,opt,name=unblock_writes,json=unblockWrites,proto3" json:"unblock_writes,omitempty"` // and make writes
 	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                      // a session's public id
 	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                   // the path of a lock that is to be granted to more of its waiters; from cell version 2
+	Reap          []string               `protobuf:"bytes,48,rep,name=reap,proto3" json:"reap,omitempty"`                                         // from cell version 5: ZooKeeper nodes that are to go if they are due
 	// With a refusal or a release, from cell version 3: the session is given no new lane for the change,
 	// and no record of a claim that it cancels. See state/lanes.go.
 	NoNewLane     bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
@@ -696,6 +697,13 @@ func (x *Command) GetPromote() string {
 	return ""
 }
 
+func (x *Command) GetReap() []string {
+	if x != nil {
+		return x.Reap
+	}
+	return nil
+}
+
 func (x *Command) GetNoNewLane() bool {
 	if x != nil {
 		return x.NoNewLane
@@ -723,6 +731,7 @@ type CellRecord struct {
 	Gaps          []uint64               `protobuf:"varint,90,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`                                // from cell version 4: the revisions that were skipped, as in a History
 	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                                        // from cell version 4: of the checksums of all logical records; see state/sum.go
 	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                              // from cell version 4: a checksum of the outcomes of all commands since then, in order
+	ZkRevision    uint64                 `protobuf:"varint,48,opt,name=zk_revision,json=zkRevision,proto3" json:"zk_revision,omitempty"`         // from cell version 5: the last that changed a ZooKeeper node
 	RecentSums    []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"` // from cell version 4: the sums before the last few entries, newest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -831,6 +840,13 @@ func (x *CellRecord) GetSum() uint64 {
 func (x *CellRecord) GetOutcomes() uint64 {
 	if x != nil {
 		return x.Outcomes
+	}
+	return 0
+}
+
+func (x *CellRecord) GetZkRevision() uint64 {
+	if x != nil {
+		return x.ZkRevision
 	}
 	return 0
 }
@@ -1114,6 +1130,7 @@ type NodeRecord struct {
 	Acl           *ACL                   `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"`
 	Writer        string                 `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
 	ExternalSize  uint32                 `protobuf:"varint,12,opt,name=external_size,json=externalSize,proto3" json:"external_size,omitempty"` // the size of contents that have a record of their own, whose value they are
+	Zk            *ZKNodeRecord          `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`                                          // from cell version 5
 	Lock          *LockRecord            `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`                                      // from cell version 3, if the path is long and its lock has no claims: see state/lockrecords.go
 	// From cell version 5: the times of the entries that made it and last wrote it.
 	Created       uint64  `protobuf:"varint,14,opt,name=created,proto3" json:"created,omitempty"`
@@ -1235,6 +1252,13 @@ func (x *NodeRecord) GetExternalSize() uint32 {
 		return x.ExternalSize
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetZk() *ZKNodeRecord {
+	if x != nil {
+		return x.Zk
+	}
+	return nil
 }
 
 func (x *NodeRecord) GetLock() *LockRecord {
@@ -1745,7 +1769,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xd9\x04\n" +
+	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xd9\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1800,7 +1824,7 @@ const file_log_proto_rawDesc = "" +
 	"\rearlier_grace\x18\x05 \x01(\x03R\fearlierGrace\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\x93\x04\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\xa7\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1815,10 +1839,11 @@ const file_log_proto_rawDesc = "" +
 	"\x0eunblock_writes\x18\x14 \x01(\bR\runblockWrites\x12\x14\n" +
 	"\x05evict\x18\n" +
 	" \x01(\x04R\x05evict\x12\x18\n" +
-	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
+	"\apromote\x18\x15 \x01(\tR\apromote\x12\x12\n" +
+	"\x04reap\x180 \x03(\tR\x04reap\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\xaa\x03\n" +
+	"briefError\"\xcb\x03\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1833,6 +1858,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04gaps\x18Z \x03(\x04R\x04gaps\x12\x10\n" +
 	"\x03sum\x18P \x01(\x06R\x03sum\x12\x1a\n" +
 	"\boutcomes\x18Q \x01(\x06R\boutcomes\x12\x1f\n" +
+	"\vzk_revision\x180 \x01(\x04R\n" +
+	"zkRevision\x12\x1f\n" +
 	"\vrecent_sums\x18R \x03(\x06R\n" +
 	"recentSums\"\x9f\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
@@ -1861,7 +1888,7 @@ const file_log_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
 	"\anumbers\x18\x03 \x03(\x04R\anumbers\x12\x16\n" +
-	"\x06events\x18\x04 \x01(\fR\x06events\"\xef\x03\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\"\x99\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -1878,7 +1905,8 @@ const file_log_proto_rawDesc = "" +
 	"\x03acl\x18\n" +
 	" \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x16\n" +
 	"\x06writer\x18\v \x01(\tR\x06writer\x12#\n" +
-	"\rexternal_size\x18\f \x01(\rR\fexternalSize\x12*\n" +
+	"\rexternal_size\x18\f \x01(\rR\fexternalSize\x12(\n" +
+	"\x02zk\x180 \x01(\v2\x18.bastion.v1.ZKNodeRecordR\x02zk\x12*\n" +
 	"\x04lock\x18\r \x01(\v2\x16.bastion.v1.LockRecordR\x04lock\x12\x18\n" +
 	"\acreated\x18\x0e \x01(\x04R\acreated\x12\x1a\n" +
 	"\bmodified\x18\x0f \x01(\x04R\bmodified\x12\x1b\n" +
@@ -1949,6 +1977,7 @@ var file_log_proto_goTypes = []any{
 	(*Reply)(nil),                  // 26: bastion.v1.Reply
 	(*Principal)(nil),              // 27: bastion.v1.Principal
 	(*ACL)(nil),                    // 28: bastion.v1.ACL
+	(*ZKNodeRecord)(nil),           // 29: bastion.v1.ZKNodeRecord
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
@@ -1975,14 +2004,15 @@ var file_log_proto_depIdxs = []int32{
 	27, // 21: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
 	0,  // 22: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
 	28, // 23: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	13, // 24: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	14, // 25: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	14, // 26: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	29, // 24: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
+	13, // 25: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	14, // 26: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	14, // 27: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1992,6 +2022,7 @@ func file_log_proto_init() {
 	}
 	file_link_proto_init()
 	file_request_proto_init()
+	file_zookeeper_proto_init()
 	file_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -749,6 +749,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.Reap) > 0 {
+		for iNdEx := len(m.Reap) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Reap[iNdEx])
+			copy(dAtA[i:], m.Reap[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reap[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Promote) > 0 {
 		i -= len(m.Promote)
 		copy(dAtA[i:], m.Promote)
@@ -960,6 +971,13 @@ func (m *CellRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xea
 		}
+	}
+	if m.ZkRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZkRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LastCap != nil {
 		size, err := m.LastCap.MarshalToSizedBufferVT(dAtA[:i])
@@ -1314,6 +1332,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Zk != nil {
+		size, err := m.Zk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Author != nil {
 		i -= len(*m.Author)
@@ -1947,6 +1977,12 @@ func (m *Command) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Reap) > 0 {
+		for _, s := range m.Reap {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.NoNewLane {
 		n += 3
 	}
@@ -1986,6 +2022,9 @@ func (m *CellRecord) SizeVT() (n int) {
 	if m.LastCap != nil {
 		l = m.LastCap.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ZkRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZkRevision))
 	}
 	if len(m.MemberCaps) > 0 {
 		for _, e := range m.MemberCaps {
@@ -2170,6 +2209,10 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.Author != nil {
 		l = len(*m.Author)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Zk != nil {
+		l = m.Zk.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4242,6 +4285,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Promote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 48:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reap", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reap = append(m.Reap, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewLane", wireType)
@@ -4515,6 +4590,25 @@ func (m *CellRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZkRevision", wireType)
+			}
+			m.ZkRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZkRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 61:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberCaps", wireType)
@@ -5813,6 +5907,42 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			s := string(dAtA[iNdEx:postIndex])
 			m.Author = &s
+			iNdEx = postIndex
+		case 48:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Zk == nil {
+				m.Zk = &ZKNodeRecord{}
+			}
+			if err := m.Zk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -7,12 +7,16 @@ func (r *Reply) For(id uint64) *Reply {
 	return &Reply{
 		Id: id, Error: r.Error, Opened: r.Opened, Answer: r.Answer, Revision: r.Revision,
 		Grant: r.Grant, Lock: r.Lock, Status: r.Status, Diagnostics: r.Diagnostics, Usage: r.Usage, Revalidated: r.Revalidated,
-		Fingerprint: r.Fingerprint, Unreadable: r.Unreadable, Feed: r.Feed, Results: r.Results, Zk: r.Zk,
+		Fingerprint: r.Fingerprint, Unreadable: r.Unreadable, Feed: r.Feed, Results: r.Results, Zk: r.Zk, ZkEvents: r.ZkEvents,
 	}
 }
 
 // IsRead reports whether a reply, which may be nil, has what was read. It may be large, and can always be asked for again.
-func (r *Reply) IsRead() bool { return r.GetAnswer() != nil || r.GetFeed() != nil }
+// So can the results of any ZKCall, but small ones need not wait behind reads.
+func (r *Reply) IsRead() bool {
+	const smallResults = 256
+	return r.GetAnswer() != nil || r.GetFeed() != nil || len(r.GetZk().GetResults())+len(r.GetZkEvents().GetChanges()) > smallResults
+}
 
 // Uncacheable returns the answer without leave to cache, sharing all else with a.
 func (a *Answer) Uncacheable() *Answer {

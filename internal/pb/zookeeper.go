@@ -1,6 +1,11 @@
 package pb
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+	"iter"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
 
 // Limits on a ZKCall.
 const (
@@ -25,4 +30,105 @@ func (r *ZKReply) Decode() ([]*ZKResult, *Error) {
 		return nil, ErrAltered
 	}
 	return decoded.Results, nil
+}
+
+// AppendTo adds the result to an encoded ZKResults.
+func (r *ZKResult) AppendTo(results []byte) []byte {
+	results = growList(results, r.SizeVT())
+	_, _ = r.MarshalToSizedBufferVT(results) // it fills the end, and never fails
+	return results
+}
+
+// AppendTo adds the event to an encoded ZKEvents.
+func (e *ZKEvent) AppendTo(events []byte) []byte {
+	events = growList(events, e.SizeVT())
+	_, _ = e.MarshalToSizedBufferVT(events) // likewise
+	return events
+}
+
+// IsWrite reports whether the operation is one that a change may have.
+func (op *ZKOp) IsWrite() bool { return op.Kind >= ZKOp_CHECK && op.Kind <= ZKOp_SET_ACL }
+
+// IsEphemeral reports whether the operation makes an ephemeral node.
+func (op *ZKOp) IsEphemeral() bool {
+	return op.Kind == ZKOp_CREATE && (op.Mode == ZKOp_EPHEMERAL || op.Mode == ZKOp_EPHEMERAL_SEQUENTIAL)
+}
+
+// IsSequential reports whether a number is to be added to the name of the node that it makes.
+func (op *ZKOp) IsSequential() bool {
+	return op.Mode == ZKOp_PERSISTENT_SEQUENTIAL || op.Mode == ZKOp_EPHEMERAL_SEQUENTIAL || op.Mode == ZKOp_PERSISTENT_SEQUENTIAL_WITH_TTL
+}
+
+// Multis yields the operations of each multi. A write on its own counts as one.
+func (c *ZKCall) Multis() iter.Seq[[]*ZKOp] {
+	return func(yield func([]*ZKOp) bool) {
+		first := 0
+		for i, op := range c.Ops {
+			if op.WithNext && i < len(c.Ops)-1 {
+				continue
+			}
+			if !yield(c.Ops[first : i+1]) {
+				return
+			}
+			first = i + 1
+		}
+	}
+}
+
+// Parts counts the messages within a call, which may be nil.
+func (c *ZKCall) Parts() int {
+	parts := len(c.GetIdentities())
+	for _, op := range c.GetOps() {
+		parts += 1 + len(op.Acl)
+	}
+	return parts
+}
+
+// frees is Change.Frees for a call.
+func (c *ZKCall) frees() (deletes bool) {
+	for _, op := range c.Ops {
+		if op.Kind != ZKOp_DELETE && op.Kind != ZKOp_CHECK {
+			return false
+		}
+		deletes = deletes || op.Kind == ZKOp_DELETE
+	}
+	return deletes
+}
+
+// CheckMount says why a ZooKeeper tree cannot be at a path.
+func CheckMount(mount string) *Error {
+	const deepest = "/zookeeper/config" // of the nodes that every mount has
+	if mount == name.Root || name.IsWithin(mount, ListDir) {
+		return Errorf(Code_INVALID, "a ZooKeeper tree needs a directory of its own, such as /zookeeper, and cannot be at %s", mount)
+	}
+	if err := CheckPath(mount); err != nil {
+		return err
+	}
+	return CheckPath(mount + deepest)
+}
+
+// validate leaves to the state whatever ZooKeeper has an error code for.
+func (c *ZKCall) validate(isChange bool) *Error {
+	identityBytes := 0
+	for _, who := range c.Identities {
+		identityBytes += who.SizeVT()
+	}
+	switch {
+	case isChange && c.Attach == (len(c.Ops) > 0), !isChange && c.Attach:
+		return Errorf(Code_INVALID, "a ZooKeeper call must attach, or write, or read")
+	case len(c.Identities) > MaxZKIdentities || identityBytes > MaxZKACL:
+		return Errorf(Code_TOO_LARGE, "a ZooKeeper connection may have %d identities of %d bytes in all", MaxZKIdentities, MaxZKACL)
+	case c.Parts()-len(c.Identities) > MaxZKOps:
+		return Errorf(Code_TOO_LARGE, "a ZooKeeper call may have %d operations and ACL entries in all; split it", MaxZKOps)
+	}
+	for _, op := range c.Ops {
+		isRead := op.Kind >= ZKOp_EXISTS && op.Kind <= ZKOp_COUNT_DESCENDANTS
+		if isChange && !op.IsWrite() || !isChange && !isRead {
+			return Errorf(Code_INVALID, "ZooKeeper operation %d is unknown to this cell, or has no place in this request", op.Kind)
+		}
+		if len(op.Data) > MaxZKData {
+			return Errorf(Code_TOO_LARGE, "%d bytes is over the limit of %d for a ZooKeeper node", len(op.Data), MaxZKData)
+		}
+	}
+	return CheckMount(c.Mount)
 }

@@ -664,7 +664,8 @@ type ZKReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The revision of the last change to any ZooKeeper node, as of the end of the call. It never falls.
 	Zxid uint64 `protobuf:"varint,1,opt,name=zxid,proto3" json:"zxid,omitempty"`
-	// An encoded ZKResults, with one for each operation. Reads may have fewer, but at least one: ask again for the rest.
+	// An encoded ZKResults, with one for each operation. It may end early, after
+	// at least one read or whole multi. The rest have then had no effect: ask for them in a new call.
 	Results    []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
 	Checksum   uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`    // of the rest
 	Attachment uint64 `protobuf:"varint,4,opt,name=attachment,proto3" json:"attachment,omitempty"` // the session's latest
@@ -1131,18 +1132,18 @@ func (x *ZKEvent) GetPath() string {
 	return ""
 }
 
-// A ZKNodeRecord is what a ZooKeeper node has besides a file's or a directory's own.
+// A ZKNodeRecord is what a ZooKeeper node has beyond a file.
 type ZKNodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pzxid         uint64                 `protobuf:"varint,1,opt,name=pzxid,proto3" json:"pzxid,omitempty"`
-	Ctime         int64                  `protobuf:"varint,2,opt,name=ctime,proto3" json:"ctime,omitempty"`
-	Mtime         int64                  `protobuf:"varint,3,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	Children      int32                  `protobuf:"varint,2,opt,name=children,proto3" json:"children,omitempty"`
+	Emptied       uint64                 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"` // when a container last lost a child
 	Version       int32                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	Aversion      int32                  `protobuf:"varint,5,opt,name=aversion,proto3" json:"aversion,omitempty"`
 	Created       int32                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"` // how many children it has ever had
 	NullData      bool                   `protobuf:"varint,7,opt,name=null_data,json=nullData,proto3" json:"null_data,omitempty"`
 	Container     bool                   `protobuf:"varint,8,opt,name=container,proto3" json:"container,omitempty"`
-	Ttl           int64                  `protobuf:"varint,9,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Ttl           uint64                 `protobuf:"varint,9,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	Acl           []byte                 `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"` // an encoded ZKGrants; empty if it gives everyone every right
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1185,16 +1186,16 @@ func (x *ZKNodeRecord) GetPzxid() uint64 {
 	return 0
 }
 
-func (x *ZKNodeRecord) GetCtime() int64 {
+func (x *ZKNodeRecord) GetChildren() int32 {
 	if x != nil {
-		return x.Ctime
+		return x.Children
 	}
 	return 0
 }
 
-func (x *ZKNodeRecord) GetMtime() int64 {
+func (x *ZKNodeRecord) GetEmptied() uint64 {
 	if x != nil {
-		return x.Mtime
+		return x.Emptied
 	}
 	return 0
 }
@@ -1234,7 +1235,7 @@ func (x *ZKNodeRecord) GetContainer() bool {
 	return false
 }
 
-func (x *ZKNodeRecord) GetTtl() int64 {
+func (x *ZKNodeRecord) GetTtl() uint64 {
 	if x != nil {
 		return x.Ttl
 	}
@@ -1359,17 +1360,17 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +
 	"\aDELETED\x10\x02\x12\x10\n" +
-	"\fDATA_CHANGED\x10\x03\"\xff\x01\n" +
+	"\fDATA_CHANGED\x10\x03\"\x89\x02\n" +
 	"\fZKNodeRecord\x12\x14\n" +
-	"\x05pzxid\x18\x01 \x01(\x04R\x05pzxid\x12\x14\n" +
-	"\x05ctime\x18\x02 \x01(\x03R\x05ctime\x12\x14\n" +
-	"\x05mtime\x18\x03 \x01(\x03R\x05mtime\x12\x18\n" +
+	"\x05pzxid\x18\x01 \x01(\x04R\x05pzxid\x12\x1a\n" +
+	"\bchildren\x18\x02 \x01(\x05R\bchildren\x12\x18\n" +
+	"\aemptied\x18\x03 \x01(\x04R\aemptied\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x05R\aversion\x12\x1a\n" +
 	"\baversion\x18\x05 \x01(\x05R\baversion\x12\x18\n" +
 	"\acreated\x18\x06 \x01(\x05R\acreated\x12\x1b\n" +
 	"\tnull_data\x18\a \x01(\bR\bnullData\x12\x1c\n" +
 	"\tcontainer\x18\b \x01(\bR\tcontainer\x12\x10\n" +
-	"\x03ttl\x18\t \x01(\x03R\x03ttl\x12\x10\n" +
+	"\x03ttl\x18\t \x01(\x04R\x03ttl\x12\x10\n" +
 	"\x03acl\x18\n" +
 	" \x01(\fR\x03acl*\x9f\x02\n" +
 	"\x06ZKCode\x12\t\n" +

@@ -822,13 +822,13 @@ func (m *ZKNodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Mtime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mtime))
+	if m.Emptied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Emptied))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Ctime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ctime))
+	if m.Children != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Children))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1154,11 +1154,11 @@ func (m *ZKNodeRecord) SizeVT() (n int) {
 	if m.Pzxid != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pzxid))
 	}
-	if m.Ctime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ctime))
+	if m.Children != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Children))
 	}
-	if m.Mtime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mtime))
+	if m.Emptied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Emptied))
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -3112,9 +3112,9 @@ func (m *ZKNodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ctime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
 			}
-			m.Ctime = 0
+			m.Children = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3124,16 +3124,16 @@ func (m *ZKNodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ctime |= int64(b&0x7F) << shift
+				m.Children |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mtime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
 			}
-			m.Mtime = 0
+			m.Emptied = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3143,7 +3143,7 @@ func (m *ZKNodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Mtime |= int64(b&0x7F) << shift
+				m.Emptied |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3259,7 +3259,7 @@ func (m *ZKNodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ttl |= int64(b&0x7F) << shift
+				m.Ttl |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -119,7 +119,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, to
 		return nil, errOverloaded
 	}
 	touches, failure := a.state.Preview(c)
-	frees := c.Change.Frees() && !freesNothing(sess, c.Change, touches, toDeleted)
+	frees := c.Change.Frees() && (!freesNothing(sess, c.Change, touches, toDeleted) || a.state.FindsZKNode(sess, c.Change.Zk))
 	refusal, retry := a.checkLimits(now, sess, c, preview{touches, failure, frees})
 	if retry != nil {
 		return nil, retry
@@ -176,10 +176,14 @@ func (a *admission) admitOpen(ch *change) *pb.Error {
 
 // replaceWithRefusal has a change refused through the log, so that no copy of it takes effect later (P8, Q2).
 func replaceWithRefusal(c *pb.Command, refusal *pb.Error) {
+	call := c.Change.Zk
 	c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal // mutant:F3-replaceWithRefusal
+	if call != nil {                                                                                  // mutant:attach-refusal
+		c.Change.Zk = &pb.ZKCall{Attachment: call.Attachment, Attach: call.Attach} // a refusal is fenced too
+	}
 }
 
 // commandWeight returns what a command is charged, before any invalidation.
 func commandWeight(c *pb.Command) int {
-	return max(c.SizeVT()+opOverhead*len(c.Change.GetTxn().GetOps()), changeOverhead)
+	return max(c.SizeVT()+opOverhead*(len(c.Change.GetTxn().GetOps())+c.Change.GetZk().Parts()), changeOverhead)
 }

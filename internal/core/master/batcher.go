@@ -128,6 +128,9 @@ func (b *batcher) add(changes []*change) {
 		for _, op := range ch.command.Change.GetTxn().GetOps() {
 			p.contents += len(op.Contents)
 		}
+		for _, op := range ch.command.Change.GetZk().GetOps() {
+			p.contents += len(op.Data)
+		}
 	}
 }
 

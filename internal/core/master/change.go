@@ -47,6 +47,10 @@ type change struct {
 
 // change takes a client's change, unless it is one that we have seen (P8).
 func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
+	if r.Change.Zk != nil && m.batcher.version < state.ZKVersion { // mutant:V2-zk
+		from.Fail(errNoZK)
+		return
+	}
 	c := &pb.Command{Session: sess.Token, Request: r.Id, Change: r.Change}
 	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
 		from.Reply(reply)
@@ -210,6 +214,10 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 		m.continueEnd(out.Ending, ch)
 	case out.Opened != nil:
 		m.opened(out.Opened, out.Secret, ch.caller)
+	case len(c.Reap) > 0:
+		m.isReaping = false
+	case c.Change.GetZk() != nil:
+		ch.caller.Reply(m.withEvents(c, out.Reply))
 	case out.Reply != nil:
 		ch.caller.Reply(out.Reply)
 	}
@@ -225,5 +233,8 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 	for _, name := range c.Invalidated {
 		m.invalidator.end(m.now, name)
 		m.resumeAtOnce(m.takeIfResident(name))
+	}
+	for _, path := range out.Unspilled {
+		m.resumeAtOnce(m.takeIfResident(path))
 	}
 }

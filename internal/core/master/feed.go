@@ -30,7 +30,8 @@ func (rd *reader) feed(now clock.Instant, from link.Caller, sess *state.Session,
 		from.Fail(err)
 		return
 	}
-	hasNews := len(page.Changes) > 0 || page.More
+	awaited := rd.state.AwaitedPath(f)
+	hasNews := len(page.Changes) > 0 || page.More || awaited == ""
 	if hasNews || !f.Wait || quietThrough != 0 {
 		from.Reply(pb.FeedReply(page))
 		return
@@ -40,7 +41,7 @@ func (rd *reader) feed(now clock.Instant, from link.Caller, sess *state.Session,
 		from.Fail(rd.admission.pools.errReadsFull)
 		return
 	}
-	rd.feeds.Add(now, f.Path, page.Through, heldFeed{f, from, sess.Token, charge})
+	rd.feeds.Add(now, awaited, page.Through, heldFeed{f, from, sess.Token, charge})
 }
 
 // wakeFeeds answers those that have waited, once for all the changes of a turn.

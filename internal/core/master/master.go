@@ -74,6 +74,8 @@ type Master struct {
 	auditor  auditor
 	prefetch prefetcher
 
+	isReaping bool // see reap
+
 	shards      *shard.Set
 	shardConfig Shards
 	agenda      agenda
@@ -277,6 +279,7 @@ func (m *Master) Tick(now clock.Instant) {
 	m.delays.inherit(now, m.state)
 	m.delays.queueEnded(now, &m.steps)
 	m.expireSessions()
+	m.reap()
 	for _, held := range m.restore.releaseEphemeral(now) {
 		held.chargeTo(m.admission.pools.changes)
 		m.invalidate(held, m.state.Touches(held.command))

@@ -135,6 +135,7 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 	command.BriefError = true
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
 	hasShortResult := c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long) && c.Txn.CountResults() <= 1
+	hasLongZKResults := state.ZKResultBytes(c.Zk) > 2*shortPath
 	switch needsBar := p.lacksLane(used, sess, c, expected.frees) || p.lacksCancellation(used, sess, c, expected.frees); {
 	case needsBar && passing:
 		return nil, short.errWait
@@ -144,7 +145,7 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 	case needsBar:
 		command.NoNewLane = true
 		return short.errFull, nil
-	case expected.frees, hasShortResult:
+	case (expected.frees || hasShortResult) && !hasLongZKResults:
 	case passing:
 		return nil, short.errWait
 	default:

@@ -26,7 +26,7 @@ func isQuery(r *pb.Request) bool {
 	switch {
 	case r == nil:
 		return false
-	case r.Read != nil, r.Check != nil, r.Revalidate != nil, r.Feed != nil, r.Inspect != nil:
+	case r.Read != nil, r.Check != nil, r.Revalidate != nil, r.Feed != nil, r.Inspect != nil, r.ZkRead != nil:
 		return true
 	}
 	return false
@@ -89,6 +89,8 @@ func (rd *reader) query(now clock.Instant, from link.Caller, sess *state.Session
 		rd.revalidate(now, from, sess, r.Revalidate)
 	case r.Feed != nil:
 		rd.feed(now, from, sess, r.Feed, 0)
+	case r.ZkRead != nil:
+		rd.readZK(now, sess, shard.Read{ZK: r.ZkRead, Caller: from, Session: sess.Token})
 	case r.Inspect != nil:
 		rd.inspect(now, from, sess, r.Inspect.Path)
 	}
@@ -96,6 +98,7 @@ func (rd *reader) query(now clock.Instant, from link.Caller, sess *state.Session
 
 // noteCall counts a valid query. Its session is nil if it has ended.
 func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request) {
+	rd.reads += uint64(len(r.ZkRead.GetOps()))
 	if r.Read != nil {
 		rd.reads++
 		if !rd.sampler.Skip() {

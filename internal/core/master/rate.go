@@ -59,7 +59,7 @@ func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Co
 		return nil, retry
 	}
 	forbidden := refusal.GetCode() == pb.Code_LIMIT || p.failure.GetCode() == pb.Code_PERMISSION
-	if refusal == nil && len(p.touches) == 0 && c.SizeVT() > largestFailure {
+	if refusal == nil && len(p.touches) == 0 && c.SizeVT() > largestFailure && !a.state.MayWriteZK(sess, c.Change.Zk) {
 		refusal = p.failure // mutant:Q2-checkLimits
 		cost := share.Cost(c.Change.SizeVT(), noOpBytesPerSecond)
 		if p.failure == nil && !a.rates.noOpBytes.Take(now, principal, cost, burst) {

@@ -52,7 +52,7 @@ func newReader(st *state.State, iv *invalidator, a *admission, fetches *fetchQue
 
 // park charges for a read that is to wait until it is resumed, and reports whether there was room.
 func (rd *reader) park(pool *share.Pool, sess *state.Session, r *shard.Read) (ok bool) {
-	r.Charge, ok = pool.Take(sess.Principal(), r.SizeVT()+readOverhead)
+	r.Charge, ok = pool.Take(sess.Principal(), r.SizeVT()+zkWeight(r.ZK)+readOverhead)
 	if ok {
 		rd.parked++
 	}
@@ -76,6 +76,10 @@ func (rd *reader) read(now clock.Instant, r shard.Read) {
 
 // decide answers a read, or parks it.
 func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read) {
+	if r.ZK != nil {
+		rd.readZK(now, sess, r)
+		return
+	}
 	f := &shard.Finding{}
 	rd.finder.Find(sess, &r, f)
 	if f.Refusal != nil {

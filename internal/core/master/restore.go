@@ -61,7 +61,10 @@ func (w *restoreWait) release() []*change {
 
 // mustWait reports whether a change may make an ephemeral file while one of the old cell's could still be owned.
 func (w *restoreWait) mustWait(now clock.Instant, c *pb.Change) bool {
-	return now < w.ephemeralAt && slices.ContainsFunc(c.GetTxn().GetOps(), (*pb.Op).GetEphemeral)
+	if now >= w.ephemeralAt {
+		return false
+	}
+	return slices.ContainsFunc(c.GetTxn().GetOps(), (*pb.Op).GetEphemeral) || slices.ContainsFunc(c.GetZk().GetOps(), (*pb.ZKOp).IsEphemeral)
 }
 
 // holdEphemeral keeps back such a change.

@@ -101,7 +101,8 @@ func mayUseReserve(request *pb.Request) bool {
 
 // overhead is what it takes to hold a request, beyond its size on the wire.
 func overhead(request *pb.Request) int {
-	return callOverhead + opOverhead*(len(request.Change.GetTxn().GetOps())+len(request.Revalidate.GetEntries())+len(request.Forgets))
+	zkParts := request.Change.GetZk().Parts() + request.ZkRead.Parts()
+	return callOverhead + opOverhead*(zkParts+len(request.Change.GetTxn().GetOps())+len(request.Revalidate.GetEntries())+len(request.Forgets))
 }
 
 // wouldTimeOut reports whether a new request should be shed at once, given its client's calls that are ahead of it.

@@ -26,6 +26,7 @@ type feedKey struct {
 	path, principal string
 	role            pb.Principal_Role
 	statOnly        bool
+	zkEvents        bool
 }
 
 // A sharedFeed exists for as long as it has pages, or a call at the master.
@@ -123,7 +124,7 @@ func (r *Relay) shareFeed(c *client, k *call) (isShared bool) {
 	if !r.mayShareFeed(c, k) {
 		return false
 	}
-	f := r.uplink.feeds.find(feedKey{k.Feed.Path, c.principal.GetName(), c.principal.GetRole(), k.Feed.StatOnly}) // mutant:A1-shareFeed
+	f := r.uplink.feeds.find(feedKey{k.Feed.Path, c.principal.GetName(), c.principal.GetRole(), k.Feed.StatOnly, k.Feed.ZkEvents}) // mutant:A1-shareFeed
 	switch pages, isBehind := f.after(k.Feed.Since); {
 	case len(pages) > 0:
 		r.finishCall(c, k.Id, pb.FeedReply(pages...))

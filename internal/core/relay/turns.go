@@ -50,7 +50,7 @@ func (k *call) class() class {
 		return classLargeChange
 	case k.Revalidate != nil, len(k.Forgets) > 0: // a Forget stays behind the read that showed its interest
 		return classCacheFill
-	case k.Feed != nil:
+	case k.Feed != nil, k.ZkRead != nil:
 		return classUncachedRead
 	case k.Read == nil:
 		return classCall
@@ -104,7 +104,7 @@ func kindOfChange(c *pb.Change) kind {
 		return kindClaim
 	case c.Frees():
 		return kindRemoval
-	case slices.ContainsFunc(c.Txn.GetOps(), (*pb.Op).GetEphemeral):
+	case slices.ContainsFunc(c.Txn.GetOps(), (*pb.Op).GetEphemeral), slices.ContainsFunc(c.Zk.GetOps(), (*pb.ZKOp).IsEphemeral):
 		return kindJoin
 	}
 	return kindWrite

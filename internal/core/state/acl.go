@@ -110,6 +110,8 @@ func (ac *AccessControl) readers(of string) string {
 func (d *draft) permit(op *pb.Op, n *node) *pb.Error {
 	need := toWrite
 	switch {
+	case n.isZK() && op.Kind != pb.Op_CHECK && op.Kind != pb.Op_SET_ACL: // mutant:mount-permit
+		return onlyForZK(op.Path)
 	case n == nil, op.Kind == pb.Op_DELETE && n.owner == d.session.Token:
 		return nil
 	case op.Kind == pb.Op_SET_ACL:

@@ -189,7 +189,7 @@ func TestStoreFromBeforePrincipalsLoads(t *testing.T) {
 }
 
 func TestAccessCostsLittle(t *testing.T) {
-	if size := unsafe.Sizeof(node{}); size > 112 {
+	if size := unsafe.Sizeof(node{}); size > 128 {
 		t.Errorf("a node takes %d bytes, which is in a larger class of allocation", size)
 	}
 	s, sess := guardedCell(1)

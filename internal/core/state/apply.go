@@ -26,6 +26,8 @@ type Outcome struct {
 
 	// KeptWriters says that the cell was over its cap, so that the files which the change made no larger are charged as before.
 	KeptWriters bool
+	// Unspilled has the paths, perhaps not among those invalidated, whose contents need no longer be fetched.
+	Unspilled []string
 }
 
 // Apply applies the entry that was committed in the given term, and returns
@@ -84,6 +86,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.evict(c.Evict, out)
 	case c.EndDelay != nil:
 		s.Locks.endDelay(c.EndDelay, out)
+	case len(c.Reap) > 0:
+		s.reap(c, out)
 	case c.Promote != "":
 		s.Locks.promote(c.Promote, out)
 	default:
@@ -95,6 +99,10 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	sess := s.Session(c.Session)
 	out.Reply = s.Sessions.PriorReply(sess, c)
 	if out.Reply != nil {
+		return
+	}
+	if c.Change.GetZk() != nil {
+		s.applyZK(sess, c, out)
 		return
 	}
 	d, err := s.draft(sess, c)
@@ -149,6 +157,9 @@ func (s *State) commit(d *draft) {
 		s.Contents.markEdit(e)
 	}
 	s.recordForFeeds(d)
+	if d.changesZK {
+		s.recordZK(d)
+	}
 }
 
 // replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.
@@ -162,6 +173,9 @@ func (s *State) replace(path string, old, n *node) {
 	}
 	s.Accounts.chargeNode(path, old, n)
 	s.Sessions.trackEphemeral(path, old, n)
+	if old.isZK() || n.isZK() {
+		s.reapable.replace(path, old, n)
+	}
 }
 
 // Touches returns, in order, the names whose answers the command would change
@@ -177,6 +191,9 @@ func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	sess := s.Session(c.Session)
 	if s.Sessions.PriorReply(sess, c) != nil {
 		return nil, nil
+	}
+	if call := c.Change.GetZk(); call != nil {
+		return s.zkTouches(sess, call), nil
 	}
 	d, err := s.draft(sess, c)
 	return d.touched(), err

@@ -226,6 +226,9 @@ func MiB(bytes int) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<2
 // NeedsSpace reports whether a change is a write that can wait, or be refused, when the disks are
 // short of room. It is false of those that only delete, lock or use the reserve.
 func NeedsSpace(c *pb.Change, admin bool) bool {
+	if c.GetZk() != nil {
+		return zkNeedsSpace(c.Zk)
+	}
 	size := 0
 	for _, op := range c.GetTxn().GetOps() {
 		_, isList := listName(op.Path)

@@ -70,6 +70,9 @@ func (m *cellMeta) computeSum() uint64 {
 	if m.version >= savedCapVersion {
 		h = h.footprint(m.lastCap)
 	}
+	if m.zkRevision != 0 {
+		h = h.number(m.zkRevision)
+	}
 	for _, length := range m.gaps {
 		h = h.number(length)
 	}
@@ -105,6 +108,9 @@ func (h checksum) reply(r *pb.Reply) checksum {
 	for _, result := range r.Results {
 		h = h.text(result)
 	}
+	if r.Zk != nil {
+		h = h.zkReply(r.Zk)
+	}
 	if g := r.Grant; g != nil {
 		h = h.text(g.Path).flags(g.Shared).number(g.Number).number(g.Tag)
 	}
@@ -124,6 +130,9 @@ func (n *node) computeSum(path string) uint64 {
 	}
 	if n.author != nil {
 		h = h.text(n.author.name)
+	}
+	if n.zk != nil {
+		h = h.znode(n.zk)
 	}
 	return h.text(n.writer.name).end()
 }

@@ -31,7 +31,7 @@ func (t *tree) readersOf(dir string) string {
 	}
 	var n node
 	t.findInto(dir, &n)
-	if fits && n.dir {
+	if fits && n.hasListing() {
 		s.readers = n.acl.GetRead()
 		s.pathLen = uint8(copy(s.path[:], dir))
 		s.seal = s.computeSeal(dir)
@@ -41,7 +41,7 @@ func (t *tree) readersOf(dir string) string {
 
 // noteReplaced takes a change to the tree. Either node may be nil.
 func (c *dirReaders) noteReplaced(path string, old, n *node) {
-	if old == nil || !old.dir {
+	if old == nil || !old.hasListing() {
 		return
 	}
 	if !old.sameInstance(n) || old.aclGeneration != n.aclGeneration { // mutant:A1-dirReaders

@@ -26,6 +26,8 @@ type draft struct {
 	results    []string // as in a Reply
 
 	keepsWriters bool // see Outcome
+	changesZK    bool // it changes a ZooKeeper node
+	hasZKEvents  bool // see noteZKEvent
 }
 
 // draft works out what a command does to the tree.
@@ -240,6 +242,9 @@ func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 			return err
 		}
 	}
+	if d.at(dir).isZK() { // mutant:mount-link
+		return onlyForZK(dir)
+	}
 	if err := d.inherit(path, n); err != nil {
 		return err
 	}
@@ -252,6 +257,10 @@ func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 }
 
 func (d *draft) unlink(path string) {
+	if d.at(path).isZK() {
+		d.unlinkZnode(path)
+		return
+	}
 	dir, _ := name.Split(path)
 	d.set(path, nil)
 	d.bumpListing(dir).count--

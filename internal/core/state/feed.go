@@ -42,6 +42,9 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 	if _, err := s.Access.PermitRead(sess, s.Lookup(f.Path)); err != nil {
 		return nil, 0, err
 	}
+	if f.ZkEvents {
+		return s.zkEventPage(sess, f, maxFeedWork, pb.FeedPageBytes)
+	}
 	page = &pb.FeedPage{Since: f.Since, Next: f.Scan}
 	if f.Since == 0 {
 		page.Since = s.meta.revision
@@ -84,6 +87,9 @@ func (s *State) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64]
 					return
 				}
 			}
+		}
+		if s.meta.zkRevision > revision { // last, when every subtree that has changed is known
+			yield(anyZKNode, s.meta.zkRevision)
 		}
 	}, revision >= s.feed.floor
 }

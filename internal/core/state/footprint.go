@@ -65,6 +65,9 @@ func (n *node) footprint(path string, by reckoning) Footprint {
 	if size > inlineBytes {
 		f.Disk += contentsOverhead + min(len(path), longLockPath) // a lock's key is then a third
 	}
+	if n.zk != nil {
+		f.add(n.zk.footprint(path), +1)
+	}
 	if n.owner != 0 {
 		f.Memory += ephemeralOverhead + len(path)
 	}

@@ -26,7 +26,7 @@ const (
 )
 
 // IsDirListing reports whether the name is the listing of a directory that exists.
-func (l Lookup) IsDirListing() bool { return l.listing && l.node() != nil && l.node().dir }
+func (l Lookup) IsDirListing() bool { return l.listing && l.node() != nil && l.node().hasListing() }
 
 // List answers the read of a name for which IsDirListing is true. It also returns its work, counted in plain entries.
 func (s *State) List(l Lookup, r *pb.Read, packed bool) (a *pb.Answer, work int) {
@@ -61,7 +61,7 @@ func (s *State) SetPageBytes(n int) { s.meta.pageBytes = n }
 
 // packedPage gives the changes since a version unless that is zero, and a page unless the caller has the listing already.
 func (s *State) packedPage(l Lookup, after string, since uint64, changes []childChange) (a *pb.Answer, work int) {
-	p := &pb.PackedListing{Since: since, Children: l.node().count}
+	p := &pb.PackedListing{Since: since, Children: l.node().childCount()}
 	a = &pb.Answer{Version: l.node().listing, Listing: p}
 	pageBytes := cmp.Or(s.meta.pageBytes, listing.PageBytes)
 	for _, c := range changes {
@@ -78,7 +78,7 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 		return a, 0
 	}
 	const usualSize = 32
-	p.Page = make([]byte, 0, min(int(l.node().count)*usualSize, pageBytes))
+	p.Page = make([]byte, 0, min(int(l.node().childCount())*usualSize, pageBytes))
 	listed := 0
 	for e := range s.tree.index.after(l.path, after) {
 		if a.More = len(p.Page)+e.Size() > pageBytes; a.More {
@@ -116,8 +116,8 @@ func (s *State) plainPage(l Lookup, after string, version uint64, changes []chil
 }
 
 func (s *State) verifyCount(l Lookup, listed int) {
-	if listed != int(l.node().count) {
-		s.corruption.report("%q lists %d of its %d children", l.path, listed, l.node().count)
+	if listed != int(l.node().childCount()) {
+		s.corruption.report("%q lists %d of its %d children", l.path, listed, l.node().childCount())
 	}
 }
 

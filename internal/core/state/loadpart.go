@@ -23,6 +23,7 @@ type LoadPart struct {
 	bytes       int    // as in a tree
 	sum         uint64 // likewise
 	hashBalance uint64 // as in a ContentStore
+	hasReapable bool   // see reapIndex
 
 	sessions []keyed[*pb.SessionRecord]
 	pages    []keyed[*pb.InterestLogPage]
@@ -126,6 +127,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	}
 	p.sum += n.reseal(path)
 	p.bytes += n.size()
+	p.hasReapable = p.hasReapable || n.reapedAfter() != 0
 	p.accounts.countNode(path, &n, +1)
 	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil, p.locks.countInNode(path, r.Lock))))
 	p.children.add(packed.path(), n.childKind())
@@ -136,7 +138,7 @@ func nodeOf(r *pb.NodeRecord, accounts *AccountTable) node {
 	n := node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
 		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum, writer: accounts.account(r.Writer),
-		stamps: stamps{stamp(r.Created), stamp(r.Modified)},
+		stamps: stamps{stamp(r.Created), stamp(r.Modified)}, zk: znodeOf(r.Zk),
 	}
 	if r.Author != nil {
 		n.author = accounts.account(*r.Author)

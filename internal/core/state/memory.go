@@ -34,7 +34,7 @@ var (
 
 // Bytes of memory.
 const (
-	laneBytes  = 208
+	laneBytes  = 256
 	claimBytes = 256 + name.MaxPath
 	topicBytes = 96 // and its name
 	// A remembered result. A lane's first takes the place of the BriefError that it has paid for.
@@ -126,7 +126,7 @@ func (sess *Session) countText(lane *pb.Reply, sign int) {
 	if isUnused(lane) {
 		return
 	}
-	bytes := sign * (max(len(lane.Error.GetMessage())-len(BriefError), 0) + len(lane.Grant.GetPath()))
+	bytes := sign * (max(len(lane.Error.GetMessage())-len(BriefError), 0) + len(lane.Grant.GetPath()) + zkReplyBytes(lane.Zk))
 	sess.text += int32(bytes + sign*resultBytes*max(len(lane.Results)-1, 0))
 }
 
@@ -192,7 +192,7 @@ func ChangeGrowth(command *pb.Command, newLanes int) int {
 	for _, op := range c.Txn.GetOps() {
 		path = max(path, len(op.Path), len(op.IfHeld.GetPath()))
 	}
-	growth := newLanes*laneBytes + wording + path + resultBytes*c.Txn.CountResults()
+	growth := newLanes*laneBytes + wording + path + resultBytes*c.Txn.CountResults() + ZKResultBytes(c.Zk)
 	if c.Acquire != nil {
 		growth += claimWeight.Disk
 	}

@@ -21,6 +21,7 @@ type cellMeta struct {
 
 	version     uint32     // the cell version; 0 until the first entry, and it never falls
 	revision    uint64     // the highest number drawn so far
+	zkRevision  uint64     // the last that changed a ZooKeeper node
 	gaps        pb.Gaps    // the latest runs of revisions that were skipped
 	leases      *pb.Leases // the longest that any master may have granted
 	auditCursor string     // the path at which the next audit begins
@@ -115,6 +116,9 @@ func (m *cellMeta) reincarnate(incarnation uint64) error {
 		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
 	}
 	m.revision = incarnation << incarnationShift
+	if m.zkRevision != 0 {
+		m.zkRevision = m.revision // events can be asked for only since a revision of this incarnation
+	}
 	m.locksBlocked, m.writesBlocked = true, true
 	m.memberCaps = nil           // a founder's id goes by its name, so a new one would be taken for its namesake
 	m.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
@@ -137,6 +141,7 @@ func (m *cellMeta) record() *pb.CellRecord {
 	r := &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
 	r.MemberCaps = m.memberCaps.Proto()
 	r.Gaps = m.gaps
+	r.ZkRevision = m.zkRevision
 	r.Sum = m.savedSum
 	if m.version >= SumVersion {
 		r.Outcomes = uint64(m.outcomes)
@@ -157,6 +162,7 @@ func (m *cellMeta) restore(value []byte) error {
 	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
 	m.gaps = r.Gaps
+	m.zkRevision = r.ZkRevision
 	m.savedSum = r.Sum
 	m.outcomes = checksum(r.Outcomes)
 	copy(m.recentSums[:], r.RecentSums)

@@ -60,6 +60,10 @@ func (t *nodeTable) unpack(p packedNode, n *node) *node {
 	n.owner, n.aclGeneration, n.listing = extras.owner, extras.aclGeneration, extras.listing
 	n.stamps = p.stamps()
 	n.author = t.writers.at(extras.author)
+	n.zk = nil
+	if extras.zkLen > 0 {
+		n.zk = unpackZnode(p.znode())
+	}
 
 	n.contents = t.held.at(h.held)
 	if h.contentsLen > 0 {
@@ -86,7 +90,7 @@ func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (a
 		instance: n.instance, generation: n.generation, checksum: n.checksum,
 		change: notChanged, count: n.count, writer: n.writer.slot, pathLen: uint16(len(path)), seal: n.seal, dir: n.dir,
 	}
-	extras := packedExtras{owner: n.owner, aclGeneration: n.aclGeneration, listing: n.listing, lock: lock}
+	extras := packedExtras{owner: n.owner, aclGeneration: n.aclGeneration, listing: n.listing, lock: lock, zkLen: uint16(n.zk.packedSize())}
 	if n.author != nil {
 		extras.author = n.author.slot
 	}
@@ -113,11 +117,12 @@ func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (a
 	h.hasStamps = n.stamps != stamps{}
 
 	item := old
-	if size := itemSizeFor(h.size()); size != len(old) {
+	if size := itemSizeFor(h.size() + int(extras.zkLen)); size != len(old) {
 		at = t.items.allocate(size)
 		item = t.items.at(at)
 	}
 	item.fill(&h, extras, n.stamps, path, n.contents[:h.contentsLen], acl)
+	n.zk.appendTo(item[:h.size()])
 	return at
 }
 
@@ -190,7 +195,7 @@ func (t *nodeTable) setIdleLock(path string, l idleLock) bool {
 		h, extras := *p.header(), p.extras()
 		h.hasExtras = true
 		extras.lock = l
-		at := t.items.allocate(itemSizeFor(h.size()))
+		at := t.items.allocate(itemSizeFor(h.size())) // a znode has extras already
 		packedNode(t.items.at(at)).fill(&h, extras, p.stamps(), path, p.contents(), p.acl())
 		t.byPath.move(hash, oldAt, at)
 		t.free(oldAt)

@@ -10,7 +10,7 @@ const maxPackedContents = inlineBytes
 
 // A packedNode is a node as an item in a slab, so that all of it is one visit to memory. In order it has:
 //
-//	packedHeader │ packedExtras, if any │ packedStamps, if any │ path │ contents, if small │ encoded ACL, unless that is shared
+//	packedHeader │ packedExtras, if any │ packedStamps, if any │ path │ contents, if small │ encoded ACL, unless that is shared │ znode, if any
 //
 // The form is never saved. A field that every node has belongs in the header, and one that few have in the extras.
 type packedNode []byte
@@ -36,6 +36,7 @@ type (
 		owner, aclGeneration, listing uint64 // without extras these are 0, the instance and the instance
 		lock                          idleLock
 		author                        uint32 // the slot of its account, or 0
+		zkLen                         uint16
 	}
 )
 
@@ -97,7 +98,13 @@ func (p packedNode) path() string     { return asString(p[p.header().pathAt():p.
 func (p packedNode) contents() string { return asString(p[p.header().contentsAt():p.header().aclAt()]) }
 func (p packedNode) acl() []byte      { return p[p.header().aclAt():p.header().size()] }
 
-// fill writes a whole item. The header must have the lengths of the rest.
+// znode returns the bytes of one, or none. They follow all that the header's size counts.
+func (p packedNode) znode() []byte {
+	rest := p[p.header().size():]
+	return rest[:min(int(p.extras().zkLen), len(rest))]
+}
+
+// fill writes all of an item but its znode. The header must have the lengths of the rest.
 func (p packedNode) fill(h *packedHeader, extras packedExtras, times stamps, path, contents string, acl []byte) {
 	*p.header() = *h
 	if h.hasExtras {

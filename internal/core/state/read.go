@@ -68,7 +68,7 @@ func (s *State) Answer(l Lookup, r *pb.Read) *pb.Answer {
 	a := &pb.Answer{Version: l.Version()}
 	switch n := l.node(); {
 	case n == nil:
-	case l.listing && !n.dir:
+	case l.listing && !n.hasListing():
 		a.NotDir = true
 	case l.listing:
 		a, _ = s.List(l, r, false)

@@ -73,7 +73,7 @@ func (q *recentChanges) record(d *draft) {
 		}
 	}
 	for e := range d.edits.made { // a transaction may make a child and delete it again
-		if e.old.sameInstance(e.next) && e.next.dir && e.next.listing != e.old.listing && !q.reaches(e.path, d.revision) {
+		if e.old.sameInstance(e.next) && e.next.hasListing() && e.next.listing != e.old.listing && !q.reaches(e.path, d.revision) {
 			q.add(recentChange{path: strings.TrimSuffix(e.path, "/") + "/", since: e.old.listing, revision: d.revision})
 		}
 	}

@@ -76,6 +76,7 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 		all.sessions = append(all.sessions, p.sessions...)
 		all.pages = append(all.pages, p.pages...)
 		all.others = append(all.others, p.others...)
+		all.hasReapable = all.hasReapable || p.hasReapable
 	}
 	s.AddContents(parts)
 	s.adoptNodes(parts, parallel)
@@ -97,6 +98,11 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 				func() { interestsErr = s.Interests.load(all.pages, parallel) },
 				func() { ephemeralsErr = s.loadEphemerals() },
 			)
+		},
+		func() {
+			if all.hasReapable {
+				s.loadReapable()
+			}
 		},
 		func() { s.tree.nodes.index(parallel) },
 		func() { s.tree.index.fill(all.children.runs) },
@@ -195,7 +201,8 @@ func (s *State) restore(key string, value []byte) error {
 	case kind == kindCell:
 		err := s.meta.restore(value)
 		s.Contents.takenRevision, s.Contents.savedRevision = s.meta.revision, s.meta.revision
-		s.feed.beginAt(s.meta.revision) // mutant:P14-restore
+		s.feed.beginAt(s.meta.revision)       // mutant:P14-restore
+		s.zkEvents.beginAt(s.meta.zkRevision) // mutant:P14-zk-restore
 		return err
 	case kind == kindSession && len(rest) == tokenLen+1:
 		return s.Sessions.restoreLanePage(rest, value)

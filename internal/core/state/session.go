@@ -70,6 +70,9 @@ func (st *SessionTable) PriorReply(sess *Session, c *pb.Command) *pb.Reply {
 		return nil
 	}
 	st.verifyLanes(sess, int(c.Change.Lane), 1)
+	if c.Change.Zk != nil {
+		return sess.priorZKReply(c)
+	}
 	reply := sess.replyInLane(c)
 	if reply == nil && sess.bar.refuses(c) {
 		return &pb.Reply{Id: c.Request, Error: errBarred}

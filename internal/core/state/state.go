@@ -27,6 +27,8 @@ type State struct {
 	tree       tree
 	recent     recentChanges
 	feed       feedRecord
+	zkEvents   feedRecord
+	reapable   reapIndex
 
 	Contents  ContentStore
 	Access    AccessControl
@@ -40,6 +42,7 @@ type State struct {
 	savePrefetcher  Prefetcher
 	writePrefetcher WritePrefetcher
 	lastDraft       draft     // its memory is used again
+	zkResults       []byte    // likewise
 	loading         *LoadPart // from the first Restore until Restored
 }
 
@@ -53,6 +56,7 @@ func NewWith(limits ContentsLimits) *State {
 	s.meta = newCellMeta(&s.corruption, &s.changes)
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
 	s.feed.limit = max(limits.Changes, minFeedBytes)
+	s.zkEvents.limit = max(limits.Changes/zkEventsDivisor, minFeedBytes)
 	s.Access = newAccessControl(&s.tree)
 	s.Accounts = newAccountTable(&s.corruption, &s.changes)
 	s.resetSessions()

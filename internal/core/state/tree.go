@@ -29,6 +29,7 @@ type node struct {
 	aclGeneration uint64
 
 	listing uint64 // when a child last came or went, or the ACL was set
+	zk      *znode // nil unless it is a ZooKeeper node
 
 	checksum uint64
 	contents string // empty if they have spilled; with a slice's capacity, a node would take 16 bytes more
@@ -179,6 +180,7 @@ func (n *node) record() *pb.NodeRecord {
 	if n.author != nil {
 		r.Author = &n.author.name
 	}
+	r.Zk = n.zk.record()
 	if n.isExternal() {
 		r.ExternalSize = n.count
 	} else {

@@ -45,6 +45,11 @@ func DecodeEntry(data []byte) (*pb.Batch, error) {
 		return nil, errField
 	}
 	for _, c := range b.Commands {
+		for _, op := range c.Change.GetZk().GetOps() {
+			if !op.IsWrite() {
+				return nil, fmt.Errorf("%w: it has a ZooKeeper write of the unknown kind %d", version.ErrUnsupported, op.Kind)
+			}
+		}
 		for _, op := range c.Change.GetTxn().GetOps() {
 			if _, known := pb.Op_Kind_name[int32(op.Kind)]; !known {
 				return nil, fmt.Errorf("%w: it has an operation of the unknown kind %d", version.ErrUnsupported, op.Kind)

@@ -48,6 +48,10 @@ const (
 // write takes. The unit is one small write, which is a microsecond or two.
 func (s *State) Work(c *pb.Command) int {
 	switch {
+	case c.Change.GetZk() != nil:
+		return zkOpWork * c.Change.Zk.Parts()
+	case len(c.Reap) > 0:
+		return zkOpWork * len(c.Reap)
 	case c.Promote != "":
 		if l := s.Locks.byPath[c.Promote]; l != nil {
 			return min(l.waiters.len, s.meta.steps.Promotions)
@@ -77,7 +81,7 @@ func (s *State) TouchWork(c *pb.Command) int {
 		}
 	}
 	ops := s.tree.operations(c.Change)
-	work := max(len(ops)-fewOps, 0)
+	work := max(len(ops)+len(c.Change.GetZk().GetOps())-fewOps, 0)
 	for _, op := range ops {
 		for dir, _ := name.Split(op.Path); op.Parents && !s.tree.has(dir); dir, _ = name.Split(dir) {
 			work++

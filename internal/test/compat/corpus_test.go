@@ -76,7 +76,7 @@ func (g *generator) apply(entry string) []state.Outcome {
 
 func (g *generator) propose(b *pb.Batch) {
 	b.Version, b.Epoch = g.version, b.Epoch+g.state.Epoch(term)
-	if g.version >= state.StampVersion {
+	if g.version >= state.StampVersion && b.Time == 0 {
 		b.Time = 1_800_000_000_000 + uint64(len(g.lines))
 	}
 	for _, out := range g.apply(hex.EncodeToString(pb.Encode(b))) {

@@ -10,6 +10,7 @@ import (
 // for contents, or, as a watch, for a change.
 type Read struct {
 	*pb.Read
+	ZK       *pb.ZKCall // if it is one of ZooKeeper's; the Read then only names the contents that it waits for
 	Caller   link.Caller
 	Session  uint64
 	atProxy  uint64       // the version that the proxy has

@@ -1,0 +1,134 @@
+package master_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A zkRig is a rig with one connection of a ZooKeeper client.
+type zkRig struct {
+	*rig
+	admin, session, attachment uint64
+}
+
+func newZKRig(t *testing.T) *zkRig {
+	z := &zkRig{rig: newRig(t, state.ZKVersion)}
+	z.admin = z.sessions("root", 1)[0]
+	z.must(z.admin, txn(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: pb.Everyone, Write: pb.Everyone}}))
+	who := &pb.Principal{Name: "zoe"}
+	z.session = pb.Token(z.await(z.send(0, &pb.Request{Open: &pb.Open{Principal: who, Zookeeper: true}})).Opened.Secret, who)
+	z.living = []uint64{z.admin, z.session}
+	z.attachment = z.change(&pb.ZKCall{Mount: "/zk", Attach: true}).Zk.Attachment
+	return z
+}
+
+func (z *zkRig) await(id uint64) *pb.Reply {
+	z.t.Helper()
+	z.until("a reply", func() bool { return z.replies[id] != nil })
+	return z.replies[id]
+}
+
+func (z *zkRig) call(ops ...*pb.ZKOp) *pb.ZKCall {
+	return &pb.ZKCall{Mount: "/zk", Attachment: z.attachment, Ops: ops, EventsSince: z.state.Revision()}
+}
+
+func (z *zkRig) change(call *pb.ZKCall) *pb.Reply {
+	delete(z.changes, z.session) // for lane 0
+	return z.do(z.session, &pb.Change{Zk: call})
+}
+
+func zkCreate(path string, mode pb.ZKOp_Mode, data []byte) *pb.ZKOp {
+	return &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: path, Mode: mode, Data: data, OpenAcl: true}
+}
+
+func TestZooKeeperIsRefusedUntilTheCellHasItsVersion(t *testing.T) {
+	z := &zkRig{rig: newRig(t, state.ZKVersion-1)}
+	z.session = z.sessions("root", 1)[0]
+	opened := z.await(z.send(0, &pb.Request{Open: &pb.Open{Principal: &pb.Principal{Name: "zoe"}, Zookeeper: true}}))
+	if attached := z.change(&pb.ZKCall{Mount: "/zk", Attach: true}); opened.Error.GetCode() != pb.Code_INVALID || attached.Error.GetCode() != pb.Code_INVALID {
+		t.Fatalf("the replies are %v and %v", opened, attached)
+	}
+}
+
+func TestAZooKeeperSessionHasALeaseAfterAFailoverButNoGracePeriod(t *testing.T) {
+	z := newZKRig(t)
+	z.living = nil
+	z.failover()
+	if took := z.until("its end", func() bool { return z.state.Session(z.session) == nil }); took < pb.DefaultSessionLease {
+		t.Fatalf("it ended after %v", took)
+	}
+}
+
+func TestARefusalLeavesAConnectionAttached(t *testing.T) {
+	z := newZKRig(t)
+	z.must(z.admin, &pb.Change{Quota: &pb.Quota{Principal: "zoe", Writes: 1}})
+	z.until("a refusal", func() bool { return z.change(z.call(zkCreate("/a", 0, nil))).Error.GetCode() == pb.Code_LIMIT })
+	if err := z.await(z.send(z.session, &pb.Request{ZkRead: z.call()})).Error; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAWaitForEventsEndsWithEveryZxid(t *testing.T) {
+	z := newZKRig(t)
+	made := zkCreate("/a", 0, nil)
+	made.WithNext = true
+	for _, ops := range [][]*pb.ZKOp{{made, {Kind: pb.ZKOp_DELETE, Path: "/a"}}, {{Kind: pb.ZKOp_SET_ACL, Path: "/", OpenAcl: true}}} {
+		wait := &pb.Feed{Path: "/zk", Since: z.state.Revision(), Wait: true, ZkEvents: true}
+		early := z.send(z.session, &pb.Request{Feed: wait})
+		if z.tick(tick); z.replies[early] != nil {
+			t.Fatal("it did not wait")
+		}
+		reply := z.change(z.call(ops...))
+		late := z.send(z.session, &pb.Request{Feed: wait})
+		z.tick(tick)
+		for _, id := range []uint64{early, late} {
+			pages := z.replies[id].GetFeed().GetPages()
+			if len(pages) != 1 || pages[0].Through < reply.Zk.Zxid || !bytes.Equal(pb.Encode(pages[0]), pb.Encode(reply.ZkEvents)) {
+				t.Fatalf("after %v, the wait gave %v", reply, pages)
+			}
+		}
+	}
+}
+
+func TestAZooKeeperReadWaitsForAFetchOrTheNextWrite(t *testing.T) {
+	z := newZKRig(t)
+	data := bytes.Repeat([]byte("x"), pb.MaxZKData)
+	for range state.DefaultContentsLimits.Recent/len(data) + 2 {
+		if err := z.change(z.call(zkCreate("/", pb.ZKOp_PERSISTENT_SEQUENTIAL, data))).Error; err != nil {
+			t.Fatal(err)
+		}
+	}
+	z.save()
+	z.state.Saved()
+	fetched := z.send(z.session, &pb.Request{ZkRead: z.call(&pb.ZKOp{Kind: pb.ZKOp_GET_DATA, Path: "/0000000000"})})
+	written := z.send(z.session, &pb.Request{ZkRead: z.call(&pb.ZKOp{Kind: pb.ZKOp_GET_DATA, Path: "/0000000001"})})
+	if z.tick(tick); z.open != 2 {
+		t.Fatal("the contents were in memory")
+	}
+	f := z.master.NextFetches(1)[0]
+	f.Found = data
+	z.master.Fetched(z.now, f)
+	z.change(z.call(&pb.ZKOp{Kind: pb.ZKOp_SET_DATA, Path: "/0000000001", Data: data[1:]}))
+	for id, want := range map[uint64][]byte{fetched: data, written: data[1:]} {
+		if results, _ := z.await(id).Zk.Decode(); len(results) != 1 || !bytes.Equal(results[0].Data, want) {
+			t.Fatalf("read %d has the wrong data", id)
+		}
+	}
+}
+
+func TestTheMasterReapsWhatIsDue(t *testing.T) {
+	z := newZKRig(t)
+	z.master.StampWith(func() time.Time { return time.Unix(1000, int64(z.now)) })
+	for range 2 {
+		op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
+		op.Ttl = 500
+		z.change(z.call(op))
+		if took := z.until("its end", func() bool { return z.state.Lookup("/zk/a").Version() == 0 }); took < 490*time.Millisecond || took > 600*time.Millisecond {
+			t.Fatalf("it went after %v", took)
+		}
+	}
+}

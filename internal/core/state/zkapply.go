@@ -1,0 +1,273 @@
+package state
+
+// A change of ZooKeeper's is an attach, or a run of multis that each succeed or fail alone.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// maxZKACLBytes bounds the ACLs that one multi may look at and store. A run ends once
+	// it has passed that. It decides what an entry does, so it is fixed for each cell version.
+	maxZKACLBytes = 1 << 20
+
+	// zkOpWork is the Work of an operation that makes or deletes a node.
+	zkOpWork = 3
+	// The most that a write's result takes, and that its Stat and sequence number add.
+	zkResultBytes = 16
+	zkStatBytes   = 128
+)
+
+var errFenced = pb.Errorf(pb.Code_STALE, "the session has moved to another connection")
+
+// attachment is kept in the reply of lane 0, which all of a session's ZKCalls use.
+func (sess *Session) attachment() uint64 {
+	if len(sess.lanes) == 0 {
+		return 0
+	}
+	return sess.lanes[0].Zk.GetAttachment()
+}
+
+// priorZKReply is PriorReply for a ZKCall. A fenced connection's leaves no trace in the lane,
+// where its number could shut out the new connection's. To repeat an attach does no harm.
+func (sess *Session) priorZKReply(c *pb.Command) *pb.Reply {
+	switch call := c.Change.Zk; {
+	case call.Attach:
+		return nil
+	case call.Attachment != sess.attachment(): // mutant:attach-write
+		return &pb.Reply{Id: c.Request, Error: errFenced}
+	}
+	return sess.replyInLane(c)
+}
+
+// ZKRevision returns the last revision that changed a ZooKeeper node, or zero if there has never been one.
+func (s *State) ZKRevision() uint64 { return s.meta.zkRevision }
+
+func (s *State) applyZK(sess *Session, c *pb.Command, out *Outcome) {
+	call := c.Change.Zk
+	zk := &pb.ZKReply{Attachment: sess.attachment()}
+	err := c.Refusal
+	switch {
+	case err != nil:
+	case call.Attach:
+		err = s.attach(sess, c, zk, out)
+	default:
+		zk.Results, err = s.applyZKRun(sess, c, out)
+	}
+	if out.Redo {
+		return
+	}
+	zk.Zxid = s.meta.zkRevision
+	zk.Checksum = zk.ComputeChecksum()
+	out.Reply = &pb.Reply{Id: c.Request, Fingerprint: c.Change.Fingerprint, Error: err, Zk: zk}
+	if err == nil || !call.Attach { // the lane is still the earlier connection's
+		s.Sessions.finish(sess, c, out.Reply)
+	}
+}
+
+func (s *State) attach(sess *Session, c *pb.Command, zk *pb.ZKReply, out *Outcome) *pb.Error {
+	d := s.newDraft(sess)
+	err := d.mount(c.Change.Zk.Mount)
+	if err == nil {
+		err = cmp.Or(d.checkQuota(), d.checkCap())
+	}
+	d.verify(true)
+	if err != nil {
+		return err
+	}
+	if out.Redo = !s.commitZK(d, c, out); out.Redo {
+		return nil
+	}
+	zk.Attachment = s.meta.nextRevision()
+	zk.Session = sess.ID
+	zk.Lease = int64(sess.Lease)
+	return nil
+}
+
+// applyZKRun returns the encoded results. It stops before a multi that it may not make yet (C2), which is a Redo only if that is the first.
+func (s *State) applyZKRun(sess *Session, c *pb.Command, out *Outcome) (results []byte, err *pb.Error) {
+	call := c.Change.Zk
+	if err := checkMount(call.Mount, s.tree.find(call.Mount)); err != nil {
+		return nil, err
+	}
+	results = s.zkResults[:0]
+	aclBytes := 0
+	for multi := range call.Multis() {
+		d := zkDraft{draft: s.newDraft(sess), call: call}
+		more, ok := d.multi(results, multi)
+		d.verify(!ok)
+		if ok && !s.commitZK(d.draft, c, out) {
+			out.Redo = len(results) == 0
+			break
+		}
+		results = more
+		if aclBytes += d.aclBytes; aclBytes > maxZKACLBytes {
+			break
+		}
+	}
+	s.zkResults = results
+	return slices.Clone(results), nil
+}
+
+// multi drafts the operations, and appends a result for each. It reports whether all succeeded.
+func (d *zkDraft) multi(results []byte, ops []*pb.ZKOp) (_ []byte, ok bool) {
+	before := len(results)
+	var stat pb.ZKStat
+	zxid := d.state.meta.zkRevision
+	if slices.ContainsFunc(ops, func(op *pb.ZKOp) bool { return op.Kind != pb.ZKOp_CHECK }) {
+		zxid = d.revision
+	}
+	for i, op := range ops {
+		made, n, code := d.do(op)
+		if d.aclBytes > maxZKACLBytes {
+			code = pb.ZKCode_ZK_QUOTA_EXCEEDED
+		}
+		if code != pb.ZKCode_ZK_OK {
+			return d.appendFailure(results[:before], len(ops), i, code), false
+		}
+		r := pb.ZKResult{Zxid: zxid, Path: made}
+		if n != nil {
+			d.state.fillZKStat(&stat, n)
+			r.Stat = &stat
+		}
+		results = r.AppendTo(results)
+	}
+	if d.checkQuota() != nil || d.checkCap() != nil { // mutant:Q1-multi
+		return d.appendFailure(results[:before], len(ops), len(ops)-1, pb.ZKCode_ZK_QUOTA_EXCEEDED), false
+	}
+	return results, true
+}
+
+// appendFailure appends the results of a multi of so many operations, one of which has failed.
+func (d *zkDraft) appendFailure(results []byte, ops, failed int, code pb.ZKCode) []byte {
+	r := pb.ZKResult{Zxid: d.state.meta.zkRevision}
+	for i := range ops {
+		if i == failed {
+			r.Code = code
+		} else if i > failed {
+			r.Code = pb.ZKCode_ZK_RUNTIME_INCONSISTENCY
+		}
+		results = r.AppendTo(results)
+	}
+	return results
+}
+
+// commitZK makes a draft's changes to ZooKeeper nodes, if it has any. Only a name in which the state has an interest can be in
+// a cache (C1), so only those must have been invalidated (C2). If one was not, it reports false, and the outcome names them.
+func (s *State) commitZK(d *draft, c *pb.Command, out *Outcome) (ok bool) {
+	if !d.changesZK {
+		return true
+	}
+	if s.Interests.count > 0 {
+		cached := slices.DeleteFunc(d.touched(), s.Interests.hasNone)
+		for _, of := range cached {
+			if _, ok := slices.BinarySearch(c.Invalidated, of); !ok { // mutant:C2-commitZK
+				out.Touches = slices.Clone(cached)
+				return false
+			}
+		}
+	}
+	for e := range d.edits.made {
+		if e.old.spilled() && !e.next.spilled() {
+			out.Unspilled = append(out.Unspilled, e.path)
+		}
+	}
+	s.commit(d)
+	out.KeptWriters = out.KeptWriters || d.keepsWriters
+	return true
+}
+
+func (it *InterestTable) hasNone(of string) bool { return it.topics.find(of) == noTopic }
+
+// zkTouches is Touches for a ZKCall. It makes no draft, and so misses sequential names, which a Redo then finds.
+func (s *State) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
+	isMounted := call.Attach && s.tree.has(call.Mount)
+	if (s.meta.writesBlocked || s.meta.locksBlocked) && !isMounted { // mutant:R1-zkTouches
+		names = append(names, call.Mount) // only a change that touches some name waits for the old cell's leases (R1)
+	}
+	if s.Interests.count == 0 {
+		return names
+	}
+	for _, op := range call.Ops {
+		path := mounted(call.Mount, op.Path)
+		note := func(of string) {
+			if !s.Interests.hasNone(of) && s.mayWriteZK(sess, path) {
+				names = append(names, of)
+			}
+		}
+		switch {
+		case path == "":
+		case op.Kind == pb.ZKOp_SET_DATA:
+			note(path)
+		case op.Kind == pb.ZKOp_CREATE || op.Kind == pb.ZKOp_DELETE:
+			dir, _ := name.Split(path)
+			note(path)
+			note(name.Listing(path))
+			note(path[:len(dir)+1])
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// mayWriteZK reports whether the cell's ACLs let a session write a ZooKeeper node or, if that is absent, its parent.
+func (s *State) mayWriteZK(sess *Session, path string) bool {
+	n := s.tree.get(path)
+	if n == nil && path != "" {
+		dir, _ := name.Split(path)
+		n = s.tree.get(dir)
+	}
+	return n.isZK() && s.Access.allows(sess, n.acl.GetWrite())
+}
+
+// MayWriteZK reports whether a call, which may be nil, is of a principal that may write where it begins, or at its mount.
+func (s *State) MayWriteZK(sess *Session, call *pb.ZKCall) bool {
+	return len(call.GetOps()) > 0 && (s.mayWriteZK(sess, call.Mount) || s.mayWriteZK(sess, mounted(call.Mount, call.Ops[0].Path)))
+}
+
+// FindsZKNode reports whether a call, which may be nil, begins with a node that exists and that its principal may write.
+func (s *State) FindsZKNode(sess *Session, call *pb.ZKCall) bool {
+	if len(call.GetOps()) == 0 {
+		return false
+	}
+	path := mounted(call.Mount, call.Ops[0].Path)
+	return s.tree.has(path) && s.mayWriteZK(sess, path)
+}
+
+// ZKResultBytes returns the most that the results of a change's call, which may be nil, can add to its lane.
+func ZKResultBytes(call *pb.ZKCall) (bytes int) {
+	for _, op := range call.GetOps() {
+		bytes += zkResultBytes
+		if op.Kind != pb.ZKOp_DELETE && op.Kind != pb.ZKOp_CHECK {
+			bytes += zkStatBytes + len(op.Path)
+		}
+	}
+	return bytes
+}
+
+// zkNeedsSpace is NeedsSpace for a call.
+func zkNeedsSpace(call *pb.ZKCall) bool {
+	size := 0
+	for _, op := range call.Ops {
+		if len(op.Data) > 0 && !op.IsEphemeral() {
+			return true
+		}
+		if op.Kind != pb.ZKOp_DELETE && op.Kind != pb.ZKOp_CHECK {
+			size += looseOverhead + len(call.Mount) + op.SizeVT()
+		}
+	}
+	return size > maxReserveUse
+}
+
+// zkReplyBytes returns the memory that a lane takes for a reply, which may be nil.
+func zkReplyBytes(r *pb.ZKReply) int {
+	const overhead = 112
+	if r == nil {
+		return 0
+	}
+	return overhead + len(r.Results)
+}

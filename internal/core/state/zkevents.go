@@ -1,0 +1,97 @@
+package state
+
+// ZooKeeper's watches need an event for each operation, where a feed merges what one revision did to a path. So events have
+// a feedRecord of their own. It has no contents, and so reaches far back in little memory; a cell with no mount gives it none.
+
+import (
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// zkEventsDivisor is how many times larger the feeds' record may be.
+	zkEventsDivisor = 4
+	// A call's reply brings a page of events only if that takes no more work than this, or has no more bytes.
+	maxAttachedWork  = 64
+	maxAttachedBytes = 4 << 10
+)
+
+// anyZKNode is a path that no node can have. ChangedAfter gives it when any ZooKeeper node has changed.
+const anyZKNode = "/\x00"
+
+// AwaitedPath returns the root of the subtree that must change for a Feed to have news. It returns "" if there is some already,
+// though no page shows it. A reply may be waiting for its zxid to pass, so every zxid is news to a Feed of events.
+func (s *State) AwaitedPath(f *pb.Feed) string {
+	switch {
+	case !f.ZkEvents:
+		return f.Path
+	case f.Since != 0 && f.Since < s.meta.zkRevision:
+		return ""
+	}
+	return anyZKNode
+}
+
+// noteZKEvent adds an event, for those who may read either of two nodes.
+func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) {
+	q := &d.state.zkEvents
+	if !d.hasZKEvents {
+		q.scratch = q.scratch[:0]
+		d.hasZKEvents = true
+	}
+	q.scratch = appendText(appendText(append(appendText(q.scratch, path), byte(kind)), n.acl.GetRead()), parent.acl.GetRead())
+}
+
+// recordZK takes a draft that has just been made, and has changed some ZooKeeper node.
+func (s *State) recordZK(d *draft) {
+	s.meta.zkRevision = d.revision
+	if d.hasZKEvents {
+		s.zkEvents.add(d.revision, s.zkEvents.scratch)
+	}
+}
+
+// zkEventPage is Feed for one that asks for events. The page ends with the revision that takes it past either limit.
+func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (page *pb.FeedPage, work int, err *pb.Error) {
+	page = &pb.FeedPage{Since: f.Since, Through: s.meta.revision}
+	if f.Since == 0 {
+		page.Since = s.meta.revision
+	}
+	switch {
+	case !s.hasIssued(page.Since):
+		return nil, 0, missed(f, "that revision is not in this cell's history")
+	case page.Since < s.zkEvents.floor: // mutant:P14-zk-floor
+		return nil, 0, missed(f, "the subscriber is too far behind")
+	}
+	for r := range s.zkEvents.after(page.Since, &s.corruption) {
+		work += len(r) / feedBytesPerWork
+		for rest := fields(r[revisionHeader:]); len(rest) > 0; work++ {
+			path, kind := asString(rest.bytes()), pb.ZKEvent_Kind(rest.take(1)[0])
+			readers, parentReaders := asString(rest.bytes()), asString(rest.bytes())
+			if name.IsWithin(path, f.Path) && (s.Access.allows(sess, readers) || s.Access.allows(sess, parentReaders)) { // mutant:A1-zkEvents
+				event := pb.ZKEvent{Zxid: r.number(), Kind: kind, Path: unmounted(f.Path, path)}
+				page.Changes = event.AppendTo(page.Changes)
+			}
+		}
+		if isFull := work >= maxWork || len(page.Changes) >= maxBytes; isFull && r.number() < s.zkEvents.latest {
+			page.Through = r.number()
+			page.More = true
+			break
+		}
+	}
+	if s.Damage() != nil {
+		return nil, work, pb.ErrAltered
+	}
+	page.Checksum = page.ComputeChecksum(f)
+	return page, work, nil
+}
+
+// EventsFor returns the page that a call asks to have with its reply, or nil, and its work.
+func (s *State) EventsFor(sess *Session, call *pb.ZKCall) (page *pb.FeedPage, work int) {
+	if call.EventsSince == 0 {
+		return nil, 0
+	}
+	page, work, _ = s.zkEventPage(sess, &pb.Feed{Path: call.Mount, Since: call.EventsSince, ZkEvents: true}, maxAttachedWork, maxAttachedBytes)
+	if page.GetMore() || len(page.GetChanges()) > maxAttachedBytes {
+		return nil, work
+	}
+	return page, work
+}

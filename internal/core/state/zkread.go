@@ -1,0 +1,204 @@
+package state
+
+// The answers to ZooKeeper's reads. Nothing here writes to the state.
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// No further read of a call is begun once its results have so many bytes, or have taken maxFeedWork.
+	zkReadBytes = 128 << 10
+	// A page of children ends at so many bytes, and one of descendants at so many nodes.
+	zkNamesBytes  = pb.MaxZKData
+	zkCountedPage = 1 << 16
+
+	zkReadWork = 8 // in the unit of a feed's
+)
+
+// A zkReader answers the reads of one call.
+type zkReader struct {
+	state   *State
+	session *Session
+	call    *pb.ZKCall
+	work    int
+}
+
+// A ZKReading is what came of a call's reads. It has a Reply, unless the first needs contents that are not in memory.
+type ZKReading struct {
+	Reply   *pb.Reply
+	Spilled string // the path of those
+	Work    int    // in the unit of a feed's
+}
+
+// ReadZK answers some of a call's reads, from the first on.
+func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
+	if err := s.refuseZKRead(sess, call); err != nil {
+		return ZKReading{Reply: &pb.Reply{Error: err}}
+	}
+	rd := zkReader{state: s, session: sess, call: call}
+	zk := &pb.ZKReply{Zxid: s.meta.zkRevision, Attachment: call.Attachment}
+	var found node
+	var stat pb.ZKStat
+	for i, op := range call.Ops {
+		path := mounted(call.Mount, op.Path)
+		n := s.tree.findInto(path, &found)
+		r := pb.ZKResult{Code: rd.refuse(op, n)}
+		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() {
+			if i == 0 {
+				return ZKReading{Spilled: path}
+			}
+			break
+		}
+		if r.Code == pb.ZKCode_ZK_OK && rd.read(op, path, n, &r) {
+			s.fillZKStat(&stat, n)
+			r.Stat = &stat
+		}
+		zk.Results = r.AppendTo(zk.Results)
+		rd.work += zkReadWork
+		if len(zk.Results) >= zkReadBytes || rd.work >= maxFeedWork {
+			break
+		}
+	}
+	zk.Checksum = zk.ComputeChecksum()
+	events, work := s.EventsFor(sess, call)
+	return ZKReading{Reply: &pb.Reply{Zk: zk, ZkEvents: events}, Work: work + rd.work + len(zk.Results)/feedBytesPerWork}
+}
+
+func (s *State) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {
+	s.Sessions.verifyLanes(sess, 0, 1)
+	switch {
+	case sess.Ending():
+		return ErrExpired
+	case call.Attachment != sess.attachment(): // mutant:attach-read
+		return errFenced
+	}
+	return checkMount(call.Mount, s.tree.find(call.Mount))
+}
+
+// refuse takes the node at the operation's path, or nil.
+func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
+	access := &rd.state.Access
+	var isAllowed bool
+	switch {
+	case op.Kind == pb.ZKOp_GET_EPHEMERALS:
+		return pb.ZKCode_ZK_OK
+	case op.Kind == pb.ZKOp_EXISTS && strings.IndexByte(op.Path, 0) >= 0:
+		return pb.ZKCode_ZK_BAD_ARGUMENTS
+	case !n.isZK():
+		return pb.ZKCode_ZK_NO_NODE
+	case op.Kind == pb.ZKOp_EXISTS:
+		isAllowed = access.allows(rd.session, n.acl.GetRead())
+	case op.Kind == pb.ZKOp_GET_ACL:
+		isAllowed = access.allowsZK(rd.session, rd.call, n, zkRead|zkAdmin)
+	default:
+		isAllowed = access.allowsZK(rd.session, rd.call, n, zkRead)
+	}
+	rd.work += len(n.zk.acl) / zkReadWork
+	if !isAllowed {
+		return pb.ZKCode_ZK_NO_AUTH
+	}
+	return pb.ZKCode_ZK_OK
+}
+
+// read fills in all of a result but its Stat, and reports whether it has one.
+func (rd *zkReader) read(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (hasStat bool) {
+	switch op.Kind {
+	case pb.ZKOp_GET_EPHEMERALS:
+		rd.ephemerals(op.Path, r)
+		return false
+	case pb.ZKOp_COUNT_DESCENDANTS:
+		rd.countDescendants(path, n, op.After, r)
+		return false
+	case pb.ZKOp_GET_CHILDREN:
+		rd.children(path, n, op.After, r)
+	case pb.ZKOp_GET_DATA:
+		rd.state.tree.verifyContents(path, n)
+		r.Data = n.sharedContents()
+		if r.Data == nil && !n.zk.nullData {
+			r.Data = []byte{}
+		}
+	case pb.ZKOp_GET_ACL:
+		if n.zk.acl.allows(rd.call.Identities, zkAdmin) {
+			r.Acl = n.zk.acl.grants()
+		} else {
+			r.Acl = n.zk.acl.withoutDigests()
+		}
+	default:
+	}
+	return true
+}
+
+func addName(r *pb.ZKResult, name string) {
+	r.Names = append(binary.BigEndian.AppendUint32(r.Names, uint32(len(name))), name...)
+	r.Count++
+}
+
+func (rd *zkReader) children(path string, n *node, after string, r *pb.ZKResult) {
+	if n.zk.children == 0 {
+		return
+	}
+	for child := range rd.state.tree.index.after(path, after) {
+		addName(r, child.Name)
+		if len(r.Names) >= zkNamesBytes {
+			r.Next = strings.Clone(child.Name)
+			break
+		}
+	}
+	rd.work += int(r.Count) / packedPerEntry
+	if after == "" && r.Next == "" && r.Count != n.childCount() {
+		rd.state.corruption.report("%q lists %d of its %d children", path, r.Count, n.childCount())
+	}
+}
+
+func (rd *zkReader) ephemerals(prefix string, r *pb.ZKResult) {
+	mount := rd.call.Mount
+	if trimmed := strings.TrimSpace(prefix); trimmed == "" || trimmed == name.Root {
+		prefix = ""
+	}
+	for _, path := range rd.session.ephemerals {
+		if name.IsWithin(path, mount) && strings.HasPrefix(path[len(mount):], prefix) {
+			addName(r, path[len(mount):])
+		}
+	}
+	rd.work += len(rd.session.ephemerals)
+}
+
+// countDescendants relies on all that is deeper than the children being one stretch of the index.
+// It fails if the cell's ACLs hide any of them from the caller.
+func (rd *zkReader) countDescendants(path string, n *node, after string, r *pb.ZKResult) {
+	prefix := path + "/"
+	from := childKey{path: prefix + "/"}
+	if after == "" {
+		r.Count = n.childCount()
+	} else if name.Check(after) == nil {
+		from = childAt(after)
+	}
+	listable, visited := path, 0
+	sub := subscriber{access: &rd.state.Access, session: rd.session, root: path}
+	rd.state.tree.index.ascend(from, func(k childKey, _ childKind) bool {
+		if !strings.HasPrefix(k.parent(), prefix) {
+			return false
+		}
+		if k.parent() != listable {
+			listable = strings.Clone(k.parent())
+			visited += packedPerEntry * strings.Count(listable, "/")
+			if sub.highestUnlistable(listable) != "" {
+				r.Code = pb.ZKCode_ZK_NO_AUTH
+				r.Count = 0
+				return false
+			}
+		}
+		if visited++; visited > zkCountedPage {
+			r.Next = strings.Clone(k.path)
+			return false
+		}
+		r.Count++
+		return true
+	})
+	rd.work += visited / packedPerEntry
+}

@@ -1,0 +1,29 @@
+package mutants
+
+func init() { table = append(table, zkModelMutants...) }
+
+var (
+	zkApart    = catcher{"state", "TestNeitherKindOfClientWritesTheOthersNodes"}
+	zkFenced   = catcher{"state", "TestAnAttachFencesTheConnectionBefore"}
+	zkRun      = catcher{"state", "TestEachMultiOfARunStandsAloneAndIsRemembered"}
+	zkCellRule = catcher{"state", "TestTheCellsACLsAndQuotasHoldInAMount"}
+)
+
+var zkModelMutants = []mutant{
+	{"mount", "a ZooKeeper path leads out of its mount", zkApart, never("mount-mounted")},
+	{"mount", "an ordinary directory is taken for a mount", zkApart, never("mount-checkMount")},
+	{"mount", "an ordinary client writes a ZooKeeper node", zkApart, never("mount-permit")},
+	{"mount", "an ordinary client is not told that a directory is ZooKeeper's", zkApart, never("mount-link")},
+	{"attach", "an old connection's write takes effect", zkFenced, never("attach-write")},
+	{"attach", "an old connection is still answered", zkFenced, never("attach-read")},
+	{"attach", "a refusal forgets the attachment", catcher{"master", "TestARefusalLeavesAConnectionAttached"}, never("attach-refusal")},
+	{"reaping", "a node is reaped though it has changed", catcher{"state", "TestANodeIsReapedOnlyIfItIsStillDue"}, edit("reaping-reap", " && after < s.time", "")},
+	{"P14", "events pass over what the record has dropped", zkRun, never("P14-zk-floor")},
+	{"P14", "a loaded state claims to have every event", zkRun, skip("P14-zk-restore")},
+	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "ac.allows(sess, list)", "(true || ac.allows(sess, list))")},
+	{"A1", "events name what may not be read", zkCellRule, always("A1-zkEvents")},
+	{"Q1", "quotas and the cap do not hold in a mount", zkCellRule, never("Q1-multi")},
+	{"C2", "a ZooKeeper write changes a cached name", catcher{"state", "TestRandomZooKeeperWrites"}, edit("C2-commitZK", "; !ok", "; !ok && false")},
+	{"R1", "a ZooKeeper write does not wait after a restore", catcher{"state", "TestARestoredCellHasTheMountWithoutItsEphemeralNodes"}, never("R1-zkTouches")},
+	{"V2", "a ZooKeeper call reaches an older cell's log", catcher{"master", "TestZooKeeperIsRefusedUntilTheCellHasItsVersion"}, never("V2-zk")},
+}
