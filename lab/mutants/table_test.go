@@ -377,6 +377,8 @@ var table = []mutant{
 
 	{"F3", "results are not remembered", script("failover"),
 		never("F3-replyInLane")},
+	{"F3", "a lane forgets the grant in its reply", catcher{"state", "TestALaneRemembersAllOfAReply"},
+		never("F3-newLane")},
 	{"F3", "an earlier request is not refused", script("sessions"),
 		never("F3-replyInLane-2")},
 	{"F3", "a different change of the same number gets the remembered result", catcher{"state", "TestFingerprintsAndCancellationsOutliveARestart"},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -87,13 +88,12 @@ type admission struct {
 	rates  rateLimits
 	space  diskSpace
 
-	admitted map[uint64]int // how many changes each session has on their way, if any
+	admitted flat.Map[uint64, int] // how many changes each session has on their way, if any
 }
 
 func newAdmission(st *state.State, b budget.Server, sessionMemory int) *admission {
 	return &admission{
 		state: st, pools: newPools(b), cpu: newCPUBudget(), memory: newSessionMemory(sessionMemory),
-		admitted: map[uint64]int{},
 	}
 }
 
@@ -107,7 +107,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, to
 	if a.space.mayMisjudge(a.state, c.Change) || a.space.holdsBack(now, sess, c.Change) {
 		return nil, errDisksBehind
 	}
-	contended := a.admitted[sess.Token] > 0 && a.pools.isContended(ch.principal)
+	contended := a.admitted.Get(sess.Token) > 0 && a.pools.isContended(ch.principal)
 	if contended || !pool.Fits(ch.principal, ch.size) {
 		pool = a.pools.reserve
 	}
@@ -133,7 +133,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, to
 		touches, ch.size = nil, commandWeight(c)
 	}
 	a.space.spent += ch.size
-	a.admitted[sess.Token]++
+	a.admitted.Set(sess.Token, a.admitted.Get(sess.Token)+1)
 	ch.charge, ch.growth = pool.Force(ch.principal, ch.size), a.memory.expectChange(sess, c)
 	return touches, nil
 }
@@ -143,8 +143,10 @@ func (a *admission) release(ch *change) {
 	ch.charge.Release()
 	a.memory.arrived(ch.command.Session, &ch.growth)
 	if session := ch.command.Session; ch.size > 0 && ch.command.Open == nil {
-		if a.admitted[session]--; a.admitted[session] == 0 {
-			delete(a.admitted, session)
+		if left := a.admitted.Get(session) - 1; left != 0 {
+			a.admitted.Set(session, left)
+		} else {
+			a.admitted.Delete(session)
 		}
 	}
 }

@@ -47,6 +47,7 @@ type proposal struct {
 	batch    pb.Batch
 	changes  []*change        // one for each of batch.Commands
 	deferred []*change        // claims that were taken out of it, and are added again once it is applied: see claims.go
+	rivals   []*pb.Command    // the commands that might thwart a later claim, once it is proposed
 	reads    []*interestGroup // whose interests are batch.AddedInterests
 	removals []removal        // answered, or looked at again, once it is applied
 	size     int

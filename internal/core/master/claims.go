@@ -27,6 +27,7 @@ func mayCreate(c *pb.Command) bool {
 
 // screenClaims leaves no claim in the next entry that could make its file and then be refused.
 func (b *batcher) screenClaims(p *proposal) {
+	defer p.noteRivals()
 	if !slices.ContainsFunc(p.batch.Commands, mayCreate) {
 		return
 	}
@@ -35,7 +36,7 @@ func (b *batcher) screenClaims(p *proposal) {
 	p.changes, p.batch.Commands = p.changes[:0], p.batch.Commands[:0]
 	for _, ch := range changes {
 		c := ch.command
-		if sess := b.state.Session(c.Session); sess != nil && mayCreate(c) {
+		if sess := b.creator(c); sess != nil {
 			refusal := b.state.RefuseClaim(sess, c)
 			followsRelease := ahead.releases[sess.Token] && !ch.wasDeferred
 			if refusal != nil && followsRelease || refusal == nil && ahead.mayThwart(sess, c.Change.Acquire) {
@@ -49,6 +50,24 @@ func (b *batcher) screenClaims(p *proposal) {
 		}
 		ahead.add(c)
 		p.changes, p.batch.Commands = append(p.changes, ch), append(p.batch.Commands, c)
+	}
+}
+
+// creator returns the session of a claim that could make its file, or else nil.
+func (b *batcher) creator(c *pb.Command) *state.Session {
+	if !mayCreate(c) {
+		return nil
+	}
+	return b.state.Session(c.Session)
+}
+
+// noteRivals spares the screening of later entries a visit to each plain write.
+func (p *proposal) noteRivals() {
+	p.rivals = p.rivals[:0]
+	for _, c := range p.batch.Commands {
+		if ops := c.Change.GetTxn().GetOps(); len(ops) != 1 || ops[0].Kind != pb.Op_WRITE {
+			p.rivals = append(p.rivals, c)
+		}
 	}
 }
 
@@ -66,7 +85,7 @@ func newCommandsAhead(proposed []*proposal) *commandsAhead {
 		claimed: map[string]bool{}, deleted: map[string]bool{},
 	}
 	for _, p := range proposed {
-		for _, c := range p.batch.Commands {
+		for _, c := range p.rivals {
 			a.add(c)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/share"
 )
 
@@ -42,9 +43,9 @@ type throttleLimits struct {
 type throttle[K comparable] struct {
 	limits throttleLimits
 
-	writers map[K]*writer[K] // those that have changes here or in the log, or are resting
-	bytes   int              // of all their changes
-	heavy   []*writer[K]     // of those, oldest first
+	writers flat.Map[K, *writer[K]] // those that have changes here or in the log, or are resting
+	bytes   int                     // of all their changes
+	heavy   []*writer[K]            // of those, oldest first
 
 	writing, recentlyLight share.Recent[K]
 }
@@ -64,17 +65,17 @@ type writer[K comparable] struct {
 }
 
 func newThrottle[K comparable](limits throttleLimits) throttle[K] {
-	return throttle[K]{limits: limits, writers: map[K]*writer[K]{}}
+	return throttle[K]{limits: limits}
 }
 
 // add returns a change's writer, and whether the change may go on now. If not, it is kept for release.
 func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], passed bool) {
 	th.writing.Note(key, now.Add(writingFor))
 	th.bytes += ch.size
-	w = th.writers[key]
+	w = th.writers.Get(key)
 	if w == nil {
 		w = &writer[K]{key: key}
-		th.writers[key] = w
+		th.writers.Set(key, w)
 	}
 	if !w.isHeavy && w.logged+ch.size > th.limits.light {
 		w.isHeavy = true
@@ -104,7 +105,7 @@ func (th *throttle[K]) yields(now clock.Instant, w *writer[K]) bool {
 	if own := w.logged + w.waitingBytes; own < min(th.limits.modest, th.bytes/4) {
 		return false // it is one of many alike, and its rest would leave the log no less busy
 	}
-	return len(th.writers) > len(th.heavy) || th.recentlyLight.Besides(now, w.key)
+	return th.writers.Len() > len(th.heavy) || th.recentlyLight.Besides(now, w.key)
 }
 
 // release passes on the waiting changes whose time has come.
@@ -123,7 +124,7 @@ func (th *throttle[K]) release(now clock.Instant, pass func(*change)) {
 	th.heavy = slices.DeleteFunc(th.heavy, func(w *writer[K]) bool {
 		isIdle := len(w.waiting) == 0 && w.logged == 0 && now >= w.restUntil
 		if isIdle {
-			delete(th.writers, w.key)
+			th.writers.Delete(w.key)
 		}
 		return isIdle
 	})
@@ -164,7 +165,7 @@ func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
 	case w.logged > 0:
 	case !w.isHeavy:
 		th.recentlyLight.Note(w.key, now.Add(th.limits.lightFor))
-		delete(th.writers, w.key)
+		th.writers.Delete(w.key)
 	case w.burstBegan != 0:
 		w.restUntil = now.Add(min(w.restFactor*now.Sub(w.burstBegan), th.limits.maxRest))
 		w.burstBegan = 0

@@ -59,9 +59,6 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	logged := s.Interests.log.bytes
 	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
 	for i, c := range b.Commands {
-		if i%PrefetchBatch == 0 {
-			s.prefetchCommands(b.Commands[i:min(i+PrefetchBatch, len(b.Commands))])
-		}
 		if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
 			outcomes[i].Redo = true // its invalidations were another master's (C2)
 			continue

@@ -162,7 +162,8 @@ func (h *auditor) session(sess *Session) {
 	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)), uint64(sess.role))
 	h.account(sess.account)
 	h.sessionClaims(sess)
-	for _, r := range sess.lanes {
+	for _, l := range sess.lanes {
+		r := l.reply()
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber(), r.Fingerprint)
 	}
 	h.numbers(sess.cancelled...)

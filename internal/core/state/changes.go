@@ -22,6 +22,9 @@ type changeSet struct {
 
 	nodes         []changedNode // a path may come again, and then the later counts
 	preparedNodes int           // so many of the first have been captured, and change no more
+
+	// Sessions and items remember their places plus this, so that a place from before the last take is seldom looked at.
+	firstPlace int
 }
 
 // A changedNode stands for a node's record, and perhaps that of its contents.
@@ -38,9 +41,9 @@ func (c *changeSet) mark(key string) { c.dirty[key] = struct{}{} }
 
 // markSession takes a session whose own record will change. The session remembers where it was last put, so that no map need be searched.
 func (c *changeSet) markSession(sess *Session) {
-	i := int(sess.change)
+	i := int(sess.change) - c.firstPlace
 	if i < c.preparedSessions || i >= len(c.sessions) || c.sessions[i] != sess.Token {
-		sess.change = uint32(len(c.sessions))
+		sess.change = uint32(c.firstPlace + len(c.sessions))
 		c.sessions = append(c.sessions, sess.Token)
 	}
 }
@@ -48,13 +51,13 @@ func (c *changeSet) markSession(sess *Session) {
 // markNode takes a node as it is now in the tree. Its item remembers its place likewise.
 func (c *changeSet) markNode(t *tree, changed changedNode) {
 	if p := t.nodes.find(changed.path); p != nil {
-		i := int(p.header().change)
+		i := int(p.header().change) - c.firstPlace
 		if i >= c.preparedNodes && i < len(c.nodes) && c.nodes[i].path == changed.path {
 			changed.withContents = changed.withContents || c.nodes[i].withContents
 			c.nodes[i] = changed
 			return
 		}
-		p.header().change = uint32(len(c.nodes))
+		p.header().change = uint32(c.firstPlace + len(c.nodes))
 	}
 	c.nodes = append(c.nodes, changed)
 }
@@ -116,11 +119,12 @@ func (c *changeSet) prepareNodes(limit int) []changedNode {
 	return c.nodes[first:c.preparedNodes]
 }
 
-// takeNodes is take for the nodes.
+// takeNodes is take for the nodes, and follows it.
 func (c *changeSet) takeNodes() []changedNode {
 	nodes := c.nodes
 	c.nodes = make([]changedNode, 0, min(len(nodes), 2*defaultStepLimits.Records))
 	c.preparedNodes = 0
+	c.firstPlace = (c.firstPlace + 1<<16) % (notChanged / 2)
 	return nodes
 }
 
@@ -152,7 +156,8 @@ type Changes struct {
 
 type changedRecord struct {
 	key      string
-	value    pb.Message // nil if it has gone, or is contents
+	value    pb.Message // nil if it has gone, or is one of the next two
+	session  *Session   // a copy, with only the lanes of its own record
 	contents []byte     // which are their record's value as they are
 	order    int        // among all the changes; only Records uses it
 }
@@ -188,6 +193,9 @@ func (c Changes) Records() iter.Seq[Record] {
 	all = slices.CompactFunc(all, func(a, b changedRecord) bool { return a.key == b.key }) // keeps the latest
 	return func(yield func(Record) bool) {
 		for _, changed := range all {
+			if sess := changed.session; sess != nil {
+				changed.value = sess.record(sess.lanes)
+			}
 			r := Record{Key: []byte(changed.key), Value: changed.contents, Delete: changed.value == nil && changed.contents == nil}
 			if changed.value != nil {
 				r.Value = pb.Encode(changed.value)

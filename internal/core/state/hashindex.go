@@ -13,7 +13,7 @@ const (
 //
 // Go's map takes several steps through memory, each waiting for the last. Here
 // the place is known from the hash alone, so a whole batch can be fetched at
-// once (see prefetch.go). It is in shards so that no growth stops the loop for long.
+// once (see package prefetch). It is in shards so that no growth stops the loop for long.
 // As in a map the hash is seeded, for clients have a say in the keys. Nothing
 // that can be seen depends on the seed.
 type hashIndex struct {

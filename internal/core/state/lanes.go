@@ -16,9 +16,27 @@ import (
 const pageLanes = 16
 
 // A lane has the reply to its last change, whose Id is the request's, and that record's checksum.
+// Most replies are only three numbers and perhaps an error, which are kept here to spare a visit to memory, and the collector an object.
 type lane struct {
-	*pb.Reply
-	sum uint64
+	id, revision, fingerprint uint64
+	failure                   *pb.Error
+	whole                     *pb.Reply // in their place, if it has more
+	sum                       uint64
+}
+
+func newLane(r *pb.Reply, sum uint64) lane {
+	l := lane{id: r.Id, revision: r.Revision, fingerprint: r.Fingerprint, failure: r.Error, sum: sum}
+	if hasMore := l.reply().SizeVT() != r.SizeVT(); hasMore { // mutant:F3-newLane
+		return lane{whole: r, sum: sum}
+	}
+	return l
+}
+
+func (l *lane) reply() *pb.Reply {
+	if l.whole != nil {
+		return l.whole
+	}
+	return &pb.Reply{Id: l.id, Revision: l.revision, Fingerprint: l.fingerprint, Error: l.failure}
 }
 
 // LaneBarVersion is the cell version from which a change can be finished without giving its session a new lane.
@@ -96,12 +114,12 @@ func (st *SessionTable) remember(sess *Session, lane uint32, r *pb.Reply) {
 // setLane first adds unused lanes until there is that one.
 func (st *SessionTable) setLane(sess *Session, i int, r *pb.Reply) {
 	for len(sess.lanes) <= i {
-		sess.lanes = append(sess.lanes, lane{Reply: unusedLane})
+		sess.lanes = append(sess.lanes, lane{whole: unusedLane})
 	}
-	sess.countText(sess.lanes[i].Reply, -1)
+	sess.countText(sess.lanes[i].reply(), -1)
 	sess.countText(r, +1)
 	st.sum -= sess.lanes[i].sum
-	sess.lanes[i] = lane{r, laneSum(sess.Token, i, r)}
+	sess.lanes[i] = newLane(r, laneSum(sess.Token, i, r))
 	st.sum += sess.lanes[i].sum
 }
 
@@ -128,7 +146,7 @@ func (st *SessionTable) markLanePages(sess *Session) {
 func (sess *Session) lanePage(page int) []lane {
 	first := page * pageLanes
 	for end := min(first+pageLanes, len(sess.lanes)); end > first; end-- {
-		if !isUnused(sess.lanes[end-1].Reply) {
+		if !isUnused(sess.lanes[end-1].reply()) {
 			return sess.lanes[first:end]
 		}
 	}
@@ -144,32 +162,60 @@ func (st *SessionTable) record(rest string) pb.Message {
 	if len(rest) > tokenLen {
 		page := int(rest[tokenLen])
 		if lanes := sess.lanePage(page); lanes != nil {
-			return &pb.SessionRecord{Lanes: st.replies(sess, page*pageLanes, len(lanes))}
+			st.verifyLanes(sess, page*pageLanes, len(lanes))
+			return &pb.SessionRecord{Lanes: repliesOf(lanes)}
 		}
 		return nil
 	}
+	return sess.record(st.ownLanes(sess))
+}
+
+// ownLanes checks and returns those that are in a session's own record.
+func (st *SessionTable) ownLanes(sess *Session) []lane {
 	lanes := sess.lanes
 	if sess.paged {
 		lanes = lanes[:min(len(lanes), pageLanes)]
 	}
+	st.verifyLanes(sess, 0, len(lanes))
+	return lanes
+}
+
+// capture appends the records of some sessions, as copies that another goroutine can encode.
+func (st *SessionTable) capture(records []changedRecord, tokens []uint64) []changedRecord {
+	copies, lanes := make([]Session, len(tokens)), make([]lane, 0, 2*len(tokens))
+	for i, token := range tokens {
+		r := changedRecord{key: sessionKey(token)}
+		if sess := st.get(token); sess != nil {
+			first := len(lanes)
+			lanes = append(lanes, st.ownLanes(sess)...)
+			copies[i] = *sess
+			r.session = &copies[i]
+			r.session.lanes = lanes[first:]
+			r.session.cancelled = slices.Clone(sess.cancelled)
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+// record may use nothing that a session shares with a copy of itself, and that can change: see capture.
+func (sess *Session) record(lanes []lane) *pb.SessionRecord {
 	return &pb.SessionRecord{
-		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: st.replies(sess, 0, len(lanes)), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
+		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: repliesOf(lanes), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
 		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
 		Grace: int64(sess.Grace), // mutant:own-grace-record
 	}
 }
 
-// replies returns those of so many lanes from the first on, to be saved.
-func (st *SessionTable) replies(sess *Session, first, count int) []*pb.Reply {
-	st.verifyLanes(sess, first, count)
-	replies := make([]*pb.Reply, count)
-	for i := range replies {
-		replies[i] = sess.lanes[first+i].Reply
+func repliesOf(lanes []lane) []*pb.Reply {
+	replies := make([]*pb.Reply, len(lanes))
+	for i := range lanes {
+		replies[i] = lanes[i].reply()
 	}
 	return replies
 }
 
-// restoreLanes takes what replies returned.
+// restoreLanes takes what repliesOf returned.
 func (st *SessionTable) restoreLanes(sess *Session, first int, replies []*pb.Reply) {
 	for i, r := range replies {
 		st.setLane(sess, first+i, r)

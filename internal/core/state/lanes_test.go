@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -107,5 +108,17 @@ func TestChangesTakeEffectOnceWhicheverCopiesAreDeniedTheirLanes(t *testing.T) {
 				m.check()
 			}
 		})
+	}
+}
+
+func TestALaneRemembersAllOfAReply(t *testing.T) {
+	for _, r := range []*pb.Reply{
+		{Id: 1, Revision: 2, Fingerprint: 3},
+		{Id: 1, Error: errBarred},
+		{Id: 1, Grant: &pb.Sequencer{}},
+	} {
+		if l := newLane(r, 0); !slices.Equal(pb.Encode(l.reply()), pb.Encode(r)) {
+			t.Errorf("%v is remembered as %v", r, l.reply())
+		}
 	}
 }

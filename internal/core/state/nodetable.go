@@ -2,7 +2,6 @@ package state
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -214,30 +213,4 @@ func (t *nodeTable) all() iter.Seq[packedNode] {
 			}
 		}
 	}
-}
-
-// prefetch touches the buckets of some paths, and then their items: see prefetch.go. The caller must keep the result.
-func (t *nodeTable) prefetch(paths []string) (sink int) {
-	if len(paths) == 0 {
-		return 0
-	}
-	var hashes [PrefetchBatch]uint32
-	var items [PrefetchBatch]packedNode
-	for batch := range slices.Chunk(paths, PrefetchBatch) {
-		for i, path := range batch {
-			hashes[i] = t.byPath.hashName(path)
-		}
-		for _, hash := range hashes[:len(batch)] {
-			sink += t.byPath.touch(hash)
-		}
-		for i, hash := range hashes[:len(batch)] {
-			items[i] = t.items.at(t.byPath.likely(hash))
-		}
-		for _, p := range items[:len(batch)] {
-			if p != nil {
-				sink += int(p[0] + p[min(64, len(p)-1)] + p[min(128, len(p)-1)] + p[len(p)-1])
-			}
-		}
-	}
-	return sink
 }

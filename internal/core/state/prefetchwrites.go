@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,6 +18,7 @@ type WritePrefetcher struct {
 	Prefetcher
 	changes []*pb.Change // one for each token
 	ops     []*pb.Op
+	linked  []string // the paths of nodes that are likely to come or go
 	cachers []int32
 	dropped []*topic // by the sessions that end
 }
@@ -33,6 +35,7 @@ func (p *WritePrefetcher) Add(token uint64, c *pb.Change) {
 
 // Paths asks for the changes that have been noted, and returns the paths that they name. It comes before ForAdmission, which takes the slice back.
 func (p *WritePrefetcher) Paths() []string {
+	p.linked = emptied(p.linked)
 	for _, c := range p.changes {
 		prefetch.Object(c.GetTxn())
 		prefetch.Object(c.GetAcquire())
@@ -46,12 +49,12 @@ func (p *WritePrefetcher) Paths() []string {
 			prefetch.Object(op)
 		}
 		if a := c.GetAcquire(); a != nil {
-			p.paths = append(p.paths, a.Path)
+			p.addPath(a.Path, a.Create)
 		}
 	}
 	for _, op := range p.ops {
 		if op != nil {
-			p.paths = append(p.paths, op.Path)
+			p.addPath(op.Path, op.Kind != pb.Op_WRITE || op.Ephemeral)
 			prefetch.Object(op.IfGeneration)
 		}
 	}
@@ -63,12 +66,25 @@ func (p *WritePrefetcher) Paths() []string {
 	return p.paths
 }
 
+func (p *WritePrefetcher) addPath(path string, isLinked bool) {
+	p.paths = append(p.paths, path)
+	if isLinked {
+		p.linked = append(p.linked, path)
+	}
+}
+
 func few[T any](s []T) []T { return s[:min(len(s), fewItems)] }
 
 // ForAdmission asks for all that a master needs to draft the changes, and to list their names' cachers.
 // It returns the likely slots of their sessions and of those cachers, in a slice that is good until the next call.
 func (p *WritePrefetcher) ForAdmission(s *State) []int32 {
 	p.names = append(p.names, p.paths...)
+	for _, path := range p.linked {
+		if i := strings.LastIndexByte(path, '/'); i > 0 {
+			p.paths = append(p.paths, path[:i])
+			p.names = append(p.names, path[:i+1]) // its listing
+		}
+	}
 	p.find(s)
 	for _, t := range p.topics {
 		if t != nil {
@@ -83,31 +99,16 @@ func (p *WritePrefetcher) ForAdmission(s *State) []int32 {
 		}
 	}
 	s.Sessions.prefetchSlots(p.cachers)
-	p.prefetchReplies()
 	s.Sessions.prefetchSessions(p.cachers)
 	p.changes = emptied(p.changes)
 	p.cachers = append(p.cachers, p.slots...)
 	return p.cachers
 }
 
-// lane returns that of one of the changes, or nil.
-func (p *WritePrefetcher) lane(i int) *lane {
-	if sess, c := p.sessions[i], p.changes[i]; sess != nil && c != nil && c.Lane < uint32(len(sess.lanes)) {
-		return &sess.lanes[c.Lane]
-	}
-	return nil
-}
-
 func (p *WritePrefetcher) prefetchLanes() {
-	for i := range p.changes {
-		prefetch.Object(p.lane(i))
-	}
-}
-
-func (p *WritePrefetcher) prefetchReplies() {
-	for i := range p.changes {
-		if l := p.lane(i); l != nil {
-			prefetch.Object(l.Reply)
+	for i, c := range p.changes {
+		if sess := p.sessions[i]; sess != nil && c != nil && c.Lane < uint32(len(sess.lanes)) {
+			prefetch.Object(&sess.lanes[c.Lane])
 		}
 	}
 }
@@ -162,7 +163,7 @@ func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
 	p.addParents(s, p.Paths())
 	p.find(s)
 	p.prefetchLanes()
-	p.prefetchReplies()
+	p.rehearse(s, commands)
 	ending := p.sessions[:0]
 	for i, sess := range p.sessions {
 		if sess != nil && p.changes[i].GetClose() {
@@ -173,6 +174,48 @@ func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
 	if len(ending) > 0 {
 		p.forEnds(s, ending)
 	}
+}
+
+// rehearse makes the commands' searches of trees and of Go's maps, which cannot be prefetched.
+// That saves no time in all, but takes their misses out of Apply.
+func (p *WritePrefetcher) rehearse(s *State, commands []*pb.Command) {
+	for i, c := range commands {
+		if sess := p.sessions[i]; sess != nil && c.Change != nil {
+			s.Locks.rehearse(sess, c)
+		}
+		names := few(c.Invalidated)
+		for j := 1; j < len(names); j++ {
+			if followsListing := strings.HasSuffix(names[j-1], "/"); followsListing && names[j] != "" {
+				s.tree.index.rehearse(names[j])
+			}
+		}
+	}
+}
+
+func (lt *LockTable) rehearse(sess *Session, c *pb.Command) {
+	path, id := c.Change.Acquire.GetPath(), c.Request
+	if c.Change.Release != 0 {
+		if claim := sess.Claim(c.Change.Release); claim != nil {
+			path = claim.path
+			id = claim.ID
+			prefetch.String(path)
+			prefetch.Object(lt.claims.granted[claim.number])
+			lt.claims.grants.has(claim.number)
+		}
+	}
+	if path != "" {
+		lt.claims.ofSessions.has([2]uint64{sess.Token, id})
+		lt.active.has(path)
+		prefetch.Object(lt.byPath[path])
+		sess.Claim(id)
+	}
+}
+
+func (x *childIndex) rehearse(path string) {
+	x.leaves.DescendLessOrEqual(leaf{key: childAt(path)}, func(l leaf) bool {
+		prefetch.String(l.run.data)
+		return false
+	})
 }
 
 // addParents notes the directories of some paths, since a feed needs to know who may read them.
@@ -240,11 +283,6 @@ func (p *Prefetcher) prefetchRecords(s *State, tokens []uint64) {
 	for _, sess := range p.sessions {
 		prefetch.Slice(few(sess.lanes))
 	}
-	for _, sess := range p.sessions {
-		for _, l := range few(sess.lanes) {
-			prefetch.Object(l.Reply)
-		}
-	}
 }
 
 // prefetchChangedNodes asks for what captureNode checks.
@@ -274,5 +312,3 @@ func (lt *LockTable) PrefetchChecks(all []*pb.Sequencer) {
 		}
 	}
 }
-
-func (s *State) prefetchCommands([]*pb.Command) {}

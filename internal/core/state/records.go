@@ -69,10 +69,7 @@ func (s *State) prepare(limit int) {
 	tokens := s.changes.prepareSessions(limit - len(nodes))
 	for part := range slices.Chunk(tokens, PrefetchBatch) {
 		s.savePrefetcher.prefetchRecords(s, part)
-		for _, token := range part {
-			key := sessionKey(token)
-			s.changes.prepared = append(s.changes.prepared, changedRecord{key: key, value: s.record(key)})
-		}
+		s.changes.prepared = s.Sessions.capture(s.changes.prepared, part)
 	}
 	records := s.changes.prepare(limit - len(nodes) - len(tokens))
 	for i := range records {

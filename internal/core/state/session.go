@@ -85,11 +85,11 @@ func (sess *Session) replyInLane(c *pb.Command) *pb.Reply {
 	if int(c.Change.Lane) >= len(sess.lanes) {
 		return nil
 	}
-	switch last := sess.lanes[c.Change.Lane].Reply; {
+	switch last := sess.lanes[c.Change.Lane].reply(); {
 	case c.Request == last.Id && c.Change.Fingerprint != last.Fingerprint: // mutant:F3-replyInLane-3
 		return &pb.Reply{Id: c.Request, Error: errReused}
 	case c.Request == last.Id: // mutant:F3-replyInLane
-		return last
+		return sess.lanes[c.Change.Lane].reply() // not last, which would then be allocated for every change
 	case c.Request < last.Id: // mutant:F3-replyInLane-2
 		return &pb.Reply{Id: c.Request, Error: errSuperseded}
 	}

@@ -74,7 +74,7 @@ func (sess *Session) verify(found *corruption) {
 // verifyLanes checks those that the session has, of so many from the first on.
 func (st *SessionTable) verifyLanes(sess *Session, first, count int) {
 	for i := first; i < min(first+count, len(sess.lanes)); i++ {
-		if l := sess.lanes[i]; laneSum(sess.Token, i, l.Reply) != l.sum { // mutant:S5-lane
+		if l := &sess.lanes[i]; laneSum(sess.Token, i, l.reply()) != l.sum { // mutant:S5-lane
 			st.meta.corruption.report("lane %d of session %d is altered", i, sess.ID)
 		}
 	}
