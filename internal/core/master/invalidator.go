@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
@@ -33,9 +34,9 @@ type invalidator struct {
 	links    *link.Table
 	stats    *Stats
 
-	pending map[string]*pendingWrite // by name
-	active  []*invalidation          // open, or ended since the last tick; oldest first
-	blocked int                      // changes that wait for an open invalidation
+	pending flat.Map[string, *pendingWrite] // by name
+	active  []*invalidation                 // open, or ended since the last tick; oldest first
+	blocked int                             // changes that wait for an open invalidation
 
 	// inheritedRevocations counts the pending writes that are revocations and came from the last master (F5).
 	// Any other revocation has that of its list beside it.
@@ -108,10 +109,9 @@ func (r *ready) reset() {
 func newInvalidator(epoch uint64, st *state.State, sessions *lease.Table, links *link.Table, roster *pb.ProxyRoster, counts *Stats) *invalidator {
 	return &invalidator{
 		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts,
-		pending: map[string]*pendingWrite{},
-		absent:  absentWatchers{byName: map[string][]shard.Read{}},
-		wide:    wide.New(roster, sessions.InheritedCacheUntil(), sessions.LongestCacheLease),
-		ledger:  lease.NewLedger(epoch),
+		absent: absentWatchers{byName: map[string][]shard.Read{}},
+		wide:   wide.New(roster, sessions.InheritedCacheUntil(), sessions.LongestCacheLease),
+		ledger: lease.NewLedger(epoch),
 	}
 }
 
@@ -120,6 +120,9 @@ func newInvalidator(epoch uint64, st *state.State, sessions *lease.Table, links 
 // once. If not, a later call returns it. Once it is applied, call end for each of the names.
 func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (isReady bool) {
 	had := ch.command.Invalidated
+	if had == nil {
+		ch.command.Invalidated = touches[:0] // each is put back in its place
+	}
 	for _, name := range touches {
 		if _, ok := slices.BinarySearch(had, name); ok {
 			continue
@@ -150,10 +153,10 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 
 // pendingWrite returns that of a name, and makes one if need be.
 func (iv *invalidator) pendingWrite(name string) *pendingWrite {
-	w := iv.pending[name]
+	w := iv.pending.Get(name)
 	if w == nil {
 		w = &pendingWrite{name: name}
-		iv.pending[name] = w
+		iv.pending.Set(name, w)
 	}
 	return w
 }
@@ -190,7 +193,7 @@ func (iv *invalidator) tick(now clock.Instant) *ready {
 
 // end notes that a change to a name has been applied. Its watchers are returned by a later endTurn.
 func (iv *invalidator) end(now clock.Instant, name string) {
-	w := iv.pending[name]
+	w := iv.pending.Get(name)
 	w.changes--
 	w.inherited, w.redeclared = false, notInLog
 	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
@@ -202,7 +205,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 		w.history.changedAt, w.history.cachers, w.history.reads = now, iv.state.Interests.MaxCachers(name), 0
 		iv.churn.noteChange(now, name, &w.history)
 	} else if w.changes == 0 {
-		delete(iv.pending, name)
+		iv.pending.Delete(name)
 	}
 	iv.wake(now, w)
 	iv.wakeAbsent(now, name) // mutant:A1-end
@@ -227,7 +230,7 @@ func (iv *invalidator) review(now clock.Instant) {
 			iv.keepHistory(now, w)
 			continue
 		}
-		delete(iv.pending, w.name)
+		iv.pending.Delete(w.name)
 		if state.IsRevocation(w.name) { // only one that was inherited has a history
 			iv.inheritedRevocations--
 		}
@@ -241,7 +244,7 @@ func (iv *invalidator) review(now clock.Instant) {
 
 // noteAnswer takes the answer to a read that asked for leave to cache, on behalf of so many sessions.
 func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool, readers int) {
-	w := iv.pending[name]
+	w := iv.pending.Get(name)
 	iv.mu.Lock()
 	defer iv.mu.Unlock()
 	if cacheable && readers > 1 { // they waited at their proxy, so wake did not count them
@@ -329,13 +332,13 @@ func (iv *invalidator) resend() {
 // blocker returns the pending write, if any, that keeps a name out of a session's cache: one
 // to the name, or to the session's right to it, which it has by the given list, if any (C3, A2).
 func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingWrite {
-	if w := iv.pending[name]; w.blocksCaching() { // mutant:C9-blocker
+	if w := iv.pending.Get(name); w.blocksCaching() { // mutant:C9-blocker
 		return w
 	}
-	if list == "" || iv.pending[list] == nil && iv.inheritedRevocations == 0 { // mutant:F5-blocker
+	if list == "" || iv.pending.Get(list) == nil && iv.inheritedRevocations == 0 { // mutant:F5-blocker
 		return nil
 	}
-	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)]) // mutant:A2-blocker
+	return cmp.Or(iv.pending.Get(state.Revocation(list, sess.Principal())), iv.pending.Get(state.Revocation(list, pb.Everyone))) // mutant:A2-blocker
 }
 
 // Blocks implements shard.PendingNames.
@@ -344,7 +347,7 @@ func (iv *invalidator) Blocks(sess *state.Session, name, list string) bool {
 }
 
 // IsPending implements shard.PendingNames.
-func (iv *invalidator) IsPending(name string) bool { return iv.pending[name] != nil }
+func (iv *invalidator) IsPending(name string) bool { return iv.pending.Get(name) != nil }
 
 // addWatcher keeps a watcher until the next of the changes is applied.
 func (w *pendingWrite) addWatcher(r shard.Read) { w.watchers = append(w.watchers, r) }
@@ -352,7 +355,10 @@ func (w *pendingWrite) addWatcher(r shard.Read) { w.watchers = append(w.watchers
 // deletesPendingName reports whether a change deletes a name to which another is already on its way.
 func (iv *invalidator) deletesPendingName(c *pb.Change) bool {
 	for _, op := range c.GetTxn().GetOps() {
-		if w := iv.pending[op.Path]; op.Kind == pb.Op_DELETE && w != nil && w.changes > 0 {
+		if op.Kind != pb.Op_DELETE {
+			continue
+		}
+		if w := iv.pending.Get(op.Path); w != nil && w.changes > 0 {
 			return true
 		}
 	}

@@ -27,6 +27,9 @@ func (m *Master) Prefetch(batches []*pb.Uplink) {
 	m.prefetchBatches(batches)
 }
 
+// Prefetch implements shard.Reader.
+func (rd *reader) Prefetch(name string) { rd.invalidator.pending.Prefetch(name) }
+
 // prefetchUnlessDone takes a batch as it is received.
 func (m *Master) prefetchUnlessDone(up *pb.Uplink) {
 	if p := &m.prefetch; p.next < len(p.batches) && p.batches[p.next] == up {
@@ -63,7 +66,7 @@ func (m *Master) prefetchBatches(batches []*pb.Uplink) {
 		}
 	}
 	for _, path := range p.writes.Paths() {
-		prefetch.Object(m.invalidator.pending[path])
+		m.invalidator.pending.Prefetch(path)
 	}
 	m.sessions.Prefetch(p.writes.ForAdmission(m.state))
 	p.calls = slices.Delete(p.calls, 0, len(p.calls))

@@ -160,7 +160,7 @@ func (iv *invalidator) withdrawWait(w *pendingWrite) {
 func (iv *invalidator) noteWithdrawals(b *pb.Batch) {
 	for i, name := range b.Waiting {
 		if leftOfWait(b, i) == withdrawn {
-			iv.pending[name].redeclared = notInLog
+			iv.pending.Get(name).redeclared = notInLog
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Reader interface {
 	Answer(now clock.Instant, q *Query)
 	// BeginTurn looks again at the calls that wait for their turn, or for news.
 	BeginTurn(now clock.Instant)
+	// Prefetch asks for what Answer will need of a name, beside the state: see package prefetch.
+	Prefetch(name string)
 }
 
 // A shard serves some of the links, each in the order in which its batches came.
@@ -153,6 +155,11 @@ func (s *shard) prefetchQueries(queries []Query) {
 		}
 	}
 	s.lookups.Prefetch(s.state)
+	for i := range queries {
+		if q := &queries[i]; q.Read.Read != nil && !q.IsNewInterest() {
+			s.reader.Prefetch(q.Read.Name)
+		}
+	}
 	s.state.Locks.PrefetchChecks(s.checks)
 	clear(s.checks)
 	s.checks = s.checks[:0]
