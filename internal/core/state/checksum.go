@@ -149,7 +149,7 @@ func (sess *Session) computeSum() uint64 {
 
 // laneSum is zero for an unused lane, which is no record.
 func laneSum(token uint64, lane int, last *pb.Reply) uint64 {
-	if isUnused(last) && last.Id|last.Revision|last.Fingerprint == 0 {
+	if isUnused(last) && last.Id|last.Revision|last.Fingerprint == 0 && len(last.Results) == 0 {
 		return 0
 	}
 	return laneChecksum.number(token).number(uint64(lane)).reply(last).end()
