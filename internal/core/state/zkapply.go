@@ -29,7 +29,7 @@ func (sess *Session) attachment() uint64 {
 	if len(sess.lanes) == 0 {
 		return 0
 	}
-	return sess.lanes[0].Zk.GetAttachment()
+	return sess.lanes[0].reply().Zk.GetAttachment()
 }
 
 // priorZKReply is PriorReply for a ZKCall. A fenced connection's leaves no trace in the lane,
