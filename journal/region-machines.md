@@ -100,3 +100,10 @@ Two things gave way.
   the slower the master, the fewer do. Nearly half of the joins still waited for an invalidation.
 - **A master that is only loaded resigns**, for answering slowly: twice while files were created (once in run 3), and once in the login. It counts as busy only if it uses half of all its cores, and with its coordinator full it uses a third.
   To count a full coordinator too would keep a master whose network is slow, whenever it is loaded. We did not choose.
+
+# With shards that run freely
+
+## The question
+
+Reads and KeepAlives have [left the coordinator](shards.md). On one machine its threads still wait for a core longer than they run, and scale 1 does not fit.
+**Are the marks of latency met at scale 0.25 when each server has its own machine, and what gives way first at scale 1?**

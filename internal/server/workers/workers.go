@@ -15,8 +15,9 @@ const (
 	workPerThread = 300 * time.Microsecond
 	// The owner spins for so long while the last steps finish. To sleep and be woken takes longer.
 	maxSpin = workPerThread
-	// Shards that are behind may run for as long as they were stopped, up to maxOwed. So a busy owner cannot starve them.
-	maxOwed = 2 * time.Millisecond
+	// Shards that have been behind for starvedAfter may run for as long as they were stopped, up to maxOwed. So a busy owner cannot starve them.
+	starvedAfter = 5 * maxOwed
+	maxOwed      = 2 * time.Millisecond
 )
 
 // A Pool runs shards, and measures how busy each is. Only the owner calls its methods.
@@ -25,9 +26,10 @@ type Pool struct {
 	round *round
 
 	// From the last round.
-	threads   int // for the next
-	isBehind  bool
-	stoppedAt time.Time
+	threads     int // for the next
+	isBehind    bool
+	stoppedAt   time.Time
+	behindSince time.Time // the start of the first round that they have not finished
 
 	owed time.Duration // to the present round, if the last left it behind
 }
@@ -54,6 +56,9 @@ func (p *Pool) Busy() []time.Duration {
 func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
 	r := &round{shards: shards, step: step, busy: p.busy}
 	p.round = r
+	if !p.isBehind {
+		p.behindSince = time.Now()
+	}
 	p.owed = min(time.Since(p.stoppedAt), maxOwed)
 	others := min(p.threads, len(shards)) - 1
 	go func() {
@@ -67,7 +72,7 @@ func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
 // Stop implements shard.Runner. It never waits for a thread that has yet to wake.
 func (p *Pool) Stop() {
 	r := p.round
-	if p.isBehind {
+	if p.isBehind && time.Since(p.behindSince) >= starvedAfter {
 		r.catchUp(p.owed)
 	}
 	r.stop()

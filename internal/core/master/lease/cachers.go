@@ -26,9 +26,10 @@ type Cacher struct {
 type pendingAck struct {
 	invalidation *CacherList
 	at           int
+	id           uint64 // of its message
 }
 
-func (a pendingAck) compare(id uint64) int { return cmp.Compare(a.invalidation.Message.Id, id) }
+func (a pendingAck) compare(id uint64) int { return cmp.Compare(a.id, id) }
 
 // settled reports whether the session has acknowledged the invalidation, or is noted to have missed it.
 func (a pendingAck) settled() bool {
@@ -42,8 +43,8 @@ func settle(acks []pendingAck, settled []uint64) []uint64 {
 			continue
 		}
 		a.invalidation.Cachers[a.at].Until = 0
-		if n := len(settled); n == 0 || settled[n-1] != a.invalidation.Message.Id {
-			settled = append(settled, a.invalidation.Message.Id)
+		if n := len(settled); n == 0 || settled[n-1] != a.id {
+			settled = append(settled, a.id)
 		}
 	}
 	return settled
@@ -55,9 +56,13 @@ func (l *Record) Acknowledge(id uint64, settled []uint64) []uint64 {
 		return settleSummary(l, id, settled)
 	}
 	l.settleMissed(id, id)
-	// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
-	if i, ok := slices.BinarySearchFunc(l.pendingAcks, id, pendingAck.compare); ok {
-		return settle(l.pendingAcks[i:i+1], settled)
+	i, ok := slices.BinarySearchFunc(l.pendingAcks, id, pendingAck.compare)
+	if !ok {
+		return settled
+	}
+	settled = settle(l.pendingAcks[i:i+1], settled)
+	if i == 0 { // there may be tens of thousands, so the next renewal sweeps out any other
+		l.dropPendingAcks(1)
 	}
 	return settled
 }
@@ -90,7 +95,7 @@ func (t *Table) waitFor(now clock.Instant, message *pb.Invalidation, sess *state
 func (t *Table) Register(list *CacherList) {
 	for i, c := range list.Cachers {
 		lease := t.Of(c.Session)
-		lease.pendingAcks = append(lease.pendingAcks, pendingAck{list, i})
+		lease.pendingAcks = append(lease.pendingAcks, pendingAck{list, i, list.Message.Id})
 	}
 }
 

@@ -20,9 +20,11 @@ func (p *paged[T]) makeRoom(n int) {
 
 func (p *paged[T]) at(slot int) *T {
 	p.makeRoom(slot + 1)
-	page := &p.pages[slot/pageLen]
-	if page.Load() == nil {
-		page.CompareAndSwap(nil, new([pageLen]T))
+	place := &p.pages[slot/pageLen]
+	for {
+		if page := place.Load(); page != nil { // without this test Go would read the page, which misses the cache
+			return &page[slot%pageLen]
+		}
+		place.CompareAndSwap(nil, new([pageLen]T))
 	}
-	return &page.Load()[slot%pageLen]
 }

@@ -183,7 +183,13 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 func (l *Link) Invalidate(message *pb.Invalidation, token uint64) {
 	out := l.UrgentBatch()
 	if n := len(out.Fanouts); n == 0 || out.Fanouts[n-1].Invalidation != message {
-		out.Fanouts = append(out.Fanouts, &pb.Fanout{Invalidation: message})
+		one := &struct { // one allocation, not two
+			pb.Fanout
+			sessions [2]uint64
+		}{}
+		one.Invalidation = message
+		one.Sessions = one.sessions[:0]
+		out.Fanouts = append(out.Fanouts, &one.Fanout)
 	}
 	f := out.Fanouts[len(out.Fanouts)-1]
 	f.Sessions = append(f.Sessions, token)
