@@ -22,11 +22,67 @@ const (
 	busyFactor = 3
 	busyFor    = 3 * time.Second
 
+	// If the load is what made the last master slow, the next will be slow too. So after
+	// a complaint, the next master is left alone for probation, or until it has been well for healthyFor.
+	probation  = time.Minute
+	healthyFor = 2 * time.Second
+	// But the load moves with the mastership. A replica that is still slow for so long after it has
+	// lost that has a fault of its own, which says nothing about the next.
+	ownFaultAfter = time.Second
+
 	// cutOffAfter is for how long a voter must answer no heartbeat before the others can complain on its behalf.
 	cutOffAfter = time.Second
 )
 
 const probeReason = "calls of real size were not getting through to it, or back: check its link's MTU and speed, and that its port is open"
+
+// A slowMasterDetector is a follower's opinion of its master's speed.
+type slowMasterDetector struct {
+	master string
+	term   uint64 // of the master
+	// suspicion is the sum of its pings' lateness, less their punctuality. It complains at
+	// Config.slowLimit, and goes no higher than twice that.
+	suspicion time.Duration
+	complains bool
+	lateAt    clock.Instant // when the master was last not well, or the term began
+	quietTo   clock.Instant // there is no complaint before then, unless the accused have faults of their own
+
+	// accused are the former masters whose complaints began or renewed the probation. It is suspended only while all of them
+	// are slow, and a majority is not. So a load whose effects linger can depose a minority, but cannot go round the cell.
+	accused   []string
+	stillSlow stress // of all the accused together
+	// With several accused, a slow master may be no slower than a majority, and must not
+	// pass for well. So masked counts the time for which it is slow beside the quickest voter.
+	masked stress
+}
+
+// watchAccused keeps count of the time for which all the accused have been slow without being master.
+func (d *slowMasterDetector) watchAccused(now clock.Instant, elapsed time.Duration, peers *peerHealth) {
+	isCleared := func(name string) bool { return name == d.master || !peers.isSlow(now, name) }
+	d.stillSlow.add(elapsed, len(d.accused) > 0 && !slices.ContainsFunc(d.accused, isCleared), ownFaultAfter)
+	d.masked.add(elapsed, len(d.accused) > 1 && peers.isSlowerThanSome(now, d.master), healthyFor/4)
+}
+
+// weigh takes the delays that pings have shown, to the master of a term and to a majority without it.
+func (d *slowMasterDetector) weigh(now clock.Instant, cfg Config, name string, term uint64, master, others time.Duration) {
+	if term != d.term {
+		if d.complains {
+			d.quietTo, d.accused, d.stillSlow = now.Add(probation), append(d.accused, d.master), 0
+		}
+		d.master, d.term, d.suspicion, d.lateAt = name, term, 0, now
+	}
+	lateness := min(master-slowFactor*others-cfg.slowMargin(), cfg.slowLimit()/8) // so that one stall is not enough
+	d.suspicion = min(max(d.suspicion+lateness, 0), 2*cfg.slowLimit())
+	if d.suspicion >= cfg.slowLimit()/4 || time.Duration(d.masked) >= healthyFor/4 { // on busy machines, some pings are always late
+		d.lateAt = now
+	} else if now.Sub(d.lateAt) >= healthyFor {
+		d.quietTo = 0
+	}
+	if now >= d.quietTo {
+		d.accused = nil
+	}
+	d.complains = d.suspicion >= cfg.slowLimit() && (now >= d.quietTo || time.Duration(d.stillSlow) >= ownFaultAfter)
+}
 
 // A stress measures how much longer something has been wrong than right, lately.
 type stress time.Duration

@@ -170,7 +170,7 @@ func (n *Node) handleResignation(now clock.Instant, msg *pb.PeerMessage) {
 	case n.election != nil:
 	case msg.Kind == pb.PeerMessage_TIMEOUT_NOW:
 		n.campaign(now, true)
-	case n.peers.isCutOff(now):
+	case n.probes.isCutOff(now):
 		// It may share the master's bad link, and so have the longest log. It must still win if nobody else can.
 		n.follower.campaignInTurn(now, 2*n.cfg.ElectionTimeout+3*n.peers.exchangeTime())
 	default:

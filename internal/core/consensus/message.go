@@ -107,11 +107,11 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 
 // reportHealth adds to the reply to a heartbeat what the master needs to judge itself, and to choose a successor.
 func (n *Node) reportHealth(now clock.Instant, msg *pb.PeerMessage) {
-	stands := n.peers.verdict.Stands(n.self.term)
-	msg.Complaint, msg.ProbesFail, msg.Reaches = stands && !n.peers.bySize, stands && n.peers.bySize, n.peers.reaches(now)
+	msg.Complaint, msg.ProbesFail, msg.Reaches = n.peers.complains(), n.probes.complains(now), n.probes.reaches(now)
 	msg.Backlogged, msg.HasRoom, msg.Sick = n.log.backlogged() || n.self.diskFull, n.log.hasAmpleRoom(), now < n.follower.sickUntil
 	msg.Idle = n.log.writes.hasNoneBefore(now.Add(-n.cfg.normalDelay()))
 	msg.InDoubt = n.self.inDoubt
+	msg.Narrow = n.probes.allNarrow && n.cfg.ElectionTimeout >= DefaultElectionTimeout // a shorter one needs every repeat
 	msg.Receiving = now < n.follower.master.receivingUntil
 }
 

@@ -29,6 +29,7 @@ type Node struct {
 	raft     *raftNode
 	rejoin   *rejoin
 	peers    *peerHealth
+	probes   *prober
 	follower *follower
 	refusals *refusals
 	founder  *founder
@@ -43,7 +44,10 @@ type Node struct {
 // Tick lets time pass. Call it every 5 to 10 ms, and at the Deadline; it may be late by any amount.
 func (n *Node) Tick(now clock.Instant) {
 	elapsed := n.ticks.tick(now)
-	n.peers.ping(now, n.follower.knownMaster(now))
+	n.peers.slowMaster.watchAccused(now, elapsed, n.peers)
+	n.probes.lateMaster.watchAccused(now, elapsed, n.peers)
+	n.peers.ping(now, n.follower.knownMaster(now), n.probes.allNarrow)
+	n.probes.probe(now, n.follower.knownMaster(now))
 	switch {
 	case n.leader != nil:
 		n.tickLeader(now, elapsed)
@@ -107,7 +111,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		n.peers.handlePong(now, msg)
 		return
 	case msg.GetKind() == pb.PeerMessage_PROBE_REPLY:
-		n.peers.handleProbeReply(now, msg)
+		n.probes.handleReply(now, msg)
 		return
 	case !n.self.wellFormed(msg) || !n.filter.accepts(now, msg, n.leader):
 		return
@@ -174,6 +178,9 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 		}
 		if len(msg.Entries) > 0 {
 			n.follower.received = now
+		}
+		if msg.Stalled {
+			n.probes.askedUntil = now.Add(peerProbeEvery)
 		}
 	}
 	beat := msg.Kind == pb.PeerMessage_HEARTBEAT

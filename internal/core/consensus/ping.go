@@ -1,13 +1,11 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/health"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -141,21 +139,17 @@ type peerHealth struct {
 	log  *raftLog
 	out  *output
 
-	paths     paths
-	pingedAt  clock.Instant
-	roundTrip time.Duration // to a majority, when pings were last sent; zero if not known
-	verdict   health.Verdict
-	master    string
-	bySize    bool // probes, and not pings, are the evidence
-	probes    paths
-	probeAt   map[string]clock.Instant
+	paths      paths
+	pingedAt   clock.Instant
+	roundTrip  time.Duration // to a majority, when pings were last sent; zero if not known
+	slowMaster slowMasterDetector
 }
 
 // ping checks the known master, if any, by the pings so far, and sends the next, if it is time.
 // On a network that is narrow all over it never hurries, since more pings would themselves make the master late.
-func (h *peerHealth) ping(now clock.Instant, master string) {
+func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 	pause := pingEvery
-	if h.verdict.Doubts() && h.roundTrip < pingEvery/2 {
+	if h.slowMaster.suspicion > 0 && !allNarrow {
 		pause = h.cfg.heartbeatInterval()
 	}
 	if now.Sub(h.pingedAt) < pause || h.self.identity.cell == 0 {
@@ -178,7 +172,6 @@ func (h *peerHealth) ping(now clock.Instant, master string) {
 		msg := h.self.message(pb.PeerMessage_PING, m.peer(), h.self.term)
 		msg.Round = uint64(now)
 		h.out.send(msg)
-		h.probe(now, m)
 	}
 	h.paths = current
 }
@@ -190,21 +183,33 @@ func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 }
 
 func (h *peerHealth) checkMaster(now clock.Instant, name string) {
-	h.master = cmp.Or(name, h.master)
-	without, ok := h.timeWithout(now, h.master)
-	toMaster := h.paths[h.master]
-	e := health.Estimate{Master: h.master, Term: h.self.term}
-	if ok && toMaster != nil && toMaster.roundTrip != 0 { // an older release answers no pings
-		e.With = h.deliveryTime(now, h.master)
-		e.Without = without // mutant:P10-checkMaster
-		h.bySize = h.verdict.Excess(toMaster.delay(now), without) <= 0 && e.With > toMaster.delay(now)
+	toMaster := h.paths[name]
+	others, ok := h.paths.toMajority(now, h.log.position.members, name, func(p *path) time.Duration { return p.delay(now) })
+	if !ok || toMaster == nil || toMaster.roundTrip == 0 { // an older release answers no pings
+		h.slowMaster.suspicion = 0
+		return
 	}
-	h.verdict.Margin = h.cfg.slowMargin()
-	h.verdict.Limit = h.cfg.slowLimit()
-	h.verdict.Weigh(now, e, func(name string) bool {
-		without, ok := h.timeWithout(now, name)
-		return ok && h.paths[name] != nil && h.verdict.Excess(h.deliveryTime(now, name), without) > 0
+	h.slowMaster.weigh(now, *h.cfg, name, h.self.term, toMaster.delay(now), others) // mutant:P10-checkMaster
+}
+
+// isSlow reports whether a replica is much slower to answer than a majority without it, or does not answer at all.
+func (h *peerHealth) isSlow(now clock.Instant, name string) bool {
+	others, ok := h.paths.toMajority(now, h.log.position.members, name, func(p *path) time.Duration { return p.delay(now) })
+	p := h.paths[name]
+	return ok && p != nil && p.delay(now) > slowFactor*others+h.cfg.slowMargin()
+}
+
+// isSlowerThanSome reports whether a replica is much slower to answer than any one other voter.
+func (h *peerHealth) isSlowerThanSome(now clock.Instant, name string) bool {
+	p := h.paths[name]
+	return p != nil && slices.ContainsFunc(h.log.position.members, func(m Member) bool {
+		return !m.Learner && h.paths.answers(now, m.Name) && p.delay(now) > slowFactor*h.paths[m.Name].delay(now)+h.cfg.slowMargin()
 	})
+}
+
+// complains reports whether this follower finds the master of its term slow.
+func (h *peerHealth) complains() bool {
+	return h.slowMaster.complains && h.slowMaster.suspicion > 0 && h.slowMaster.term == h.self.term
 }
 
 // exchangeTime returns how long a majority takes to answer a message that it must first sync.

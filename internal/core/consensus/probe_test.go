@@ -400,6 +400,11 @@ func narrowCell(t *testing.T) (*cell, *replica, []*replica) {
 	c.narrowHosts(125_000)
 	c.run(10 * time.Second)
 	master := c.latestMaster()
+	for _, r := range c.except(master) {
+		if !r.node.probes.allNarrow {
+			c.fail("%s has not found the network narrow", r.name)
+		}
+	}
 	return c, master, c.except(master)
 }
 
@@ -408,6 +413,31 @@ func TestMasterWithAWrongMTUHandsOverOnANarrowNetwork(t *testing.T) {
 	c, master, rest := narrowCell(t)
 	c.dropLarge(rest, []*replica{master})
 	c.wantSuccessor(master, 4*time.Second, "calls of real size")
+}
+
+// A probe on such a network is seldom as quick as the quickest ping.
+func TestFollowersFindThatANetworkWithJitterHasWidened(t *testing.T) {
+	t.Parallel()
+	for _, jitter := range []time.Duration{10 * time.Millisecond, 15 * time.Millisecond, 30 * time.Millisecond} {
+		c, master, rest := narrowCell(t)
+		c.intercept = func(m *pb.PeerMessage) bool {
+			switch m.Kind {
+			case pb.PeerMessage_PROBE, pb.PeerMessage_PROBE_REPLY:
+				c.after(c.upTo(jitter), func() { c.transmitProbe(c.replica(m.From), m) })
+			case pb.PeerMessage_PING, pb.PeerMessage_PONG:
+				c.after(c.upTo(jitter), func() { c.deliver(m) })
+			default:
+				return false
+			}
+			return true
+		}
+		c.wantNoElection(15 * time.Second)
+		for _, r := range rest {
+			if r.node.probes.allNarrow {
+				c.fail("with a jitter of %v, %s still sends %s only tiny probes", jitter, r.name, master.name)
+			}
+		}
+	}
 }
 
 // Tiny probes would not show that it is narrow.
