@@ -292,6 +292,10 @@ type PeerMessage struct {
 	Laggards []*PeerLaggard `protobuf:"bytes,150,rep,name=laggards,proto3" json:"laggards,omitempty"`
 	// On APPEND_REPLY and HEARTBEAT_REPLY: the sender has so many committed entries to apply that it cannot answer a poll soon.
 	Applying bool `protobuf:"varint,151,opt,name=applying,proto3" json:"applying,omitempty"`
+	// On HEARTBEAT_REPLY: the master has begun to answer pings slowly, though not yet for long enough for a complaint.
+	Suspects bool `protobuf:"varint,170,opt,name=suspects,proto3" json:"suspects,omitempty"`
+	// On HEARTBEAT_REPLY: the sender's round trip to a majority without the master, in nanoseconds. Zero if it is not known.
+	MajorityTrip int64 `protobuf:"varint,171,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -657,6 +661,20 @@ func (x *PeerMessage) GetApplying() bool {
 		return x.Applying
 	}
 	return false
+}
+
+func (x *PeerMessage) GetSuspects() bool {
+	if x != nil {
+		return x.Suspects
+	}
+	return false
+}
+
+func (x *PeerMessage) GetMajorityTrip() int64 {
+	if x != nil {
+		return x.MajorityTrip
+	}
+	return 0
 }
 
 func (x *PeerMessage) GetDigest() *PeerDigest {
@@ -1681,7 +1699,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xa9\x0f\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xec\x0f\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1739,7 +1757,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x04poll\x18n \x01(\x04R\x04poll\x12&\n" +
 	"\x03sum\x18o \x01(\v2\x14.bastion.v1.StateSumR\x03sum\x124\n" +
 	"\blaggards\x18\x96\x01 \x03(\v2\x17.bastion.v1.PeerLaggardR\blaggards\x12\x1b\n" +
-	"\bapplying\x18\x97\x01 \x01(\bR\bapplying\x12.\n" +
+	"\bapplying\x18\x97\x01 \x01(\bR\bapplying\x12\x1b\n" +
+	"\bsuspects\x18\xaa\x01 \x01(\bR\bsuspects\x12$\n" +
+	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +

@@ -59,3 +59,46 @@ func (d *detector) remaining(now clock.Instant) time.Duration {
 func (d *detector) timeout(now clock.Instant) time.Duration {
 	return min(d.shortest+d.remaining(now), d.longest)
 }
+
+const (
+	// An election was needless if the master that had fallen silent answers a ping within absentAfter.
+	// One such is put down to chance. Each further one doubles the timeout, so many times at most.
+	maxTimeoutDoublings = 2
+	// needlessFor is how long after the last of them they are remembered.
+	needlessFor = time.Minute
+)
+
+// A backoff lengthens the election timeout while masters are replaced that were only short of CPU. Each election
+// voids the caches that have lapsed and has every call sent again, so the next master would be shorter still.
+type backoff struct {
+	silent      string        // the master that was last replaced for its silence, until it answers
+	silentSince clock.Instant // when that began
+
+	needless int // elections
+	until    clock.Instant
+}
+
+// notePong takes a sign of life from a replica.
+func (b *backoff) notePong(now clock.Instant, from string) {
+	if from != b.silent {
+		return
+	}
+	b.silent = ""
+	if now.Sub(b.silentSince) >= absentAfter {
+		return
+	}
+	if now >= b.until {
+		b.needless = 0
+	}
+	b.needless++
+	b.until = now.Add(needlessFor)
+}
+
+// timeout returns how long the master may be silent.
+func (b *backoff) timeout(now clock.Instant, d *detector) time.Duration {
+	if now >= b.until || b.needless < 2 {
+		return d.timeout(now)
+	}
+	base := min(d.longest, DefaultElectionTimeout) // a longer one has little of P10's 5 s to spare
+	return max(d.timeout(now), base<<min(b.needless-1, maxTimeoutDoublings))
+}

@@ -44,6 +44,7 @@ type slowMasterDetector struct {
 	// Config.slowLimit, and goes no higher than twice that.
 	suspicion time.Duration
 	complains bool
+	wasHeeded bool          // the master has resigned as sick, while suspected
 	lateAt    clock.Instant // when the master was last not well, or the term began
 	quietTo   clock.Instant // there is no complaint before then, unless the accused have faults of their own
 
@@ -66,10 +67,11 @@ func (d *slowMasterDetector) watchAccused(now clock.Instant, elapsed time.Durati
 // weigh takes the delays that pings have shown, to the master of a term and to a majority without it.
 func (d *slowMasterDetector) weigh(now clock.Instant, cfg Config, name string, term uint64, master, others time.Duration) {
 	if term != d.term {
-		if d.complains {
+		if d.complains || d.wasHeeded {
 			d.quietTo, d.accused, d.stillSlow = now.Add(probation), append(d.accused, d.master), 0
 		}
 		d.master, d.term, d.suspicion, d.lateAt = name, term, 0, now
+		d.wasHeeded = false
 	}
 	lateness := min(master-slowFactor*others-cfg.slowMargin(), cfg.slowLimit()/8) // so that one stall is not enough
 	d.suspicion = min(max(d.suspicion+lateness, 0), 2*cfg.slowLimit())
@@ -81,7 +83,12 @@ func (d *slowMasterDetector) weigh(now clock.Instant, cfg Config, name string, t
 	if now >= d.quietTo {
 		d.accused = nil
 	}
-	d.complains = d.suspicion >= cfg.slowLimit() && (now >= d.quietTo || time.Duration(d.stillSlow) >= ownFaultAfter)
+	d.complains = d.suspicion >= cfg.slowLimit() && d.mayComplain(now)
+}
+
+// mayComplain reports whether the probation is over, or suspended.
+func (d *slowMasterDetector) mayComplain(now clock.Instant) bool {
+	return now >= d.quietTo || time.Duration(d.stillSlow) >= ownFaultAfter
 }
 
 // A stress measures how much longer something has been wrong than right, lately.
@@ -112,8 +119,13 @@ func (ld *leader) watchDisk(now clock.Instant, elapsed time.Duration) {
 // master and seems slow, the load is then the cause, and no client may depose it so (P11).
 func (n *Node) Busy(now clock.Instant, period time.Duration) {
 	if m := n.leader; m != nil {
-		m.busyUntil = min(max(m.busyUntil, now).Add(busyFactor*period), now.Add(busyFor))
+		m.busyUntil = extendExcuse(m.busyUntil, now, period)
 	}
+}
+
+// extendExcuse returns until when a master's load explains complaints, after one more period of it.
+func extendExcuse(until, now clock.Instant, period time.Duration) clock.Instant {
+	return min(max(until, now).Add(busyFactor*period), now.Add(busyFor))
 }
 
 // ResignReason says why this replica, if it is master, should Resign. It is empty if there is no reason.
@@ -133,12 +145,17 @@ func (ld *leader) resignReason(now clock.Instant) string {
 	case ld.commitsStalled(ld.cfg.commitTimeout()):
 		return stallReason
 	case now < ld.busyUntil:
-	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.complains && ld.tracker.counts(f) }):
+	case !ld.isOnlyLoaded(now) && ld.tracker.majorityComplains(now, ld.isFoundSlowBy):
 		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
 	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.probesFail && (ld.tracker.counts(f) || !ld.streams[f.name]) }):
 		return probeReason
 	}
 	return ""
+}
+
+// isFoundSlowBy reports whether a follower complains of slow pings, or bears out the master's own symptoms.
+func (ld *leader) isFoundSlowBy(f *progress) bool {
+	return (f.complains || f.suspects && ld.isSick()) && ld.tracker.counts(f)
 }
 
 // majorityComplains reports whether a majority of the voters would do better without this master. A voter that is cut

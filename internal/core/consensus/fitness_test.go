@@ -128,8 +128,7 @@ func TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered(t *testing.T)
 }
 
 // A full link into the master also holds up TCP's acknowledgements, so its heartbeats to each follower stall now and then.
-// A follower that has not heard its master forgets how slow it was, and the complaints never stand all at once.
-func TestKnownIssueSlowMasterStaysWhileItsHeartbeatsStallInTurn(t *testing.T) {
+func TestSlowMasterResignsThoughItsHeartbeatsStallInTurn(t *testing.T) {
 	t.Parallel()
 	const stall = DefaultElectionTimeout + 30*time.Millisecond
 	c, first, _ := quietCell(t, 5)
@@ -140,12 +139,7 @@ func TestKnownIssueSlowMasterStaysWhileItsHeartbeatsStallInTurn(t *testing.T) {
 		stalled := sound[int(c.now/stall)%len(sound)]
 		return msg.From == second.name && msg.To == stalled.name
 	}
-	knownbug.Expect(t, func() error {
-		if !c.within(5*time.Second, func() bool { return second.node.leader == nil }) {
-			return errors.New("it is still master after 5 s")
-		}
-		return nil
-	})
+	c.wantSuccessor(second, 3*time.Second, "more slowly")
 }
 
 // Each pause ends the probation, so every burst is a first offence.

@@ -76,6 +76,7 @@ type candidacy struct{ run, term uint64 }
 // heardFromMaster takes note of a message from the master of this term or a later one, and restarts the election timer.
 func (f *follower) heardFromMaster(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Term != f.master.term {
+		f.noteMasterReplaced()
 		f.master = masterContact{name: msg.From, id: msg.FromId, run: msg.FromRun, term: msg.Term, heard: now}
 	}
 	if msg.Term == f.votedFor.term {
@@ -90,11 +91,20 @@ func (f *follower) heardFromMaster(now clock.Instant, msg *pb.PeerMessage) {
 		f.referCandidate()
 	}
 	f.timer.elections, f.waitReason, f.deferred, f.referral = 0, "", nil, referral{}
-	f.campaignInTurn(now, f.timer.detector.timeout(now))
+	f.campaignInTurn(now, f.timer.silence(now))
+}
+
+// noteMasterReplaced remembers the last master, if it was replaced only because it fell silent.
+func (f *follower) noteMasterReplaced() {
+	if m := &f.master; m.heard != 0 && !m.resigned && !m.disconnected {
+		f.timer.backoff.silent = m.name
+		f.timer.backoff.silentSince = m.heard
+	}
 }
 
 // becameMaster takes note that this replica has won its term.
 func (f *follower) becameMaster() {
+	f.noteMasterReplaced()
 	f.timer.elections, f.waitReason = 0, ""
 	f.master = masterContact{name: f.self.name, term: f.self.term}
 }
@@ -114,7 +124,7 @@ func (f *follower) knownMaster(now clock.Instant) string {
 func (f *follower) hasLiveMaster(now clock.Instant) bool {
 	m := &f.master
 	alive := m.term == f.self.term && m.heard != 0 && !m.disconnected && !m.resigned
-	return f.self.leading || alive && now.Sub(m.heard) < f.timer.detector.timeout(now)*2/3
+	return f.self.leading || alive && now.Sub(m.heard) < f.timer.silence(now)*2/3
 }
 
 // confirmVote tells a candidate that our vote, or our report of being lost or a learner, stands.
@@ -155,9 +165,15 @@ func (f *follower) randomUpTo(d time.Duration) time.Duration {
 // An electionTimer says when a replica that has no master campaigns.
 type electionTimer struct {
 	detector   detector
+	backoff    backoff
 	campaignAt clock.Instant
 	yielded    bool // campaignAt has been put off for another candidate
 	elections  int  // votes cast since a master was last known
+}
+
+// silence returns how long a master may be silent.
+func (t *electionTimer) silence(now clock.Instant) time.Duration {
+	return t.backoff.timeout(now, &t.detector)
 }
 
 // set starts the timer. It waits longer after repeated elections, which may

@@ -165,6 +165,9 @@ func (n *Node) handleResignation(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	n.follower.heardFromMaster(now, msg)
 	n.follower.master.resigned = true
+	if msg.Sick {
+		n.peers.noteSickMaster(now)
+	}
 	n.follower.master.departure = departure{reason: msg.Reason, sick: msg.Sick, released: msg.Released, note: msg.Note}
 	switch {
 	case n.election != nil:

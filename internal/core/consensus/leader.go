@@ -40,6 +40,7 @@ type leader struct {
 	flushed             uint64 // up to which index that was
 	commits             commitWatch
 	busyUntil           clock.Instant // see Node.Busy
+	symptoms            symptoms
 }
 
 func (ld *leader) propose(now clock.Instant, tag byte, data []byte) bool {

@@ -57,6 +57,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	if n.leader.advanceChange(now) || n.leader.stampIfDue(now) || n.leader.promoteLearners(now) {
 		n.drain(now)
 	}
+	n.leader.watchSymptoms(now, elapsed)
 	n.leader.watchDisk(now, elapsed) // mutant:P10-tickLeader
 	n.leader.watchCommits(now)       // mutant:P10-tickLeader-3
 	switch {

@@ -108,6 +108,8 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 // reportHealth adds to the reply to a heartbeat what the master needs to judge itself, and to choose a successor.
 func (n *Node) reportHealth(now clock.Instant, msg *pb.PeerMessage) {
 	msg.Complaint, msg.ProbesFail, msg.Reaches = n.peers.complains(), n.probes.complains(now), n.probes.reaches(now)
+	msg.Suspects = n.peers.suspects(now) && now.Sub(n.ticks.pausedAt) >= pingEvery // or it is no better off
+	msg.MajorityTrip = int64(n.peers.tripWithoutMaster)
 	msg.Backlogged, msg.HasRoom, msg.Sick = n.log.backlogged() || n.self.diskFull, n.log.hasAmpleRoom(), now < n.follower.sickUntil
 	msg.Idle = n.log.writes.hasNoneBefore(now.Add(-n.cfg.normalDelay()))
 	msg.InDoubt = n.self.inDoubt

@@ -109,6 +109,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	case msg.GetKind() == pb.PeerMessage_PONG:
 		n.peers.handlePong(now, msg)
+		n.follower.timer.backoff.notePong(now, msg.From)
 		return
 	case msg.GetKind() == pb.PeerMessage_PROBE_REPLY:
 		n.probes.handleReply(now, msg)

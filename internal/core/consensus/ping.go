@@ -143,13 +143,16 @@ type peerHealth struct {
 	pingedAt   clock.Instant
 	roundTrip  time.Duration // to a majority, when pings were last sent; zero if not known
 	slowMaster slowMasterDetector
+
+	tripWithoutMaster time.Duration // to a majority that leaves it out, likewise
+	isLateAsMaster    bool          // see watchSymptoms
 }
 
 // ping checks the known master, if any, by the pings so far, and sends the next, if it is time.
 // On a network that is narrow all over it never hurries, since more pings would themselves make the master late.
 func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 	pause := pingEvery
-	if h.slowMaster.suspicion > 0 && !allNarrow {
+	if h.hasDoubts(now, master) && !allNarrow {
 		pause = h.cfg.heartbeatInterval()
 	}
 	if now.Sub(h.pingedAt) < pause || h.self.identity.cell == 0 {
@@ -176,6 +179,16 @@ func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 	h.paths = current
 }
 
+// hasDoubts reports whether the master, which may be this replica, seems slow or has just let a ping wait.
+func (h *peerHealth) hasDoubts(now clock.Instant, master string) bool {
+	if h.self.leading {
+		return h.isLateAsMaster
+	}
+	p := h.paths[master]
+	isOverdue := p != nil && p.roundTrip != 0 && p.delay(now) > slowFactor*p.roundTrip+MinPause
+	return isOverdue || h.slowMaster.suspicion > 0
+}
+
 func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run {
 		p.answered(now, clock.Instant(msg.Round))
@@ -183,8 +196,12 @@ func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 }
 
 func (h *peerHealth) checkMaster(now clock.Instant, name string) {
+	if name == "" && h.slowMaster.term == h.self.term && h.paths.answers(now, h.slowMaster.master) {
+		return // its heartbeats may only have stalled, so what is known of it stands
+	}
 	toMaster := h.paths[name]
 	others, ok := h.paths.toMajority(now, h.log.position.members, name, func(p *path) time.Duration { return p.delay(now) })
+	h.tripWithoutMaster = others
 	if !ok || toMaster == nil || toMaster.roundTrip == 0 { // an older release answers no pings
 		h.slowMaster.suspicion = 0
 		return
@@ -210,6 +227,17 @@ func (h *peerHealth) isSlowerThanSome(now clock.Instant, name string) bool {
 // complains reports whether this follower finds the master of its term slow.
 func (h *peerHealth) complains() bool {
 	return h.slowMaster.complains && h.slowMaster.suspicion > 0 && h.slowMaster.term == h.self.term
+}
+
+// suspects reports whether it has as much evidence for that as one very late ping gives.
+func (h *peerHealth) suspects(now clock.Instant) bool {
+	d := &h.slowMaster
+	return d.suspicion >= h.cfg.slowLimit()/8 && d.mayComplain(now) && d.term == h.self.term
+}
+
+// noteSickMaster takes a master's resignation as sick. A suspicion that may have brought it about counts as a complaint.
+func (h *peerHealth) noteSickMaster(now clock.Instant) {
+	h.slowMaster.wasHeeded = h.suspects(now)
 }
 
 // exchangeTime returns how long a majority takes to answer a message that it must first sync.

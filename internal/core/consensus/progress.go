@@ -40,6 +40,9 @@ type progress struct {
 
 	inDoubt  bool // likewise: see Node.SetInDoubt
 	reported bool // it has replied to a heartbeat
+
+	suspects     bool          // that the master is slow: see symptoms.go
+	majorityTrip time.Duration // its round trip to a majority without the master
 }
 
 // isFit reports whether f has said that it is neither in doubt nor backlogged.
@@ -68,6 +71,8 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle // mutant:P10-update
 		f.inDoubt, f.reported, f.reportedAt = msg.InDoubt, true, now
 		f.narrow = msg.Narrow
+		f.suspects = msg.Suspects
+		f.majorityTrip = time.Duration(msg.MajorityTrip)
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches // mutant:P10-update-2
 		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter)                                                 // a release that does not say cannot be waited for
 	}

@@ -15,6 +15,8 @@ type tickClock struct {
 	last    clock.Instant // the last tick
 	alertAt clock.Instant // when we will have had time to read our inbox after a stall
 	actAt   clock.Instant // when to act on a deadline that has passed; zero if none has
+
+	pausedAt clock.Instant // the end of the last gap of MinPause or more
 }
 
 // tick returns the time since the last tick, up to maxElapsed.
@@ -22,6 +24,9 @@ func (c *tickClock) tick(now clock.Instant) time.Duration {
 	elapsed := min(now.Sub(c.last), c.maxElapsed)
 	if elapsed > c.usualGap {
 		c.alertAt = now.Add(elapsed)
+	}
+	if now.Sub(c.last) >= MinPause {
+		c.pausedAt = now
 	}
 	c.last = now
 	return elapsed

@@ -25,7 +25,13 @@ func (n *Node) NoteLoad(now clock.Instant, l Load) {
 	if l.isBusy() {
 		n.consensus.Busy(now, l.Period)
 	}
+	if l.isSaturated() && l.CPU >= l.Period {
+		n.consensus.Saturated(now, l.Period)
+	}
 	if n.master != nil {
 		n.master.NoteLoad(l.Period, l.isSaturated())
 	}
 }
+
+// Paused says that the whole process has just been kept from running: see consensus.Paused.
+func (n *Node) Paused(gap time.Duration) { n.consensus.Paused(gap) }

@@ -108,6 +108,9 @@ func flushOutbox(out *wire.Outbox, aside bool) {
 }
 
 func (r *Replica) tick(now clock.Instant) {
+	if gap := r.peers.repeater.takePause(); gap > 0 {
+		r.node.Paused(gap)
+	}
 	r.node.Tick(now)
 	r.inputs.isLarge = r.node.IsLargeMaster()
 	if now >= r.refreshAt {

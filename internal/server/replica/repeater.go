@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,10 @@ import (
 // repeatEvery is how often a follower hears that its master is alive.
 const repeatEvery = 10 * time.Millisecond
 
+// minRepeatTime is the least that a loop must be stuck for to be deposed. An overloaded
+// one can take half of that over a pass, and a successor would have more to do.
+const minRepeatTime = time.Second
+
 // A repeater sends each follower the master's last heartbeat again and again, from
 // a goroutine of its own. So the followers can use a short timeout for a master that
 // has stopped altogether, and still bear with one whose loop has a long step to take.
@@ -23,6 +28,7 @@ type repeater struct {
 	// timeout is for how long one heartbeat is repeated. A loop that is stuck for longer is deposed.
 	timeout time.Duration
 	wake    chan struct{} // says that beats is no longer empty
+	pause   atomic.Int64  // see takePause
 
 	mu    sync.Mutex
 	beats map[string]beat // by follower
@@ -35,7 +41,7 @@ type beat struct {
 }
 
 func newRepeater(timeout time.Duration) *repeater {
-	return &repeater{timeout: timeout, wake: make(chan struct{}, 1), beats: map[string]beat{}}
+	return &repeater{timeout: max(timeout, minRepeatTime), wake: make(chan struct{}, 1), beats: map[string]beat{}}
 }
 
 // repeat takes a heartbeat that is being sent on conn.
@@ -58,7 +64,10 @@ func (r *repeater) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for clock.Sleep(ctx, repeatEvery) {
+		for asleep := time.Now(); clock.Sleep(ctx, repeatEvery); asleep = time.Now() {
+			if gap := time.Since(asleep); gap >= consensus.MinPause {
+				r.pause.Store(int64(gap))
+			}
 			out := r.due(clock.Now())
 			if out == nil {
 				break
@@ -67,6 +76,10 @@ func (r *repeater) run(ctx context.Context) {
 		}
 	}
 }
+
+// takePause returns for how long the repeater last overslept, or zero if it has not since the last call.
+// It waits for no loop, so that is time for which the process was kept from running.
+func (r *repeater) takePause() time.Duration { return time.Duration(r.pause.Swap(0)) }
 
 // due returns the heartbeats to send, or nil if there are none left to repeat.
 func (r *repeater) due(now clock.Instant) *wire.Outbox {
