@@ -1,0 +1,222 @@
+package zk
+
+// A client may send many requests without waiting, and they must take effect in order. The cell keeps no order
+// among a session's calls, so a connection has only one at a time (Z3). That has all the writes at the head
+// of its queue, which succeed or fail one by one, or else all the reads, which are answered as of one zxid.
+
+import (
+	"errors"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxRunCost bounds a run of several requests. It is far below the cell's limits, so that other sessions get their turns.
+const maxRunCost = 256 << 10
+
+var errBadReply = errors.New("the master's reply does not fit its call")
+
+// A call is a request to the master, until it is answered. The zero call is none.
+type call struct {
+	request   *pb.Request
+	run       int // how many of the client's requests it is for
+	startedAt clock.Instant
+	sentAt    clock.Instant
+	isRefused bool // for now, so it must be sent again
+}
+
+func (k *call) unansweredSince() clock.Instant {
+	if k.request == nil {
+		return clock.Never
+	}
+	return k.startedAt
+}
+
+func (k *call) isAnsweredBy(reply *pb.Reply) bool {
+	return k.request != nil && k.request.Id == reply.Id
+}
+
+func (c *conn) start(k *call, r *pb.Request) {
+	c.lastID++
+	r.Id = c.lastID
+	if r.Open == nil {
+		r.Checksum = r.ComputeChecksum()
+	}
+	*k = call{request: r, startedAt: c.front.now}
+	c.send(k)
+}
+
+func (c *conn) send(k *call) {
+	k.sentAt = c.front.now
+	k.isRefused = false
+	c.front.out.ToRelay(c.id, &pb.ClientFrame{Requests: []*pb.Request{k.request}})
+}
+
+func (c *conn) sendIfDue(k *call) {
+	if k.isRefused && c.front.now.Sub(k.sentAt) >= TickEvery {
+		c.send(k)
+	}
+}
+
+// A class says how a request is answered. Only those of one class share a call.
+type class uint8
+
+const (
+	local class = iota // by the front alone
+	read
+	write
+	closing
+)
+
+func (q *request) class() class {
+	if q.Refusal != pb.ZKCode_ZK_OK {
+		return local
+	}
+	switch q.Opcode {
+	case jute.OpClose:
+		return closing
+	case jute.OpSync, jute.OpAddWatch: // they need only the present zxid
+		return read
+	default:
+	}
+	switch {
+	case len(q.Ops) == 0:
+		return local
+	case q.Ops[0].Kind < pb.ZKOp_EXISTS:
+		return write
+	}
+	return read
+}
+
+// dispatch answers requests until it comes to one that needs the master, and starts that call.
+func (c *conn) dispatch() {
+	for c.phase == serving && c.call.request == nil && c.answered < len(c.queue) { // mutant:Z3-dispatch
+		if c.answered > 0 && c.queue[c.answered-1].endsConnection() {
+			return
+		}
+		q := c.queue[c.answered]
+		c.pendWatch(q)
+		switch class := q.class(); {
+		case class == local:
+			c.answerLocally(q)
+			c.answered++
+		case class == closing:
+			c.start(&c.call, &pb.Request{Change: &pb.Change{Close: true}})
+		case c.front.out.Backlogged(c.id) || !c.mayAsk(q):
+			return
+		default:
+			c.startRun(class)
+		}
+	}
+}
+
+func (q *request) endsConnection() bool {
+	return q.Opcode == jute.OpClose || q.Refusal == jute.CodeAuthFailed
+}
+
+func (c *conn) startRun(class class) {
+	zk := &pb.ZKCall{Mount: c.front.mount, Attachment: c.attachment, Identities: c.identities}
+	run := 0
+	cost := 0
+	for _, q := range c.queue[c.answered:] {
+		if cost += q.Cost; run > 0 && (cost > maxRunCost || q.class() != class) {
+			break
+		}
+		if c.pendWatch(q); q.class() != class || !c.mayAsk(q) {
+			break
+		}
+		zk.Ops = append(zk.Ops, q.Ops[len(q.results):]...)
+		run++
+	}
+	if c.stream != nil {
+		zk.EventsSince = c.stream.through
+	}
+	if class == write {
+		c.start(&c.call, &pb.Request{Change: &pb.Change{Zk: zk}})
+	} else {
+		c.start(&c.call, &pb.Request{ZkRead: zk})
+	}
+	c.call.run = run
+}
+
+func (c *conn) takeReply(reply *pb.Reply) {
+	switch {
+	case c.stream != nil && c.stream.carrier == c && c.stream.poll.isAnsweredBy(reply):
+		c.stream.takeReply(reply)
+	case !c.call.isAnsweredBy(reply):
+	case reply.Error != nil:
+		c.takeError(reply.Error)
+	case reply.Opened != nil:
+		c.opened(reply.Opened)
+	case c.call.request.Change.GetClose():
+		c.sessionClosed()
+	case reply.Zk == nil:
+		c.close(errBadReply)
+	default:
+		c.takeZKReply(reply)
+	}
+}
+
+func (c *conn) takeZKReply(reply *pb.Reply) {
+	results, altered := reply.Zk.Decode()
+	if altered != nil {
+		c.call.isRefused = true // S4
+		return
+	}
+	run := c.queue[c.answered:][:c.call.run]
+	c.call = call{}
+	if c.phase == attaching {
+		c.attached(reply.Zk)
+		return
+	}
+	c.takeResults(run, results, reply.Zk.Zxid)
+	if c.stream != nil {
+		c.stream.takePages(reply.Feed.GetPages())
+	}
+}
+
+// takeResults shares a call's results among its requests. Those that get too few are asked again.
+func (c *conn) takeResults(run []*request, results []*pb.ZKResult, zxid uint64) {
+	for _, q := range run {
+		q.zxid = zxid
+		for len(q.results) < len(q.Ops) {
+			if len(results) == 0 || !c.takeResult(q, results[0]) {
+				return
+			}
+			results = results[1:]
+		}
+		if q.class() == write {
+			q.zxid = q.results[0].Zxid // mutant:Z4-takeResults
+		}
+		c.answered++
+	}
+}
+
+// refusals has ZooKeeper's nearest code for each error that means that a call had no effect, and never will have.
+var refusals = map[pb.Code]pb.ZKCode{
+	pb.Code_PERMISSION: pb.ZKCode_ZK_NO_AUTH,
+	pb.Code_LIMIT:      pb.ZKCode_ZK_QUOTA_EXCEEDED,
+	pb.Code_TOO_LARGE:  pb.ZKCode_ZK_BAD_ARGUMENTS,
+}
+
+// takeError takes the failure of a whole call. To ZooKeeper's clients a lost connection means that the outcome is unknown.
+func (c *conn) takeError(err *pb.Error) {
+	code, isDefinite := refusals[err.Code]
+	switch {
+	case err.Code == pb.Code_OVERLOADED:
+		c.call.isRefused = true
+	case err.Code == pb.Code_EXPIRED:
+		c.sessionEnded()
+	case c.phase != serving:
+		c.refuseSession(err)
+	case isDefinite && c.call.run > 0:
+		for range c.call.run {
+			c.queue[c.answered].Refusal = code
+			c.answered++
+		}
+		c.call = call{}
+	default:
+		c.close(err)
+	}
+}

@@ -1,0 +1,160 @@
+package zk
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A phase is how far a connection has got. It only rises.
+type phase uint8
+
+const (
+	opening   phase = iota // a new session has been asked for
+	attaching              // the session's earlier connections are being fenced
+	greeting               // the first packet is answered as soon as the lease allows
+	serving
+	closed
+)
+
+var (
+	errNotRenewed = errors.New("its session could not be renewed in time, or the client has gone silent")
+	errCutOff     = errors.New("this server is cut off from the master")
+)
+
+// A conn is one client's connection.
+type conn struct {
+	front       *Front
+	id          ConnID
+	who         Caller
+	first       jute.Connect
+	connectedAt clock.Instant
+	phase       phase
+	isReady     bool // it is in the front's list
+
+	secret     uint64
+	session    uint64
+	attachment uint64
+	refusal    error // why the session that it opened cannot be used
+	lease      lease
+	identities []*pb.ZKIdentity // calls share the slice, so it is only appended to
+
+	queue    []*request // unfinished, in the client's order
+	answered int        // so many of those have all their results
+	call     call       // for the next few
+	lastID   uint64     // of its calls and polls
+	owesPong bool
+	zxid     uint64 // of the last reply; the client has had every event up to it
+
+	stream      *stream // nil unless it has watches, set or pending
+	memberIndex int     // its place in that
+	isWaiting   bool    // for that to move on
+	watches     map[watchKey]*watch
+	hits        []hit // the events that may fire those, in order
+
+	held share.Charge // for queue and hits
+}
+
+// A request is one of the client's, until it has been replied to.
+type request struct {
+	*jute.Request
+	cost    int
+	results []*pb.ZKResult // so far
+	pages   pages          // of the next
+	zxid    uint64         // as of the last
+
+	watch   *watch // that it may set; pending since it was first sent
+	rewatch *rewatch
+}
+
+func (c *conn) wake() {
+	if !c.isReady {
+		c.isReady = true
+		c.front.ready = append(c.front.ready, c)
+	}
+}
+
+// advance does all that the connection can do now.
+func (c *conn) advance() {
+	if c.phase == closed {
+		return
+	}
+	if c.secret != 0 && c.lease.isDue(c.front.now) {
+		c.front.out.ToRelay(c.id, &pb.ClientFrame{KeepAlive: c.lease.ask(c.front.now)})
+	}
+	c.sendIfDue(&c.call)
+	if c.lease.allowsSending(c.front.now) { // mutant:Z1-advance
+		c.greet()
+		c.dispatch()
+		c.deliver()
+	}
+	if c.stream != nil {
+		c.stream.advance(c)
+	}
+}
+
+// isIdle reports whether nothing of the connection's is waiting for time to pass.
+func (c *conn) isIdle() bool {
+	mustPollAgain := c.stream != nil && c.stream.carrier == c && c.stream.poll.isRefused
+	return c.phase == serving && len(c.queue) == 0 && !(c.lease.heard || mustPollAgain)
+}
+
+// waited returns for how long the master has owed the connection an answer.
+func (c *conn) waited() time.Duration {
+	since := min(c.lease.unansweredSince(), c.call.unansweredSince(), c.front.now)
+	return c.front.now.Sub(since)
+}
+
+// hopeless returns why the client had better try another server, or nil.
+func (c *conn) hopeless() error {
+	now := c.front.now
+	switch {
+	case c.phase == serving && c.lease.isNearlyOver(now): // mutant:Z1-hopeless
+		return errNotRenewed
+	case c.phase != serving && now.Sub(c.connectedAt) > timeoutFor(c.first.Timeout):
+		return errNotRenewed
+	case c.front.cutOff && c.waited() > renewEvery:
+		return errCutOff
+	}
+	return nil
+}
+
+func (c *conn) enqueue(q *jute.Request) {
+	switch {
+	case q.Opcode == jute.OpPing: // it overtakes the rest, or a slow write would look like a dead server
+		c.owesPong = true
+		c.front.out.Finished(c.id, q.Cost)
+	case c.hold(q.Cost):
+		c.queue = append(c.queue, rewatches(q.Watches)...)
+		c.queue = append(c.queue, &request{Request: q, cost: q.Cost})
+	}
+}
+
+// hold charges for more memory. If there is no room it closes the connection, as ZooKeeper's protocol has no "try again".
+func (c *conn) hold(bytes int) bool {
+	if !c.front.held.Fits(c.who.Principal.GetName(), bytes) { // mutant:Z-hold
+		c.close(errNoRoom)
+		return false
+	}
+	c.held.Grow(bytes)
+	return true
+}
+
+func (c *conn) close(why error) {
+	if c.phase == closed {
+		return
+	}
+	c.phase = closed
+	c.held.Release()
+	c.dropWatches()
+	c.queue = nil
+	c.answered = 0
+	c.hits = nil
+	c.call = call{}
+	delete(c.front.conns, c.id)
+	c.front.out.Hangup(c.id, why)
+}

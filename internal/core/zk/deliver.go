@@ -1,0 +1,85 @@
+package zk
+
+// A client must hear that a watch has fired before it sees what fired it, and must not hear
+// so before the reply that set the watch. And after a reconnection it says only the last
+// zxid that it saw, so that must vouch for all the events up to it.
+//
+// So replies and events are merged in the order of their zxids (Z4). A reply waits until the stream has
+// reached its zxid. An event waits while a call is out, since that call's zxid may turn out to be lower.
+
+import (
+	"math"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// deliver sends the client all that is ready for it.
+func (c *conn) deliver() {
+	if c.phase == serving && c.owesPong {
+		c.owesPong = false
+		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
+	}
+	for c.answered > 0 {
+		q := c.queue[0]
+		if c.stream != nil && c.stream.through < q.zxid { // mutant:Z4-wait
+			c.awaitStream()
+			return
+		}
+		c.fireThrough(q.zxid) // mutant:Z4-before
+		c.queue[0] = nil
+		c.queue = c.queue[1:]
+		c.answered--
+		c.reply(q)
+	}
+	if len(c.queue) == 0 {
+		c.queue = nil // it may have been long
+	}
+	if c.call.request == nil { // mutant:Z4-after
+		c.fireThrough(math.MaxUint64)
+	}
+}
+
+func (c *conn) reply(q *request) {
+	c.settleWatch(q)
+	switch {
+	case q.rewatch != nil && q.Refusal != pb.ZKCode_ZK_OK:
+		c.close(errNoRoom) // the client would go on believing in the watch
+		return
+	case q.rewatch != nil:
+		return // its zxid is not passed on, for the client may have more watches to set again
+	case q.Opcode == jute.OpCheckWatches, q.Opcode == jute.OpRemoveWatches:
+		c.checkOrRemoveWatches(q)
+	}
+	c.zxid = max(c.zxid, q.zxid)
+	c.held.Grow(-q.cost)
+	c.front.out.ToClient(c.id, q.Reply(c.zxid, q.results))
+	c.front.out.Finished(c.id, q.Cost)
+	if q.endsConnection() {
+		c.close(nil)
+	}
+}
+
+// fireThrough tells the client of the events up to a zxid: once for each, however many of its watches that fires.
+func (c *conn) fireThrough(zxid uint64) {
+	var told *event
+	for len(c.hits) > 0 && c.hits[0].event.zxid <= zxid {
+		h := c.hits[0]
+		c.hits[0] = hit{}
+		c.hits = c.hits[1:]
+		c.held.Grow(-h.event.cost())
+		if !h.watch.isSet {
+			continue
+		}
+		if h.event != told {
+			told = h.event
+			c.front.out.ToClient(c.id, told.packet)
+		}
+		if h.watch.kind.firesOnce() { // mutant:Z4-once
+			h.watch.unset()
+		}
+	}
+	if len(c.hits) == 0 {
+		c.hits = nil
+	}
+}

@@ -1,0 +1,190 @@
+package zk
+
+import (
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var errMissed = errors.New("this server has missed some events, so the client must set its watches again")
+
+// A streamKey is all that decides which events the cell gives.
+type streamKey struct {
+	principal string
+	role      pb.Principal_Role
+}
+
+// A stream follows every change under the mount, for as long as any of one principal's connections has a watch.
+// Each event up to through has been offered to the watches that there were. A read that is
+// sent now will see at least those, so a watch that is pending from now misses nothing after its read.
+type stream struct {
+	front   *Front
+	key     streamKey
+	through uint64 // zero until the first poll is answered
+	members []*conn
+	waiting []*conn                         // for through to rise
+	watches [watchKinds]map[string][]*watch // by path
+
+	poll    call
+	carrier *conn // the member whose session that uses; nil while there is no poll
+}
+
+// An event is a change, as the watches of one path are told of it.
+type event struct {
+	zxid   uint64
+	packet []byte
+}
+
+func (e *event) cost() int { return 64 + len(e.packet) }
+
+// A hit is an event that fires a watch, if that is set when its turn comes.
+type hit struct {
+	event *event
+	watch *watch
+}
+
+func (c *conn) joinStream() {
+	key := streamKey{c.who.Principal.GetName(), c.who.Principal.GetRole()}
+	s := c.front.streams[key]
+	if s == nil {
+		s = &stream{front: c.front, key: key}
+		for kind := range s.watches {
+			s.watches[kind] = map[string][]*watch{}
+		}
+		c.front.streams[key] = s
+	}
+	c.stream = s
+	c.watches = map[watchKey]*watch{}
+	c.memberIndex = len(s.members)
+	s.members = append(s.members, c)
+}
+
+func (c *conn) leaveStream() {
+	s := c.stream
+	last := s.members[len(s.members)-1]
+	last.memberIndex = c.memberIndex
+	s.members[c.memberIndex] = last
+	s.members = slices.Delete(s.members, len(s.members)-1, len(s.members))
+	c.stream = nil
+	c.watches = nil
+	c.isWaiting = false
+	if s.carrier == c {
+		s.endPoll()
+	}
+	if len(s.members) == 0 {
+		delete(s.front.streams, s.key)
+	} else if s.carrier == nil {
+		s.members[0].wake()
+	}
+}
+
+// advance has a member poll, if none is doing so. One that has no watch left leaves, but not while
+// it has a poll out, or a client that sets a watch each time that one fires would pile them up at the master.
+func (s *stream) advance(c *conn) {
+	switch {
+	case s.carrier == c:
+		c.sendIfDue(&s.poll)
+	case len(c.watches) == 0:
+		c.leaveStream()
+		c.wake() // its replies need no longer wait
+	case s.carrier == nil:
+		s.carrier = c
+		c.start(&s.poll, &pb.Request{Feed: s.feed()})
+	}
+}
+
+func (s *stream) feed() *pb.Feed {
+	return &pb.Feed{Path: s.front.mount, ZkEvents: true, Since: s.through, Wait: s.through != 0}
+}
+
+func (s *stream) endPoll() {
+	s.carrier = nil
+	s.poll = call{}
+}
+
+func (s *stream) takeReply(reply *pb.Reply) {
+	switch code := reply.Error.GetCode(); {
+	case reply.Error == nil:
+		s.endPoll()
+		s.takePages(reply.Feed.GetPages())
+	case code == pb.Code_OVERLOADED:
+		s.poll.isRefused = true
+	case code == pb.Code_EXPIRED:
+		s.carrier.sessionEnded()
+	default:
+		for _, c := range slices.Clone(s.members) {
+			c.close(errors.Join(errMissed, reply.Error)) // mutant:Z4-missed
+		}
+	}
+}
+
+// takePages takes the pages that have come with a poll's reply, or with any other. It skips those that do not lead on.
+func (s *stream) takePages(pages []*pb.FeedPage) {
+	for _, page := range pages {
+		leadsOn := s.through < page.Through && (page.Since <= s.through || s.through == 0) // mutant:Z4-leadsOn
+		var list pb.ZKEvents
+		if !leadsOn || page.ComputeChecksum(s.feed()) != page.Checksum || list.UnmarshalVT(page.Changes) != nil {
+			continue
+		}
+		for _, e := range list.Events {
+			if e.Zxid > s.through { // mutant:Z4-repeat
+				s.offer(e)
+			}
+		}
+		s.through = page.Through
+		for _, c := range s.waiting {
+			c.isWaiting = false
+			c.wake()
+		}
+		s.waiting = nil
+	}
+}
+
+// offer finds the watches that a change may fire. ZooKeeper tells of the node before its parent.
+func (s *stream) offer(e *pb.ZKEvent) {
+	lists := append(make([][]*watch, 0, 8), s.watches[data][e.Path], s.watches[persistent][e.Path])
+	if e.Kind == pb.ZKEvent_DELETED {
+		lists = append(lists, s.watches[children][e.Path])
+	}
+	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
+		lists = append(lists, s.watches[recursive][above])
+	}
+	offerTo(lists, e.Zxid, e.Kind, e.Path)
+	if e.Kind != pb.ZKEvent_DATA_CHANGED {
+		parent := path.Dir(e.Path)
+		offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent)
+	}
+}
+
+func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string) {
+	var e *event
+	var full []*conn // to close them at once would change the lists
+	for _, list := range lists {
+		for _, w := range list {
+			if e == nil {
+				e = &event{zxid, jute.Event(kind, path)}
+			}
+			c := w.conn
+			c.hits = append(c.hits, hit{e, w})
+			c.held.Grow(e.cost())
+			c.wake()
+			if !c.front.held.Fits(c.who.Principal.GetName(), 1) {
+				full = append(full, c)
+			}
+		}
+	}
+	for _, c := range full {
+		c.close(errNoRoom)
+	}
+}
+
+// awaitStream has the connection woken when its stream next moves on.
+func (c *conn) awaitStream() {
+	if !c.isWaiting {
+		c.isWaiting = true
+		c.stream.waiting = append(c.stream.waiting, c)
+	}
+}

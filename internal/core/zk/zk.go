@@ -1,0 +1,179 @@
+// Package zk translates between ZooKeeper's clients and a relay. The nodes themselves, with their versions
+// and ACLs, are in the replicated state. A Front has only what belongs to a connection, so it may die at any moment.
+//
+// Each connection is one client of the relay, with a session that caches nothing. Four rules give ZooKeeper's guarantees:
+//
+//   - Z1, lease.go: a client is sent nothing unless its session is sure to outlast its belief that it is connected.
+//   - Z2, session.go: a connection first attaches to its session, which fences the earlier ones.
+//   - Z3, call.go: it has one call at the master at a time: a run of its writes, or a run of its reads.
+//   - Z4, deliver.go: a reply goes out after the events up to its zxid, and before any later one.
+//
+// events.go follows the cell's changes, and watch.go finds whom they concern.
+package zk
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// DefaultMount is the cell's path for ZooKeeper's root.
+const DefaultMount = "/zookeeper"
+
+// TickEvery is how often to call Tick. It is also the pause before a refused call is sent again.
+const TickEvery = 50 * time.Millisecond
+
+// A ConnID names one client's connection, and the relay's client that stands for it. It is never used again.
+type ConnID uint64
+
+// A Caller is who has connected.
+type Caller struct {
+	Principal *pb.Principal
+	Certified bool // TLS has proved the principal
+	Addr      netip.AddrPort
+}
+
+// An Outbox takes what a Front does. It must not block or call back.
+type Outbox interface {
+	// ToClient sends a packet, which other connections may share.
+	ToClient(id ConnID, packet []byte)
+	// Backlogged reports whether the client has yet to take much that it was sent.
+	Backlogged(id ConnID) bool
+	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished.
+	Finished(id ConnID, cost int)
+	// Hangup closes a connection once it has sent what it has, and removes its client from the relay. The error is nil at an ordinary end.
+	Hangup(id ConnID, why error)
+
+	// Join adds the connection's client to the relay, with the secret of its session and the revision that it has seen, if any.
+	Join(id ConnID, who Caller, secret, seen uint64)
+	ToRelay(id ConnID, f *pb.ClientFrame)
+}
+
+var errNoRoom = errors.New("this principal has used its share of the server's memory for requests, replies and watches")
+
+// A Front is the state of one server's ZooKeeper port. It is not safe for concurrent use.
+type Front struct {
+	out   Outbox
+	mount string
+	nonce func() uint64
+	now   clock.Instant
+
+	conns   map[ConnID]*conn
+	ordered []*conn // the same, oldest first, and those that have closed since the last Tick
+	ready   []*conn // those that Flush must advance
+	streams map[streamKey]*stream
+
+	held    *share.Pool // bytes of requests, results and events
+	watches *share.Pool
+	cutOff  bool // the relay's last pong said so
+}
+
+// New returns a front with no connections. The nonces must be unguessable, since sessions' passwords are made from them.
+func New(out Outbox, mount string, b budget.Server, nonce func() uint64) *Front {
+	return &Front{
+		out: out, mount: mount, nonce: nonce, conns: map[ConnID]*conn{}, streams: map[streamKey]*stream{},
+		held: share.NewPool(b.Calls()), watches: share.NewPool(b.Interests()),
+	}
+}
+
+// Connect takes a connection's first packet. Like FromClient and FromRelay it leaves the sending to Flush.
+func (f *Front) Connect(now clock.Instant, id ConnID, who Caller, first jute.Connect) {
+	f.now = now
+	c := &conn{front: f, id: id, who: who, first: first, connectedAt: now, identities: identitiesOf(who)}
+	f.conns[id] = c
+	f.ordered = append(f.ordered, c)
+	c.begin()
+}
+
+// FromClient takes any later packet.
+func (f *Front) FromClient(id ConnID, q *jute.Request) {
+	if c := f.conns[id]; c != nil {
+		c.lease.heard = true
+		c.enqueue(q)
+		c.wake()
+	}
+}
+
+// FromRelay takes what the relay has sent to a connection's client.
+func (f *Front) FromRelay(id ConnID, frame *pb.ServerFrame) {
+	c := f.conns[id]
+	if c == nil {
+		return
+	}
+	if frame.Pong || frame.CutOff {
+		f.cutOff = frame.CutOff
+	}
+	c.takeLeaseFrame(frame)
+	for _, reply := range frame.Replies {
+		c.takeReply(reply)
+	}
+	if frame.Ended {
+		c.sessionEnded()
+	}
+	c.wake()
+}
+
+// Disconnect takes the end of a connection. Its session is the master's business.
+func (f *Front) Disconnect(id ConnID) {
+	if c := f.conns[id]; c != nil {
+		c.close(nil)
+	}
+}
+
+// Flush sends all that may be sent. The time must be fresh, for it decides whether leases allow that (Z1).
+func (f *Front) Flush(now clock.Instant) {
+	f.now = now
+	for i := 0; i < len(f.ready); i++ { // the list may grow
+		c := f.ready[i]
+		f.ready[i] = nil
+		c.isReady = false
+		c.advance()
+	}
+	f.ready = f.ready[:0]
+}
+
+// Tick sends refused calls again, and closes the connections that cannot be served here. It ends with a Flush.
+func (f *Front) Tick(now clock.Instant) {
+	f.now = now
+	f.ordered = slices.DeleteFunc(f.ordered, func(c *conn) bool { return c.phase == closed })
+	asked := false
+	for _, c := range f.ordered {
+		if why := c.hopeless(); why != nil {
+			c.close(why)
+			continue
+		}
+		if !asked && c.waited() > TickEvery {
+			asked = true
+			f.out.ToRelay(c.id, &pb.ClientFrame{Ping: true, Routine: true})
+		}
+		if !c.isIdle() {
+			c.wake()
+		}
+	}
+	f.cutOff = f.cutOff && asked
+	f.Flush(now)
+}
+
+// Stats are a front's figures, for the four-letter commands.
+type Stats struct {
+	Connections, Outstanding, Watches int
+	Zxid                              uint64 // the highest that a present connection has been sent
+}
+
+// Stats takes time for each connection.
+func (f *Front) Stats() Stats {
+	s := Stats{Connections: len(f.conns)}
+	for _, c := range f.ordered {
+		s.Outstanding += len(c.queue)
+		s.Watches += len(c.watches)
+		s.Zxid = max(s.Zxid, c.zxid)
+	}
+	return s
+}
