@@ -36,6 +36,7 @@ var coreImports = map[string][]string{
 	"node":   {"state", "master", "consensus"},
 	"dial":   {"session"},
 	"relay":  {"share"},
+	"zk":     {"share", "jute"},
 }
 
 var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/rand", "syscall"}

@@ -51,6 +51,9 @@ the same directory finds the data again.`,
 	// --tls gains a cell that checks certificates as one in production does; there is no gain in speed to measure. It is off so
 	// that a first command needs no credentials. Turn it on to try out certificates and revocation. See journal/tls.md.
 	flags.BoolVar(&cfg.TLS, "tls", false, "use mutual TLS, with an authority in DIR/certs")
+	// --zookeeper gains a cell that ZooKeeper's clients can use. It is off because it takes a port for each
+	// process. Turn it on to try a program that was written for ZooKeeper. See journal/zookeeper-front.md.
+	flags.BoolVar(&cfg.ZooKeeper, "zookeeper", false, "also speak ZooKeeper's protocol, on a port of each process")
 	flags.AddFlagSet(timing)
 	return cmd
 }
@@ -63,6 +66,9 @@ func (out *printer) printManifest(m devcell.Manifest) error {
 	exports := "\nexport BASTION_CELL=" + m.Cell
 	if m.Certs != "" {
 		exports += " BASTION_CERTS=" + m.Certs
+	}
+	if m.ZooKeeper != "" {
+		exports = "\nZooKeeper's clients connect to " + m.ZooKeeper + "\n" + exports
 	}
 	return out.print(m, table(rows...)+exports+"\n")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/front/metrics"
 	"github.com/tallowmere/bastion/internal/front/web"
+	"github.com/tallowmere/bastion/internal/front/zookeeper"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/server/replica"
@@ -22,16 +23,18 @@ type server interface {
 	Addr() string
 	Dialer() wire.Dialer
 	metrics.Server
+	zookeeper.Server
 	Close() error
 }
 
 // A host runs a server beside its HTTP address.
 type host struct {
 	*globals
-	http     string
-	pprof    bool
-	insecure bool
-	creds    *trust.Credentials // nil in the clear
+	http      string
+	zooKeeper string
+	pprof     bool
+	insecure  bool
+	creds     *trust.Credentials // nil in the clear
 }
 
 func (g *globals) newHost(cmd *cobra.Command) *host {
@@ -48,6 +51,7 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 	// of 15,000 clients, and a steady p99 of 6.9 ms against 6.8 to 9.9. It is off because whoever can connect is then an
 	// administrator. Turn it on only if every machine that can reach the server is trusted. See journal/tls.md.
 	cmd.Flags().BoolVar(&h.insecure, "insecure", false, "run without --certs beyond loopback, where anybody who can connect is an administrator")
+	h.zooKeeperFlag(cmd)
 	return h
 }
 
@@ -56,7 +60,7 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 	if addr == h.http && addr != "" && !strings.HasSuffix(addr, ":0") {
 		return fmt.Errorf("clients connect at %s; give --http a port of its own", addr)
 	}
-	if err := h.secure(addr, h.http); err != nil {
+	if err := h.secure(addr, h.http, h.zooKeeper); err != nil {
 		return err
 	}
 	stopped := untilStopped()
@@ -79,12 +83,18 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 	if err != nil {
 		return err
 	}
+	zooKeeperPort, err := h.listenForZooKeeper()
+	if err != nil {
+		return err
+	}
 	s, err := start(fail)
 	if err != nil {
 		return err
 	}
 	h.out.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
+	stopZooKeeper := h.serveZooKeeper(zooKeeperPort, s)
 	context.AfterFunc(stopped, func() {
+		stopZooKeeper()
 		if p, ok := s.(interface{ Drain() }); ok {
 			p.Drain() // first, so that /readyz is there to say so
 		}
@@ -97,6 +107,7 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 		}))
 	}
 	<-ctx.Done()
+	stopZooKeeper()
 	err = s.Close()
 	if stopped.Err() == nil {
 		err = context.Cause(ctx)

@@ -32,6 +32,7 @@ type Config struct {
 	Replicas     int // zero: as many as Dir has, or five
 	Proxies      int
 	TLS          bool
+	ZooKeeper    bool     // every process also speaks ZooKeeper's protocol
 	ServeFlags   []string // more flags for each replica
 	StartTimeout time.Duration
 	Logger       *slog.Logger

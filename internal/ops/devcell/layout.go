@@ -12,8 +12,9 @@ import (
 
 // A Manifest is the content of cell.json.
 type Manifest struct {
-	Cell      string    `json:"cell"`            // the value for BASTION_CELL
-	Certs     string    `json:"certs,omitempty"` // with TLS, the value for BASTION_CERTS: an administrator's
+	Cell      string    `json:"cell"`                // the value for BASTION_CELL
+	Certs     string    `json:"certs,omitempty"`     // with TLS, the value for BASTION_CERTS: an administrator's
+	ZooKeeper string    `json:"zookeeper,omitempty"` // the connect string for ZooKeeper's clients
 	Processes []Process `json:"processes"`
 }
 
@@ -26,6 +27,8 @@ type Process struct {
 	HTTP string   `json:"http"`
 	Data string   `json:"data"` // empty for a proxy
 	Argv []string `json:"argv"` // starts it again, from any directory; never founds a cell (P7)
+
+	ZooKeeper string `json:"zookeeper,omitempty"`
 }
 
 // Where each kind of port begins, counted from the cell's first.
@@ -35,6 +38,10 @@ const (
 	proxyPorts       = 20
 	proxyHTTPPorts   = 60
 	portCount        = 100
+
+	replicaZooKeeperPorts = 5
+	proxyZooKeeperPorts   = 40
+	maxZooKeeperProxies   = proxyZooKeeperPorts - proxyPorts
 
 	maxProxies = proxyHTTPPorts - proxyPorts
 	maxPort    = 1<<16 - portCount
@@ -46,6 +53,8 @@ func (cfg Config) check() error {
 		return fmt.Errorf("--port is %d; give one from 1 to %d", cfg.Port, maxPort)
 	case cfg.Proxies < 0 || cfg.Proxies > maxProxies:
 		return fmt.Errorf("--proxies is %d; give a number from 0 to %d", cfg.Proxies, maxProxies)
+	case cfg.ZooKeeper && cfg.Proxies > maxZooKeeperProxies:
+		return fmt.Errorf("--proxies is %d; with --zookeeper there are ports for only %d", cfg.Proxies, maxZooKeeperProxies)
 	case !slices.Contains([]int{0, 1, 3, 5}, cfg.Replicas):
 		return fmt.Errorf("--replicas is %d; give 1, 3 or 5", cfg.Replicas)
 	}
@@ -84,7 +93,24 @@ func layOut(cfg Config, id identity) Manifest {
 		m.Processes = append(m.Processes, p)
 		m.Cell += "," + p.Addr
 	}
+	if cfg.ZooKeeper {
+		m.addZooKeeperPorts(id)
+	}
 	return m
+}
+
+func (m *Manifest) addZooKeeperPorts(id identity) {
+	var addrs []string
+	for i := range m.Processes {
+		p := &m.Processes[i]
+		p.ZooKeeper = id.addr(replicaZooKeeperPorts + i)
+		if p.Role == "proxy" {
+			p.ZooKeeper = id.addr(proxyZooKeeperPorts + i - id.Replicas)
+		}
+		p.Argv = append(p.Argv, "--zookeeper", p.ZooKeeper)
+		addrs = append(addrs, p.ZooKeeper)
+	}
+	m.ZooKeeper = strings.Join(addrs, ",")
 }
 
 // started returns the manifest of the processes that have been started.
@@ -102,7 +128,10 @@ func (m Manifest) started() Manifest {
 // from mistaking another cell's answers for our own.
 func (m Manifest) checkPorts() error {
 	for _, p := range m.Processes {
-		for _, addr := range []string{p.Addr, p.HTTP} {
+		for _, addr := range []string{p.Addr, p.HTTP, p.ZooKeeper} {
+			if addr == "" {
+				continue
+			}
 			ln, err := net.Listen("tcp", addr)
 			if err != nil {
 				return fmt.Errorf("%w; stop what is using that port, or choose another --port", err)

@@ -1,0 +1,187 @@
+package zookeeper
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxFirstPacket = 1 << 10
+	readAhead      = 2 << 10
+	// window is how much a client may have unanswered before it is read no more, and unsent before it is answered no more.
+	window = 1 << 20
+	// chargeStep is the step in which memory is charged, so that a connection with light traffic never takes the pool's lock.
+	chargeStep = 16 << 10
+)
+
+// A client is a connection that has begun to speak the protocol.
+type client struct {
+	id   zk.ConnID
+	who  zk.Caller
+	nc   net.Conn
+	conn *wire.Conn // the same, for writing
+
+	relayID relay.ClientID // zero until it has one; it belongs to the loop
+
+	mu         sync.Mutex
+	changed    sync.Cond
+	ended      bool
+	unfinished int // the cost of its requests
+	incoming   int // bytes held for the next
+	memory     *fair.Allocation
+	charged    int
+}
+
+// serve reads one connection to its end.
+func (p *port) serve(ctx context.Context, nc net.Conn) {
+	defer nc.Close()
+	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+	first, ok := p.readFirst(nc)
+	peer := trust.PeerOf(nc)
+	hello := &pb.Hello{Principal: cmp.Or(peer, wire.Anonymous)}
+	gate := p.Server.Gate()
+	if !ok || gate.Admit(nc, hello) != nil || nc.SetDeadline(time.Time{}) != nil {
+		return
+	}
+	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
+	c := &client{
+		id: zk.ConnID(p.lastID.Add(1)), nc: nc, conn: wire.NewConn(nc, wire.ClientLimits),
+		who: zk.Caller{Principal: hello.Principal, Certified: peer != nil, Addr: addr.AddrPort()},
+	}
+	c.changed.L = &c.mu
+	c.conn.Charge(gate.Clients.Memory, wire.OwnerOf(nc, hello))
+	c.memory = gate.Clients.Memory.Take(wire.OwnerOf(nc, hello), 0, func() { p.inbox.post(input{client: c}) })
+	defer c.memory.Release()
+	defer context.AfterFunc(ctx, c.end)()
+
+	p.inbox.postInTurn(input{client: c, first: &first})
+	for in := bufio.NewReaderSize(boundedReader{nc}, readAhead); c.awaitRoom(); {
+		q, err := c.readRequest(in, nc)
+		if err != nil {
+			break
+		}
+		p.inbox.postInTurn(input{client: c, request: q})
+	}
+	p.inbox.postInTurn(input{client: c})
+	c.conn.CloseAfter(wire.Raw(nil))
+}
+
+// readFirst reports false if the caller is no client. It answers a four-letter command itself.
+func (p *port) readFirst(nc net.Conn) (jute.Connect, bool) {
+	var head [jute.LengthSize]byte
+	_ = nc.SetDeadline(time.Now().Add(fair.StrangerTime)) // if that fails, so does what follows
+	if _, err := io.ReadFull(nc, head[:]); err != nil {
+		return jute.Connect{}, false
+	}
+	size := binary.BigEndian.Uint32(head[:])
+	if size > maxFirstPacket {
+		p.answerCommand(nc, string(head[:]))
+		return jute.Connect{}, false
+	}
+	packet := make([]byte, size)
+	if _, err := io.ReadFull(nc, packet); err != nil {
+		return jute.Connect{}, false
+	}
+	first, err := jute.ReadConnect(packet)
+	return first, err == nil
+}
+
+func (c *client) readRequest(in *bufio.Reader, nc net.Conn) (*jute.Request, error) {
+	head, err := in.Peek(jute.LengthSize)
+	if err != nil {
+		return nil, err
+	}
+	size := jute.LengthSize + int(binary.BigEndian.Uint32(head))
+	var packet []byte
+	switch {
+	case size > jute.LengthSize+jute.MaxPacket: // ZooKeeper hangs up too // mutant:Z-MaxPacket
+		return nil, jute.ErrMalformed
+	case size <= readAhead:
+		packet, err = in.Peek(size)
+		_, _ = in.Discard(len(packet)) // it has them
+	default:
+		c.account(0, size)
+		packet = make([]byte, size)
+		_, err = io.ReadFull(in, packet)
+	}
+	if err != nil {
+		return nil, err
+	}
+	q, err := jute.ReadRequest(packet[jute.LengthSize:])
+	if err != nil {
+		return nil, err
+	}
+	heldByTLS := 0
+	if secured, ok := nc.(*trust.Conn); ok && in.Buffered() == 0 {
+		heldByTLS = secured.Trim()
+	}
+	c.account(q.Cost, heldByTLS)
+	return q, nil
+}
+
+// account adds to the cost of the unfinished requests, and says what is held for the next.
+func (c *client) account(cost, incoming int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unfinished += cost
+	c.incoming = incoming
+	c.charge()
+}
+
+func (c *client) finish(cost int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unfinished -= cost
+	c.charge()
+	c.changed.Signal()
+}
+
+// charge is used under c.mu.
+func (c *client) charge() {
+	due := (c.unfinished + c.incoming) / chargeStep * chargeStep
+	c.memory.Add(due - c.charged)
+	c.charged = due
+}
+
+// end stops the reader, which then closes the connection.
+func (c *client) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended = true
+	c.changed.Signal()
+	_ = c.nc.SetReadDeadline(time.Now()) // fails only if closed already
+}
+
+// awaitRoom reports false if the connection has ended.
+func (c *client) awaitRoom() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.unfinished >= window && !c.ended { // mutant:Z-window
+		c.changed.Wait()
+	}
+	return !c.ended
+}
+
+// A boundedReader keeps TLS from gathering bytes that yield no data.
+type boundedReader struct{ nc net.Conn }
+
+func (r boundedReader) Read(p []byte) (int, error) {
+	if secured, ok := r.nc.(*trust.Conn); ok {
+		fair.ConnOf(secured).Allow(wire.MaxBytesWithoutData)
+	}
+	return r.nc.Read(p)
+}

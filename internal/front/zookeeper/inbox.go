@@ -1,0 +1,75 @@
+package zookeeper
+
+import (
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// turnInputs is how many of one principal's packets the loop takes before it turns to the others (P11).
+const turnInputs = 512
+
+// An input is one thing for the loop to do. With only a client, it is the end of that one's connection.
+type input struct {
+	client  *client
+	first   *jute.Connect
+	request *jute.Request
+	frame   *pb.ServerFrame
+}
+
+// An inbox holds the loop's inputs. Each client's window bounds what it has here.
+type inbox struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	urgent []input
+	turns  map[string][]input // by principal
+}
+
+// post is for what the relay has sent, which waits for no turn.
+func (b *inbox) post(in input) {
+	b.mu.Lock()
+	b.urgent = append(b.urgent, in)
+	b.mu.Unlock()
+	b.signal()
+}
+
+func (b *inbox) postInTurn(in input) {
+	b.mu.Lock()
+	if b.turns == nil {
+		b.turns = map[string][]input{}
+	}
+	name := in.client.who.Principal.Name
+	b.turns[name] = append(b.turns[name], in)
+	b.mu.Unlock()
+	b.signal()
+}
+
+func (b *inbox) signal() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take appends one turn's inputs to a list.
+func (b *inbox) take(list []input) []input {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	list = append(list, b.urgent...)
+	clear(b.urgent)
+	b.urgent = b.urgent[:0]
+	for name, waiting := range b.turns {
+		n := min(len(waiting), turnInputs)
+		list = append(list, waiting[:n]...)
+		clear(waiting[:n])
+		if n == len(waiting) {
+			delete(b.turns, name)
+			continue
+		}
+		b.turns[name] = waiting[n:]
+		b.signal()
+	}
+	return list
+}

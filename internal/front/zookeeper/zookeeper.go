@@ -1,0 +1,82 @@
+// Package zookeeper is the port at which a proxy or a replica speaks ZooKeeper's protocol. It runs a zk.Front against real sockets.
+//
+// Each connection has a goroutine that reads it, and that stops while too much of
+// what it has read is unanswered. One more runs the front, and does the writing.
+package zookeeper
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/server/proxy"
+)
+
+// A Server is the proxy or replica whose port this is.
+type Server interface {
+	Ready() error
+	Gate() *wire.Gate
+	Budget() budget.Server
+	WithLocals(func(proxy.Locals))
+}
+
+// Config is what the port needs.
+type Config struct {
+	Server Server
+	Mount  string // the cell's path for ZooKeeper's root
+	// Credentials put every connection in TLS. Without them the port runs in the clear.
+	Credentials *trust.Credentials
+	Logger      *slog.Logger
+}
+
+// A port is what all the connections share.
+type port struct {
+	Config
+	inbox     inbox
+	lastID    atomic.Uint64
+	startedAt time.Time
+	figures   atomic.Pointer[figures] // as of the last tick
+}
+
+// Serve answers at l until ctx ends. Then it closes l and every connection, and waits for them.
+func Serve(ctx context.Context, l net.Listener, cfg Config) {
+	p := &port{Config: cfg, inbox: inbox{wake: make(chan struct{}, 1)}, startedAt: time.Now()}
+	l = cfg.Credentials.Listener(cfg.Server.Gate().Listener(l), trust.Port{Log: cfg.Logger})
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+
+	loop := newLoop(p)
+	var readers sync.WaitGroup
+	unread, allRead := context.WithCancel(context.Background())
+	go func() {
+		defer allRead()
+		defer readers.Wait()
+		for {
+			switch nc, err := l.Accept(); {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				clock.Sleep(ctx, zk.TickEvery) // out of descriptors: some will come free
+			default:
+				readers.Go(func() { p.serve(ctx, nc) })
+			}
+		}
+	}()
+	loop.run(unread)
+}
+
+func nonce() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // never fails
+	return binary.BigEndian.Uint64(b[:])
+}
