@@ -45,7 +45,7 @@ func compareCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Float64Var(&f.Scale, "scale", 0, "the scale of FILE (default: that of the runs in DIR, or else the most that all are found to hold)")
 	flags.Float64Var(&f.fanoutScale, "fanout-scale", 0, "the scale of fanout (default: that of the runs in DIR, or else 1)")
-	flags.StringSliceVar(&f.systems, "systems", systemNames, "the systems to run")
+	flags.StringSliceVar(&f.systems, "systems", comparedSystems, "the systems to run")
 	flags.StringSliceVar(&f.jobs, "jobs", jobNames, "what to run on each: main is FILE")
 	flags.IntVar(&f.runs, "runs", 1, "how many times to run each; 0 only draws")
 	flags.StringVar(&f.out, "out", "", "keep the runs, the table and the plots in this `directory`")

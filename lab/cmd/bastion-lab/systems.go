@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,7 +13,10 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
-var systemNames = []string{"bastion", "etcd", "etcd-tuned", "zookeeper", "zookeeper-tuned"}
+var (
+	comparedSystems = []string{"bastion", "etcd", "etcd-tuned", "zookeeper", "zookeeper-tuned"}
+	systemNames     = slices.Concat(comparedSystems, []string{"bastion-zookeeper"})
+)
 
 // systemFlags choose the system under test.
 type systemFlags struct {
@@ -35,6 +39,8 @@ func (f systemFlags) system(bastion, lab string) (system.System, error) {
 	switch name, tuned := strings.CutSuffix(f.name, "-tuned"); {
 	case f.name == "bastion":
 		return system.Bastion{Program: bastion}, nil
+	case f.name == "bastion-zookeeper":
+		return zookeeper.OnBastion{Bastion: system.Bastion{Program: bastion}}, nil
 	case name == "etcd":
 		return etcd.System{Server: []string{lab, "etcd"}, Tuned: tuned}, nil
 	case name == "zookeeper":
@@ -49,6 +55,8 @@ func installed(s system.System) error {
 		if _, err := exec.LookPath(s.Program); err != nil {
 			return fmt.Errorf("%w: run make build, or name the program with --bastion", err)
 		}
+	case zookeeper.OnBastion:
+		return installed(s.Bastion)
 	case zookeeper.System:
 		return zookeeper.Installed()
 	}
