@@ -171,8 +171,8 @@ func (c *conn) takeZKReply(reply *pb.Reply) {
 		return
 	}
 	c.takeResults(run, results, reply.Zk.Zxid)
-	if c.stream != nil {
-		c.stream.takePages(reply.Feed.GetPages())
+	if c.stream != nil && reply.ZkEvents != nil {
+		c.stream.takePages(reply.ZkEvents)
 	}
 }
 

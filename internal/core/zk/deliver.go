@@ -22,7 +22,7 @@ func (c *conn) deliver() {
 	}
 	for c.answered > 0 {
 		q := c.queue[0]
-		if c.stream != nil && c.stream.through < q.zxid { // mutant:Z4-wait
+		if len(c.watches) > 0 && c.stream.through < q.zxid { // mutant:Z4-wait
 			c.awaitStream()
 			return
 		}

@@ -109,7 +109,7 @@ func (s *stream) takeReply(reply *pb.Reply) {
 	switch code := reply.Error.GetCode(); {
 	case reply.Error == nil:
 		s.endPoll()
-		s.takePages(reply.Feed.GetPages())
+		s.takePages(reply.Feed.GetPages()...)
 	case code == pb.Code_OVERLOADED:
 		s.poll.isRefused = true
 	case code == pb.Code_EXPIRED:
@@ -122,7 +122,7 @@ func (s *stream) takeReply(reply *pb.Reply) {
 }
 
 // takePages takes the pages that have come with a poll's reply, or with any other. It skips those that do not lead on.
-func (s *stream) takePages(pages []*pb.FeedPage) {
+func (s *stream) takePages(pages ...*pb.FeedPage) {
 	for _, page := range pages {
 		leadsOn := s.through < page.Through && (page.Since <= s.through || s.through == 0) // mutant:Z4-leadsOn
 		var list pb.ZKEvents

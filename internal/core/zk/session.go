@@ -58,8 +58,8 @@ func (c *conn) opened(o *pb.Opened) {
 func (c *conn) attach() {
 	c.phase = attaching
 	c.lease.heard = true // an Open may have taken most of its lease
-	// Every connection's first ids are the same, and the fingerprint keeps this from passing for a repeat.
-	c.start(&c.call, &pb.Request{Change: &pb.Change{Zk: &pb.ZKCall{Mount: c.front.mount, Attach: true}, Fingerprint: c.front.nonce()}})
+	c.lastID = c.front.nonce()>>2 + 1 // or the master might take a call for a repeat of an earlier connection's
+	c.start(&c.call, &pb.Request{Change: &pb.Change{Zk: &pb.ZKCall{Mount: c.front.mount, Attach: true}}})
 }
 
 func (c *conn) attached(r *pb.ZKReply) {

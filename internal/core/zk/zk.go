@@ -164,12 +164,13 @@ func (f *Front) Tick(now clock.Instant) {
 // Stats are a front's figures, for the four-letter commands.
 type Stats struct {
 	Connections, Outstanding, Watches int
+	Bytes                             int    // that are charged for all of those
 	Zxid                              uint64 // the highest that a present connection has been sent
 }
 
 // Stats takes time for each connection.
 func (f *Front) Stats() Stats {
-	s := Stats{Connections: len(f.conns)}
+	s := Stats{Connections: len(f.conns), Bytes: f.held.Used() + f.watches.Used()}
 	for _, c := range f.ordered {
 		s.Outstanding += len(c.queue)
 		s.Watches += len(c.watches)

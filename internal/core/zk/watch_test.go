@@ -1,0 +1,82 @@
+package zk_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	created = pb.ZKEvent_CREATED
+	deleted = pb.ZKEvent_DELETED
+	changed = pb.ZKEvent_DATA_CHANGED
+)
+
+func TestAnEventComesBeforeTheReplyThatShowsItsChange(t *testing.T) {
+	c := newRig(t).watching(get("/a", true))
+	c.send(get("/a", false))
+	c.results(12, &pb.ZKResult{})
+	c.expect()
+	c.events(10, 12, event(11, changed, "/a"), event(12, changed, "/a"))
+	c.expect("changed /a", "#2 at 12")
+}
+
+func TestAWatchFiresForJustTheChangesAfterItsRead(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.send(get("/a", true), get("/b", true))
+	equal(t, len(c.calls), 0) // or the stream might begin after the reads
+	c.events(10, 10)
+	c.events(10, 13, event(11, changed, "/a"), event(13, changed, "/b"))
+	c.results(12, &pb.ZKResult{}, &pb.ZKResult{})
+	c.expect("#1 at 12", "#2 at 12", "changed /b")
+}
+
+func TestOnlyExistsWatchesAnAbsentNode(t *testing.T) {
+	c := newRig(t).watching(get("/other", true))
+	absent := &pb.ZKResult{Code: pb.ZKCode_ZK_NO_NODE}
+	c.send(get("/a", true), fields{jute.OpExists, "/b", true})
+	c.results(10, absent, absent)
+	c.events(10, 11, event(11, created, "/a"), event(11, created, "/b"), event(11, deleted, "/b"))
+	c.expect("#2 error -101", "#3 error -101", "created /b")
+}
+
+func TestPersistentWatchesGetEachEventOnce(t *testing.T) {
+	r := newRig(t)
+	below := r.watching(fields{jute.OpAddWatch, "/", 1})
+	at := r.watching(fields{jute.OpAddWatch, "/a", 0})
+	at.send(fields{jute.OpGetChildren, "/a", true})
+	at.results(10, &pb.ZKResult{})
+	below.events(10, 11, event(11, created, "/a/b"))
+	below.events(12, 13, event(13, changed, "/a")) // it leaves a gap
+	below.events(10, 13, event(11, created, "/a/b"), event(12, created, "/a/b/c"), event(13, changed, "/a"))
+	below.expect("created /a/b", "created /a/b/c", "changed /a")
+	at.expect("#2 at 10", "children /a", "changed /a")
+
+	at.send(fields{jute.OpCheckWatches, "/a", 3}, fields{jute.OpRemoveWatches, "/a", 3}, fields{jute.OpCheckWatches, "/a", 3})
+	below.events(13, 14, event(14, changed, "/a"))
+	at.expect("#3 at 10", "#4 at 10", "#5 error -121")
+}
+
+func TestWatchesThatAreSetAgainFireForWhatWasMissed(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.send(fields{jute.OpSetWatches, uint64(5), []string{"/same", "/written", "/gone"}, []string{"/made", "/absent"}, []string{"/grown"}})
+	c.events(10, 10)
+	absent := &pb.ZKResult{Code: pb.ZKCode_ZK_NO_NODE}
+	at := func(zxid uint64) *pb.ZKResult { return &pb.ZKResult{Stat: &pb.ZKStat{Mzxid: zxid, Pzxid: zxid}} }
+	c.results(10, at(5), at(6), absent, at(7), absent, at(8))
+	c.expect("changed /written", "deleted /gone", "created /made", "children /grown", "#1 at 0")
+	c.events(10, 11, event(11, changed, "/same"), event(11, changed, "/written"), event(11, created, "/absent"))
+	c.expect("changed /same", "created /absent")
+}
+
+func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {
+	r := newRig(t)
+	carrier := r.watching(get("/a", true))
+	c := r.watching(get("/a", true))
+	r.front.Disconnect(carrier.id)
+	r.front.Flush(r.now)
+	equal(t, c.poll.Feed.Since, 10)
+	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{{Id: c.poll.Id, Error: &pb.Error{Code: pb.Code_MISSED}}}})
+	c.expect("hangup")
+}
