@@ -111,6 +111,9 @@ func (s *storm) run() {
 	if s.world.settings.replicaFaultsOnly {
 		from = s.replicaFaults()
 	}
+	if len(s.world.zkClients) > 0 {
+		from = s.withZKFaults(from)
+	}
 	s.faults = mix(s.rng, 2+s.rand.IntN(8), from)
 	if s.world.settings.operatorMistakes {
 		s.faults = slices.Concat(s.faults[:len(s.faults)/2], s.mistakes.drawMistakes())

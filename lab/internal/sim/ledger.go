@@ -34,6 +34,7 @@ type ledger struct {
 	names         []string // that clients read
 	history       map[string][]period
 	trees         []treeAt // in seeds with feeds
+	zk            zkLedger // in seeds with ZooKeeper's clients
 	results       map[request]result
 	unrefused     map[sending]int          // how often a change has been sent, less the times that a full proxy has dropped it
 	large         map[request]*largeChange // that have been sent, and have no result yet
@@ -86,6 +87,7 @@ func newLedger(w *world) *ledger {
 		large: map[request]*largeChange{}, needRoom: map[request]bool{}, barredThrough: map[uint64]uint64{},
 		endBegan: map[uint64]uint64{}, openedAt: map[uint64]time.Duration{},
 		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{}, ownGraces: map[uint64]time.Duration{},
+		zk:    zkLedger{writes: map[string]*zkWrite{}, sessions: map[uint64]*zkSession{}},
 		opens: openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
 	}
 	l.publish(0)
@@ -209,6 +211,10 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.reach(GrantedInSteps)
 		l.model.promote(l.model.locks[c.Promote])
 	case l.model.sessions[c.Session] == 0:
+	case c.Change.GetZk() != nil:
+		l.zkCommand(c, outcome.Reply)
+	case len(l.zkClients) > 0 && (c.Expire || c.Change.Close):
+		l.zkEnd(c)
 	case c.Expire || c.Change.Close:
 		l.endStep(r, c, outcome)
 	case !l.model.isOpen(c.Session):

@@ -127,8 +127,9 @@ func (p *process) newEnd() *end {
 }
 
 // send is an effect of the owner's. An urgent frame may overtake others (L5).
-func (e *end) send(m pb.Message, urgent bool) {
-	frame := pb.Encode(m)
+func (e *end) send(m pb.Message, urgent bool) { e.sendBytes(pb.Encode(m), urgent) }
+
+func (e *end) sendBytes(frame []byte, urgent bool) {
 	_, _ = e.owner.hash.Write(frame) // cannot fail
 	e.owner.emit(func() {
 		if !e.closed {

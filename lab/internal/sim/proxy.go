@@ -37,6 +37,7 @@ type proxy struct {
 	conns      map[relay.ClientID]*end
 	lastClient relay.ClientID
 	ticking    bool
+	zk         *zkPort // nil, but see zookeeper.go
 }
 
 func newProxy(w *world, i int) *proxy {
@@ -65,6 +66,9 @@ func (p *proxy) start() {
 	p.id = p.rand.Uint64() | 1
 	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
 	p.tickLinks()
+	if p.settings.zkClients > 0 {
+		p.openZKPort()
+	}
 	if p.host == nil {
 		p.register()
 		p.discover(0)
@@ -190,6 +194,10 @@ func (p *proxy) tickSoon() {
 }
 
 func (p *proxy) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	if p.zk != nil {
+		p.zk.fromRelay(id, f)
+		return
+	}
 	p.conns[id].send(f, urgent)
 }
 

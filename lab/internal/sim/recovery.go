@@ -179,8 +179,14 @@ func (rc *recoveryCheck) firstProblem() string {
 			return c.name + " " + firstProblem
 		}
 	}
-	if n := len(rc.world.ledger.model.sessions) - rc.unused.open(rc.world.ledger); n != len(rc.world.clients) {
-		return fmt.Sprintf("%d clients have %d sessions", len(rc.world.clients), n)
+	for _, c := range rc.world.zkClients {
+		if !c.accepted || c.answeredIn != calm {
+			return c.name + " has no answer"
+		}
+	}
+	clients := len(rc.world.clients) + len(rc.world.zkClients)
+	if n := len(rc.world.ledger.model.sessions) - rc.unused.open(rc.world.ledger); n != clients {
+		return fmt.Sprintf("%d clients have %d sessions", clients, n)
 	}
 	if left := rc.world.ledger.model.claims(func(*modelClaim) bool { return true }); len(left) > 0 {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])

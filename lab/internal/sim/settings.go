@@ -51,6 +51,7 @@ type settings struct {
 	replicaFaultsOnly bool
 	withACLs          bool // see access.go
 	withFeeds         bool // see feed.go
+	zkClients         int  // see zookeeper.go
 	withGroup         bool // see group.go
 	liveness          bool // see liveness.go
 	repeatHeartbeats  bool // masters repeat their heartbeats, as real ones do; it is slow to simulate
@@ -118,6 +119,9 @@ func drawSettings(d rng, seed uint64) settings {
 	}
 	s.timing = s.drawTiming(d)
 	s.contentLimits = state.ContentsLimits{Inline: pick(d, 0, 0, 0, 1, 2), Recent: pick(d, 0, 0, 0, 3, 8)}
+	if seed > ZooKeeperSeeds && seed <= lastZooKeeperSeed {
+		return s.forZooKeeper(d)
+	}
 	if seed%LivenessEvery == 0 {
 		return s.forLiveness(d)
 	}

@@ -84,6 +84,7 @@ type world struct {
 	addresses     map[string]*replica // where each member's address now leads
 	proxies       []*proxy
 	clients       []*client // the latest in each place
+	zkClients     []*zkClient
 	ledger        *ledger
 	memberHistory memberHistory
 
@@ -124,9 +125,12 @@ func runSharded(seed uint64, trace io.Writer, shards sharding) (result Result) {
 		w.runEarlierCell()
 	}
 	w.openNew()
-	if w.settings.liveness {
+	switch {
+	case w.settings.liveness && len(w.zkClients) > 0:
+		w.loseMasters()
+	case w.settings.liveness:
 		newLivenessCheck(w).run()
-	} else {
+	default:
 		newStorm(w).run()
 	}
 	u.recoveries[0].run()
@@ -150,6 +154,7 @@ func (w *world) open(first store) {
 	for i := range w.settings.clients {
 		w.clients = append(w.clients, newClient(w, w.newMachine(fmt.Sprint("c", i+1)), i))
 	}
+	w.startZKClients()
 	for _, r := range w.replicas {
 		r.start()
 	}

@@ -1,0 +1,179 @@
+package sim
+
+// In these seeds every proxy also runs a zk.Front, and the clients are ZooKeeper's: zkclient.go. They are held to
+// ZooKeeper's guarantees, against the history in zkledger.go. In a quarter of the seeds only masters fail, and then nobody may be disconnected.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/zkpacket"
+)
+
+// The seeds above ZooKeeperSeeds, up to lastZooKeeperSeed, have ZooKeeper's clients.
+const (
+	ZooKeeperSeeds    = 80_000_000
+	lastZooKeeperSeed = 90_000_000
+)
+
+// The paths of those seeds.
+const (
+	ZKMoved       Path = "ZooKeeper session moved"
+	ZKFenced      Path = "write of a ZooKeeper session's earlier connection refused"
+	ZKToldExpired Path = "ZooKeeper client told that its session has expired"
+	ZKFired       Path = "ZooKeeper watch fired"
+	ZKFiredLate   Path = "ZooKeeper watch fired as it was set again"
+	ZKRun         Path = "several writes of a ZooKeeper client in one command"
+)
+
+func (s settings) forZooKeeper(d rng) settings {
+	shipped := s.forLiveness(d)
+	if d.chance(0.25) {
+		s = shipped
+	}
+	s.zkClients = s.clients
+	s.clients = 0
+	s.founders = s.replicas
+	s.bounds = shipped.bounds
+	s.timing.grace = 2 * recoveryLimit // so no session may be given it
+	s.storm = d.about(15 * time.Second)
+	s.outage *= 2
+	s.replicaFaultsOnly = false
+	s.operatorMistakes = false
+	s.withACLs = false
+	s.neighbour = noNeighbour
+	return s
+}
+
+func (w *world) startZKClients() {
+	for i := range w.settings.zkClients {
+		w.zkClients = append(w.zkClients, newZKClient(w, w.newMachine(fmt.Sprint("z", i+1))))
+	}
+}
+
+// withZKFaults replaces the faults that strike Bastion's own clients.
+func (s *storm) withZKFaults(all []fault) []fault {
+	some := func() *zkClient { return pick(s.rng, s.world.zkClients...) }
+	return append(slices.DeleteFunc(all, func(f fault) bool { return strings.HasPrefix(f.name, "client") || strings.Contains(f.name, "lease") }),
+		fault{"client pause", func() { s.processes.pause(&some().process) }},
+		fault{"client cut off", func() { s.world.cut(s.network.across([]*machine{some().machine}, s.net.machines)) }},
+		fault{"client moves", func() { c := some(); c.post(c.disconnect) }},
+		fault{"client moves", func() { c := some(); c.post(c.disconnect) }},
+		fault{"client crash", func() { c := some(); c.post(c.forgetSession) }},
+	)
+}
+
+// loseMasters takes the place of the storm.
+func (w *world) loseMasters() {
+	for range 3 {
+		w.pass(w.about(4 * time.Second))
+		m := w.master()
+		if m == nil || slices.ContainsFunc(w.proxies, func(p *proxy) bool { return p.host == m }) {
+			w.handOver()
+			continue
+		}
+		w.count("replica crash")
+		m.crash(w.chance(0.5))
+		w.pass(serviceLimit)
+		m.start()
+	}
+}
+
+// A zkPort drives a proxy's front, and is its zk.Outbox.
+type zkPort struct {
+	*proxy
+	front *zk.Front
+	open  map[zk.ConnID]*end
+	steps []func(clock.Instant) // what the front and the relay have for each other
+}
+
+func (p *proxy) openZKPort() {
+	port := &zkPort{proxy: p, open: map[zk.ConnID]*end{}}
+	port.front = zk.New(port, zk.DefaultMount, budget.Server{}, p.rand.Uint64)
+	p.zk = port
+	p.settle = port.flush
+	port.tick()
+}
+
+func (p *zkPort) tick() {
+	p.later(zk.TickEvery, func() {
+		p.post(func(now clock.Instant) {
+			p.front.Tick(now)
+			p.tick()
+		})
+	})
+}
+
+func (p *zkPort) flush(now clock.Instant) {
+	for more := true; more; more = len(p.steps) > 0 {
+		steps := p.steps
+		p.steps = nil
+		for _, step := range steps {
+			step(now)
+		}
+		p.front.Flush(now)
+		p.relay.Flush()
+	}
+}
+
+func (p *zkPort) accept(e *end) {
+	p.lastClient++
+	id := zk.ConnID(p.lastClient)
+	e.broken = func(clock.Instant) { p.front.Disconnect(id) }
+	e.receive = func(now clock.Instant, packet []byte) {
+		first, err := jute.ReadConnect(packet)
+		must(err)
+		p.open[id] = e
+		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
+		e.receive = func(_ clock.Instant, packet []byte) {
+			q, err := jute.ReadRequest(packet)
+			must(err)
+			p.front.FromClient(id, q)
+		}
+	}
+}
+
+func (p *zkPort) fromRelay(id relay.ClientID, f *pb.ServerFrame) {
+	p.steps = append(p.steps, func(clock.Instant) { p.front.FromRelay(zk.ConnID(id), f) })
+}
+
+// ToClient puts the true time of the decision to send in place of the packet's length.
+func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
+	p.open[id].sendBytes(append(zkpacket.Fields{uint64(p.reading.at)}.Encode(), packet[jute.LengthSize:]...), false)
+}
+
+func (p *zkPort) Backlogged(zk.ConnID) bool { return p.chance(0.02) }
+func (*zkPort) Finished(zk.ConnID, int)     {}
+
+func (p *zkPort) Hangup(id zk.ConnID, why error) {
+	p.note("%s hangs up on %s: %v", p.name, p.open[id].peer.owner.name, why)
+	p.emit(p.open[id].hangUp)
+	delete(p.open, id)
+	p.steps = append(p.steps, func(clock.Instant) { p.relay.Disconnect(relay.ClientID(id)) })
+}
+
+func (p *zkPort) Join(id zk.ConnID, who zk.Caller, secret, seen uint64) {
+	p.steps = append(p.steps, func(clock.Instant) {
+		p.relay.Connect(relay.ClientID(id), who.Principal, secret)
+		p.relay.SetClientSeen(relay.ClientID(id), seen)
+	})
+}
+
+func (p *zkPort) ToRelay(id zk.ConnID, f *pb.ClientFrame) {
+	p.steps = append(p.steps, func(now clock.Instant) {
+		if p.now < p.refusingTill && len(f.Requests) > 0 {
+			p.front.FromRelay(id, &pb.ServerFrame{Replies: []*pb.Reply{{Id: f.Requests[0].Id, Error: refusal}}})
+			return
+		}
+		p.relay.FromClient(now, relay.ClientID(id), f)
+		p.tickSoon()
+	})
+}
