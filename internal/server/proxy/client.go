@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -88,6 +89,9 @@ func (p *Proxy) receiveFrame(id relay.ClientID, fragments *wire.Assembler, frame
 	f := &pb.ClientFrame{} // on the stack
 	if isWhole, err := decodeFrame(f, fragments, frame); err != nil || !isWhole {
 		return err
+	}
+	if slices.ContainsFunc(f.Requests, isOnlyForLocals) { // mutant:Z-onlyForLocals
+		return errOnlyForLocals
 	}
 	if f.ReplyAllowance > 0 {
 		fragments.Conn.Allow(int(min(f.ReplyAllowance, pb.MaxClientFrame)))

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"net/netip"
 
 	"github.com/tallowmere/bastion/internal/budget"
@@ -14,6 +15,13 @@ import (
 type Locals struct {
 	p   *Proxy
 	now clock.Instant
+}
+
+var errOnlyForLocals = errors.New("ZooKeeper's calls are taken only at a --zookeeper port, in its protocol")
+
+// isOnlyForLocals reports whether a request is one of ZooKeeper's. The cell believes the identities that those list.
+func isOnlyForLocals(r *pb.Request) bool {
+	return r.GetZkRead() != nil || r.GetChange().GetZk() != nil || r.GetOpen().GetZookeeper()
 }
 
 // WithLocals runs f as one step of the proxy, so that all that it sends shares a batch.

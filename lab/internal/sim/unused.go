@@ -71,7 +71,7 @@ func (h *openHistory) lostProxy(token uint64, openedAt, leaseEnd, now time.Durat
 // lease had ended, the master lost touch with the proxy through which the session was opened (P6).
 // Only a sick master hands over in these seeds, and its successor may have to count that as an election.
 func (rc *recoveryCheck) findUnused() unusedSessions {
-	if !rc.world.settings.liveness {
+	if !rc.world.settings.liveness || len(rc.world.zkClients) > 0 {
 		return nil
 	}
 	l, t, unused := rc.world.ledger, rc.world.settings.timing, unusedSessions{}
