@@ -65,7 +65,7 @@ func (c *conn) attach() {
 func (c *conn) attached(r *pb.ZKReply) {
 	c.phase = greeting
 	c.session = r.Session
-	c.attachment = r.Attachment // mutant:Z2-attached
+	c.attachment = r.Attachment
 }
 
 // refuseSession takes the cell's refusal to open or attach. The protocol has no way to say why, so that is only logged.

@@ -42,8 +42,10 @@ func TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds(t *testing.T) 
 
 func TestASlowWriteDelaysNoPong(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(set("/a"), ping)
+	c.send(set("/a"))
+	c.send(set("/b"), ping)
 	c.expect("pong")
+	equal(t, len(c.calls), 1)
 }
 
 func TestAServerThatIsCutOffSendsItsClientsAway(t *testing.T) {

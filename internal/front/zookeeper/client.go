@@ -108,7 +108,7 @@ func (c *client) readRequest(in *bufio.Reader, nc net.Conn) (*jute.Request, erro
 	size := jute.LengthSize + int(binary.BigEndian.Uint32(head))
 	var packet []byte
 	switch {
-	case size > jute.LengthSize+jute.MaxPacket: // ZooKeeper hangs up too // mutant:Z-MaxPacket
+	case size > jute.LengthSize+jute.MaxPacket: // ZooKeeper hangs up too
 		return nil, jute.ErrMalformed
 	case size <= readAhead:
 		packet, err = in.Peek(size)
@@ -170,7 +170,7 @@ func (c *client) end() {
 func (c *client) awaitRoom() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unfinished >= window && !c.ended { // mutant:Z-window
+	for c.unfinished >= window && !c.ended {
 		c.changed.Wait()
 	}
 	return !c.ended
