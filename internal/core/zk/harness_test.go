@@ -146,13 +146,18 @@ func (c *client) receive(f *pb.ServerFrame) {
 	c.front.Flush(c.now)
 }
 
-// answer requires that there is just one call.
-func (c *client) answer(reply *pb.Reply) {
+// call requires that there is just one.
+func (c *client) call() *pb.Request {
 	c.t.Helper()
 	if len(c.calls) != 1 {
 		c.t.Fatalf("there are %d calls: %v", len(c.calls), c.calls)
 	}
-	reply.Id = c.calls[0].Id
+	return c.calls[0]
+}
+
+func (c *client) answer(reply *pb.Reply) {
+	c.t.Helper()
+	reply.Id = c.call().Id
 	c.calls = nil
 	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{reply}})
 }
@@ -167,6 +172,9 @@ func (c *client) results(zxid uint64, results ...*pb.ZKResult) {
 // events answers the client's poll.
 func (c *client) events(since, through uint64, events ...*pb.ZKEvent) {
 	poll := c.poll
+	if poll == nil {
+		c.t.Fatal("there is no poll")
+	}
 	c.poll = nil
 	page := &pb.FeedPage{Since: since, Through: through, Changes: pb.Encode(&pb.ZKEvents{Events: events})}
 	page.Checksum = page.ComputeChecksum(poll.Feed)

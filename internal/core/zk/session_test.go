@@ -65,13 +65,13 @@ func TestAClientThatMovesWaitsForItsAttachAndARenewal(t *testing.T) {
 	old := r.open(named("a"))
 	c := r.dial(named("a"), zkpacket.Connect(40, time.Minute, 9, old.password))
 	c.granted = old.granted
-	equal(t, c.calls[0].Change.Zk.Attach, true)
+	equal(t, c.call().Change.Zk.Attach, true)
 	c.attach(2)
 	c.expect()
 	c.renew()
 	c.expect("session of 6s")
 	c.send(set("/a"))
-	equal(t, c.calls[0].Change.Zk.Attachment, 2)
+	equal(t, c.call().Change.Zk.Attachment, 2)
 
 	old.send(set("/a"))
 	old.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_STALE}})
@@ -93,7 +93,7 @@ func TestOnlyTheMasterOrAWrongPasswordSaysThatASessionHasExpired(t *testing.T) {
 func TestACloseIsAnsweredEvenIfTheEndOvertakesItsReply(t *testing.T) {
 	c := newRig(t).watching(get("/a", true))
 	c.send(fields{jute.OpClose}, set("/a"))
-	equal(t, c.calls[0].Change.Close, true)
+	equal(t, c.call().Change.Close, true)
 	c.receive(&pb.ServerFrame{Ended: true})
 	c.expect("#2 at 10", "hangup")
 	equal(t, c.front.Stats().Watches, 0)
@@ -102,14 +102,14 @@ func TestACloseIsAnsweredEvenIfTheEndOvertakesItsReply(t *testing.T) {
 func TestPipelinedRequestsGoInRunsAndAreAnsweredInOrder(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.send(set("/a"), set("/b"), get("/a", false), get("/b", false), fields{jute.Opcode(77)}, set("/c"))
-	equal(t, len(c.calls[0].Change.Zk.Ops), 2)
-	first := c.calls[0]
+	equal(t, len(c.call().Change.Zk.Ops), 2)
+	first := c.call()
 	c.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}})
 	c.pass(zk.TickEvery)
-	equal(t, c.calls[0], first)
+	equal(t, c.call(), first)
 	c.results(12, &pb.ZKResult{Zxid: 11}, &pb.ZKResult{Zxid: 12, Code: pb.ZKCode_ZK_NO_NODE})
 	c.results(13, &pb.ZKResult{}) // only the first of two reads
-	equal(t, c.calls[0].ZkRead.Ops[0].Path, "/b")
+	equal(t, c.call().ZkRead.Ops[0].Path, "/b")
 	c.results(14, &pb.ZKResult{})
 	c.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_LIMIT}})
 	c.expect("#1 at 11", "#2 error -101", "#3 at 13", "#4 at 14", "#5 error -6", "#6 error -125")
@@ -122,9 +122,9 @@ func TestAListingOfSeveralPagesIsOfOneMoment(t *testing.T) {
 	}
 	c.send(fields{jute.OpGetChildren, "/", false})
 	c.results(5, page(5, "gone", "gone"))
-	equal(t, c.calls[0].ZkRead.Ops[0].After, "gone")
+	equal(t, c.call().ZkRead.Ops[0].After, "gone")
 	c.results(6, page(6, "z", ""))
-	equal(t, c.calls[0].ZkRead.Ops[0].After, "")
+	equal(t, c.call().ZkRead.Ops[0].After, "")
 	c.results(6, page(6, "y", "y"))
 	c.results(7, page(6, "z", ""))
 	c.expect("#1 at 7")
@@ -134,9 +134,9 @@ func TestAListingOfSeveralPagesIsOfOneMoment(t *testing.T) {
 func TestAnAuthCountsOnlyForLaterRequests(t *testing.T) {
 	c := newRig(t).open(zk.Caller{Principal: &pb.Principal{Role: pb.Principal_ADMIN}}) // as everybody is in the clear
 	c.send(set("/a"), fields{jute.OpAuth, 0, "digest", "super:test"}, set("/a"), fields{jute.OpAuth, 0, "sasl", ""}, set("/a"))
-	equal(t, len(c.calls[0].Change.Zk.Identities), 0)
+	equal(t, len(c.call().Change.Zk.Identities), 0)
 	c.results(1, &pb.ZKResult{Zxid: 1})
-	equal(t, c.calls[0].Change.Zk.Identities[0].Id, "super:D/InIHSb7yEEbrWz8b9l71RjZJU=")
+	equal(t, c.call().Change.Zk.Identities[0].Id, "super:D/InIHSb7yEEbrWz8b9l71RjZJU=")
 	c.results(2, &pb.ZKResult{Zxid: 2})
 	c.expect("#1 at 1", "#2 at 1", "#3 at 2", "#4 error -115", "hangup")
 	equal(t, len(c.calls), 0)
