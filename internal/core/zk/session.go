@@ -57,7 +57,7 @@ func (c *conn) opened(o *pb.Opened) {
 
 func (c *conn) attach() {
 	c.phase = attaching
-	c.lease.heard = true // an Open may have taken most of its lease
+	c.lease.heard = true              // an Open may have taken most of its lease
 	c.lastID = c.front.nonce()>>2 + 1 // or the master might take a call for a repeat of an earlier connection's
 	c.start(&c.call, &pb.Request{Change: &pb.Change{Zk: &pb.ZKCall{Mount: c.front.mount, Attach: true}}})
 }

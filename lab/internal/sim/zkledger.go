@@ -66,10 +66,12 @@ func (l *ledger) zkCommand(c *pb.Command, reply *pb.Reply) {
 	if reply.Error.GetCode() == pb.Code_STALE {
 		l.reach(ZKFenced)
 	}
-	if reply.Zk == nil || reply.Zk.Zxid <= l.model.revision {
+	by := request{c.Session, c.Request}
+	l.model.revision = max(l.model.revision, reply.Zk.GetZxid(), reply.Zk.GetAttachment())
+	if _, isRepeat := l.results[by]; isRepeat || reply.Error != nil {
 		return
 	}
-	l.model.revision = reply.Zk.Zxid
+	l.results[by] = result{}
 	if len(l.zk.moments) == 0 {
 		root := zkNode{Stat: zkpacket.Stat{Czxid: reply.Zk.Zxid, Mzxid: reply.Zk.Zxid, Pzxid: reply.Zk.Zxid}}
 		l.zk.moments = []zkMoment{{zxid: reply.Zk.Zxid, tree: zkTree{"/": root, "/zookeeper": root}}}
