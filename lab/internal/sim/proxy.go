@@ -65,10 +65,10 @@ func (p *proxy) start() {
 	}
 	p.id = p.rand.Uint64() | 1
 	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
-	p.tickLinks()
 	if p.settings.zkClients > 0 {
 		p.openZKPort()
 	}
+	p.tickLinks()
 	if p.host == nil {
 		p.register()
 		p.discover(0)

@@ -254,6 +254,9 @@ func (c *client) sending(r *pb.Request) {
 
 // names returns all that can be read of a seed's paths, and of the directories above them.
 func (s settings) names() []string {
+	if s.zkClients > 0 {
+		return nil
+	}
 	var names []string
 	if s.withGroup {
 		names = append(names, name.Listing(groupDir))
