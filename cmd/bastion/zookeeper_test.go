@@ -25,7 +25,7 @@ func TestKazoosOwnTests(t *testing.T) {
 	c := startPythonCell(t, "--zookeeper", "--replicas=1")
 	argv := []string{
 		"env", "ZOOKEEPER=" + c.ZooKeeper, "PYTHONPATH=testdata/kazoo", c.python, "-B", "-m", "pytest", "-q", "-p", "on_bastion", "-p", "no:cacheprovider",
-		"-k", "(Transactions or Counter or Party or KazooQueue or test_create or test_get or test_set or _auth) and not (watch or reconnect or async or invalid_auth)",
+		"-k", "(Transactions or Counter or Party or KazooQueue or test_create or test_get or test_set or Authentication) and not (watch or reconnect or async or invalid_auth)",
 	}
 	for _, file := range []string{"test_client.py", "test_counter.py", "test_party.py", "test_queue.py"} {
 		argv = append(argv, kazooTests+file)

@@ -113,7 +113,7 @@ func TestPipelinedRequestsGoInRunsAndAreAnsweredInOrder(t *testing.T) {
 	equal(t, c.call().ZkRead.Ops[0].Path, "/b")
 	c.results(14, &pb.ZKResult{})
 	c.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_LIMIT}})
-	c.expect("#1 at 11", "#2 error -101", "#3 at 13", "#4 at 14", "#5 error -6", "#6 error -125")
+	c.expect("#1 at 11", "#2 error -101", "#3 at 13", "#4 at 14", "#5 error -6", "#6 error -1")
 }
 
 func TestAListingOfSeveralPagesIsOfOneMoment(t *testing.T) {
@@ -163,7 +163,7 @@ func TestAGreedyPrincipalLeavesRoomForAnother(t *testing.T) {
 			greedy.heard = nil
 		}
 	}
-	greedy.expect(fmt.Sprintf("#%d error -125", greedy.xid))
+	greedy.expect(fmt.Sprintf("#%d error -1", greedy.xid))
 	other := r.open(named("b"))
 	other.send(get("/a", true))
 	other.events(10, 10)

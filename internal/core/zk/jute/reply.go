@@ -124,7 +124,13 @@ func (w *writer) result(opcode Opcode, r *pb.ZKResult) {
 	}
 }
 
-func (w *writer) code(code pb.ZKCode) { w.int32(-int32(code)) }
+// code writes only those that every client knows. On a newer one kazoo's thread dies, and its caller waits for ever.
+func (w *writer) code(code pb.ZKCode) {
+	if code == pb.ZKCode_ZK_QUOTA_EXCEEDED {
+		code = codeSystemError
+	}
+	w.int32(-int32(code))
+}
 
 func (w *writer) names(r *pb.ZKResult) {
 	w.int32(int32(r.Count))

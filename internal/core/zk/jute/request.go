@@ -5,7 +5,7 @@ import "github.com/tallowmere/bastion/internal/pb"
 // An Opcode says what a request asks.
 type Opcode int32
 
-// The opcodes of ZooKeeper 3.9.
+// These are the opcodes that ZooKeeper's clients send, but for reconfig. Any other is refused as unimplemented.
 const (
 	OpCreate          Opcode = 1
 	OpDelete          Opcode = 2
@@ -21,7 +21,6 @@ const (
 	OpCheck           Opcode = 13
 	OpMulti           Opcode = 14
 	OpCreate2         Opcode = 15
-	OpReconfig        Opcode = 16
 	OpCheckWatches    Opcode = 17
 	OpRemoveWatches   Opcode = 18
 	OpCreateContainer Opcode = 19
@@ -42,10 +41,10 @@ const (
 
 // The errors that the cell never gives, numbered as its own are.
 const (
-	CodeTimeout          pb.ZKCode = 7
-	CodeAuthFailed       pb.ZKCode = 115
-	CodeNoWatcher        pb.ZKCode = 121
-	CodeReconfigDisabled pb.ZKCode = 123
+	codeSystemError pb.ZKCode = 1
+	CodeTimeout     pb.ZKCode = 7
+	CodeAuthFailed  pb.ZKCode = 115
+	CodeNoWatcher   pb.ZKCode = 121
 )
 
 const (
@@ -124,8 +123,6 @@ func (q *Request) readBody(r *reader) {
 		q.readMulti(r)
 	case OpSASL:
 		q.Refusal = CodeAuthFailed
-	case OpReconfig:
-		q.Refusal = CodeReconfigDisabled
 	default:
 		q.Watch = q.readOp(r, q.Opcode)
 	}
