@@ -54,7 +54,11 @@ func (c *conn) send(k *call) {
 }
 
 func (c *conn) sendIfDue(k *call) {
-	if k.isRefused && c.front.now.Sub(k.sentAt) >= TickEvery {
+	switch {
+	case !k.isRefused:
+	case c.front.now.Sub(k.sentAt) < TickEvery:
+		c.wakeAtTick()
+	default:
 		c.send(k)
 	}
 }
@@ -103,7 +107,11 @@ func (c *conn) dispatch() {
 			c.answered++
 		case class == closing:
 			c.start(&c.call, &pb.Request{Change: &pb.Change{Close: true}})
-		case c.front.out.Backlogged(c.id) || !c.mayAsk(q):
+		case c.front.out.Backlogged(c.id):
+			c.wakeAtTick()
+			return
+		case !c.mayAsk(q):
+			c.awaitStream()
 			return
 		default:
 			c.startRun(class)

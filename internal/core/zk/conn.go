@@ -34,7 +34,8 @@ type conn struct {
 	first       jute.Connect
 	connectedAt clock.Instant
 	phase       phase
-	isReady     bool // it is in the front's list
+	isReady     bool // it is in that list of the front's
+	isDelayed   bool // likewise
 
 	secret     uint64
 	session    uint64
@@ -86,6 +87,9 @@ func (c *conn) advance() {
 	if c.secret != 0 && c.lease.isDue(c.front.now) {
 		c.front.out.ToRelay(c.id, &pb.ClientFrame{KeepAlive: c.lease.ask(c.front.now)})
 	}
+	if c.lease.heard {
+		c.wakeAtTick()
+	}
 	c.sendIfDue(&c.call)
 	if c.lease.allowsSending(c.front.now) { // mutant:Z1-advance
 		c.greet()
@@ -97,10 +101,12 @@ func (c *conn) advance() {
 	}
 }
 
-// isIdle reports whether nothing of the connection's is waiting for time to pass.
-func (c *conn) isIdle() bool {
-	mustPollAgain := c.stream != nil && c.stream.carrier == c && c.stream.poll.isRefused
-	return c.phase == serving && len(c.queue) == 0 && !(c.lease.heard || mustPollAgain)
+// wakeAtTick is for a connection that is waiting for time to pass.
+func (c *conn) wakeAtTick() {
+	if !c.isDelayed {
+		c.isDelayed = true
+		c.front.delayed = append(c.front.delayed, c)
+	}
 }
 
 // waited returns for how long the master has owed the connection an answer.

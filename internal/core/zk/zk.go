@@ -14,7 +14,6 @@ package zk
 import (
 	"errors"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
@@ -29,6 +28,12 @@ const DefaultMount = "/zookeeper"
 
 // TickEvery is how often to call Tick. It is also the pause before a refused call is sent again.
 const TickEvery = 50 * time.Millisecond
+
+// A Tick looks at minSweep connections, or more if it would otherwise take over sweepTicks to come round.
+const (
+	minSweep   = 64
+	sweepTicks = int(margin / 2 / TickEvery)
+)
 
 // A ConnID names one client's connection, and the relay's client that stands for it. It is never used again.
 type ConnID uint64
@@ -66,7 +71,8 @@ type Front struct {
 	now   clock.Instant
 
 	conns   map[ConnID]*conn
-	ordered []*conn // the same, oldest first, and those that have closed since the last Tick
+	ordered []*conn // the same in the order of the sweep, with those that have closed since it passed
+	delayed []*conn // those that the next Tick must advance
 	ready   []*conn // those that Flush must advance
 	streams map[streamKey]*stream
 
@@ -142,23 +148,32 @@ func (f *Front) Flush(now clock.Instant) {
 // Tick sends refused calls again, and closes the connections that cannot be served here. It ends with a Flush.
 func (f *Front) Tick(now clock.Instant) {
 	f.now = now
-	f.ordered = slices.DeleteFunc(f.ordered, func(c *conn) bool { return c.phase == closed })
-	asked := false
-	for _, c := range f.ordered {
-		if why := c.hopeless(); why != nil {
+	for _, c := range f.delayed {
+		c.isDelayed = false
+		c.wake()
+	}
+	f.delayed = nil
+	f.sweep()
+	f.Flush(now)
+}
+
+// sweep looks at the next part of the connections.
+func (f *Front) sweep() {
+	pinged := false
+	for range min(len(f.ordered), max(minSweep, len(f.ordered)/sweepTicks)) {
+		c := f.ordered[0]
+		f.ordered[0] = nil
+		f.ordered = f.ordered[1:]
+		if why := c.hopeless(); why != nil || c.phase == closed {
 			c.close(why)
 			continue
 		}
-		if !asked && c.waited() > TickEvery {
-			asked = true
+		f.ordered = append(f.ordered, c)
+		if !pinged && c.waited() > TickEvery {
+			pinged = true
 			f.out.ToRelay(c.id, &pb.ClientFrame{Ping: true, Routine: true})
 		}
-		if !c.isIdle() {
-			c.wake()
-		}
 	}
-	f.cutOff = f.cutOff && asked
-	f.Flush(now)
 }
 
 // Stats are a front's figures, for the four-letter commands.

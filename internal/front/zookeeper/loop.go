@@ -41,6 +41,8 @@ func newLoop(p *port) *loop {
 func (l *loop) run(ctx context.Context) {
 	ticks := time.NewTicker(zk.TickEvery)
 	defer ticks.Stop()
+	seconds := time.NewTicker(time.Second)
+	defer seconds.Stop()
 	var inputs []input
 	for ctx.Err() == nil {
 		select {
@@ -48,6 +50,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-l.inbox.wake:
 		case <-ticks.C:
 			l.front.Tick(clock.Now())
+		case <-seconds.C:
 			l.publishFigures()
 		}
 		inputs = l.inbox.take(inputs[:0])

@@ -46,7 +46,7 @@ type port struct {
 	inbox     inbox
 	lastID    atomic.Uint64
 	startedAt time.Time
-	figures   atomic.Pointer[figures] // as of the last tick
+	figures   atomic.Pointer[figures] // at most a second old
 }
 
 // Serve answers at l until ctx ends. Then it closes l and every connection, and waits for them.
