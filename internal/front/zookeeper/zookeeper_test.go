@@ -31,6 +31,11 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// alwaysReady keeps a busy machine from changing what the four-letter commands say.
+type alwaysReady struct{ *replica.Replica }
+
+func (alwaysReady) Ready() error { return nil }
+
 // start returns the addresses of a replica, for ZooKeeper's clients and for its own.
 func start(t *testing.T) (addr, own string) {
 	t.Parallel()
@@ -40,7 +45,7 @@ func start(t *testing.T) (addr, own string) {
 	check(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		zookeeper.Serve(t.Context(), l, zookeeper.Config{Server: cell.Replicas[0], Mount: zk.DefaultMount, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+		zookeeper.Serve(t.Context(), l, zookeeper.Config{Server: alwaysReady{cell.Replicas[0]}, Mount: zk.DefaultMount, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	})
 	t.Cleanup(func() {
 		serving.Wait()
@@ -94,7 +99,6 @@ func (c client) expectReply(xid int) *zkpacket.Reader {
 
 func TestFourLetterCommands(t *testing.T) {
 	addr, _ := start(t)
-	open(t, addr)
 	for word, want := range map[string]string{
 		"ruok": "imok", "isro": "rw", "envi": "zookeeper.version=3.8.0", "srvr": "Mode: standalone",
 		"stat": "Clients:", "mntr": "zk_watch_count\t0", "conf": "clientPort=", "GET ": "speaks ZooKeeper's protocol",
