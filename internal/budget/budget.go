@@ -61,6 +61,9 @@ func (s Server) HeldAnswers() int { return part(s.proxy, 12, 64*mib, gib) }
 // Contents is for the answers that a proxy keeps, so that they cross from the master only once.
 func (s Server) Contents() int { return part(s.proxy, 16, 16*mib, 64*mib) }
 
+// ScannedPages is for the pages of nodes that a proxy keeps for a second, so that all who read one subtree can share them.
+func (s Server) ScannedPages() int { return part(s.proxy, 64, 2*mib, 128*mib) }
+
 // Interests is for a proxy's index of what its clients may cache.
 func (s Server) Interests() int { return part(s.proxy, 24, 8*mib, gib) }
 
@@ -70,7 +73,7 @@ func (s Server) ServerBuffers() int { return part(s.memory, 8, 256*mib, 2*gib) }
 // LinkAnswers is the part of ServerBuffers past which a master sends its proxies no more large answers.
 func (s Server) LinkAnswers() int { return s.ServerBuffers() / 2 }
 
-// MasterPool is the size of each of the master's pools: for changes, for reads that wait, and for reads of its disk.
+// MasterPool is the size of each of the master's pools: for changes, for reads that wait, for reads of its disk, and for feeds' unsent pages.
 func (s Server) MasterPool() int { return part(s.memory, 64, 16*mib, 128*mib) }
 
 // MasterReserve is for the changes that free something or set a quota, when their pool has no room.

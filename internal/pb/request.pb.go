@@ -1350,13 +1350,15 @@ func (x *ListingEdit) GetInsert() []*DirEntry {
 // Feed asks for the changes to a subtree after a revision, and perhaps for a page of its nodes.
 // The cell keeps nothing between one Feed and the next. internal/core/master/feed/README.md has the rules.
 type Feed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`    // of the subtree's root, which need not exist
-	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // 0 for the present revision
-	Scan          string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`    // where the page of nodes begins: path at first, and then the last page's next. Empty for none.
-	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`   // hold the answer, for a second at most, while there is no change
-	StatOnly      bool                   `protobuf:"varint,5,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
-	ZkEvents      bool                   `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // path is a mount, and the changes are to be ZKEvents; from cell version 5
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Path     string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`    // of the subtree's root, which need not exist
+	Since    uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // 0 for the present revision
+	Scan     string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`    // where the page of nodes begins: path at first, and then the last page's next. Empty for none.
+	Wait     bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`   // hold the answer, for a second at most, while there is no change
+	StatOnly bool                   `protobuf:"varint,5,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
+	// With scan: a proxy may give the page that another was given in the last second. Wait says so too, but is refused with scan.
+	MayLag        bool `protobuf:"varint,6,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
+	ZkEvents      bool `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // path is a mount, and the changes are to be ZKEvents; from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1424,13 @@ func (x *Feed) GetWait() bool {
 func (x *Feed) GetStatOnly() bool {
 	if x != nil {
 		return x.StatOnly
+	}
+	return false
+}
+
+func (x *Feed) GetMayLag() bool {
+	if x != nil {
+		return x.MayLag
 	}
 	return false
 }
@@ -3556,13 +3565,14 @@ const file_request_proto_rawDesc = "" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
-	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\x92\x01\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xab\x01\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
-	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\x12\x1b\n" +
+	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\x12\x17\n" +
+	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x1b\n" +
 	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
 	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xae\x01\n" +

@@ -1087,6 +1087,16 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.MayLag {
+		i--
+		if m.MayLag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StatOnly {
 		i--
 		if m.StatOnly {
@@ -3391,6 +3401,9 @@ func (m *Feed) SizeVT() (n int) {
 		n += 2
 	}
 	if m.StatOnly {
+		n += 2
+	}
+	if m.MayLag {
 		n += 2
 	}
 	if m.ZkEvents {
@@ -6946,6 +6959,26 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StatOnly = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLag = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ZkEvents", wireType)

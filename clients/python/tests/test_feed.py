@@ -49,6 +49,13 @@ class PagesTest(unittest.TestCase):
         read.advance(Advance([written(3, b"o")], 3, False))
         self.assertEqual((read.is_whole, read.revision, read.nodes["/d/f"].contents), (True, 5, b"y"))
 
+    def test_a_tree_of_shared_pages_is_no_older_than_its_own_first(self):
+        read = TreeRead("/d", False)
+        for since, through, following in (12, 12, "/d/z"), (10, 10, "/d/z"), (10, 11, ""), (11, 12, ""):
+            self.assertFalse(read.is_whole)
+            read.take_page(reply(messages.FeedPage(since, through, next=following)))
+        self.assertTrue(read.is_whole)
+
 
 @needs_cell
 class FeedTest(unittest.TestCase):

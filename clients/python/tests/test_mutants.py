@@ -39,6 +39,7 @@ MUTANTS = [
     ("P14", "only_pages_that_join_up", "_core/feed.py", "reached and page.since > reached", "False"),
     ("P14", "nothing_of_another_revision", "_core/feed.py", " and answer.stat.generation == node.stat.generation", ""),
     ("P14", "nothing_of_another_revision", "_core/feed.py", "change.revision > self.revision", "True"),
+    ("P14", "no_older_than_its_own_first", "_core/feed.py", " and self.revision >= self._at_least", ""),
     ("S4", "altered_page_is_asked_for_again", "_core/calls.py", "page.checksum == checksums.of_page(self.request.feed, page)", "True"),
     ("C1", "dropped_entry_is_forgotten", "_core/reader.py", "Forget(name, self._calls.last_id)", "Forget(name, self._calls.last_id + 1)"),
     ("C3", "not_cacheable_is_not_kept", "_core/reader.py", " and result.answer.cacheable", ""),

@@ -52,6 +52,7 @@ type pools struct {
 	reserve *share.Pool // the same, for those that free something or set a quota, when changes has no room
 	reads   *share.Pool // that wait for a commit or a change; and removals of interests
 	fetches *share.Pool // reads that wait for contents, or for their turn
+	pages   *share.Pool // of feeds, until they leave
 	// restoring has the ephemeral files that wait after a restore. A fleet's would otherwise keep its other changes out for minutes.
 	restoring *share.Pool
 
@@ -62,6 +63,7 @@ func newPools(b budget.Server) pools {
 	size := b.MasterPool()
 	return pools{
 		changes: share.NewPool(size), reserve: share.NewPool(b.MasterReserve()), reads: share.NewSharedPool(size), fetches: share.NewSharedPool(size),
+		pages:          share.NewSharedPool(size),
 		restoring:      share.NewPool(size),
 		errChangesFull: poolFull(size, "changes in progress"),
 		errReadsFull:   poolFull(size, "reads and watches that wait"),

@@ -10,6 +10,18 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+var errPagesUnsent = pb.Errorf(pb.Code_OVERLOADED, "the master has too many pages of this principal's feeds still to send; try again")
+
+// Sent follows each Flush. It says that what was flushed before some time has left, and takes no more memory.
+func (m *Master) Sent(now, before clock.Instant) {
+	if !m.IsMeeting() || m.agenda.isUnflushed { // the shards still have pages
+		return
+	}
+	for _, rd := range m.readers {
+		rd.unsent.Flushed(now, before)
+	}
+}
+
 // A heldFeed waits for a change.
 type heldFeed struct {
 	feed    *pb.Feed
@@ -24,6 +36,10 @@ func (rd *reader) feed(now clock.Instant, from link.Caller, sess *state.Session,
 		rd.deferCall(from, sess, f.SizeVT(), func(now clock.Instant, sess *state.Session) { rd.feed(now, from, sess, f, quietThrough) })
 		return
 	}
+	if !rd.unsent.HasRoom(sess.Principal()) { // mutant:P11-unsent
+		from.Fail(errPagesUnsent)
+		return
+	}
 	page, work, err := rd.state.Feed(sess, f, quietThrough)
 	rd.admission.cpu.charge(now, sess.Principal(), deferredCost+work)
 	if err != nil {
@@ -33,6 +49,7 @@ func (rd *reader) feed(now clock.Instant, from link.Caller, sess *state.Session,
 	awaited := rd.state.AwaitedPath(f)
 	hasNews := len(page.Changes) > 0 || page.More || awaited == ""
 	if hasNews || !f.Wait || quietThrough != 0 {
+		rd.unsent.Add(sess.Principal(), page)
 		from.Reply(pb.FeedReply(page))
 		return
 	}

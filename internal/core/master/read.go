@@ -32,6 +32,7 @@ type reader struct {
 	deferred    share.Queue[uint64, deferredCall]
 	hadDeferred bool // the last turn had time for some
 	feeds       feed.Waiters[heldFeed]
+	unsent      feed.Unsent
 	sampler     stats.Sampler
 	lastCaller  notedCaller
 
@@ -44,7 +45,7 @@ type reader struct {
 func newReader(st *state.State, iv *invalidator, a *admission, fetches *fetchQueue, diag *diagnostics) *reader {
 	rd := &reader{
 		state: st, invalidator: iv, admission: a, fetches: fetches, diag: diag,
-		finder: shard.NewFinder(st, iv), answers: link.AnswerTable[*pb.Reply]{},
+		finder: shard.NewFinder(st, iv), answers: link.AnswerTable[*pb.Reply]{}, unsent: feed.NewUnsent(a.pools.pages),
 	}
 	diag.busiest.readSamplers = append(diag.busiest.readSamplers, &rd.sampler)
 	return rd

@@ -50,6 +50,7 @@ func (n *Node) sendAnswers(now clock.Instant) (more bool) {
 		n.master.Lagged(now, n.outbox.wait(now)) // a client cannot renew again until it has had its answer // mutant:L5-sendAnswers
 		n.outbox.release(has, n.out.ToProxy)
 	}
+	n.master.Sent(now, n.outbox.heldSince())
 	return more
 }
 

@@ -124,3 +124,11 @@ func (o *outbox) wait(now clock.Instant) time.Duration {
 	}
 	return now.Sub(o.held[0].needs.time)
 }
+
+// heldSince returns when the oldest batch was made, or clock.Never if none is held.
+func (o *outbox) heldSince() clock.Instant {
+	if len(o.held) == 0 {
+		return clock.Never
+	}
+	return o.held[0].needs.time
+}

@@ -5,6 +5,9 @@ package relay
 // checksums, and clients see that they join up. So a mistake here can cost time, but no change (P14).
 //
 // Nothing is queued for a subscriber that has not asked. One that falls behind what is kept goes to the master by itself.
+//
+// Pages of nodes are shared likewise. Each says what to ask for next, so all who have had one page ask for the same
+// next one. The quickest reader waits for the master, and the others keep up with it from what is kept.
 
 import (
 	"slices"
@@ -21,12 +24,15 @@ const (
 	pageOverhead = 512
 )
 
-// A feedKey is all that decides a page, but for its revisions.
+// A feedKey is all that decides a page, but for the revisions of a page of changes.
 type feedKey struct {
 	path, principal string
 	role            pb.Principal_Role
 	statOnly        bool
 	zkEvents        bool
+
+	scan  string // empty unless the page has nodes
+	since uint64 // zero likewise
 }
 
 // A sharedFeed exists for as long as it has pages, or a call at the master.
@@ -42,7 +48,8 @@ type sharedFeeds struct {
 	byKey  map[feedKey]*sharedFeed
 	bySent map[*call]*sharedFeed
 	kept   []keptPage // oldest first
-	bytes  int
+
+	bytes, maxBytes int
 }
 
 type keptPage struct {
@@ -64,17 +71,18 @@ func (fs *sharedFeeds) find(key feedKey) *sharedFeed {
 	return f
 }
 
-func (fs *sharedFeeds) keep(now clock.Instant, f *sharedFeed, page *pb.FeedPage) {
+func (fs *sharedFeeds) keep(now clock.Instant, f *sharedFeed, page *pb.FeedPage, maxBytes int) {
 	size := page.SizeVT() + len(f.key.path) + pageOverhead
 	f.pages = append(f.pages, page)
 	fs.kept = append(fs.kept, keptPage{f, size, now.Add(keepPagesFor)})
 	fs.bytes += size
+	fs.maxBytes = maxBytes
 	fs.trim(now)
 }
 
 // trim drops the pages that are too old or too many.
 func (fs *sharedFeeds) trim(now clock.Instant) {
-	for len(fs.kept) > 0 && (fs.kept[0].until <= now || fs.bytes > maxKeptBytes) {
+	for len(fs.kept) > 0 && (fs.kept[0].until <= now || fs.bytes > fs.maxBytes) {
 		f := fs.kept[0].feed
 		fs.bytes -= fs.kept[0].size
 		fs.kept[0] = keptPage{}
@@ -93,6 +101,9 @@ func (fs *sharedFeeds) dropIfIdle(f *sharedFeed) {
 
 // after returns a reply's worth of the pages that lead on from a revision, and whether any page is later than it.
 func (f *sharedFeed) after(since uint64) (pages []*pb.FeedPage, isBehind bool) {
+	if f.key.scan != "" {
+		return slices.Clone(f.pages), false
+	}
 	later := f.pages[sort.Search(len(f.pages), func(i int) bool { return f.pages[i].Through > since }):]
 	n := 0
 	for size := 0; n < len(later) && later[n].Since <= since; n++ {
@@ -105,12 +116,36 @@ func (f *sharedFeed) after(since uint64) (pages []*pb.FeedPage, isBehind bool) {
 	return slices.Clone(later[:n]), len(later) > 0
 }
 
-// mayShareFeed reports whether a call is a live session's wait for changes.
-func (r *Relay) mayShareFeed(c *client, k *call) bool {
-	if !k.Feed.Wait || k.Feed.Since == 0 || r.uplink.master == "" {
-		return false
+// sharedFeedsFor keeps scans apart, so that their pages do not push out the changes.
+func (r *Relay) sharedFeedsFor(f *pb.Feed) (_ *sharedFeeds, maxBytes int) {
+	if f.Scan != "" {
+		return &r.uplink.scans, r.contents.budget.ScannedPages()
 	}
-	if r.now >= c.leaseUntil || c.calls.len() > maxSharersCalls {
+	return &r.uplink.feeds, maxKeptBytes
+}
+
+func feedKeyOf(c *client, f *pb.Feed) feedKey {
+	key := feedKey{path: f.Path, principal: c.principal.GetName(), role: c.principal.GetRole(), statOnly: f.StatOnly, zkEvents: f.ZkEvents} // mutant:A1-shareFeed
+	if f.Scan != "" {
+		key.scan = f.Scan
+		key.since = f.Since
+	}
+	return key
+}
+
+// canTakeAtOnce reports whether a connection could bear a reply of so many bytes to each of its calls.
+// If not, they go to the master, where HoldReads paces them.
+func (c *client) canTakeAtOnce(bytes int) bool {
+	return c.calls.len()*min(bytes, pb.FeedPageBytes) <= maxSharersCalls*pb.FeedPageBytes
+}
+
+// mayShareFeed reports whether a call is a live session's, and can do with a page that was made a little earlier.
+func (r *Relay) mayShareFeed(c *client, k *call) bool {
+	mayLag := k.Feed.Wait && k.Feed.Since != 0
+	if k.Feed.Scan != "" {
+		mayLag = k.Feed.MayLag // mutant:P14-mayLag
+	}
+	if !mayLag || r.uplink.master == "" || r.now >= c.leaseUntil {
 		return false
 	}
 	if r.holdsReads != nil && r.holdsReads(c.principal.GetName()) {
@@ -124,15 +159,21 @@ func (r *Relay) shareFeed(c *client, k *call) (isShared bool) {
 	if !r.mayShareFeed(c, k) {
 		return false
 	}
-	f := r.uplink.feeds.find(feedKey{k.Feed.Path, c.principal.GetName(), c.principal.GetRole(), k.Feed.StatOnly, k.Feed.ZkEvents}) // mutant:A1-shareFeed
-	switch pages, isBehind := f.after(k.Feed.Since); {
+	feeds, _ := r.sharedFeedsFor(k.Feed)
+	f := feeds.find(feedKeyOf(c, k.Feed))
+	pages, isBehind := f.after(k.Feed.Since)
+	switch {
 	case len(pages) > 0:
-		r.finishCall(c, k.Id, pb.FeedReply(pages...))
-		return true
+		if reply := pb.FeedReply(pages...); c.canTakeAtOnce(reply.SizeVT()) {
+			r.finishCall(c, k.Id, reply)
+			return true
+		}
 	case isBehind:
+	case f.sent == nil && len(c.unsent.calls[k.class()]) > maxSharersCalls: // others would wait behind its backlog
+		feeds.dropIfIdle(f)
 	case f.sent == nil:
 		f.sent = k
-		r.uplink.feeds.bySent[k] = f
+		feeds.bySent[k] = f
 	case f.sent.Feed.Since <= k.Feed.Since:
 		f.waiters.add(c, k)
 		return true
@@ -142,7 +183,7 @@ func (r *Relay) shareFeed(c *client, k *call) (isShared bool) {
 
 // finishFeed takes the reply to a call for which others may wait. It is nil if the call's client has left.
 func (r *Relay) finishFeed(sent *call, reply *pb.Reply) {
-	feeds := &r.uplink.feeds
+	feeds, maxBytes := r.sharedFeedsFor(sent.Feed)
 	f := feeds.bySent[sent]
 	if f == nil {
 		return
@@ -151,20 +192,24 @@ func (r *Relay) finishFeed(sent *call, reply *pb.Reply) {
 	if pages := reply.GetFeed().GetPages(); len(pages) == 1 {
 		page = pages[0]
 	}
-	if page.GetThrough() > page.GetSince() {
-		feeds.keep(r.now, f, page)
+	if page.GetThrough() > page.GetSince() || len(page.GetNodes()) > 0 {
+		feeds.keep(r.now, f, page, maxBytes)
 	}
 	waiting := f.waiters.waiting
 	f.waiters = sharedRead{}
 	f.sent = nil
 	delete(feeds.bySent, sent)
 	feeds.dropIfIdle(f)
+	size := page.SizeVT()
 	for _, w := range waiting {
-		switch k := w.call(); {
-		case k == nil:
-		case k.Feed.Since <= page.GetThrough():
+		k := w.call()
+		if k == nil {
+			continue
+		}
+		switch suits := page != nil && k.Feed.Since <= page.Through; {
+		case suits && w.client.canTakeAtOnce(size):
 			r.finishCall(w.client, k.Id, reply)
-		case reply.GetError() != nil: // which may be the one session's
+		case suits, reply.GetError() != nil: // which may be the one session's
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, w.client, k)
 		default:

@@ -78,3 +78,62 @@ func TestASharedFeedOutlastsItsSenderItsMasterAndAnError(t *testing.T) {
 	f.feed(20)
 	f.wantPages("(10,20]", 3)
 }
+
+func TestReadersOfOneSubtreeShareItsPages(t *testing.T) {
+	f := newFleet(t, 5)
+	scan := func(id ClientID, since uint64, from string, mayLag bool) {
+		f.ask(id, &pb.Request{Feed: &pb.Feed{Path: "/d", Since: since, Scan: from, MayLag: mayLag}})
+		f.say(&pb.Downlink{Taken: 1, Bulk: true})
+	}
+	scan(1, 0, "/d", true)
+	scan(2, 0, "/d", true)
+	f.wantAsked(1)
+	f.reply(pb.FeedReply(&pb.FeedPage{Since: 10, Through: 10, Nodes: []byte{0}, Next: "/d/m"}))
+	scan(3, 0, "/d", true)
+	f.wantPages("(10,10]", 1, 2, 3)
+
+	scan(1, 10, "/d/m", true)
+	scan(2, 10, "/d/m", true)
+	scan(3, 10, "/d/n", true)
+	scan(4, 11, "/d/m", true)
+	scan(5, 0, "/d", false)
+	f.wantAsked(1, 3, 4, 5)
+	for len(f.calls) > 0 {
+		f.feed(20)
+	}
+	f.wantPages("(10,20]", 1, 2, 3)
+	if f.wait(keepPagesFor); len(f.uplink.scans.byKey)+f.uplink.scans.bytes != 0 {
+		t.Errorf("the relay still has %+v", f.uplink.scans)
+	}
+}
+
+// A gateway's callers are all on one connection.
+func TestAConnectionWithManyFeedsSharesOnlySmallPages(t *testing.T) {
+	const feeds = 3 * maxSharersCalls
+	for size, want := range map[int]int{100: feeds, pb.FeedPageBytes: 1} {
+		f := newFleet(t, 1)
+		for range feeds {
+			f.subscribe(10, 1)
+		}
+		f.wantAsked(1)
+		f.reply(pb.FeedReply(&pb.FeedPage{Since: 10, Through: 20, Changes: make([]byte, size)}))
+		if got := len(f.heard[1]); got != want {
+			t.Errorf("a page of %d bytes went to %d calls, want %d", size, got, want)
+		}
+	}
+}
+
+func TestKeptPagesStayWithinTheirBudgets(t *testing.T) {
+	f := newFleet(t, 1)
+	body := make([]byte, pb.MaxFeedPage)
+	for since := uint64(1); since < 200; since++ {
+		for _, feed := range []*pb.Feed{{Path: "/d", Since: since, Wait: true}, {Path: "/d", Since: since, Scan: "/d", MayLag: true}} {
+			f.ask(1, &pb.Request{Feed: feed})
+			f.say(&pb.Downlink{Taken: 1, Bulk: true})
+			f.reply(pb.FeedReply(&pb.FeedPage{Since: since, Through: since + 1, Changes: body}))
+			if feeds, most := f.sharedFeedsFor(feed); len(feeds.kept) == 0 || len(feeds.kept)*len(body) > most {
+				t.Fatalf("%d pages are kept for %v", len(feeds.kept), feed)
+			}
+		}
+	}
+}

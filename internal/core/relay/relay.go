@@ -90,6 +90,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.fanouts.tick()
 	r.tickWide()
 	r.uplink.feeds.trim(now)
+	r.uplink.scans.trim(now)
 	r.lists.forgetDeparted(now, &r.interests)
 	r.toMaster(r.uplink.takeLocations())
 	r.answerStatus()

@@ -39,6 +39,7 @@ type uplink struct {
 
 	sharedReads map[question]*sharedRead
 	feeds       sharedFeeds
+	scans       sharedFeeds
 
 	// turns.go has the way of calls.
 	priority, reads callQueue

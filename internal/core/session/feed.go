@@ -82,6 +82,9 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 // A TreeRead gathers a subtree. Each page of nodes comes with the changes since the page before,
 // so all that it has is of its Feed's revision, and the cell need remember only one round trip's changes.
 //
+// A subtree of more than one page is begun again, in pages that a proxy may share among all who read it at about
+// the same time. Those can be from before the reading began, so it goes on at least to the revision of its own first page (P4).
+//
 // Until IsWhole, the caller calls NextPage, and then Fill for each of the paths that it gives.
 type TreeRead struct {
 	Feed
@@ -89,6 +92,7 @@ type TreeRead struct {
 
 	scan    string          // empty once every node has been seen
 	lacking map[string]bool // the nodes whose contents have yet to come
+	atLeast uint64          // that revision, once it has begun again
 }
 
 // NewTreeRead begins one.
@@ -97,11 +101,14 @@ func NewTreeRead(path string, statOnly bool) *TreeRead {
 }
 
 // IsWhole reports whether Nodes is the subtree as of the Feed's revision.
-func (t *TreeRead) IsWhole() bool { return t.Revision != 0 && t.scan == "" && len(t.lacking) == 0 }
+func (t *TreeRead) IsWhole() bool {
+	isFresh := t.Revision != 0 && t.Revision >= t.atLeast // mutant:P14-atLeast
+	return isFresh && t.scan == "" && len(t.lacking) == 0
+}
 
 // NextPage reads on, and gives the paths of the files that came without their contents.
 func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []string, err error)) *Call {
-	return s.AskFeed(now, &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan}, func(r *pb.Reply, err error) {
+	return s.AskFeed(now, &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan, MayLag: t.atLeast != 0}, func(r *pb.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -117,6 +124,11 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 	page, err := t.Take(pages)
 	if err != nil {
 		return nil, err
+	}
+	if t.scan == t.Path && page.Next != "" && t.atLeast == 0 {
+		t.atLeast = t.Revision
+		t.Revision = 0
+		return nil, nil
 	}
 	t.scan = page.Next
 	for _, c := range slices.Concat(page.Changes, page.Nodes) {

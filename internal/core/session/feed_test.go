@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -69,5 +70,25 @@ func TestATreeTakesNoContentsOfAnotherGeneration(t *testing.T) {
 	}
 	if read.Advance([]*pb.FeedChange{{Revision: 9, Kind: pb.FeedChange_DELETED, Path: "/f"}}, 9); len(read.Nodes) != 1 || read.Revision != 11 {
 		t.Errorf("a late reply took it back to %+v", read)
+	}
+}
+
+func TestATreeOfSharedPagesIsNoOlderThanItsOwnFirst(t *testing.T) {
+	c, read := open(0), session.NewTreeRead("/", false)
+	node := func(path string) []byte { return (&pb.FeedChange{Path: path, Stat: &pb.Stat{}}).AppendTo(nil) }
+	for _, page := range []*pb.FeedPage{
+		{Since: 12, Through: 12, Nodes: node("/own"), Next: "/z"},
+		{Since: 10, Through: 10, Nodes: node("/a"), Next: "/z"},
+		{Since: 10, Through: 11, Nodes: node("/z")},
+		pageOf(11, 12),
+	} {
+		if read.IsWhole() {
+			t.Fatalf("it is whole at revision %d", read.Revision)
+		}
+		c.NextPage(c.now, read, func([]string, error) {})
+		c.feed(t, page)
+	}
+	if paths := slices.Sorted(maps.Keys(read.Nodes)); !read.IsWhole() || !slices.Equal(paths, []string{"/a", "/f", "/z"}) {
+		t.Errorf("it has %v at revision %d", paths, read.Revision)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// The unit of work is a look at one change, or the hashing and copying of so many bytes.
-	feedBytesPerWork = 1 << 10
+	feedBytesPerWork = 256
 	scannedNodeWork  = 4
 	leapWork         = 32
 	// maxFeedWork ends a page, however little of what was looked at is in it.
@@ -232,7 +232,7 @@ func (p *feedPager) addNode(path string) (more bool) {
 	if !p.feed.StatOnly {
 		p.state.tree.verifyContents(path, n)
 		c.Contents = n.sharedContents()
-		p.work += scannedNodeWork * n.size() / feedBytesPerWork // if they have spilled, the client reads them before the next page
+		p.work += n.size() / feedBytesPerWork // if they have spilled, the client reads them before the next page
 	}
 	p.page.Nodes = c.AppendTo(p.page.Nodes)
 	return true

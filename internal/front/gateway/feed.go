@@ -139,8 +139,13 @@ func (s service) fillNode(ctx context.Context, node *pb.FeedChange) error {
 	if errors.Is(err, bastion.ErrPermission) {
 		return nil
 	}
-	if reply.GetAnswer().GetStat().GetGeneration() == node.Stat.Generation {
-		node.Contents = reply.GetAnswer().GetContents()
-	}
+	takeContents(node, reply.GetAnswer())
 	return err
+}
+
+// takeContents gives a node those of an answer, which may be nil, if they are its own (P14).
+func takeContents(node *pb.FeedChange, a *pb.Answer) {
+	if a.GetStat().GetGeneration() == node.Stat.Generation { // mutant:P14-takeContents
+		node.Contents = a.GetContents()
+	}
 }

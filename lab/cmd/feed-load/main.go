@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"strings"
@@ -36,7 +38,7 @@ type system interface {
 
 type load struct {
 	names, subscribers, size int
-	rate, readers            int
+	rate, readers, atOnce    int
 	duration                 time.Duration
 }
 
@@ -44,7 +46,8 @@ func main() {
 	var l load
 	systems := flag.String("systems", "bastion,etcd", "any of bastion, etcd and etcd-tuned")
 	bin := flag.String("bin", "bin", "the directory of bastion and bastion-lab")
-	flag.IntVar(&l.readers, "readers", 8, "how many subscribers read the subtree at once; each holds all of it")
+	flag.IntVar(&l.readers, "readers", 100, "how many of the subscribers read the subtree; the others follow from the first's revision")
+	flag.IntVar(&l.atOnce, "at-once", 8, "how many read at once; each holds the whole subtree")
 	timeout := flag.Duration("timeout", 10*time.Minute, "for each system")
 	flag.IntVar(&l.names, "names", 100_000, "files in the subtree")
 	flag.IntVar(&l.subscribers, "subscribers", 100, "each has a connection of its own")
@@ -52,7 +55,7 @@ func main() {
 	flag.IntVar(&l.rate, "rate", 10_000, "writes a second")
 	flag.DurationVar(&l.duration, "duration", 10*time.Second, "of the writes")
 	flag.Parse()
-	if min(l.names, l.subscribers, l.readers, l.writes()/3, l.size-7) < 1 {
+	if min(l.names, l.subscribers, l.readers, l.atOnce, l.writes()/3, l.size-7) < 1 {
 		log.Fatal("give numbers above zero, three writes or more, and a size of 8 or more")
 	}
 	for name := range strings.SplitSeq(*systems, ",") {
@@ -61,9 +64,11 @@ func main() {
 			log.Fatal(err)
 		}
 		fmt.Println(name, "at", servers.Replicas[0].Addr)
-		ctx, cancel := context.WithTimeout(context.Background(), *timeout)
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		err = errors.Join(l.run(ctx, servers), servers.stop())
 		cancel()
+		stop()
 		if err != nil {
 			log.Fatal(err)
 		}
@@ -110,14 +115,18 @@ func (l load) run(ctx context.Context, servers *servers) error {
 
 func (l load) read(ctx context.Context, subscribers []subscriber) error {
 	var readers errgroup.Group
-	readers.SetLimit(l.readers)
-	for i := range subscribers {
+	readers.SetLimit(l.atOnce)
+	for i := range min(l.readers, len(subscribers)) {
 		readers.Go(func() (err error) {
 			subscribers[i].revision, err = subscribers[i].read(ctx)
 			return err
 		})
 	}
-	return readers.Wait()
+	err := readers.Wait()
+	for i := l.readers; i < len(subscribers); i++ {
+		subscribers[i].revision = subscribers[0].revision
+	}
+	return err
 }
 
 func (l load) fill(ctx context.Context, writer system) error {

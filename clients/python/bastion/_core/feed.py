@@ -39,7 +39,11 @@ def take(reply: messages.Reply, reached: int) -> Advance:
 
 
 class TreeRead:
-    """Gathers a subtree. Each page of nodes comes with the changes since the page before, so all that it has is of one revision."""
+    """Gathers a subtree. Each page of nodes comes with the changes since the page before, so all that it has is of one revision.
+
+    A subtree of more than one page is begun again, in pages that a proxy may share among all who read it at about the same time.
+    Those can be from before the reading began, so it goes on at least to the revision of its own first page (P4).
+    """
 
     def __init__(self, path: str, stat_only: bool) -> None:
         self.path = path
@@ -48,27 +52,32 @@ class TreeRead:
         self.nodes: dict[str, messages.FeedChange] = {}
         self.lacking: set[str] = set()  # the files whose contents have yet to come
         self._scan = path  # empty once every node has been seen
-        self._begun = 0  # the highest revision of which a part may have been applied
+        self._at_least = 0  # the highest revision of which it has seen any part
+        self._may_lag = False
 
     @property
     def is_whole(self) -> bool:
         """Whether nodes is the subtree as of the revision. After an advance that was interrupted it is not, until the next."""
-        return not self._scan and not self.lacking and self.revision >= self._begun
+        return not self._scan and not self.lacking and self.revision >= self._at_least
 
     def next_page(self) -> messages.Feed:
-        return messages.Feed(self.path, self.revision, self._scan, stat_only=self.stat_only)
+        return messages.Feed(self.path, self.revision, self._scan, stat_only=self.stat_only, may_lag=self._may_lag)
 
     def take_page(self, reply: messages.Reply) -> None:
         self.advance(take(reply, self.revision))
         assert reply.feed
         page = reply.feed.pages[-1]
+        if page.next and not self._may_lag:
+            self._may_lag = True
+            self.revision = 0
+            return
         for node in _decode(page.nodes):
             self._apply(node)
         self._scan = page.next
 
     def advance(self, by: Advance) -> None:
         """Go on to a revision, unless the tree is there already. The changes may begin before its own."""
-        self._begun = max(self._begun, by.through)
+        self._at_least = max(self._at_least, by.through)
         for change in by.changes:
             if change.revision > self.revision:
                 self._apply(change)

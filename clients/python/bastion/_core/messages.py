@@ -115,6 +115,7 @@ class Feed:
     scan: str = scalar(3, "string")
     wait: bool = scalar(4, "bool")
     stat_only: bool = scalar(5, "bool")
+    may_lag: bool = scalar(6, "bool")
 
 
 @dataclass(slots=True)
