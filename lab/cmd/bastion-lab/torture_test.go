@@ -29,14 +29,18 @@ func tortured(t *testing.T, want int, args ...string) torture.Result {
 
 func TestTorture(t *testing.T) {
 	r := tortured(t, 0, "--seed", "1", "--duration", "15s", "--bastion", filepath.Join(bin, "bastion"))
-	if r.Faults == 0 || r.CheckedOps == 0 || r.Violations != 0 {
+	if r.Faults == 0 || r.CheckedOps == 0 || r.Violations != 0 || !checkedFeeds(r) {
 		t.Errorf("result %+v", r)
 	}
 }
 
+func checkedFeeds(r torture.Result) bool {
+	return r.CheckedByKind[record.FeedEvent] > 0 && r.CheckedByKind[record.View] > 0
+}
+
 func TestTortureOfThePythonClient(t *testing.T) {
 	r := tortured(t, 0, "--seed", "1", "--duration", "8s", "--bastion", filepath.Join(bin, "bastion"), "--python", pythonPackage(t))
-	if r.Faults == 0 || r.CacheHits == 0 || r.CheckedByKind[record.Hold] == 0 || r.CheckedByKind[record.FileEvent] == 0 {
+	if r.Faults == 0 || r.CacheHits == 0 || r.CheckedByKind[record.Hold] == 0 || r.CheckedByKind[record.FileEvent] == 0 || !checkedFeeds(r) {
 		t.Errorf("result %+v", r)
 	}
 }
@@ -85,6 +89,20 @@ func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
 	defer c.Stop()
 	r := tortured(t, broken, append(briefLeases, "--cell", strings.Join(c.ClientAddrs(), ","), "--duration", "2s")...)
 	if !slices.ContainsFunc(r.ViolationList, func(v record.Violation) bool { return v.Promise == "P2" && v.Page != "" }) {
+		t.Errorf("violations %+v", r.ViolationList)
+	}
+}
+
+func TestTortureCatchesAGapInAFeed(t *testing.T) {
+	t.Parallel()
+	program := sabotaged(t, "internal/core/master/feed.go", "hasNews :=", "if page.Through%5 == 0 {\npage.Changes = nil\npage.Checksum = page.ComputeChecksum(f)\n}\nhasNews :=")
+	c, err := cell.Start(cell.Config{Commands: forgetful{system.Bastion{Program: program}}, Dir: t.TempDir(), Replicas: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Stop()
+	r := tortured(t, broken, append(briefLeases, "--cell", strings.Join(c.ClientAddrs(), ","), "--duration", "2s")...)
+	if r.ViolationsByPromise["P14"] == 0 {
 		t.Errorf("violations %+v", r.ViolationList)
 	}
 }

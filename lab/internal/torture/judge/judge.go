@@ -49,6 +49,7 @@ func Judge(h *record.History, opts Options) Verdict {
 	ops := t.applyReceipts()
 	t.checkRevisions(ops)
 	t.checkWatchers(ops)
+	t.checkFeeds(ops)
 
 	byRoom := map[string][]*record.Op{}
 	for _, op := range ops {
@@ -75,6 +76,8 @@ func (t *checker) checkOutcomes() {
 		switch op := &t.Ops[i]; {
 		case op.Outcome == record.Strange:
 			t.violate("answer", "a call failed in a way that it never should: %s", op.Describe())
+		case op.Outcome == record.Behind && op.Kind == record.FeedEvent:
+			t.violate("P14", "a feed never caught up: %s", op.Describe())
 		case op.Outcome == record.Behind:
 			t.violate("P9", "a watcher was never told of the latest state: %s", op.Describe())
 		case op.Unconfirmed && op.Outcome != record.NoEffect:

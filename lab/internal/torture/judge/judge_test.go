@@ -54,6 +54,30 @@ var stories = []struct {
 		s.write(1, 9, 10).Steps = []record.Step{{Verb: record.Write}, {Verb: record.Write, File: 1}}
 		s.add(record.List, 2, 3, 10).Names = either(s, "ab", "a")
 	}},
+	{"a feed passes over a change", "P14", func(s *historyBuilder) {
+		s.write(1, 2, 10)
+		s.tell(s.write(3, 4, 11), either[uint64](s, 10, 9))
+	}},
+	{"a quiet feed passes over a change", "P14", func(s *historyBuilder) {
+		s.write(1, 2, 10)
+		s.add(record.FeedEvent, 1, 3, either[uint64](s, 9, 10)).Since = 8
+	}},
+	{"a feed repeats a change", "P14", func(s *historyBuilder) {
+		s.tell(s.write(1, 2, 10), either[uint64](s, 9, 10))
+	}},
+	{"a feed has half of a change", "P14", func(s *historyBuilder) {
+		op := s.write(1, 2, 10)
+		op.Steps = append(op.Steps, record.Step{Verb: record.Write, File: 1})
+		s.tell(op, 9).Steps = op.Steps[:either(s, 2, 1)]
+	}},
+	{"a tree is not of its revision", "P14", func(s *historyBuilder) {
+		s.write(1, 4, 10)
+		s.add(record.Tree, 2, 3, either[uint64](s, 9, 10)).Nodes = make([]record.Node, len(record.Files))
+	}},
+	{"a mirror's view is out of date", "P4", func(s *historyBuilder) {
+		s.write(2, 3, 10)
+		s.add(record.View, either(s, 1, 4), 5, 9).Nodes = make([]record.Node, len(record.Files))
+	}},
 	{"two swaps from one generation", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		for _, op := range []*record.Op{s.write(3, 6, 11), s.write(4, 5, 12)} {
@@ -247,6 +271,14 @@ func (s *historyBuilder) judge(t *testing.T, timeout time.Duration) Verdict {
 		s.Ops = append(s.Ops, *op)
 	}
 	return Judge(&s.History, Options{SearchTimeout: timeout, Pages: t.TempDir()})
+}
+
+// tell has a feed that had reached a revision tell of a change.
+func (s *historyBuilder) tell(change *record.Op, since uint64) *record.Op {
+	op := s.add(record.FeedEvent, 1, 9, change.Revision)
+	op.Since = since
+	op.Steps = change.Steps
+	return op
 }
 
 func TestStories(t *testing.T) {

@@ -45,6 +45,10 @@ func (s *state) step(m *move) bool {
 		f := s.files[m.File]
 		same := f.generation == m.Revision && f.instance == m.Instance && f.sum == m.Sum
 		return same && s.revision >= m.after && m.Outcome == answer(f.generation != 0, record.NotFound)
+	case record.Tree, record.View:
+		return m.Outcome == record.OK && slices.EqualFunc(s.files[:], m.Nodes, func(f file, n record.Node) bool {
+			return n == record.Node{Generation: f.generation, Instance: f.instance, Sum: f.sum}
+		})
 	case record.List:
 		return m.Outcome == record.OK && m.Names == s.names() && s.seeListing(m.Revision)
 	case record.ListEvent:

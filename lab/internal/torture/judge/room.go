@@ -37,6 +37,7 @@ func (t *checker) newRoom(name string, ops []*record.Op) *room {
 			r.claims = append(r.claims, op)
 		}
 		switch {
+		case op.Kind == record.FeedEvent: // its revision says where it belongs
 		case op.Kind == record.Release:
 			releases[op.Revision] = op
 		case op.Kind == record.FileEvent && tellsOfState(op.Outcome):

@@ -21,7 +21,7 @@ var bridgeSource string
 // pythonErrors has the kinds of the Python client's exceptions, by name. Any other is strange.
 var pythonErrors = map[string]error{
 	"NotFound": bastion.ErrNotFound, "Exists": bastion.ErrExists, "Conflict": bastion.ErrConflict,
-	"Stale": bastion.ErrStale, "PermissionDenied": bastion.ErrPermission, "Busy": bastion.ErrBusy,
+	"Stale": bastion.ErrStale, "PermissionDenied": bastion.ErrPermission, "Busy": bastion.ErrBusy, "Missed": bastion.ErrMissed,
 	"Unavailable": bastion.ErrUnavailable, "Overloaded": bastion.ErrOverloaded, "UnknownOutcome": bastion.ErrUnknownOutcome,
 	"ClaimInDoubt":   errors.Join(bastion.ErrUnavailable, bastion.ErrUnknownOutcome),
 	"ExpiredInDoubt": errors.Join(bastion.ErrExpired, bastion.ErrUnknownOutcome),

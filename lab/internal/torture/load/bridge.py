@@ -115,9 +115,35 @@ class Call:
         event = self.object.get()
         self.result = {"Version": event.version, "File": event.file and describe(event.file)}
 
+    def read_tree(self):
+        self._report(self.object.read_tree(self.argument["Path"], contents=not self.argument["StatOnly"], timeout=self.timeout))
+
+    def mirror(self):
+        self._keep(self.object.mirror(self.argument["Path"], contents=not self.argument["StatOnly"], timeout=self.timeout))
+
+    def view(self):
+        with self.object.view(self.timeout) as tree:
+            self._report(tree)
+
+    def _report(self, tree):
+        paths = [path for path in tree if os.path.dirname(path) == self.argument["Room"]]
+        self.result = {"Revision": tree.revision, "Files": {os.path.basename(path): describe(tree[path]) for path in paths}}
+
+    def follow(self):
+        self._keep(self.object.follow_tree(self.argument["Path"], self.argument["After"], contents=not self.argument["StatOnly"]))
+
+    def next_commit(self):
+        revision, changes = self.object.get(self.timeout) or (self.object.revision, ())
+        self.result = {"Revision": revision, "Files": {os.path.basename(c.path): describe(c.file) if c.file else {} for c in changes}}
+
+    def unsubscribe(self):
+        if isinstance(objects.pop(self.argument), bastion.Mirror):
+            self.object.close()
+
 
 def describe(file):
-    return {"Revision": file.stat.generation, "Instance": file.stat.instance, "Data": base64.b64encode(file.data).decode()}
+    stat = file.stat
+    return {"Revision": stat.generation, "Instance": stat.instance, "Sum": stat.checksum, "Data": base64.b64encode(file.data).decode()}
 
 
 def to_ops(step):

@@ -35,6 +35,9 @@ type client interface {
 	acquire(context.Context, lockRequest) (grant, error)
 	// watch yields the events of a file or a listing, until the session ends.
 	watch(kind record.Kind, path string) iter.Seq[bastion.Event]
+	readTree(context.Context, subtree) (report, error)
+	follow(subtree) (subscription, error)
+	mirror(context.Context, subtree) (subscription, error)
 }
 
 // A grant is a lock that has been acquired. The methods are as in bastion.Lock.

@@ -50,6 +50,7 @@ var outcomes = []struct {
 	{bastion.ErrStale, record.Stale},
 	{bastion.ErrPermission, record.Forbidden},
 	{bastion.ErrBusy, record.Busy},
+	{bastion.ErrMissed, record.Missed},
 	{errBehind, record.Behind},
 }
 

@@ -143,3 +143,40 @@ func (c *pythonClient) watch(kind record.Kind, path string) iter.Seq[bastion.Eve
 		}
 	}
 }
+
+// A pythonSubscription is a feed or a mirror.
+type pythonSubscription struct {
+	remote
+	function string // that gives its next report
+	of       subtree
+}
+
+func (r remote) report(ctx context.Context, function string, of subtree) (got report, err error) {
+	err = r.call(ctx, function, of, &got)
+	for name, f := range got.Files {
+		got.Files[name] = of.describe(bastion.File{Stat: bastion.Stat{Generation: f.Revision, Instance: f.Instance, Checksum: f.Sum}, Data: string(f.Data)})
+	}
+	return got, err
+}
+
+func (c *pythonClient) readTree(ctx context.Context, of subtree) (report, error) {
+	return c.report(ctx, "read_tree", of)
+}
+
+func (c *pythonClient) follow(of subtree) (subscription, error) {
+	feed := &pythonSubscription{c.remote, "next_commit", of}
+	return feed, c.call(context.Background(), "follow", of, feed)
+}
+
+func (c *pythonClient) mirror(ctx context.Context, of subtree) (subscription, error) {
+	mirror := &pythonSubscription{c.remote, "view", of}
+	return mirror, c.call(ctx, "mirror", of, mirror)
+}
+
+func (s *pythonSubscription) next(ctx context.Context) (report, error) {
+	return s.report(ctx, s.function, s.of)
+}
+
+func (s *pythonSubscription) close() {
+	_ = s.call(context.Background(), "unsubscribe", s.Object, nil) // it fails only if the process has exited
+}

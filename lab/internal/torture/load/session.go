@@ -30,6 +30,7 @@ type session struct {
 	changes atomic.Int64
 
 	watchers []*watcher // the writer's, until it has stopped
+	feeds    []feedEnd  // likewise
 	watching sync.WaitGroup
 }
 
@@ -71,6 +72,7 @@ func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 		workers.Wait()
 		<-living.Done()
 		s.catchUp()
+		s.awaitFeeds()
 	} else if crashes {
 		crash(s.client)
 	}
@@ -167,6 +169,7 @@ func (s *session) moveOn(ctx context.Context) bool {
 	s.visit.Store(&visit{room: room})
 	s.watch(record.ListEvent, room, 0)
 	s.watch(record.FileEvent, room, int(s.client.ID())%len(record.Files))
+	s.subscribe(ctx, room)
 	return true
 }
 

@@ -24,7 +24,10 @@ const (
 	Hold      Kind = "hold"       // asks the client whether it may act as holder
 	FileEvent Kind = "file_event" // its Call is that of the watch
 	ListEvent Kind = "list_event"
-	CatchUp   Kind = "catch_up" // waits for a watcher to reach the latest state
+	CatchUp   Kind = "catch_up"   // waits for a watcher to reach the latest state
+	Tree      Kind = "tree"       // reads a subtree
+	View      Kind = "view"       // of a mirror
+	FeedEvent Kind = "feed_event" // a feed's next commit or, with no steps, how far it has come without one
 )
 
 // What the cell does when a session ends. No client sees these happen.
@@ -45,7 +48,8 @@ const (
 	Stale     Outcome = "stale"
 	Forbidden Outcome = "forbidden"
 	Busy      Outcome = "busy"
-	Behind    Outcome = "behind" // of CatchUp
+	Behind    Outcome = "behind" // of CatchUp, or of a feed
+	Missed    Outcome = "missed"
 )
 
 // No answer.
@@ -65,7 +69,9 @@ type Op struct {
 	Detail       string // of a Strange or Behind outcome
 
 	File    int    // an index in Files
-	Steps   []Step // of a Change
+	Steps   []Step // of a Change or a FeedEvent
+	Since   uint64 // the revision that a FeedEvent follows
+	Nodes   []Node // of a Tree or a View, one for each of Files
 	Receipt string // of a Change
 	Watcher int    // numbered within the session
 	Shared  bool
@@ -80,6 +86,11 @@ type Op struct {
 	// Unconfirmed says that the client had no lease from Call to Return.
 	Unconfirmed bool
 }
+
+// A Node is a file as it was read. It is zero if the file was absent.
+type Node struct{ Generation, Instance, Sum uint64 }
+
+func (n Node) String() string { return fmt.Sprint("@", n.Generation) }
 
 // A Verb is what a Step does.
 type Verb string
@@ -121,6 +132,10 @@ func (op *Op) String() string {
 		asked += " " + Files[op.File]
 	case Change:
 		asked = fmt.Sprint(op.Steps)
+	case FeedEvent:
+		asked += fmt.Sprint(" ", op.Steps)
+	case Tree, View:
+		asked += fmt.Sprint(" ", op.Nodes)
 	case Acquire:
 		if op.Shared {
 			asked += " shared"
