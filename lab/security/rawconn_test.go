@@ -36,12 +36,12 @@ func atEveryDoor(t *testing.T, attack func(*testing.T, entryPoint)) {
 	})
 }
 
-func (c caller) gateway(t *testing.T, server devcell.Process) api.BastionClient {
+func (c caller) gateway(t testing.TB, server devcell.Process) api.BastionClient {
 	client, base := c.web(t, server)
 	return api.NewBastionClient(client, base, connect.WithGRPC())
 }
 
-func (d entryPoint) enter(t *testing.T, c caller, hello *pb.Hello) *rawConn {
+func (d entryPoint) enter(t testing.TB, c caller, hello *pb.Hello) *rawConn {
 	if !d.grpc {
 		nc := must(c.greet(t, d.server.Addr, hello))
 		return &rawConn{
@@ -79,7 +79,7 @@ func (l *rawConn) ask(r *pb.Request) *pb.Reply {
 }
 
 // open opens a session, which claims to be that of a principal if one is given.
-func (l *rawConn) open(t *testing.T, claim *pb.Principal) *pb.Opened {
+func (l *rawConn) open(t testing.TB, claim *pb.Principal) *pb.Opened {
 	reply := l.ask(&pb.Request{Open: &pb.Open{Nonce: rand.Uint64(), Principal: claim}})
 	if reply.Error != nil {
 		t.Fatal(reply.Error)
