@@ -21,7 +21,7 @@ import selectors
 import threading
 from collections import deque
 from collections.abc import Callable
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from . import _clock, _threads, errors
 from ._core.addresses import AddressBook
@@ -59,11 +59,18 @@ def _this_process() -> tuple[int, int]:
     return os.getpid(), _forks
 
 
+class Waiter(Protocol):
+    """A thread's is a mutex, which is locked until it is to wake."""
+
+    def release(self) -> None:
+        """Wake it, or raise RuntimeError if there is no need."""
+
+
 class Signal:
     """Wakes the threads that wait for something to change. Unlike a Condition, it never blocks whoever notifies."""
 
     def __init__(self) -> None:
-        self.waiters: set[threading.Lock] = set()  # each is locked until it is to wake
+        self.waiters: set[Waiter] = set()
 
     def notify(self) -> None:
         for waiter in self.waiters.copy():
@@ -161,7 +168,7 @@ class Driver:
         try:
             signal.waiters.add(waiter)
             self._on_stop.waiters.add(waiter)
-            while not self.forked and not self.stopped and not ready() and (left := deadline - _clock.now()) > 0:
+            while (left := self.left_to_wait(ready, deadline)) > 0:
                 waiter.acquire(timeout=min(left / SECOND, poll))
         finally:
             signal.waiters.discard(waiter)
@@ -169,6 +176,9 @@ class Driver:
         if self._exiting_thread not in (None, threading.get_ident()):
             threading.Event().wait()  # this is a daemon, which is about to die. An error would only make it print a traceback.
         return not self.forked and bool(ready())
+
+    def left_to_wait(self, ready: Callable[[], object], deadline: int) -> int:
+        return deadline - _clock.now() if not self.forked and not self.stopped and not ready() else 0
 
     def result(self, outcome: Outcome[T], deadline: int) -> T:
         """Wait for an outcome, and return or raise it."""
@@ -185,8 +195,8 @@ class Driver:
         error = self.error() if self.forked or self.stopped else None
         return error or errors.Unavailable(f"no answer from the cell within the timeout{self.session.leases.note}")
 
-    def call(self, outcome: Outcome[T], start: Callable[[], Call | None], deadline: int) -> T:
-        """Start a call in a step and wait for its outcome. At the deadline, or if the wait is interrupted, cancel it."""
+    def cancellable(self, start: Callable[[], Call | None]) -> tuple[Callable[[], None], Callable[[], None]]:
+        """Return two functions to post: one starts a call, and the other cancels it."""
         call: Call | None = None
 
         def begin() -> None:
@@ -197,6 +207,11 @@ class Driver:
             if call:
                 self.session.cancel(call, self.no_answer())
 
+        return begin, cancel
+
+    def call(self, outcome: Outcome[T], start: Callable[[], Call | None], deadline: int) -> T:
+        """Start a call in a step and wait for its outcome. At the deadline, or if the wait is interrupted, cancel it."""
+        begin, cancel = self.cancellable(start)
         try:
             self.post(begin)
             self.wait(outcome.signal, lambda: outcome.result is not None, deadline)

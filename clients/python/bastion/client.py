@@ -127,9 +127,7 @@ class Client:
         If an earlier listing is there, only the children that have come or gone since are sent. A long listing comes in pages, and
         starts again if some 10,000 children come or go between one page and the next. If that keeps happening, this raises Conflict.
         """
-        answer = self._lookup(path, listing_name(path), False, timeout)
-        assert answer.children
-        return Listing(answer.version, answer.children.entries)
+        return _listing(self._lookup(path, listing_name(path), False, timeout))
 
     def entries(self, path: str, *, timeout: float | None = None) -> Iterator[Entry]:
         """Yield the children that list returns, but without the cache. The timeout is for each page.
@@ -144,11 +142,16 @@ class Client:
         assert progress.children
         yield from progress.children.entries
 
-    def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
+    def _cached(self, path: str, name: str, stat_only: bool) -> Answer | None:
         # Only a wrong path, such as "/a/" or "", has the name of another. Hits skip the rest of the check.
         answer = self._driver.cached(name, stat_only) if path[-1:] not in ("", "/") or path == "/" else None
         if answer is None:
             check_path(path)
+        return answer
+
+    def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
+        answer = self._cached(path, name, stat_only)
+        if answer is None:
             outcome: Outcome[Answer] = Outcome()
             start = functools.partial(self._session.reader.read, name, stat_only, outcome.set)
             answer = self._driver.call(outcome, start, _clock.deadline(timeout))
@@ -208,12 +211,7 @@ class Client:
         return _results([step._message for step in ops], self._commit(ops, timeout))
 
     def _commit(self, ops: tuple[op.Op, ...], timeout: float | None) -> messages.Reply:
-        deadline, txn = _clock.deadline(timeout), messages.Txn([step._message for step in ops])
-        size = len(codec.encode(txn))  # which also raises here, and not in the driver, if an argument has the wrong type
-        if size > MAX_REQUEST:
-            raise errors.TooLarge(f"a commit of {size} bytes is over the limit of {MAX_REQUEST}; split it")
-        if not 1 <= len(ops) <= MAX_OPS:
-            raise errors.Invalid(f"a commit must have 1 to {MAX_OPS} steps, and this has {len(ops)}")
+        deadline, txn = _clock.deadline(timeout), _txn(ops)
         outcome: Outcome[messages.Reply] = Outcome()
         return self._driver.call(outcome, lambda: self._session.commit(txn, outcome.set, deadline), deadline)
 
@@ -321,9 +319,7 @@ class Client:
             lock._start()
             lock.wait(timeout)
         except BaseException as e:
-            lock._start_release()
-            if isinstance(e, errors.Unavailable):
-                raise errors.ClaimInDoubt(f"{e}; the claim is being withdrawn, but may be granted before the cell hears of that") from None
+            lock._withdraw(e)
             raise
         return lock
 
@@ -352,8 +348,7 @@ class Client:
         return LockInfo(info.generation, holders, waiters, info.holder_count or len(holders), info.waiter_count or len(waiters))
 
     def _query(self, path: str, request: messages.Request, timeout: float | None) -> messages.Reply:
-        check_path(path)
-        codec.encode(request)  # as in _new_lock
+        _checked(path, request)
         outcome: Outcome[messages.Reply] = Outcome()
         return self._driver.call(outcome, lambda: self._session.query(request, outcome.set), _clock.deadline(timeout))
 
@@ -440,6 +435,27 @@ class Client:
             self.close()
         except errors.Unavailable:
             pass  # the block could do nothing about it, and the lease will end the session
+
+
+def _txn(ops: tuple[op.Op, ...]) -> messages.Txn:
+    txn = messages.Txn([step._message for step in ops])
+    size = len(codec.encode(txn))  # which also raises here, and not in the driver, if an argument has the wrong type
+    if size > MAX_REQUEST:
+        raise errors.TooLarge(f"a commit of {size} bytes is over the limit of {MAX_REQUEST}; split it")
+    if not 1 <= len(ops) <= MAX_OPS:
+        raise errors.Invalid(f"a commit must have 1 to {MAX_OPS} steps, and this has {len(ops)}")
+    return txn
+
+
+def _checked(path: str, request: messages.Request) -> messages.Request:
+    check_path(path)
+    codec.encode(request)  # as in _new_lock
+    return request
+
+
+def _listing(answer: Answer) -> Listing:
+    assert answer.children
+    return Listing(answer.version, answer.children.entries)
 
 
 def _present(path: str, answer: Answer) -> Answer:

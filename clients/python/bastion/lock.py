@@ -112,6 +112,12 @@ class Lock:
         self._driver.post(release)
         self._driver.changed.notify()
 
+    def _withdraw(self, e: BaseException) -> None:
+        """Give up a claim whose wait has raised. If that was for a timeout, raise that it is in doubt."""
+        self._start_release()
+        if isinstance(e, errors.Unavailable):
+            raise errors.ClaimInDoubt(f"{e}; the claim is being withdrawn, but may be granted before the cell hears of that") from None
+
     def __enter__(self) -> "Lock":
         try:
             self.wait()
