@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // The invalidator clears a name from every cache before a change to it is proposed (C2),
@@ -34,9 +35,10 @@ type invalidator struct {
 	links    *link.Table
 	stats    *Stats
 
-	pending flat.Map[string, *pendingWrite] // by name
-	active  []*invalidation                 // open, or ended since the last tick; oldest first
-	blocked int                             // changes that wait for an open invalidation
+	pending   flat.Map[string, *pendingWrite] // by name
+	active    []*invalidation                 // open, or ended since the last tick; oldest first
+	activeIDs []uint64                        // theirs, to be searched without a visit to each
+	blocked   int                             // changes that wait for an open invalidation
 
 	// inheritedRevocations counts the pending writes that are revocations and came from the last master (F5).
 	// Any other revocation has that of its list beside it.
@@ -59,8 +61,9 @@ type invalidator struct {
 	churn   churnTable
 	ledger  *lease.Ledger
 
-	found []*state.Session // kept only for its memory
-	ready ready            // made so by the present call
+	found         []*state.Session // kept only for its memory
+	acknowledging []*invalidation  // likewise
+	ready         ready            // made so by the present call
 }
 
 // A pendingWrite is a name with changes on their way. While it has any the name can be
@@ -164,15 +167,26 @@ func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 // acknowledged takes the ids of invalidations in which cachers have been settled.
 func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready {
 	iv.ready.reset()
-	for _, id := range settled {
-		iv.advance(now, iv.findActive(id))
+	found := iv.acknowledging
+	for i, id := range settled {
+		found = append(found, iv.findActive(id))
+		prefetch.Object(found[i])
 	}
+	for _, inv := range found {
+		prefetch.Slice(inv.Cachers[max(len(inv.Cachers)-1, 0):])
+		prefetch.Slice(inv.blocked)
+	}
+	for _, inv := range found {
+		iv.advance(now, inv)
+	}
+	iv.acknowledging = emptied(found)
+	prefetchChanges(iv.ready.changes)
 	return &iv.ready
 }
 
 // findActive returns an invalidation that has been open since the last tick.
 func (iv *invalidator) findActive(id uint64) *invalidation {
-	i, _ := slices.BinarySearchFunc(iv.active, id, func(inv *invalidation, id uint64) int { return cmp.Compare(inv.Message.Id, id) })
+	i, _ := slices.BinarySearch(iv.activeIDs, id)
 	return iv.active[i]
 }
 
@@ -186,6 +200,10 @@ func (iv *invalidator) tick(now clock.Instant) *ready {
 		iv.declareWait(now, inv)
 	}
 	iv.active = slices.DeleteFunc(iv.active, func(inv *invalidation) bool { return !inv.open() })
+	iv.activeIDs = iv.activeIDs[:0]
+	for _, inv := range iv.active {
+		iv.activeIDs = append(iv.activeIDs, inv.Message.Id)
+	}
 	iv.review(now)
 	iv.wakeOverdueAbsent(now)
 	return &iv.ready
@@ -219,6 +237,8 @@ func (iv *invalidator) keepHistory(now clock.Instant, w *pendingWrite) {
 // review forgets the names that have been quiet for long enough, which can then be cached.
 func (iv *invalidator) review(now clock.Instant) {
 	for len(iv.reviews) > 0 && iv.reviews[0].at <= now {
+		const ahead = 8
+		prefetch.Object(iv.reviews[min(ahead, len(iv.reviews)-1)].write)
 		w := iv.reviews[0].write
 		iv.reviews[0], iv.reviews = review{}, iv.reviews[1:]
 		iv.churn.review(now, &w.history)

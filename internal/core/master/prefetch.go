@@ -71,3 +71,30 @@ func (m *Master) prefetchBatches(batches []*pb.Uplink) {
 	m.sessions.Prefetch(p.writes.ForAdmission(m.state))
 	p.calls = slices.Delete(p.calls, 0, len(p.calls))
 }
+
+// prefetchChanges asks for changes that have been waiting, as far as their commands.
+func prefetchChanges(changes []*change) {
+	for _, ch := range changes {
+		prefetch.Object(ch)
+	}
+	for _, ch := range changes {
+		prefetch.Object(ch.command)
+		prefetch.Object(ch.bySession)
+	}
+}
+
+// PrepareToFinish is state.State.Prepare for the next call of Applied, and likewise may run beside the shards.
+func (m *Master) PrepareToFinish() {
+	p := m.batcher.proposed[0]
+	prefetchChanges(p.changes)
+	for _, c := range p.batch.Commands {
+		for _, name := range c.Invalidated {
+			m.invalidator.pending.Prefetch(name)
+		}
+	}
+	for _, c := range p.batch.Commands {
+		for _, name := range c.Invalidated {
+			prefetch.Object(m.invalidator.pending.Get(name))
+		}
+	}
+}

@@ -331,6 +331,9 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	}
 	n.sums.hearConfirmed(stateSumFrom(batch.Confirmed))
 	n.state.Prepare(batch)
+	if n.IsLargeMaster() {
+		n.master.PrepareToFinish()
+	}
 	n.stopShards()
 	outcomes := n.state.Apply(e.Term, batch)
 	if n.stopIfDamaged(now) {

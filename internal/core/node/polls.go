@@ -88,7 +88,7 @@ func (n *Node) repeatPollIfSlow(now clock.Instant) {
 	p := &n.polls
 	begun, _ := n.consensus.Polls()
 	outstanding := evidence{poll: begun, index: n.sums.latest().index}
-	if !n.sums.isConfirmed(outstanding.index) {
+	if !n.sums.isConfirmed(outstanding.index) && !n.sums.isCounted {
 		n.sums.count(memberKey{n.cfg.Consensus.Name, n.consensus.MemberID()}, n.consensus.Position().Members())
 	}
 	switch has := n.polledEvidence(); {

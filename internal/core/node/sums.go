@@ -47,6 +47,7 @@ type sumHistory struct {
 	applied   uint64
 	confirmed stateSum             // ours, and a majority's
 	agreed    map[memberKey]uint64 // the last index at which each other voter has given our sum
+	isCounted bool                 // nothing has come since the last count
 
 	// expected is a sum that ours must match, or else a later one that is confirmed, before this
 	// replica gives or serves anything. Its index is zero if there is none.
@@ -69,6 +70,7 @@ func (h *sumHistory) reset(stored stateSum) {
 // add takes the sum after the next entry, which is zero below cell version 4.
 func (h *sumHistory) add(own stateSum) {
 	h.applied = own.index
+	h.isCounted = false
 	if own == h.expected {
 		h.expected = stateSum{}
 	}
@@ -140,6 +142,7 @@ func (h *sumHistory) hearVoter(voter memberKey, theirs stateSum) (differs bool) 
 	known, same := h.compare(theirs)
 	if same { // mutant:V4-hearVoter
 		h.agreed[voter] = max(h.agreed[voter], theirs.index)
+		h.isCounted = false
 	}
 	return known && !same
 }
@@ -147,11 +150,16 @@ func (h *sumHistory) hearVoter(voter memberKey, theirs stateSum) (differs bool) 
 // count confirms the last sum that a majority of the voters among some members have given. This replica is the master.
 func (h *sumHistory) count(self memberKey, members []consensus.Member) {
 	voters := slices.DeleteFunc(members, func(m consensus.Member) bool { return m.Learner })
+	h.isCounted = true
 	h.agreed[self] = h.give().index
 	maps.DeleteFunc(h.agreed, func(key memberKey, _ uint64) bool {
 		return !slices.ContainsFunc(voters, func(m consensus.Member) bool { return keyOf(m) == key })
 	})
-	indexes := slices.Sorted(maps.Values(h.agreed))
+	indexes := make([]uint64, 0, 8) // on the stack
+	for _, index := range h.agreed {
+		indexes = append(indexes, index)
+	}
+	slices.Sort(indexes)
 	majority := len(voters)/2 + 1 // mutant:V4-count
 	if len(indexes) < majority {
 		return
