@@ -34,7 +34,7 @@ func (g *globals) listTree(root string, long bool) error {
 	if err != nil {
 		return err
 	}
-	if top, _ := tree.Get(root); !top.Dir {
+	if top, _ := tree.Get(root); !top.Dir && tree.Len() == 1 { // a ZooKeeper node is a file with children
 		return fmt.Errorf("%s: %w", root, bastion.ErrNotDir)
 	}
 	nodes := make([]metadata, 0, tree.Len())

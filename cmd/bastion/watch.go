@@ -69,13 +69,16 @@ func (g *globals) followInSession(ctx context.Context, c *bastion.Client, path s
 		return err
 	}
 	node, open := <-nodes.Events()
-	if wantDir && node.Exists && !node.File.Dir {
-		return fmt.Errorf("%s: %w; leave out --children", path, bastion.ErrNotDir)
+	listsFile := wantDir && node.Exists && !node.File.Dir
+	if listsFile {
+		if _, err := g.conn.describe(ctx, c, node, true); errors.Is(err, bastion.ErrNotDir) { // a ZooKeeper node can be listed
+			return fmt.Errorf("%s: %w; leave out --children", path, bastion.ErrNotDir)
+		}
 	}
 	var last *event
 	for open {
 		var relist <-chan time.Time
-		switch line, err := g.conn.describe(ctx, c, node); {
+		switch line, err := g.conn.describe(ctx, c, node, listsFile); {
 		case errors.Is(err, errReplaced): // the node's next event is on its way
 		case err != nil:
 			fmt.Fprintln(os.Stderr, "bastion:", err)
@@ -120,12 +123,12 @@ type event struct {
 var errReplaced = errors.New("the directory has been deleted or replaced")
 
 // describe returns the line for a node. For a directory it fetches the present children.
-func (conn *connector) describe(ctx context.Context, c *bastion.Client, node bastion.Event) (event, error) {
+func (conn *connector) describe(ctx context.Context, c *bastion.Client, node bastion.Event, listsFile bool) (event, error) {
 	e := event{Path: node.Path, Exists: node.Exists, Generation: node.File.Generation, Version: node.Version}
 	if !node.Exists {
 		return e, nil
 	}
-	if !node.File.Dir {
+	if !node.File.Dir && !listsFile {
 		e.contents = contentsOf(node.File.Data)
 		return e, nil
 	}

@@ -14,7 +14,7 @@ const (
 )
 
 func (n *node) childKind() (kind childKind) {
-	if n.dir {
+	if n.isListedAsDir() {
 		kind |= dirChild
 	}
 	if n.owner != 0 {

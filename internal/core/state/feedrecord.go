@@ -175,7 +175,11 @@ func appendNode(b []byte, n *node, kind pb.FeedChange_Kind) []byte {
 	if n == nil {
 		return b
 	}
-	b = appendNumbers(append(b, byte(n.childKind())), n.instance, n.generation, n.aclGeneration, n.checksum, uint64(n.size()))
+	own := n.childKind()
+	if !n.dir {
+		own &^= dirChild
+	}
+	b = appendNumbers(append(b, byte(own)), n.instance, n.generation, n.aclGeneration, n.checksum, uint64(n.size()))
 	b = appendText(appendNumbers(b, uint64(n.created), uint64(n.modified)), n.lastWriter())
 	b = appendText(appendText(appendText(b, n.acl.GetRead()), n.acl.GetWrite()), n.acl.GetChange())
 	if kind == pb.FeedChange_ACL_SET && (n.isExternal() || n.size() > maxPackedContents) {

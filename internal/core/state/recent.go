@@ -84,7 +84,7 @@ func (n *node) entryFlags() byte {
 	if n == nil {
 		return listing.Entry{Gone: true}.Flags()
 	}
-	return listing.Entry{Dir: n.dir, Ephemeral: n.owner != 0}.Flags()
+	return listing.Entry{Dir: n.isListedAsDir(), Ephemeral: n.owner != 0}.Flags()
 }
 
 // reaches reports whether a directory's latest change is of the given revision.

@@ -37,8 +37,10 @@ type znode struct {
 
 func (n *node) isZK() bool { return n != nil && n.zk != nil }
 
-// hasListing reports whether a node can have children.
 func (n *node) hasListing() bool { return n.dir || n.zk != nil }
+
+// isListedAsDir is true of a ZooKeeper node that can have children, so that a walk by listings finds them. Its own Stat is a file's.
+func (n *node) isListedAsDir() bool { return n.hasListing() && n.owner == 0 }
 
 func (n *node) childCount() uint32 {
 	if n.zk != nil {
