@@ -48,6 +48,10 @@ func (p *WritePrefetcher) Paths() []string {
 			p.ops = append(p.ops, op)
 			prefetch.Object(op)
 		}
+		for _, op := range few(c.GetZk().GetOps()) {
+			p.paths = append(p.paths, mounted(c.Zk.Mount, op.GetPath()))
+			prefetch.Slice(op.GetData())
+		}
 		if a := c.GetAcquire(); a != nil {
 			p.addPath(a.Path, a.Create)
 		}
