@@ -34,7 +34,7 @@ var (
 
 // Bytes of memory.
 const (
-	laneBytes  = 256
+	laneBytes  = 208
 	claimBytes = 256 + name.MaxPath
 	topicBytes = 96 // and its name
 	// A remembered result. A lane's first takes the place of the BriefError that it has paid for.

@@ -265,7 +265,7 @@ func zkNeedsSpace(call *pb.ZKCall) bool {
 
 // zkReplyBytes returns the memory that a lane takes for a reply, which may be nil.
 func zkReplyBytes(r *pb.ZKReply) int {
-	const overhead = 112
+	const overhead = 192
 	if r == nil {
 		return 0
 	}
