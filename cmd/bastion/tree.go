@@ -18,19 +18,44 @@ import (
 	"github.com/tallowmere/bastion/internal/recipe"
 )
 
-// readNames reads a subtree that must exist, without its contents.
-func readNames(ctx context.Context, c *bastion.Client, root string, progress func()) (bastion.Tree, error) {
-	tree, err := c.ReadTree(ctx, root, bastion.WithoutContents(), bastion.WithProgress(func(int) { progress() }))
+// A reportStep says that long work has got further, and how far.
+type reportStep func(format string, args ...any)
+
+func (progress reportStep) ofReading() bastion.TreeOption {
+	return bastion.WithProgress(func(nodes int) { progress("read %d nodes", nodes) })
+}
+
+// inLongWork is inPages under a line of progress.
+func inLongWork[T any](conn *connector, work func(context.Context, *bastion.Client, reportStep) (T, error)) (T, error) {
+	return withProgress(func(say admin.Progress) (T, error) {
+		return inPages(conn, func(ctx context.Context, c *bastion.Client, progress func()) (T, error) {
+			return work(ctx, c, func(format string, args ...any) {
+				progress()
+				if say != nil {
+					say(fmt.Sprintf(format, args...))
+				}
+			})
+		})
+	})
+}
+
+// readExisting reads a subtree that must exist.
+func readExisting(ctx context.Context, c *bastion.Client, root string, opts ...bastion.TreeOption) (bastion.Tree, error) {
+	tree, err := c.ReadTree(ctx, root, opts...)
 	if err == nil && tree.Len() == 0 {
 		err = fmt.Errorf("%s: %w", root, bastion.ErrNotFound)
 	}
 	return tree, err
 }
 
-func (g *globals) listTree(root string, long bool) error {
-	tree, err := inPages(g.conn, func(ctx context.Context, c *bastion.Client, progress func()) (bastion.Tree, error) {
-		return readNames(ctx, c, root, progress)
+func (conn *connector) readTree(root string, opts ...bastion.TreeOption) (bastion.Tree, error) {
+	return inLongWork(conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (bastion.Tree, error) {
+		return readExisting(ctx, c, root, append(opts, progress.ofReading())...)
 	})
+}
+
+func (g *globals) listTree(root string, long bool) error {
+	tree, err := g.conn.readTree(root, bastion.WithoutContents())
 	if err != nil {
 		return err
 	}
@@ -57,31 +82,27 @@ func (g *globals) removeTree(root string, guards []bastion.WriteOption) error {
 	if root == name.Root {
 		return errors.New("/ cannot be deleted; name what is in it")
 	}
-	revision, err := withProgress(func(say admin.Progress) (uint64, error) {
-		return inPages(g.conn, func(ctx context.Context, c *bastion.Client, progress func()) (uint64, error) {
-			tree, err := readNames(ctx, c, root, progress)
-			if err != nil {
-				return 0, err
+	revision, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (uint64, error) {
+		tree, err := readExisting(ctx, c, root, bastion.WithoutContents(), progress.ofReading())
+		if err != nil {
+			return 0, err
+		}
+		var below []bastion.Op
+		for path := range tree.All() {
+			if path != root {
+				below = append(below, bastion.OpDelete(path))
 			}
-			var below []bastion.Op
-			for path := range tree.All() {
-				if path != root {
-					below = append(below, bastion.OpDelete(path))
-				}
+		}
+		slices.Reverse(below)
+		deleted := 0
+		for ops := range slices.Chunk(below, pb.MaxOps-1) {
+			if err := deleteAll(ctx, c, bastion.OpCheck(root, guards...), ops); err != nil {
+				return 0, fmt.Errorf("%w; part of %s may have been deleted", err, root)
 			}
-			slices.Reverse(below)
-			deleted := 0
-			for ops := range slices.Chunk(below, pb.MaxOps-1) {
-				if err := deleteAll(ctx, c, bastion.OpCheck(root, guards...), ops); err != nil {
-					return 0, fmt.Errorf("%w; part of %s may have been deleted", err, root)
-				}
-				progress()
-				if deleted += len(ops); say != nil {
-					say(fmt.Sprintf("deleted %d of %d", deleted, tree.Len()))
-				}
-			}
-			return c.Delete(ctx, root, guards...)
-		})
+			deleted += len(ops)
+			progress("deleted %d of %d", deleted, tree.Len())
+		}
+		return c.Delete(ctx, root, guards...)
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/ops/transfer"
+)
+
+func (g *globals) export() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export PATH",
+		Short: "Print a subtree as of one revision, in JSON lines, for import",
+		Long: `Print a subtree as of one revision, in JSON lines, with its contents and ACLs.
+It leaves out ephemeral files, and whatever you may not read.`,
+		Example: `  bastion export /config > config.jsonl`,
+		Args:    pathArgs(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			tree, err := g.conn.readTree(args[0])
+			if err != nil {
+				return err
+			}
+			leftOut, err := transfer.Write(os.Stdout, args[0], tree)
+			if err != nil {
+				return exitError{exitUnreachable, fmt.Errorf("the export is cut short: %w", err)}
+			}
+			if leftOut > 0 {
+				fmt.Fprintf(os.Stderr, "bastion: ephemeral files left out: %d\n", leftOut)
+			}
+			return nil
+		},
+	}
+}
+
+func (g *globals) importCommand() *cobra.Command {
+	var options transfer.Options
+	cmd := &cobra.Command{
+		Use:   "import PATH [FILE]",
+		Short: "Put an exported subtree at PATH, from stdin without FILE",
+		Long: `Put an exported subtree at PATH, with its ACLs. It deletes nothing, and writes nothing
+until it has checked all of the export against what is there. It may take many
+transactions: if it stops, run it again.`,
+		Example: `  bastion import /config config.jsonl
+  bastion export /config | bastion import /staging/config`,
+		Args: pathArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 && term.IsTerminal(int(os.Stdin.Fd())) {
+				return usageError(cmd, "give the FILE that export wrote, or pipe it in")
+			}
+			export, err := readExport(append(args, "-")[1])
+			if err != nil {
+				return err
+			}
+			return g.importTree(args[0], export, options)
+		},
+	}
+	// Neither has a gain to measure. They are off so that an import loses no contents, and opens no file to more
+	// readers than it had. Turn them on to update a tree, or to adopt its new place's rights. See journal/sequential-names.md.
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace contents and ACLs that differ, instead of refusing")
+	cmd.Flags().BoolVar(&options.IgnoreACLs, "ignore-acls", false, "set no ACL, so that new nodes get their directory's")
+	return cmd
+}
+
+func readExport(file string) (_ *transfer.Export, err error) {
+	from := os.Stdin
+	if file != "-" {
+		if from, err = os.Open(file); err != nil {
+			return nil, err
+		}
+		defer from.Close()
+	}
+	export, err := transfer.Read(from)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was imported from %s: %w", from.Name(), err)
+	}
+	return export, nil
+}
+
+func (g *globals) importTree(root string, export *transfer.Export, options transfer.Options) error {
+	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (written int, _ error) {
+		there, err := c.ReadTree(ctx, root, progress.ofReading())
+		if err != nil {
+			return 0, err
+		}
+		batches, err := export.Plan(root, there, options)
+		if err != nil {
+			return 0, fmt.Errorf("nothing was imported: %w", err)
+		}
+		for i, batch := range batches {
+			progress("wrote %d nodes, %d%%", written, 100*i/len(batches))
+			if _, err := c.Commit(ctx, batch.Ops...); err != nil {
+				return 0, fmt.Errorf("after importing %d nodes: %w", written, err)
+			}
+			written += batch.Nodes
+		}
+		return written, nil
+	})
+	if err != nil {
+		return err
+	}
+	return g.out.print(map[string]any{"path": root, "written": written}, "")
+}
