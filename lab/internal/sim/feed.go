@@ -185,6 +185,7 @@ func (s *subscriber) sees(fs files, p string) bool {
 func viewOfNode(n *session.Node, statOnly bool) view {
 	return view{
 		version: max(n.Generation, n.ACLGeneration), body: n.Data, partial: statOnly,
-		stat: stat{n.Dir, n.Ephemeral, n.Instance, n.Generation, n.Checksum, int(n.Size), acl{n.ACL.Read, n.ACL.Write, n.ACL.Change}, n.ACLGeneration},
+		stat: stat{n.Dir, n.Ephemeral, n.Instance, n.Generation, n.Checksum, int(n.Size), acl{n.ACL.Read, n.ACL.Write, n.ACL.Change}, n.ACLGeneration,
+			stamps{n.Created, n.Modified, n.Writer}},
 	}
 }

@@ -150,6 +150,7 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	if batch.SkipTo > l.model.revision+1 && l.state.Follows(batch.Basis) {
 		l.model.revision = batch.SkipTo
 	}
+	l.model.time = batch.Time
 	l.diskCap = int(batch.Cap.GetDisk())
 	for i, outcome := range l.state.Apply(e.GetTerm(), batch) {
 		l.model.version = l.state.Version()
@@ -228,6 +229,7 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.results[by] = l.refuseForCap(by, c.Change)
 	default:
 		before := l.model.files
+		l.noteResults(c.Change.Txn, outcome.Reply.Results)
 		l.results[by] = l.model.change(by, c.Change)
 		if outcome.KeptWriters {
 			l.keepWriters(before)

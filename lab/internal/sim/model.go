@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"path"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -25,6 +26,10 @@ type model struct {
 	steps          state.StepLimits
 	promotionsLeft int               // in this entry
 	ending         map[uint64]ending // by token, for the sessions whose ends have begun and not finished
+
+	time    uint64   // of this entry
+	chosen  []string // the results that the cell gave this change: see resolve
+	results []string // of the last try
 }
 
 // A request names one request of one session.
@@ -34,6 +39,7 @@ type request struct{ session, id uint64 }
 type result struct {
 	code     pb.Code // of the error, if any
 	revision uint64
+	results  string
 }
 
 const succeeded = pb.Code_UNSPECIFIED
@@ -47,7 +53,13 @@ type file struct {
 	contents                      string
 	acl                           acl
 	aclGeneration                 uint64
-	writer                        string
+	writer                        string // who pays for it
+	stamps
+}
+
+type stamps struct {
+	created, modified uint64
+	lastWriter        string
 }
 
 func newModel(steps state.StepLimits) *model {
@@ -97,13 +109,15 @@ func (m *model) transact(session uint64, txn *pb.Txn) result {
 	}
 	m.files = after
 	m.forgetIdleLocks()
-	return result{revision: m.next()}
+	return result{revision: m.next(), results: strings.Join(m.results, " ")}
 }
 
 // try returns the files as a transaction would leave them, or why it would fail.
 func (m *model) try(session uint64, txn *pb.Txn) (files, pb.Code) {
 	after, by := maps.Clone(m.files), m.caller(session)
-	for _, op := range txn.Ops {
+	m.results = nil
+	for _, asked := range txn.Ops {
+		op := m.resolve(asked, after)
 		if f, exists := after[op.Path]; exists && !by.mayDo(op, f) {
 			return nil, pb.Code_PERMISSION
 		}
@@ -113,7 +127,11 @@ func (m *model) try(session uint64, txn *pb.Txn) (files, pb.Code) {
 		if code := after.do(op, by, m.revision+1); code != succeeded {
 			return nil, code
 		}
+		if asked.Kind == pb.Op_ADD && !by.admits(after[op.Path].acl.read) {
+			return nil, pb.Code_PERMISSION
+		}
 	}
+	after.stamp(m.revision+1, m.time, by.name)
 	if m.overQuota(by.name, after) && m.version >= 3 {
 		after.keepWriters(m.files)
 	}
@@ -209,6 +227,21 @@ func (fs files) remove(p string, foreign bool, revision uint64) pb.Code {
 	delete(fs, p)
 	fs.relist(path.Dir(p), revision)
 	return succeeded
+}
+
+// stamp gives what a revision has written its time, if the entry has one, and its writer.
+func (fs files) stamp(revision, time uint64, writer string) {
+	for p, f := range fs {
+		if f.generation != revision || time == 0 {
+			continue
+		}
+		if f.instance == revision {
+			f.created = time
+		}
+		f.modified = time
+		f.lastWriter = writer
+		fs[p] = f
+	}
 }
 
 func (fs files) relist(dir string, revision uint64) {

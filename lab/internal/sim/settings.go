@@ -52,6 +52,7 @@ type settings struct {
 	withACLs          bool // see access.go
 	withFeeds         bool // see feed.go
 	zkClients         int  // see zookeeper.go
+	withResults       bool // see results.go
 	withGroup         bool // see group.go
 	liveness          bool // see liveness.go
 	repeatHeartbeats  bool // masters repeat their heartbeats, as real ones do; it is slow to simulate
@@ -102,6 +103,10 @@ func drawSettings(d rng, seed uint64) settings {
 		fanoutRate:          pick(d, 0, 0, 0, 1),
 		withFeeds:           seed > FeedSeeds && seed <= lastFeedSeed,
 		withGroup:           d.chance(groupChance),
+	}
+	if seed > ResultSeeds && seed <= lastResultSeed {
+		s.withResults = true
+		s.withGroup = false // whose small pages would not hold a sequential name
 	}
 	if seed%wideEvery == 0 {
 		s.alwaysWideFrom = 1

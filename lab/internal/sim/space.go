@@ -61,7 +61,9 @@ type largeChange struct {
 // follow takes a transaction, which may be nil, as a client sends it.
 func (l *ledger) follow(by request, txn *pb.Txn) {
 	isLarge := func(op *pb.Op) bool { return len(op.Contents) >= largeBytes }
-	needsRoom := func(op *pb.Op) bool { return isLarge(op) || len(op.Contents) > 0 && !op.Ephemeral }
+	needsRoom := func(op *pb.Op) bool {
+		return isLarge(op) || op.Kind == pb.Op_ADD || len(op.Contents) > 0 && !op.Ephemeral
+	}
 	if l.settings.lowSpace && !l.disksHaveRoom && slices.ContainsFunc(txn.GetOps(), needsRoom) {
 		l.needRoom[by] = true
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -44,6 +45,9 @@ func (w *world) openNew() {
 func (l *ledger) checkVersion(b *pb.Batch) {
 	if b.Version < version.Floor {
 		l.fail("V1", "a master has made an entry of cell version %d", b.Version)
+	}
+	if isStamped := b.Version >= state.StampVersion && len(b.Commands) > 0; isStamped != (b.Time != 0) {
+		l.fail("V1", "an entry of cell version %d, with %d commands, has the time %d", b.Version, len(b.Commands), b.Time)
 	}
 	if v := l.state.Version(); v >= version.Floor && b.Version > v {
 		l.reach(VersionRose)

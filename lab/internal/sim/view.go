@@ -30,6 +30,7 @@ type stat struct {
 	size                           int
 	acl                            acl
 	aclGeneration                  uint64
+	stamps
 }
 
 func (v view) matches(truth view) bool {
@@ -47,7 +48,8 @@ func viewOf(a *session.Answer, statOnly bool) view {
 	s := a.Stat
 	v := view{
 		version: a.Version, body: string(a.Contents), partial: statOnly,
-		stat: stat{s.GetDir(), s.GetEphemeral(), s.GetInstance(), s.GetGeneration(), s.GetChecksum(), int(s.GetSize()), aclOf(s.GetAcl()), s.GetAclGeneration()},
+		stat: stat{s.GetDir(), s.GetEphemeral(), s.GetInstance(), s.GetGeneration(), s.GetChecksum(), int(s.GetSize()), aclOf(s.GetAcl()), s.GetAclGeneration(),
+			stamps{s.GetCreated(), s.GetModified(), s.GetWriter()}},
 	}
 	if a.NotDir {
 		v.body = notDir
@@ -101,7 +103,7 @@ func (fs files) view(of string) view {
 		return v
 	}
 	v := view{version: max(f.generation, f.aclGeneration), body: f.contents}
-	v.stat = stat{f.dir, f.owner != 0, f.instance, f.generation, 0, len(f.contents), f.acl, f.aclGeneration}
+	v.stat = stat{f.dir, f.owner != 0, f.instance, f.generation, 0, len(f.contents), f.acl, f.aclGeneration, f.stamps}
 	if !f.dir {
 		v.stat.checksum = xxhash.Sum64String(f.contents)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
@@ -50,6 +51,9 @@ func (c *client) drawActions() {
 	}
 	if c.settings.withGroup {
 		c.actions = append(c.actions, c.changeGroup, c.listGroup)
+	}
+	if c.settings.withResults {
+		c.actions = append(c.actions, c.enqueue, c.enqueue, c.guessName)
 	}
 	c.cancelChance = pick(c.rng, 0, 0.1, 0.5)
 	c.ephemeralChance = pick(c.rng, 0, 0.15, 0.7)
@@ -213,7 +217,7 @@ func (c *client) commit(now clock.Instant, txn *pb.Txn) {
 		switch _, sent := c.sent[txn]; {
 		case r != nil:
 			c.lastAnsweredPhase = max(c.lastAnsweredPhase, began)
-			c.ledger.checkResult(c, c.sent[txn], result{code: r.Error.GetCode(), revision: r.Revision})
+			c.ledger.checkResult(c, c.sent[txn], result{code: r.Error.GetCode(), revision: r.Revision, results: strings.Join(r.Results, " ")})
 		case errors.Is(err, session.ErrUnknownOutcome):
 			c.reach(UnknownOutcome)
 		case sent && c.ledger.unrefused[sending{&c.process, c.sent[txn]}] > 0:
@@ -260,6 +264,9 @@ func (s settings) names() []string {
 	var names []string
 	if s.withGroup {
 		names = append(names, name.Listing(groupDir))
+	}
+	if s.withResults {
+		names = append(names, name.Listing(queueDir), counterPath)
 	}
 	for _, path := range allPaths[:s.paths] {
 		parent, _ := name.Split(path)
