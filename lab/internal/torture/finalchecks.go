@@ -25,6 +25,10 @@ func (r *run) finalChecks(ctx context.Context, cell string) {
 	for _, p := range r.clients {
 		p.Rest()
 	}
+	if r.hasRecipes() {
+		r.history.Recipes = r.recipes.Stop()
+		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadRecipes(ctx, &r.history.Recipes) })
+	}
 	// A dead client is owed a lease and the grace period from the last failover.
 	expiry := r.Session + r.Grace + nemesis.RecoverWithin
 	r.Report("waiting for dead clients' locks and files to go, and for watchers")

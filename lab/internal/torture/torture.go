@@ -61,6 +61,7 @@ type run struct {
 	dir     string
 	layout  load.Layout
 	clients []*load.Process
+	recipes load.RecipeUsers
 	history record.History
 	result  Result
 }
@@ -156,11 +157,20 @@ func (r *run) startClients(processes int, place func(i int) (cell string, from n
 			return err
 		}
 		r.clients = append(r.clients, p)
+		if r.hasRecipes() {
+			if err := r.recipes.Start(cfg); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
+// hasRecipes is false for another's cell, which may be too old for them, and for a restored one, which grants no lock.
+func (r *run) hasRecipes() bool { return r.Cell == "" && r.history.LocksBarredUntil == 0 }
+
 func (r *run) killClients() {
+	r.recipes.Stop()
 	for _, p := range r.clients {
 		p.Kill()
 	}

@@ -46,6 +46,7 @@ func Judge(h *record.History, opts Options) Verdict {
 	t := &checker{History: h, Verdict: Verdict{Checked: map[record.Kind]int{}}, sessions: sessionEnds(h)}
 	t.checkExpiries()
 	t.checkOutcomes()
+	t.checkRecipes()
 	ops := t.applyReceipts()
 	t.checkRevisions(ops)
 	t.checkWatchers(ops)

@@ -25,6 +25,7 @@ type History struct {
 	Sessions []Session
 	Faults   []Fault
 	Trials   []Trial
+	Recipes  Recipes
 	// LocksBarredUntil, if not zero, is a time before which a restored cell must grant no lock.
 	LocksBarredUntil history.Time
 	// Receipts are those found once every session had ended, by path.
