@@ -47,6 +47,9 @@
 #ifndef RECORDS
 #define RECORDS 0     /* with 1, a renewal names what a lapsed session has missed; with 0 it is that of a master before cell version 4 (C6) */
 #endif
+#ifndef SEQUENTIAL
+#define SEQUENTIAL 0  /* with 1, the name may also change unknown to the master, while nobody has an interest in it (C2) */
+#endif
 #ifndef BREAK
 #define BREAK Nothing
 #endif
@@ -60,6 +63,7 @@ mtype = {
 	RemoveAnyInterest,  /* C1: a removal does not name its interest */
 	ProposeFirst,       /* C2: a change does not wait for cachers */
 	NoRedo,             /* C2: an entry takes effect on a name that was not invalidated for it */
+	InterestOfProposal, /* C2: a sequential name is made if nobody had an interest when its change was proposed */
 	CacheWhilePending,  /* C3 */
 	KeepOvertaken,      /* C4 */
 	BareRenewal,        /* C5 */
@@ -159,6 +163,7 @@ byte declaredLeft;        /* until all copies will have expired */
 byte granted[CLIENTS];    /* what is left of each cache lease */
 byte changes;             /* on their way */
 bool busy, inherited;
+bool proposedUncached;    /* a sequential change, for InterestOfProposal */
 byte rest = LEASE;        /* of the inherited wait, if the present invalidation is that one */
 byte awaited[CLIENTS];    /* how much longer the invalidation waits for each */
 bool unacknowledged[CLIENTS]; /* the newest invalidation, awaited or not. To name older ones too can only void more. */
@@ -391,6 +396,13 @@ active proctype master() {
 	:: d_step { !keptOut && mayBeBusy -> begin(true) }
 	:: d_step { broken(BusyAnyTime) -> busy = true }
 	:: d_step { broken(NoRedo) -> write() }
+	:: d_step { SEQUENTIAL && interest[READER] == NONE && interest[WATCHER] == NONE -> /* draft.createSequential */
+		if
+		:: broken(InterestOfProposal) -> proposedUncached = true
+		:: else -> write()
+		fi
+	}
+	:: d_step { proposedUncached -> proposedUncached = false; write() }
 	:: d_step { mayApply -> write(); end() }
 	:: d_step { mayApply -> end() } /* it fails, and changes nothing */
 	:: d_step { /* invalidator.review and invalidator.noteAnswer */
@@ -490,8 +502,9 @@ active proctype invariants() {
 		/* P9: a watch has a call under way, or a valid entry. If that has let a change pass, the next renewal will void it. */
 		assert(!watching || underWay(POLL) || queued || underWay(revalidation(WATCHER)) ||
 			valid[WATCHER] && (told == CURRENT || leaseLeft[WATCHER] == 0));
-		/* The master parks a poll only while it has no news, and on a pending write that will wake it. */
-		assert(call[POLL].phase != PARKED || call[POLL].known == CURRENT && keptOut)
+		/* The master parks a poll only while it has no news, and on a pending write that will wake it.
+		   One with no interest may get news of a sequential name meanwhile, and hears it only then. */
+		assert(call[POLL].phase != PARKED || (call[POLL].known == CURRENT || SEQUENTIAL) && keptOut)
 	}
 	od
 }

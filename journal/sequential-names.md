@@ -1,0 +1,1 @@
+# Sequential names, an atomic add, and times
