@@ -67,7 +67,7 @@ func filePath(i int) string { return fmt.Sprintf("/lab/addresses/%d/%d", i/1000,
 
 func (r *region) inEntries(n int, add func(i int, b *pb.Batch)) {
 	for i := 0; i < n; {
-		b := &pb.Batch{Version: r.VersionToPropose()}
+		b := &pb.Batch{Version: r.VersionToPropose(), Time: 1_800_000_000_000 + r.request}
 		for end := min(i+1000, n); i < end; i++ {
 			add(i, b)
 		}
