@@ -33,6 +33,7 @@ const (
 	// From CompactVersion, in memory:
 	itemOverhead      = 160 // an item with all its extras, and its places in both indexes
 	ephemeralOverhead = 48  // its place in its session's list, which has the path too
+	stampsOverhead    = 16  // its times, as items are rounded
 	// and on disk:
 	recordOverhead   = 112 // a node's record, and that of its lock
 	contentsOverhead = 32  // the record of contents that are not inline
@@ -67,6 +68,9 @@ func (n *node) footprint(path string, by reckoning) Footprint {
 	}
 	if n.zk != nil {
 		f.add(n.zk.footprint(path), +1)
+	}
+	if n.created != 0 { // an older node is not charged for its time, or a full cell would refuse to overwrite it
+		f.Memory += stampsOverhead
 	}
 	if n.owner != 0 {
 		f.Memory += ephemeralOverhead + len(path)

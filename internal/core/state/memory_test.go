@@ -43,6 +43,9 @@ func shortPath(i int) string { return fmt.Sprint("/", i) }
 
 // apply sends a batch through its encoding, so that the state shares no memory with the test.
 func (f *filler) apply(b *pb.Batch) []Outcome {
+	if f.version >= StampVersion {
+		b.Time = maxStamp
+	}
 	b.Version, b.Epoch = f.version, f.Epoch(0)
 	b, err := DecodeEntry(pb.Encode(b))
 	if err != nil {
