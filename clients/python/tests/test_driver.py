@@ -1,5 +1,6 @@
 """The rules that lie outside the core: threads, the clock and forks. The test plays the cell, on a real socket."""
 
+import asyncio
 import contextlib
 import ctypes
 import importlib.util
@@ -19,7 +20,7 @@ from concurrent import futures
 from unittest import mock
 
 import bastion
-from bastion import _clock, _connection, _hosts, _threads, election, op
+from bastion import _clock, _connection, _hosts, _threads, aio, election, op
 from bastion._connection import Connection, _framed, _size
 from bastion._core import codec, pace
 from bastion._core import messages as m
@@ -308,6 +309,20 @@ class DriverTest(unittest.TestCase):
         claim = self.client.claim("/lock")
         self.client._driver.result(claim._grant, _clock.deadline(PATIENCE))
         self.assertRaises(bastion.Unavailable, claim.wait, timeout=0)
+
+    def test_a_task_is_given_no_grant_in_jeopardy_and_lets_go_when_cancelled(self):
+        async def cancel_acquire():
+            task = asyncio.create_task(lock.acquire())
+            await asyncio.sleep(0)
+            self.client._driver.result(lock._lock._grant, _clock.deadline(PATIENCE))
+            await asyncio.wait([task], timeout=0.2)
+            self.assertTrue(task.cancel())
+            await asyncio.wait([task])
+
+        self.slept = 1200
+        lock = aio.Client(self.client).lock("/lock")
+        asyncio.run(cancel_acquire())
+        self.assertIsInstance(lock._lock._error(), bastion.Released)
 
     def test_a_block_reports_that_its_lock_was_lost(self):
         with self.assertRaises(bastion.Expired), self.lock:

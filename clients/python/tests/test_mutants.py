@@ -35,7 +35,8 @@ MUTANTS = [
     ("L4", "close_lets_go_before", "_core/session.py", "        if not leases.state.final:", "        if True:"),
     ("L4", "release_follows_an_unanswered_acquire", "_core/calls.py", "successor.lane = call.lane", "pass"),
     ("L4", "interrupted_wait_withdraws", "client.py", "lock._withdraw(e)", "lock._driver.post(lock._driver.session.close)"),
-    ("L4", "cancelled_tasks_leave_no_claim", "aio.py", "self._lock._withdraw(e)", "pass"),
+    ("L3", "task_is_given_no_grant", "aio.py", "            return False\n", "            return True\n"),
+    ("L4", "task_is_given_no_grant", "aio.py", "self._lock._withdraw(e)", "pass"),
     ("P14", "only_pages_that_join_up", "_core/feed.py", " if change.revision > reached]", "]"),
     ("P14", "only_pages_that_join_up", "_core/feed.py", "reached and page.since > reached", "False"),
     ("P14", "nothing_of_another_revision", "_core/feed.py", " and answer.stat.generation == node.stat.generation", ""),
@@ -105,7 +106,7 @@ def run_mutant(mutant):
             shutil.copytree(ROOT / folder, Path(copy, folder), ignore=shutil.ignore_patterns("__pycache__"))
         source = Path(copy, "bastion", file)
         source.write_text(source.read_text().replace(text, replacement))
-        modules = ["tests.test_session", "tests.test_connector", "tests.test_address", "tests.test_driver"]
+        modules = ["tests.test_session", "tests.test_connector", "tests.test_address", "tests.test_driver", "tests.test_feed"]
         return subprocess.run([sys.executable, "-m", "unittest", "-k", catcher, *modules], cwd=copy, capture_output=True, text=True).stderr
 
 
