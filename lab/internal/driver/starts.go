@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -63,7 +64,15 @@ func (sh *Shard) startBatch(ctx context.Context, n int, victims []*session, at h
 	current := make([]history.Time, len(victims))
 	var starting sync.WaitGroup
 	for i, old := range victims {
-		starting.Go(func() { current[i] = sh.restart(ctx, old, at) })
+		// Each begins as soon as the driver has a thread for it, whatever the cell does. In one queue for
+		// threads, thousands would find their dials late, as clients on their own machines would not, and dial again.
+		hasBegun := make(chan struct{})
+		starting.Go(func() {
+			runtime.Gosched()
+			close(hasBegun)
+			current[i] = sh.restart(ctx, old, at)
+		})
+		<-hasBegun
 	}
 	starting.Wait()
 	sh.reportBatch(figures.Batch{Occurrence: n, Sessions: len(current), Due: at, Current: slices.Max(current)})
