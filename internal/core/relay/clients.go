@@ -55,6 +55,7 @@ type client struct {
 	// Other parts keep these here, to save a lookup for each frame.
 	cache                    clientCache
 	hasLeft, listedAsWaiting bool          // the clientLists'
+	awaitsLogin              bool          // the loginQueues'
 	unsent                   unsent        // the uplink's
 	lastPingPeriod           clock.Instant // the busyDetector's
 }
@@ -141,7 +142,7 @@ func (t *clientTable) noteKeepAlive(c *client, stamp int64) {
 	}
 }
 
-// sessionless returns, in order, the connections that serve no live session.
+// sessionless returns, in order, the connections that serve no live session, and wait for none.
 //
 // A fleet may share one principal, so no number of connections is too many for
 // one. But sessions have a quota. So a crowded proxy hangs up on these. A client
@@ -149,7 +150,7 @@ func (t *clientTable) noteKeepAlive(c *client, stamp int64) {
 func (t *clientTable) sessionless(now clock.Instant) (ids []ClientID) {
 	for id, c := range t.byID {
 		live := t.isCurrent(c) && now < c.leaseUntil
-		if !live && now.Sub(c.connectedAt) > sessionlessTimeout {
+		if !live && c.opening == nil && now.Sub(c.connectedAt) > sessionlessTimeout {
 			ids = append(ids, id)
 		}
 	}
@@ -207,6 +208,14 @@ func (c *client) awaitsMaster() bool {
 		}
 	}
 	return false
+}
+
+// isForMaster reports whether a call has been passed on, or would have been if there were a master.
+func (c *client) isForMaster(k *call) bool {
+	if k == c.opening {
+		return !c.awaitsLogin
+	}
+	return !k.Status
 }
 
 func (c *client) addCall(k *call) {

@@ -100,7 +100,7 @@ func (r *Relay) requeue(c *client, current bool) {
 		return
 	}
 	for _, id := range c.calls.sortedKeys() {
-		if k := c.findCall(id); !k.Status {
+		if k := c.findCall(id); c.isForMaster(k) {
 			k.queuedAt = r.now // a failover says nothing of how long the queue is
 			r.forward(c, k)
 		}

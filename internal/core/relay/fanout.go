@@ -126,6 +126,10 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 		return
 	}
 	c.removeCall(k)
+	r.logins.noteAnswer(r.now, c, k)
+	if k.Open != nil {
+		r.endLogin(c)
+	}
 	if reply.Opened != nil && c.token == 0 {
 		r.clients.noteOpened(r.now, c, reply.Opened)
 		r.uplink.queueLocation(c)

@@ -33,6 +33,7 @@ type Relay struct {
 
 	clients   clientTable
 	admission admission
+	logins    loginQueues
 	uplink    uplink       // made afresh for each master, and for each new link to it
 	contents  contentCache // made afresh for each master
 
@@ -62,6 +63,7 @@ func New(out Outbox) *Relay { return NewWithin(out, budget.Server{}) }
 func NewWithin(out Outbox, b budget.Server) *Relay {
 	return &Relay{
 		out: out, clients: newClientTable(), admission: newAdmission(b), contents: contentCache{budget: b}, cell: newCellView(),
+		logins:    loginQueues{byPrincipal: map[string]*loginQueue{}},
 		interests: interestIndex{byKey: map[uint64][]interest{}, pool: share.NewPool(b.Interests())},
 	}
 }
@@ -89,6 +91,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.sendKeepAlives()
 	r.fanouts.tick()
 	r.tickWide()
+	r.logins.forgetIdle(now)
 	r.uplink.feeds.trim(now)
 	r.uplink.scans.trim(now)
 	r.lists.forgetDeparted(now, &r.interests)

@@ -14,6 +14,7 @@ type Stats struct {
 	Errors                           [32]uint64 // replies that were errors, the master's too, by pb.Code
 
 	Clients, WaitingBytes int
+	WaitingLogins         int    // clients whose Opens have yet to have their turn
 	Via                   string // the follower through which it reaches the master, if any
 	MaxClients            int    // filled in by whoever owns the sockets
 
@@ -24,6 +25,7 @@ type Stats struct {
 func (r *Relay) Stats() Stats {
 	s := r.stats
 	s.Clients, s.WaitingBytes = r.clients.len(), r.admission.usedBytes()
+	s.WaitingLogins = r.logins.waiting
 	s.Via = r.connectivity.via
 	s.CutOffFor = r.connectivity.cutOffFor(r.now)
 	return s

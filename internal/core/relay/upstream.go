@@ -26,6 +26,9 @@ func (r *Relay) SetClientAddr(id ClientID, addr netip.AddrPort) { r.clients.byID
 func (r *Relay) Disconnect(id ClientID) {
 	c := r.clients.byID[id]
 	shared := c.sharedCalls()
+	if c.opening != nil {
+		r.endLogin(c)
+	}
 	r.clients.remove(id)
 	r.lists.noteLeft(r.latest, c)
 	for _, k := range shared {
@@ -53,7 +56,7 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 		r.busy.notePing(now, &c.lastPingPeriod, r.clients.len(), r.uplink.master != "")
 	}
 	if f.Ping {
-		r.out.ToClient(id, r.pong(), true)
+		r.out.ToClient(id, r.pongFor(c), true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
 		r.lists.noteWaiting(c)
@@ -108,9 +111,12 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	r.lists.noteWaiting(c)
 	r.noteForgets(c, request.Forgets)
 	c.addCall(k)
-	if request.Status {
+	switch {
+	case request.Open != nil:
+		r.startLogin(c)
+	case request.Status:
 		r.statusQueries.add(r.now, c.id, request.Id)
-	} else {
+	default:
 		r.forward(c, k)
 	}
 }

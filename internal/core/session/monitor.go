@@ -16,7 +16,7 @@ import (
 //   - The master is slow, or being replaced. The proxy answers. Stay, unless it
 //     says for much longer than a failover takes that it has no master, for then
 //     it may be cut off; and even then stay longer if others have none either.
-//     A client that has yet to open its session has nothing to stay for, and leaves at once.
+//     A client that has yet to open its session has nothing to stay for, and leaves at once, unless it has a place in the queue.
 //   - The proxy's link is full, and the pong is stuck in it. The proxy says that it
 //     is busy in the frames that get through, and we allow it some seconds more.
 //   - This machine is overloaded, and the answer is here unread. Our own timers
@@ -29,6 +29,7 @@ import (
 const (
 	pingAfter     = 400 * time.Millisecond
 	pingAgain     = 2 * time.Second // after a pong
+	pingInQueue   = 2 * pingAgain   // while the Open waits for its turn; with pongTimeout, still within P10's 5 s
 	pongTimeout   = 800 * time.Millisecond
 	idlePingAfter = 1100 * time.Millisecond // with Config.IdlePing, though no answer is due
 
@@ -64,6 +65,7 @@ type connMonitor struct {
 	receivedAt     clock.Instant
 	noMaster       bool          // so the last pong said
 	cannotOpen     bool          // there is no session yet, and the last frame said that none can be opened here
+	wasQueued      bool          // so it has a place to lose, and sits out a failover
 	garbled        bool          // some fragments did not make a frame, so a reply may be lost
 	renewalTimeout time.Duration // maxRenewalTimeout, with this connection's jitter
 	roundTrip      time.Duration // of the latest renewal, up to maxLag
@@ -255,6 +257,11 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	m.quietUntil, m.pingedAt = 0, 0
 	switch {
 	case !d.replyDue && !m.awaitsRenewal():
+	case f.Queued && !d.opened:
+		m.wasQueued = true
+		m.noMaster = false
+		m.quietUntil = now.Add(pingInQueue)
+		m.firstKeepAlive = m.quietUntil // no answer is overdue before then
 	case f.Pong:
 		m.noMaster = f.NoMaster && !f.Outage
 		m.quietUntil = now.Add(pingAgain)
@@ -264,7 +271,8 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	default:
 		m.quietUntil = now.Add(m.pingDelay(d.replyDue))
 	}
-	m.cannotOpen = !d.opened && (f.CutOff || d.congested || f.Pong && m.noMaster)
+	hasNothingToWaitFor := f.Pong && m.noMaster && !m.wasQueued
+	m.cannotOpen = !d.opened && (f.CutOff || d.congested || hasNothingToWaitFor)
 	m.search.received(now, f, d, m.isPatient(now, d))
 }
 

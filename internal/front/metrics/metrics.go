@@ -114,6 +114,7 @@ func (out scrape) zones(zones []bastion.ZoneStatus) {
 func (out scrape) proxy(v relay.Stats) {
 	gauge(out, "proxy_connections", "Clients' connections to this process.", v.Clients)
 	gauge(out, "proxy_max_connections", "How many it will take.", v.MaxClients)
+	gauge(out, "proxy_waiting_logins", "Clients that wait for their turn to open a session.", v.WaitingLogins)
 	gauge(out, "proxy_waiting_bytes", "Memory held by requests that are not yet answered.", v.WaitingBytes)
 	gauge(out, "proxy_tunnelled", "1 while it reaches the master only through a follower.", min(len(v.Via), 1))
 	out.counter("proxy_connects_total", "Connections accepted.", v.Connects)

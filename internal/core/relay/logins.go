@@ -1,0 +1,161 @@
+package relay
+
+// An Open is cheap, but its client then joins a group and fills a cache, and a whole fleet may start at once. So Opens wait here,
+// where a client costs least, and only a window of them is at the master. The window follows the delay that they meet
+// there, as LEDBAT's does (RFC 6817). Whatever is scarce, the master's time, the log or this proxy's CPU, a crowd takes what is left of it.
+//
+// Each principal has its own queue and window, so that none can keep another from logging in (P11).
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	firstLoginWindow = 16
+	minLoginWindow   = 2
+	maxLoginWindow   = 1024
+	// The window grows by one in a round trip, and shrinks by this much for each answer that is late.
+	loginWindowDecrease = 0.25
+
+	// An answer is late if it took loginDelay longer than the quickest Open. A cell may be that slow
+	// with no crowd at all, so one part in loginAging of the time that the crowd has waited is allowed too.
+	loginDelay = 25 * time.Millisecond
+	loginAging = 200
+)
+
+// loginQueues has the principals that have lately had Opens unanswered.
+type loginQueues struct {
+	byPrincipal map[string]*loginQueue
+	quickest    time.Duration // that the master has answered an Open; zero until it has
+	waiting     int           // in all queues
+}
+
+type loginQueue struct {
+	clients []*client // oldest first; some have left
+	pruneAt int       // the length at which to drop those
+
+	window        float64
+	atMaster      int           // Opens that have had their turn, and no answer
+	movedAt       clock.Instant // when the queue was made, or an Open was last answered
+	firstReadTook time.Duration // for the principal's latest. Reads have their own queues, which an Open does not meet.
+}
+
+// add queues a client's Open, unless the window has room for it. It reports whether it did.
+func (l *loginQueues) add(now clock.Instant, c *client) bool {
+	q := l.byPrincipal[c.principal.GetName()]
+	if q == nil {
+		q = &loginQueue{window: firstLoginWindow, movedAt: now}
+		l.byPrincipal[c.principal.GetName()] = q
+	}
+	if len(q.clients) == 0 && q.hasRoom() {
+		q.atMaster++
+		return false
+	}
+	if len(q.clients) >= q.pruneAt {
+		q.clients = slices.DeleteFunc(q.clients, func(c *client) bool { return !c.awaitsLogin })
+		q.pruneAt = 2*len(q.clients) + minPruned
+	}
+	q.clients = append(q.clients, c)
+	c.awaitsLogin = true
+	l.waiting++
+	return true
+}
+
+func (q *loginQueue) hasRoom() bool { return q.atMaster < int(q.window) }
+
+// next returns a client of a principal whose turn has come, or nil.
+func (l *loginQueues) next(principal string) *client {
+	for q := l.byPrincipal[principal]; len(q.clients) > 0 && q.hasRoom(); {
+		c := q.clients[0]
+		q.clients[0] = nil
+		q.clients = q.clients[1:]
+		if c.awaitsLogin {
+			c.awaitsLogin = false
+			l.waiting--
+			q.atMaster++
+			return c
+		}
+	}
+	return nil
+}
+
+// remove forgets a client's Open, which has been answered or given up.
+func (l *loginQueues) remove(c *client) {
+	if !c.awaitsLogin {
+		l.byPrincipal[c.principal.GetName()].atMaster--
+		return
+	}
+	c.awaitsLogin = false
+	l.waiting--
+}
+
+// noteAnswer learns from how long the master took over a call.
+func (l *loginQueues) noteAnswer(now clock.Instant, c *client, k *call) {
+	if k.Open == nil && !k.Read.GetFirst() {
+		return
+	}
+	q, took := l.byPrincipal[c.principal.GetName()], max(now.Sub(k.queuedAt), 1)
+	switch {
+	case k.Open != nil:
+		if l.quickest == 0 || took < l.quickest {
+			l.quickest = took
+		}
+		q.movedAt = now
+		q.adjust(now, max(took, q.firstReadTook)-l.quickest)
+	case q != nil:
+		q.firstReadTook = took
+	}
+}
+
+// adjust changes the window for one answer. It stays as it is unless it keeps somebody waiting.
+func (q *loginQueue) adjust(now clock.Instant, delay time.Duration) {
+	q.firstReadTook = 0
+	switch {
+	case len(q.clients) == 0:
+	case delay > loginDelay+now.Sub(q.clients[0].connectedAt)/loginAging:
+		q.window = max(q.window-loginWindowDecrease, minLoginWindow)
+	default:
+		q.window = min(q.window+1/q.window, maxLoginWindow)
+	}
+}
+
+// isWorthWaiting reports whether a client is in a queue that moves.
+func (l *loginQueues) isWorthWaiting(now clock.Instant, c *client) bool {
+	return c.awaitsLogin && now.Sub(l.byPrincipal[c.principal.GetName()].movedAt) < stuckAfter
+}
+
+func (l *loginQueues) forgetIdle(now clock.Instant) {
+	maps.DeleteFunc(l.byPrincipal, func(_ string, q *loginQueue) bool { return q.atMaster == 0 && now.Sub(q.movedAt) >= stuckAfter })
+}
+
+// startLogin passes a new Open on, or tells its client that it waits.
+func (r *Relay) startLogin(c *client) {
+	if !r.logins.add(r.now, c) {
+		r.forward(c, c.opening)
+	} else if pong := r.pongFor(c); pong.Queued {
+		r.out.ToClient(c.id, pong, true)
+	}
+}
+
+func (r *Relay) pongFor(c *client) *pb.ServerFrame {
+	pong := r.pong()
+	pong.Queued = !pong.NoMaster && r.logins.isWorthWaiting(r.now, c)
+	return pong
+}
+
+// endLogin gives the place of a client's Open to the next.
+func (r *Relay) endLogin(c *client) {
+	r.logins.remove(c)
+	principal := c.principal.GetName()
+	for next := r.logins.next(principal); next != nil; next = r.logins.next(principal) {
+		next.opening.queuedAt = r.now
+		if !next.sawLostPast { // which is about to be hung up on (R2)
+			r.forward(next, next.opening)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// arrive has so many clients ask for sessions, from the first id on.
+func (f *fleet) arrive(first ClientID, clients int, principal string) {
+	for id := first; id < first+ClientID(clients); id++ {
+		f.Connect(id, &pb.Principal{Name: principal}, 0)
+		f.FromClient(f.time, id, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Open: &pb.Open{}}}})
+	}
+	f.Flush()
+}
+
+func (f *fleet) openOldest() {
+	f.reply(&pb.Reply{Opened: &pb.Opened{Secret: f.calls[0].Client, Leases: testLeases}})
+}
+
+func (f *fleet) isToldToWait(id ClientID) bool {
+	f.send(id, &pb.ClientFrame{Ping: true})
+	return f.heard[id][len(f.heard[id])-1].Queued
+}
+
+// logIn plays a master that takes so long over each login, in order, and is a round trip away.
+// It returns how long a crowd took, and the longest that another call would have waited at the master.
+func (f *fleet) logIn(clients int, cost, roundTrip time.Duration) (took, longestQueue time.Duration) {
+	began, busyUntil := f.time, f.time
+	f.arrive(1, clients, "fleet")
+	var due []clock.Instant // of each of f.calls
+	for ; len(f.calls) > 0; f.wait(time.Millisecond) {
+		for len(due) > 0 && due[0] <= f.time {
+			due = due[1:]
+			f.openOldest()
+		}
+		for len(due) < len(f.calls) {
+			busyUntil = max(busyUntil, f.time).Add(cost)
+			due = append(due, busyUntil.Add(roundTrip))
+		}
+		longestQueue = max(longestQueue, busyUntil.Sub(f.time))
+	}
+	if len(f.clients.bySession) != clients || f.Stats().WaitingLogins != 0 {
+		f.t.Fatalf("%d of %d logged in, and %d wait", len(f.clients.bySession), clients, f.Stats().WaitingLogins)
+	}
+	return f.time.Sub(began), longestQueue
+}
+
+func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
+	const clients = 5000
+	for _, cost := range []time.Duration{200 * time.Microsecond, time.Millisecond, 3 * time.Millisecond} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
+			took, queue := newFleet(t, 0).logIn(clients, cost, roundTrip)
+			if took > clients*cost+time.Second || queue > 2*loginDelay+took/loginAging {
+				t.Errorf("at %v each and %v away they took %v, and others waited %v", cost, roundTrip, took, queue)
+			}
+		}
+	}
+}
+
+func TestACellThatHasBecomeSlowDoesNotStarveACrowd(t *testing.T) {
+	f := newFleet(t, 0)
+	f.logins.quickest = time.Millisecond
+	if took, _ := f.logIn(15_000, 0, 100*time.Millisecond); took > 40*time.Second {
+		t.Errorf("they took %v", took)
+	}
+}
+
+func TestSlowFirstReadsHoldLoginsBack(t *testing.T) {
+	f := newFleet(t, 1)
+	f.arrive(2, 100, "fleet")
+	q := f.logins.byPrincipal["fleet"]
+	for range 20 {
+		f.logins.noteAnswer(f.time, f.clients.byID[1], &call{Request: &pb.Request{Read: &pb.Read{First: true}}, queuedAt: f.time.Add(-time.Second)})
+		f.openOldest()
+	}
+	if q.atMaster >= firstLoginWindow {
+		t.Errorf("%d Opens are at the master", q.atMaster)
+	}
+}
+
+func TestACrowdKeepsNoOtherPrincipalFromLoggingIn(t *testing.T) {
+	f := newFleet(t, 0)
+	f.arrive(1, 1000, "fleet")
+	f.arrive(5000, 1, "other")
+	if last := f.calls[len(f.calls)-1]; last.Client != 5000 || len(f.calls) != firstLoginWindow+1 {
+		t.Errorf("it sent %d Opens, of which the last is client %d's", len(f.calls), last.Client)
+	}
+}
+
+func TestLoginsKeepTheirPlacesThroughDeparturesAndAFailover(t *testing.T) {
+	const crowd, leavers = 200, 100
+	f := newFleet(t, 0)
+	f.arrive(1, crowd, "fleet")
+	for id := range ClientID(leavers) {
+		f.Disconnect(leavers - id)
+	}
+	if f.failover(); len(f.calls) != firstLoginWindow {
+		t.Fatalf("the new master was sent %d Opens", len(f.calls))
+	}
+	var order []uint64
+	for len(f.calls) > 0 {
+		order = append(order, f.calls[0].Client)
+		f.openOldest()
+	}
+	if len(order) != crowd-leavers || !slices.IsSorted(order) {
+		t.Errorf("they logged in as %v", order)
+	}
+	if f.wait(stuckAfter); len(f.logins.byPrincipal) != 0 || f.Stats().WaitingLogins != 0 {
+		t.Errorf("it still has %+v", f.logins)
+	}
+}
+
+func TestAClientIsToldToWaitOnlyWhileTheQueueMoves(t *testing.T) {
+	const last = 100
+	f := newFleet(t, 0)
+	if f.arrive(1, last, "fleet"); len(f.heard[1]) != 0 || len(f.heard[last]) != 1 || !f.heard[last][0].Queued {
+		t.Fatalf("the first heard %v, and the last %v", f.heard[1], f.heard[last])
+	}
+	if f.wait(sessionlessTimeout + stuckAfter); f.isToldToWait(last) {
+		t.Error("it is told to wait for a master that answers no Open")
+	}
+	if f.openOldest(); !f.isToldToWait(last) || len(f.SessionlessConns()) != 0 {
+		t.Error("it may not wait, though the queue moves")
+	}
+	if f.LinkDown("master"); f.isToldToWait(last) {
+		t.Error("it is told to wait at a proxy with no master")
+	}
+}
