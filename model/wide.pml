@@ -24,7 +24,7 @@
 mtype = {
 	Nothing,
 	BareTracked,       /* C5: a proxy adds nothing to a renewal */
-	TrackWhileOwing,   /* C5: it starts to track a session whose renewal still carries an invalidation */
+	TrackWhileOwing,   /* C5: it starts to track a session, and forgets the invalidation that its renewal carries */
 	NoSalt,            /* C6: only the first renewal on a new connection voids a lapsed cache */
 	BareUntracked,     /* C5: the master adds nothing to an untracked session's renewal */
 	OvertakenRenewal,  /* C5: such a renewal is passed on as it is, though an invalidation has overtaken it */
@@ -98,7 +98,8 @@ inline passRenewal() {
 	owed = owed || renewalOvertaken && !broken(OvertakenRenewal);
 	if
 	:: tracked
-	:: !tracked && listed && (!carries || broken(TrackWhileOwing)) ->
+	:: !tracked && listed ->
+		owed = owed || carries && !broken(TrackWhileOwing);
 		tracked = true; holds = true; sameEpoch = sameEpoch && (unbroken || broken(NoSalt))
 	:: else -> lingering[at] = (broken(IgnoreUntracked) -> lingering[at] : LEASE)
 	fi

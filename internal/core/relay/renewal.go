@@ -43,13 +43,15 @@ func (r *Relay) completeRenewal(c *client, renewal *pb.Renewal, list *pb.Interes
 }
 
 // noteUntrackedRenewal starts to track a session if it can. The master adds the wide invalidations that are
-// open to the renewals of an untracked one, so it stays untracked until it has acknowledged those.
+// open only to the renewals of an untracked one, and this renewal may be lost. So a summary stands for what it carries.
 func (r *Relay) noteUntrackedRenewal(c *client, renewal *pb.Renewal, list *pb.InterestKeys) {
 	isNewest := c.unrenewed && renewal.KeepAlive == c.stamp
-	canTrack := isNewest && list != nil && len(renewal.Unacknowledged) == 0 // mutant:C5-canTrack
 	overtaken := r.wide.lastAt > c.cache.askedAt
-	if canTrack && r.track(c, list.Keys) {
+	if isNewest && list != nil && r.track(c, list.Keys) {
 		overtaken = r.wide.cameSince(c.cache.askedAt, list.Keys...)
+		if len(renewal.Unacknowledged) > 0 { // mutant:C5-trackWhileOwing
+			c.cache.summaryAt = r.nextEvent()
+		}
 	} else {
 		r.wide.untrackedAt = r.latest // mutant:C10-untracked
 	}

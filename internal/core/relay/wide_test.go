@@ -329,9 +329,9 @@ func TestOvertakenRenewalOfAResumedSessionVoidsItsCache(t *testing.T) {
 func TestResumedSessionMayLoseItsFirstRenewals(t *testing.T) {
 	f := newFleet(t, 0)
 	f.resume(1)
-	for _, r := range []*pb.Renewal{{Unacknowledged: []*pb.Invalidation{{Name: "/f"}}}, {}, {Epoch: f.epoch}} {
+	for i, r := range []*pb.Renewal{{Unacknowledged: []*pb.Invalidation{{Name: "/f"}}}, {}, {Epoch: f.epoch}} {
 		f.keepAlive(1)
-		if f.lastKeepAlives.Tracked != (r.Epoch != 0) {
+		if f.lastKeepAlives.Tracked != (i > 0) {
 			t.Fatalf("before the renewal %v, tracked is %v", r, f.lastKeepAlives.Tracked)
 		}
 		ka := f.lastKeepAlives.KeepAlives
@@ -341,6 +341,22 @@ func TestResumedSessionMayLoseItsFirstRenewals(t *testing.T) {
 	if got := f.heard[1][2].Renewal.Epoch; got == f.epoch || got == 0 {
 		t.Errorf("its last renewal has the epoch %d, though it may have missed changes in %d", got, f.epoch)
 	}
+	f.wantHeard(1, "renewal with drop /f with drop all, renewal with drop all, renewal with drop all")
+}
+
+// If it did, the next would be open at its next renewal too, and so on for ever.
+func TestSessionThatMovesDuringAnInvalidationDoesNotHoldUpTheNext(t *testing.T) {
+	f := newFleet(t, 0)
+	f.resume(1)
+	f.keepAlive(1)
+	ka := f.lastKeepAlives.KeepAlives
+	renewal := &pb.Renewal{KeepAlive: ka.Stamps[0], Unacknowledged: []*pb.Invalidation{{Name: "/f"}}}
+	list := &pb.InterestKeys{Keys: []uint64{pb.InterestKey(f.id, "/f")}}
+	f.say(&pb.Downlink{Renewals: []*pb.SessionRenewal{{Session: ka.Sessions[0], Renewal: renewal, Interests: list}}})
+	f.invalidate(1, "/f")
+	f.wantAcks()
+	f.acknowledge(1, 1)
+	f.wantAcks(1)
 }
 
 func TestClientThatOwesTooMuchIsSentASummary(t *testing.T) {
