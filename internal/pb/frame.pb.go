@@ -649,8 +649,9 @@ type ServerFrame struct {
 	Congested bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Each of the replies is OVERLOADED because the proxy had no room for its request. That sending went no further.
 	NoRoom bool `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
-	// With pong, which may come unasked: the Open waits for its turn in a queue that is moving. Stay, and ping seldom.
-	Queued        bool   `protobuf:"varint,90,opt,name=queued,proto3" json:"queued,omitempty"`
+	// With pong, which may come unasked: the wait is expected, so keep this connection, and ping seldom. Either the
+	// Open has a place in a queue that is moving, or there is an outage, and other clients are trying the replicas.
+	Stay          bool   `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
 	Revision      uint64 `protobuf:"varint,15,opt,name=revision,proto3" json:"revision,omitempty"` // with replies: they rest on none that is higher. Give the highest as Hello.seen.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -819,9 +820,9 @@ func (x *ServerFrame) GetNoRoom() bool {
 	return false
 }
 
-func (x *ServerFrame) GetQueued() bool {
+func (x *ServerFrame) GetStay() bool {
 	if x != nil {
-		return x.Queued
+		return x.Stay
 	}
 	return false
 }
@@ -1091,7 +1092,7 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xc0\x05\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xbc\x05\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1112,8 +1113,8 @@ const file_frame_proto_rawDesc = "" +
 	"\bfragment\x18, \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
-	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x16\n" +
-	"\x06queued\x18Z \x01(\bR\x06queued\x12\x1a\n" +
+	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x12\n" +
+	"\x04stay\x18Z \x01(\bR\x04stay\x12\x1a\n" +
 	"\brevision\x18\x0f \x01(\x04R\brevision\"\xa2\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +

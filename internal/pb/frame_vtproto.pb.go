@@ -598,9 +598,9 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Queued {
+	if m.Stay {
 		i--
-		if m.Queued {
+		if m.Stay {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1295,7 +1295,7 @@ func (m *ServerFrame) SizeVT() (n int) {
 	if m.AwaitsVouch {
 		n += 3
 	}
-	if m.Queued {
+	if m.Stay {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3305,7 +3305,7 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 			m.AwaitsVouch = bool(v != 0)
 		case 90:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Stay", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3322,7 +3322,7 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Queued = bool(v != 0)
+			m.Stay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,11 @@ class Monitor(SessionTest):
         left, _ = self.run_until_it_leaves(lambda: self.receive(pong=True, no_master=True))
         self.assertTrue(1.5 < left <= 5.5, left)
 
+    def test_a_proxy_that_says_to_stay_is_left_only_once_it_hangs(self):
+        hangs_at = self.now + 30 * SECOND
+        left, searched = self.run_until_it_leaves(lambda: self.now < hangs_at and self.receive(pong=True, no_master=True, outage=True, stay=True))
+        self.assertTrue(30 < left <= 35 and searched is None, (left, searched))
+
     def test_a_busy_proxy_is_pinged_later_and_left_no_later(self):
         self.receive(pong=True, busy=True)
         began, pinged = self.now, []

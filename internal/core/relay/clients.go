@@ -56,6 +56,7 @@ type client struct {
 	cache                    clientCache
 	hasLeft, listedAsWaiting bool          // the clientLists'
 	awaitsLogin              bool          // the loginQueues'
+	scoutedAt                clock.Instant // the scouts'
 	unsent                   unsent        // the uplink's
 	lastPingPeriod           clock.Instant // the busyDetector's
 }

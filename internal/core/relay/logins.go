@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
@@ -137,15 +136,9 @@ func (l *loginQueues) forgetIdle(now clock.Instant) {
 func (r *Relay) startLogin(c *client) {
 	if !r.logins.add(r.now, c) {
 		r.forward(c, c.opening)
-	} else if pong := r.pongFor(c); pong.Queued {
+	} else if pong := r.pongFor(c); pong.Stay {
 		r.out.ToClient(c.id, pong, true)
 	}
-}
-
-func (r *Relay) pongFor(c *client) *pb.ServerFrame {
-	pong := r.pong()
-	pong.Queued = !pong.NoMaster && r.logins.isWorthWaiting(r.now, c)
-	return pong
 }
 
 // endLogin gives the place of a client's Open to the next.

@@ -24,7 +24,7 @@ func (f *fleet) openOldest() {
 
 func (f *fleet) isToldToWait(id ClientID) bool {
 	f.send(id, &pb.ClientFrame{Ping: true})
-	return f.heard[id][len(f.heard[id])-1].Queued
+	return f.heard[id][len(f.heard[id])-1].Stay
 }
 
 // logIn plays a master that takes so long over each login, in order, and is a round trip away.
@@ -87,6 +87,7 @@ func TestACrowdKeepsNoOtherPrincipalFromLoggingIn(t *testing.T) {
 	f := newFleet(t, 0)
 	f.arrive(1, 1000, "fleet")
 	f.arrive(5000, 1, "other")
+	f.wait(sharedBatchInterval)
 	if last := f.calls[len(f.calls)-1]; last.Client != 5000 || len(f.calls) != firstLoginWindow+1 {
 		t.Errorf("it sent %d Opens, of which the last is client %d's", len(f.calls), last.Client)
 	}
@@ -118,7 +119,7 @@ func TestLoginsKeepTheirPlacesThroughDeparturesAndAFailover(t *testing.T) {
 func TestAClientIsToldToWaitOnlyWhileTheQueueMoves(t *testing.T) {
 	const last = 100
 	f := newFleet(t, 0)
-	if f.arrive(1, last, "fleet"); len(f.heard[1]) != 0 || len(f.heard[last]) != 1 || !f.heard[last][0].Queued {
+	if f.arrive(1, last, "fleet"); len(f.heard[1]) != 0 || len(f.heard[last]) != 1 || !f.heard[last][0].Stay {
 		t.Fatalf("the first heard %v, and the last %v", f.heard[1], f.heard[last])
 	}
 	if f.wait(sessionlessTimeout + stuckAfter); f.isToldToWait(last) {

@@ -49,6 +49,7 @@ type Relay struct {
 	past          pastSeen
 	statusQueries statusQueries
 	connectivity  connectivity
+	scouts        scouts
 
 	self     registration
 	balancer balancer

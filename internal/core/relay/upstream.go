@@ -29,6 +29,7 @@ func (r *Relay) Disconnect(id ClientID) {
 	if c.opening != nil {
 		r.endLogin(c)
 	}
+	r.scouts.noteLeft(r.now, c)
 	r.clients.remove(id)
 	r.lists.noteLeft(r.latest, c)
 	for _, k := range shared {

@@ -28,8 +28,8 @@ import (
 // search.go says how a session in a hurry leaves sooner than this.
 const (
 	pingAfter     = 400 * time.Millisecond
-	pingAgain     = 2 * time.Second // after a pong
-	pingInQueue   = 2 * pingAgain   // while the Open waits for its turn; with pongTimeout, still within P10's 5 s
+	pingAgain     = 2 * time.Second         // after a pong
+	pingStaying   = 3500 * time.Millisecond // after one that says to stay; a fault is still passed within P10's 5 s
 	pongTimeout   = 800 * time.Millisecond
 	idlePingAfter = 1100 * time.Millisecond // with Config.IdlePing, though no answer is due
 
@@ -65,7 +65,7 @@ type connMonitor struct {
 	receivedAt     clock.Instant
 	noMaster       bool          // so the last pong said
 	cannotOpen     bool          // there is no session yet, and the last frame said that none can be opened here
-	wasQueued      bool          // so it has a place to lose, and sits out a failover
+	wasToldToStay  bool          // so it may have a place in the queue of logins, and sits out a failover
 	garbled        bool          // some fragments did not make a frame, so a reply may be lost
 	renewalTimeout time.Duration // maxRenewalTimeout, with this connection's jitter
 	roundTrip      time.Duration // of the latest renewal, up to maxLag
@@ -257,10 +257,10 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	m.quietUntil, m.pingedAt = 0, 0
 	switch {
 	case !d.replyDue && !m.awaitsRenewal():
-	case f.Queued && !d.opened:
-		m.wasQueued = true
+	case f.Stay && m.awaitsRenewal():
+		m.wasToldToStay = true
 		m.noMaster = false
-		m.quietUntil = now.Add(pingInQueue)
+		m.quietUntil = now.Add(pingStaying)
 		m.firstKeepAlive = m.quietUntil // no answer is overdue before then
 	case f.Pong:
 		m.noMaster = f.NoMaster && !f.Outage
@@ -271,7 +271,7 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	default:
 		m.quietUntil = now.Add(m.pingDelay(d.replyDue))
 	}
-	hasNothingToWaitFor := f.Pong && m.noMaster && !m.wasQueued
+	hasNothingToWaitFor := f.Pong && m.noMaster && !m.wasToldToStay
 	m.cannotOpen = !d.opened && (f.CutOff || d.congested || hasNothingToWaitFor)
 	m.search.received(now, f, d, m.isPatient(now, d))
 }

@@ -376,4 +376,4 @@ class ServerFrame:
     congested: bool = scalar(46, "bool")
     awaits_vouch: bool = scalar(80, "bool")
     no_room: bool = scalar(47, "bool")
-    queued: bool = scalar(90, "bool")
+    stay: bool = scalar(90, "bool")

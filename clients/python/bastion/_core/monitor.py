@@ -23,7 +23,7 @@ from .protocol import MILLISECOND, NEVER, SECOND
 PING_AFTER = 400 * MILLISECOND
 EARLY_PING_AFTER = 100 * MILLISECOND  # in a hurry
 PING_AGAIN = 2 * SECOND  # after a pong
-PING_IN_QUEUE = 2 * PING_AGAIN  # while the Open waits for its turn; with PONG_TIMEOUT, still within P10's 5 s
+PING_STAYING = 3500 * MILLISECOND  # after one that says to stay; a fault is still passed within P10's 5 s
 PONG_TIMEOUT = 800 * MILLISECOND
 SEARCH_AFTER = 200 * MILLISECOND  # from the ping
 SEARCH_AGAIN = SECOND  # while the proxy goes on saying that it is cut off
@@ -64,7 +64,7 @@ class _Connection:
     round_trip: int = 0  # of the latest renewal, up to MAX_LAG
     no_master: bool = False  # so the last pong said
     cannot_open: bool = False  # there is no session yet, and the last frame said that none can be opened here
-    was_queued: bool = False  # so it has a place to lose, and sits out a failover
+    was_told_to_stay: bool = False  # so it may have a place in the queue of logins, and sits out a failover
     search: Search | None = None  # that is under way
     search_began: int = 0
 
@@ -144,17 +144,17 @@ class Monitor:
             conn.ponged_at = conn.ponged_at or now
             conn.withheld |= conn.pinged_at >= conn.ponged_at + self._min_wait()
         conn.quiet_until = conn.pinged_at = 0
-        if frame.queued and not self._lease:
-            conn.was_queued = True
+        if frame.stay and self.awaits_renewal:
+            conn.was_told_to_stay = True
             conn.no_master = False
-            conn.quiet_until = now + PING_IN_QUEUE
+            conn.quiet_until = now + PING_STAYING
             conn.first_keep_alive = conn.quiet_until  # no answer is overdue before then
         elif reply_due or self.awaits_renewal:
             renewed = frame.renewal is not None and not self.awaits_renewal  # which says as much as a pong
             conn.quiet_until = now + (PING_AGAIN if frame.pong or renewed else self._ping_delay(reply_due))
             if frame.pong:
                 conn.no_master = frame.no_master and not frame.outage
-        nothing_to_wait_for = frame.pong and conn.no_master and not conn.was_queued
+        nothing_to_wait_for = frame.pong and conn.no_master and not conn.was_told_to_stay
         conn.cannot_open = not self._lease and (frame.cut_off or congested or nothing_to_wait_for)
         if frame.cut_off and frame.outage and self._lease:
             self._search_replicas(now, reply_due)

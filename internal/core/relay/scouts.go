@@ -1,0 +1,66 @@
+package relay
+
+// When no proxy has a master the cell may be down, or only out of the proxies' reach, and only a client can tell which (P10).
+// But a million that dialled every replica every two seconds would keep those from starting again, and could not all be held by them anyway.
+//
+// So a proxy with many clients tells only some, its scouts, to try the replicas, and the rest to stay.
+// A scout that then leaves has found a master, and earns many more their turn. If the way is open, all are soon told.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// A cell has so many scouts in each period, which is the time between a client's pings.
+	cellScouts  = 4000
+	scoutPeriod = 2 * time.Second
+	// Their number grows if more than one in so many succeed.
+	scoutsPerSuccess = 16
+)
+
+type scouts struct {
+	periodEnd clock.Instant
+	left      int // in this period
+}
+
+// enlist reports whether a client is to scout now, if so many may in a period.
+func (s *scouts) enlist(now clock.Instant, c *client, quota int) bool {
+	if now >= s.periodEnd {
+		s.periodEnd = now.Add(scoutPeriod)
+		s.left = quota
+	}
+	hasHadTurn := c.scoutedAt != 0 && now.Sub(c.scoutedAt) < askAgain
+	if s.left == 0 || hasHadTurn {
+		return false
+	}
+	s.left--
+	c.scoutedAt = now
+	return true
+}
+
+// noteLeft takes a client that has hung up. One with no session does so whether or not it has found anything.
+func (s *scouts) noteLeft(now clock.Instant, c *client) {
+	wasScouting := c.scoutedAt != 0 && now.Sub(c.scoutedAt) < scoutPeriod
+	if wasScouting && c.token != 0 {
+		s.left += scoutsPerSuccess
+	}
+}
+
+// pongFor is pong, but tells a client to stay if it would gain nothing by looking elsewhere.
+func (r *Relay) pongFor(c *client) *pb.ServerFrame {
+	pong, quota := r.pong(), cellScouts/max(len(r.cell.proxies), 1)
+	switch {
+	case !pong.NoMaster:
+		pong.Stay = r.logins.isWorthWaiting(r.now, c)
+	case !pong.Outage || r.clients.len() <= quota:
+	case pong.CutOff && r.scouts.enlist(r.now, c, quota):
+	default:
+		pong.Stay = true
+		pong.CutOff = false
+		pong.Unreachable = nil
+	}
+	return pong
+}
