@@ -1,30 +1,16 @@
 package relay
 
-// An Open is cheap, but its client then joins a group and fills a cache, and a whole fleet may start at once. So Opens wait here,
-// where a client costs least, and only a window of them is at the master. The window follows the delay that they meet
-// there, as LEDBAT's does (RFC 6817). Whatever is scarce, the master's time, the log or this proxy's CPU, a crowd takes what is left of it.
-//
+// An Open is cheap, but its client then joins a group and fills a cache, and a whole fleet may start at once.
+// So Opens wait here, where a client costs least, and only a window of them is at the master: see loginwindow.go.
 // Each principal has its own queue and window, so that none can keep another from logging in (P11).
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-)
-
-const (
-	firstLoginWindow = 16
-	minLoginWindow   = 2
-	maxLoginWindow   = 1024
-	// The window grows by one in a round trip, and shrinks by this much for each answer that is late.
-	loginWindowDecrease = 0.25
-
-	// An answer is late if it took loginDelay longer than the quickest Open. A cell may be that slow
-	// with no crowd at all, so one part in loginAging of the time that the crowd has waited is allowed too.
-	loginDelay = 25 * time.Millisecond
-	loginAging = 200
 )
 
 // loginQueues has the principals that have lately had Opens unanswered.
@@ -38,21 +24,22 @@ type loginQueue struct {
 	clients []*client // oldest first; some have left
 	pruneAt int       // the length at which to drop those
 
-	window        float64
-	atMaster      int           // Opens that have had their turn, and no answer
-	movedAt       clock.Instant // when the queue was made, or an Open was last answered
-	firstReadTook time.Duration // for the principal's latest. Reads have their own queues, which an Open does not meet.
+	window   loginWindow
+	atMaster int           // Opens that have had their turn, and no answer
+	movedAt  clock.Instant // when the queue was made, or an Open was last answered
+	crowd    int           // the most that have waited since none did
 }
 
 // add queues a client's Open, unless the window has room for it. It reports whether it did.
 func (l *loginQueues) add(now clock.Instant, c *client) bool {
 	q := l.byPrincipal[c.principal.GetName()]
 	if q == nil {
-		q = &loginQueue{window: firstLoginWindow, movedAt: now}
+		q = &loginQueue{window: loginWindow{size: firstLoginWindow}, movedAt: now}
 		l.byPrincipal[c.principal.GetName()] = q
 	}
 	if len(q.clients) == 0 && q.hasRoom() {
 		q.atMaster++
+		q.crowd = 0
 		return false
 	}
 	if len(q.clients) >= q.pruneAt {
@@ -60,12 +47,13 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 		q.pruneAt = 2*len(q.clients) + minPruned
 	}
 	q.clients = append(q.clients, c)
+	q.crowd = max(q.crowd, len(q.clients))
 	c.awaitsLogin = true
 	l.waiting++
 	return true
 }
 
-func (q *loginQueue) hasRoom() bool { return q.atMaster < int(q.window) }
+func (q *loginQueue) hasRoom() bool { return float64(q.atMaster) < q.window.size }
 
 // next returns a client of a principal whose turn has come, or nil.
 func (l *loginQueues) next(principal string) *client {
@@ -93,33 +81,22 @@ func (l *loginQueues) remove(c *client) {
 	l.waiting--
 }
 
-// noteAnswer learns from how long the master took over a call.
-func (l *loginQueues) noteAnswer(now clock.Instant, c *client, k *call) {
+// noteAnswer learns from how long the master took over a call. The cell has so many proxies.
+func (l *loginQueues) noteAnswer(now clock.Instant, c *client, k *call, proxies int) {
 	if k.Open == nil && !k.Read.GetFirst() {
 		return
 	}
 	q, took := l.byPrincipal[c.principal.GetName()], max(now.Sub(k.queuedAt), 1)
 	switch {
 	case k.Open != nil:
-		if l.quickest == 0 || took < l.quickest {
-			l.quickest = took
-		}
+		l.quickest = min(cmp.Or(l.quickest, took), took)
 		q.movedAt = now
-		q.adjust(now, max(took, q.firstReadTook)-l.quickest)
+		q.window.opens.add(now, took)
+		if len(q.clients) > 0 { // otherwise the window is not what holds anybody back
+			q.window.adjust(now, took, l.quickest, assuredLoginRate(q.crowd, proxies))
+		}
 	case q != nil:
-		q.firstReadTook = took
-	}
-}
-
-// adjust changes the window for one answer. It stays as it is unless it keeps somebody waiting.
-func (q *loginQueue) adjust(now clock.Instant, delay time.Duration) {
-	q.firstReadTook = 0
-	switch {
-	case len(q.clients) == 0:
-	case delay > loginDelay+now.Sub(q.clients[0].connectedAt)/loginAging:
-		q.window = max(q.window-loginWindowDecrease, minLoginWindow)
-	default:
-		q.window = min(q.window+1/q.window, maxLoginWindow)
+		q.window.firstReads.add(now, took)
 	}
 }
 

@@ -52,10 +52,10 @@ func (f *fleet) logIn(clients int, cost, roundTrip time.Duration) (took, longest
 
 func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
 	const clients = 5000
-	for _, cost := range []time.Duration{200 * time.Microsecond, time.Millisecond, 3 * time.Millisecond} {
+	for _, cost := range []time.Duration{200 * time.Microsecond, 500 * time.Microsecond} {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
 			took, queue := newFleet(t, 0).logIn(clients, cost, roundTrip)
-			if took > clients*cost+time.Second || queue > 2*loginDelay+took/loginAging {
+			if took > clients*cost+time.Second || queue > 2*loginDelay {
 				t.Errorf("at %v each and %v away they took %v, and others waited %v", cost, roundTrip, took, queue)
 			}
 		}
@@ -65,8 +65,15 @@ func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
 func TestACellThatHasBecomeSlowDoesNotStarveACrowd(t *testing.T) {
 	f := newFleet(t, 0)
 	f.logins.quickest = time.Millisecond
-	if took, _ := f.logIn(15_000, 0, 100*time.Millisecond); took > 40*time.Second {
+	if took, _ := f.logIn(15_000, 0, 100*time.Millisecond); took > crowdTime+time.Second {
 		t.Errorf("they took %v", took)
+	}
+}
+
+func TestACrowdTooLargeForTheMasterStillLeavesItsQueueBounded(t *testing.T) {
+	const clients, cost = 5000, 10 * time.Millisecond
+	if took, queue := newFleet(t, 0).logIn(clients, cost, time.Millisecond); took > clients*cost+time.Second || queue > 2*time.Second {
+		t.Errorf("they took %v, and others waited %v", took, queue)
 	}
 }
 
@@ -75,7 +82,7 @@ func TestSlowFirstReadsHoldLoginsBack(t *testing.T) {
 	f.arrive(2, 100, "fleet")
 	q := f.logins.byPrincipal["fleet"]
 	for range 20 {
-		f.logins.noteAnswer(f.time, f.clients.byID[1], &call{Request: &pb.Request{Read: &pb.Read{First: true}}, queuedAt: f.time.Add(-time.Second)})
+		f.logins.noteAnswer(f.time, f.clients.byID[1], &call{Request: &pb.Request{Read: &pb.Read{First: true}}, queuedAt: f.time.Add(-time.Second)}, 1)
 		f.openOldest()
 	}
 	if q.atMaster >= firstLoginWindow {
@@ -117,7 +124,7 @@ func TestLoginsKeepTheirPlacesThroughDeparturesAndAFailover(t *testing.T) {
 }
 
 func TestAClientIsToldToWaitOnlyWhileTheQueueMoves(t *testing.T) {
-	const last = 100
+	const last = 1000
 	f := newFleet(t, 0)
 	if f.arrive(1, last, "fleet"); len(f.heard[1]) != 0 || len(f.heard[last]) != 1 || !f.heard[last][0].Stay {
 		t.Fatalf("the first heard %v, and the last %v", f.heard[1], f.heard[last])
