@@ -30,11 +30,12 @@ type server interface {
 // A host runs a server beside its HTTP address.
 type host struct {
 	*globals
-	http      string
-	zooKeeper string
-	pprof     bool
-	insecure  bool
-	creds     *trust.Credentials // nil in the clear
+	http     string
+	pprof    bool
+	insecure bool
+	creds    *trust.Credentials // nil in the clear
+
+	zooKeeper, zooKeeperMount string
 }
 
 func (g *globals) newHost(cmd *cobra.Command) *host {

@@ -2,13 +2,11 @@ package main
 
 import (
 	"os"
-	"slices"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/ops/devcell"
 )
 
 const kazooTests = "/usr/lib/python3/dist-packages/kazoo/tests/"
@@ -36,10 +34,21 @@ func TestKazoosOwnTests(t *testing.T) {
 func TestAZooKeeperLeaderInTLSNoticesNoFailover(t *testing.T) {
 	needKazoo(t)
 	c := startPythonCell(t, "--zookeeper", "--tls")
-	follower := c.Processes[slices.IndexFunc(c.Processes, func(p devcell.Process) bool { return p.Name != c.master.Name })]
-	leader := start(t, c.python, "-B", "testdata/kazoo/lead.py", follower.ZooKeeper, c.Certs)
+	certs := filepath.Dir(c.Certs)
+	for _, command := range [][]string{
+		{"certs", "issue", "alice", "--dir", certs},
+		{"certs", "issue", "p1", "--role", "proxy", "--dir", certs},
+		{"put", "/acl/team", "alice"},
+		{"mkdir", "/team"},
+		{"acl", "set", "/team", "--read", "team", "--write", "team"},
+	} {
+		c.bastion(append(command, "--certs", c.Certs)...).wantExit(0)
+	}
+	port := loopback(c.port + 40)
+	c.bastion("proxy", "--listen", loopback(c.port+20), "--zookeeper", port, "--zookeeper-mount", "/team/zookeeper", "--certs", certs+"/p1").stderr.await(t, "started")
+	leader := start(t, c.python, "-B", "testdata/kazoo/lead.py", port, certs+"/alice")
 	count := func() int {
-		file, _ := c.client.Fetch(c.ctx, "/zookeeper/value")
+		file, _ := c.client.Fetch(c.ctx, "/team/zookeeper/value")
 		n, _ := strconv.Atoi(file.Data)
 		return n
 	}

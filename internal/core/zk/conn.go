@@ -162,5 +162,8 @@ func (c *conn) close(why error) {
 	c.hits = nil
 	c.call = call{}
 	delete(c.front.conns, c.id)
+	if c.front.sessions[c.session] == c {
+		delete(c.front.sessions, c.session)
+	}
 	c.front.out.Hangup(c.id, why)
 }

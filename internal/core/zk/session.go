@@ -66,6 +66,10 @@ func (c *conn) attached(r *pb.ZKReply) {
 	c.phase = greeting
 	c.session = r.Session
 	c.attachment = r.Attachment
+	if other := c.front.sessions[c.session]; other != nil && other.attachment < c.attachment {
+		other.close(nil) // one at another server is closed at its next call
+	}
+	c.front.sessions[c.session] = c
 }
 
 // refuseSession takes the cell's refusal to open or attach. The protocol has no way to say why, so that is only logged.

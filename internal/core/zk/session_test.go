@@ -73,10 +73,10 @@ func TestAClientThatMovesWaitsForItsAttachAndARenewal(t *testing.T) {
 	c.expect("session of 6s")
 	c.send(set("/a"))
 	equal(t, c.call().Change.Zk.Attachment, 2)
-
-	old.send(set("/a"))
-	old.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_STALE}})
 	old.expect("hangup")
+
+	c.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_STALE}}) // it has moved again, to another server
+	c.expect("hangup")
 }
 
 func TestOnlyTheMasterOrAWrongPasswordSaysThatASessionHasExpired(t *testing.T) {

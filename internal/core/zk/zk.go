@@ -70,11 +70,12 @@ type Front struct {
 	nonce func() uint64
 	now   clock.Instant
 
-	conns   map[ConnID]*conn
-	ordered []*conn // the same in the order of the sweep, with those that have closed since it passed
-	delayed []*conn // those that the next Tick must advance
-	ready   []*conn // those that Flush must advance
-	streams map[streamKey]*stream
+	conns    map[ConnID]*conn
+	sessions map[uint64]*conn // the last to have attached to each
+	ordered  []*conn          // the same in the order of the sweep, with those that have closed since it passed
+	delayed  []*conn          // those that the next Tick must advance
+	ready    []*conn          // those that Flush must advance
+	streams  map[streamKey]*stream
 
 	held    *share.Pool // bytes of requests, results and events
 	watches *share.Pool
@@ -84,7 +85,8 @@ type Front struct {
 // New returns a front with no connections. The nonces must be unguessable, since sessions' passwords are made from them.
 func New(out Outbox, mount string, b budget.Server, nonce func() uint64) *Front {
 	return &Front{
-		out: out, mount: mount, nonce: nonce, conns: map[ConnID]*conn{}, streams: map[streamKey]*stream{},
+		out: out, mount: mount, nonce: nonce,
+		conns: map[ConnID]*conn{}, sessions: map[uint64]*conn{}, streams: map[streamKey]*stream{},
 		held: share.NewPool(b.Calls()), watches: share.NewPool(b.Interests()),
 	}
 }
