@@ -215,7 +215,7 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 	case c.Change.GetZk() != nil:
 		l.zkCommand(c, outcome.Reply)
 	case len(l.zkClients) > 0 && (c.Expire || c.Change.Close):
-		l.zkEnd(c)
+		l.zkEnd(c, outcome.Reply)
 	case c.Expire || c.Change.Close:
 		l.endStep(r, c, outcome)
 	case !l.model.isOpen(c.Session):

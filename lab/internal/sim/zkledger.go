@@ -165,7 +165,10 @@ func (t zkTree) children(dir string) (names []string) {
 }
 
 // zkEnd takes the end of a ZooKeeper client's session.
-func (l *ledger) zkEnd(c *pb.Command) {
+func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
+	if reply.GetError().GetCode() == pb.Code_UNKNOWN_OUTCOME {
+		return // an earlier connection's close, which an attach has overtaken
+	}
 	id := l.model.sessions[c.Session]
 	delete(l.model.sessions, c.Session)
 	zxid := l.model.next()
