@@ -3,7 +3,7 @@ package state
 import "github.com/cespare/xxhash/v2"
 
 // dirReaders remembers the ACL name for reading some directories, because every write records that of each directory above it.
-// Unlike the rest of the tree it is written by lookups, so shards must not use it. The zero dirReaders is empty.
+// The zero dirReaders is empty.
 type dirReaders [1024]dirReadersSlot
 
 type dirReadersSlot struct {
@@ -21,17 +21,29 @@ func (s *dirReadersSlot) computeSeal(dir string) seal {
 	return sealOf(derivedChecksum.text(dir).text(s.readers).end())
 }
 
-// readersOf takes the path of a directory that exists.
+func (s *dirReadersSlot) has(dir string) bool {
+	return int(s.pathLen) == len(dir) && len(dir) <= len(s.path) && string(s.path[:len(dir)]) == dir && s.seal == s.computeSeal(dir)
+}
+
+// readersOf takes the path of a directory that exists. It writes nothing, so shards may call it.
 func (t *tree) readersOf(dir string) string {
-	s := t.readers.slot(dir)
-	fits := len(dir) <= len(s.path)
-	hasDir := fits && int(s.pathLen) == len(dir) && string(s.path[:len(dir)]) == dir
-	if hasDir && s.seal == s.computeSeal(dir) {
+	if s := t.readers.slot(dir); s.has(dir) {
 		return s.readers
 	}
 	var n node
 	t.findInto(dir, &n)
-	if fits && n.hasListing() {
+	return n.acl.GetRead()
+}
+
+// rememberReadersOf is readersOf for an entry that is being applied.
+func (t *tree) rememberReadersOf(dir string) string {
+	s := t.readers.slot(dir)
+	if s.has(dir) {
+		return s.readers
+	}
+	var n node
+	t.findInto(dir, &n)
+	if len(dir) <= len(s.path) && n.hasListing() {
 		s.readers = n.acl.GetRead()
 		s.pathLen = uint8(copy(s.path[:], dir))
 		s.seal = s.computeSeal(dir)

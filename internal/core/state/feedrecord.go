@@ -163,11 +163,11 @@ func (s *State) recordForFeeds(d *draft) {
 // appendGuards adds those of a path from before the draft was made, and from after.
 func (d *draft) appendGuards(b []byte, e edit) []byte {
 	start := len(b)
-	b = endField(d.state.tree.appendGuard(beginField(b), e.path, e.old, &d.edits), start)
+	b = endField(appendGuard(beginField(b), e.path, e.old, d.readersBefore), start)
 	if e.old.sameInstance(e.next) && len(d.edits.all) == 1 && e.old.acl == e.next.acl { // a plain write
 		return append(b, b[start:]...)
 	}
-	return endField(d.state.tree.appendGuard(beginField(b), e.path, e.next, nil), len(b))
+	return endField(appendGuard(beginField(b), e.path, e.next, d.state.tree.rememberReadersOf), len(b))
 }
 
 // appendNode takes a node that may be nil. It leaves out contents that are neither new nor sure to be in memory.

@@ -47,8 +47,8 @@ func (h *rightsHistory) listsChangedAfter(sess *Session, revision uint64) bool {
 // Each follows the length of its path. One that could refuse nobody whom those before it allow is left out.
 type readGuard []byte
 
-// appendGuard takes a node that may be nil. It looks at the tree as it was before some edits, unless they are nil.
-func (t *tree) appendGuard(b []byte, path string, n *node, undone *edits) []byte {
+// appendGuard takes a node that may be nil.
+func appendGuard(b []byte, path string, n *node, readersOf func(dir string) string) []byte {
 	if n == nil {
 		return b
 	}
@@ -56,7 +56,7 @@ func (t *tree) appendGuard(b []byte, path string, n *node, undone *edits) []byte
 	b = appendText(appendNumbers(b, uint64(len(path))), last)
 	for last != "" && path != name.Root { // administrators may read everything
 		path, _ = name.Split(path)
-		if readers := t.readersBefore(path, undone); readers != last && readers != pb.Everyone { // mutant:A1-feed-above
+		if readers := readersOf(path); readers != last && readers != pb.Everyone { // mutant:A1-feed-above
 			b = appendText(appendNumbers(b, uint64(len(path))), readers)
 			last = readers
 		}
@@ -64,13 +64,11 @@ func (t *tree) appendGuard(b []byte, path string, n *node, undone *edits) []byte
 	return b
 }
 
-func (t *tree) readersBefore(path string, undone *edits) string {
-	if undone != nil {
-		if e := undone.find(path); e != nil && e.old != nil {
-			return e.old.acl.GetRead()
-		}
+func (d *draft) readersBefore(path string) string {
+	if e := d.edits.find(path); e != nil && e.old != nil {
+		return e.old.acl.GetRead()
 	}
-	return t.readersOf(path)
+	return d.state.tree.rememberReadersOf(path)
 }
 
 // A subscriber is a session, with the root of the subtree that it asks about. It is good until the next Apply.
@@ -97,7 +95,7 @@ func (sub *subscriber) sees(path string, n *node) bool {
 	if sub.session.Admin() {
 		return n != nil
 	}
-	sub.guard = sub.access.tree.appendGuard(sub.guard[:0], path, n, nil)
+	sub.guard = appendGuard(sub.guard[:0], path, n, sub.access.tree.readersOf)
 	return sub.passes(sub.guard)
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
@@ -23,10 +24,15 @@ func (r *threadedRunner) Stop() { r.running.Wait() }
 
 // Under the race detector this also shows that nothing writes to what running shards use.
 func TestShardsRunBesideTheCoordinator(t *testing.T) {
-	for seed := range uint64(12) {
-		threaded := func() master.Shards { return master.Shards{Count: 3, Runner: &threadedRunner{}, RunFrom: 1} }
-		if result := runSharded(seed, nil, threaded); result.Violation != nil {
-			t.Error(result.Violation)
-		}
+	threaded := func() master.Shards { return master.Shards{Count: 3, Runner: &threadedRunner{}, RunFrom: 1} }
+	for _, first := range []uint64{0, 4, 8, FeedSeeds, ResultSeeds, ZooKeeperSeeds, UpgradeSeeds} {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			for i := range uint64(4) {
+				if result := runSharded(first+1+i, nil, threaded); result.Violation != nil {
+					t.Error(result.Violation)
+				}
+			}
+		})
 	}
 }
