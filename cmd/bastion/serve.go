@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
@@ -119,10 +118,13 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	cmd.Flags().Var((*listenAddress)(&cfg.Listen), "listen", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
 	cmd.Flags().StringVar(&cfg.WitnessDir, "witness-dir", "", "a `directory` in a tmpfs, for the record that lets a restarted process count at once (default /dev/shm/bastion-UID)")
 	cmd.Flags().AddFlagSet(timingFlags(&cfg))
-	contentsMiB := cmd.Flags().Uint32("contents-cache", uint32(state.DefaultContentsLimits.Recent>>20), "`MiB` of files' contents to keep in memory; the rest is read from disk")
+	contentsMiB := cmd.Flags().Uint32("contents-cache", 0, "`MiB` of files' contents to keep in memory; the rest is read from disk (default: a 128th of its memory, from 32 to 256)")
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
-		cfg.Logger, cfg.ContentsBytes = g.out.logger(), max(int(*contentsMiB)<<20, 1) // 0 would be the default
+		cfg.Logger = g.out.logger()
+		if cmd.Flags().Changed("contents-cache") {
+			cfg.ContentsBytes = max(int(*contentsMiB)<<20, 1) // 0 would be the default
+		}
 		cfg.Zone = g.conn.zone
 		return host.run("replica "+cfg.Name, cfg.ListenAddr(), tuning.Replica, func(fail func(error)) (server, error) {
 			cfg.Credentials = host.creds

@@ -134,7 +134,7 @@ func (c *Config) budget() budget.Server { return budget.Replica(c.MemoryBytes) }
 func (c *Config) contentsLimits() state.ContentsLimits {
 	return state.ContentsLimits{
 		Inline:  state.DefaultContentsLimits.Inline,
-		Recent:  cmp.Or(c.ContentsBytes, state.DefaultContentsLimits.Recent),
+		Recent:  cmp.Or(c.ContentsBytes, c.budget().RecentContents()),
 		Changes: c.budget().RecentChanges(),
 	}
 }

@@ -30,7 +30,7 @@ func (e effects) Save(s node.Save) {
 	e.r.writer.saves <- s
 }
 
-func (e effects) Fetch(f *node.Fetch) { e.r.running.Go(func() { e.r.fetch(f) }) }
+func (e effects) Fetch(f *node.Fetch) { e.r.aside.Go(func() { e.r.fetch(f) }) }
 
 func (e effects) SendSnapshot(req consensus.SnapshotRequest) {
 	replicas := e.r.node.Replicas()

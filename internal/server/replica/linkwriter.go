@@ -39,7 +39,7 @@ func (r *Replica) flushLinks(isLarge, isPressed bool) {
 		switch w := &r.toProxies[i]; {
 		case !w.queueAdded():
 		case isLarge:
-			r.running.Go(w.run)
+			r.aside.Go(w.run)
 		case isPressed:
 			started = append(started, w)
 		default:
@@ -47,7 +47,7 @@ func (r *Replica) flushLinks(isLarge, isPressed bool) {
 		}
 	}
 	if len(started) > 0 {
-		r.running.Go(func() {
+		r.aside.Go(func() {
 			for _, w := range started {
 				w.run()
 			}

@@ -17,7 +17,7 @@ func TestBatchesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 	defer conn.Close()
 	defer proxy.Close()
 	r := &Replica{toProxies: newLinkWriters(), links: map[master.LinkID]*wire.Conn{1: conn}}
-	defer r.running.Wait()
+	defer r.aside.Close()
 	for i := range uint64(batches) {
 		effects{r}.ToProxy(1, &pb.Downlink{Revision: i})
 		r.flushLinks(i%3 == 0, i%3 == 1)

@@ -34,6 +34,8 @@ func (r *Replica) loop() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	defer close(r.inputs.ended)
+	defer r.shards.Close()
+	defer r.aside.Close()
 	defer r.flush(0) // closing a connection waits for its writer
 	defer close(r.writer.saves)
 	alarm, alarmAt := time.NewTimer(tick), clock.Never

@@ -66,6 +66,7 @@ type Replica struct {
 	refreshAt clock.Instant
 	logWrites stats.Histogram
 	shards    *workers.Pool
+	aside     workers.Reused // does the loop's writes to sockets, and its fetches
 	gathered  gatheredCalls
 	busy      time.Duration // all the time in which it was not waiting for an input
 }

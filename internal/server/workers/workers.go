@@ -22,8 +22,9 @@ const (
 
 // A Pool runs shards, and measures how busy each is. Only the owner calls its methods.
 type Pool struct {
-	busy  []atomic.Int64 // nanoseconds, by shard
-	round *round
+	busy       []atomic.Int64 // nanoseconds, by shard
+	round      *round
+	goroutines Reused
 
 	// From the last round.
 	threads     int // for the next
@@ -60,13 +61,9 @@ func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
 		p.behindSince = time.Now()
 	}
 	p.owed = min(time.Since(p.stoppedAt), maxOwed)
-	others := min(p.threads, len(shards)) - 1
-	go func() {
-		for range others {
-			go r.work(time.Time{})
-		}
-		r.work(time.Time{})
-	}()
+	for range min(p.threads, len(shards)) {
+		p.goroutines.Go(func() { r.work(time.Time{}) })
+	}
 }
 
 // Stop implements shard.Runner. It never waits for a thread that has yet to wake.
@@ -85,6 +82,14 @@ func (p *Pool) Stop() {
 		needed = p.threads
 	}
 	p.threads = min(max(needed, p.threads-1), len(p.busy))
+}
+
+// Close stops the shards if they are running, and ends its goroutines.
+func (p *Pool) Close() {
+	if p.round != nil {
+		p.round.stopping.Store(true)
+	}
+	p.goroutines.Close()
 }
 
 // A round lasts from a Start to its Stop.
