@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -125,6 +126,9 @@ func (a *attempt) run(ctx context.Context, addr string) {
 				a.welcome = welcome
 				isKept = true
 				d.core.Answered(now, a.id, welcome)
+			case errors.Is(err, syscall.EMFILE):
+				d.core.Failed(now, a.id, err, false)
+				d.core.Starved(now)
 			default:
 				d.core.Failed(now, a.id, err, trust.IsUntrusted(err))
 			}

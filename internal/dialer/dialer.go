@@ -51,7 +51,9 @@ type Dialer struct {
 	ctx      context.Context // of attempts and look-ups; nil unless it has been started
 	secret   uint64
 	attempts []*attempt
+	spare    int // sockets, as counted in spareSockets
 	timer    *time.Timer
+	timerAt  clock.Instant
 	present  *wire.Conn    // the last that Connect returned
 	next     Connection    // one that it has yet to return
 	changed  chan struct{} // nil unless Connect is waiting
@@ -60,6 +62,7 @@ type Dialer struct {
 // New returns a Dialer that has yet to be started. It fails if the caller's cell or zone is malformed.
 func New(caller dial.Caller, t Transport) (*Dialer, error) {
 	caller.LooksUp = t.LookUp != nil
+	caller.MayHaveMore = mayHaveMore
 	core, err := dial.New(caller, rand.Uint64())
 	if err != nil {
 		return nil, err
@@ -88,6 +91,7 @@ func (d *Dialer) Stop() (why error) {
 	defer d.mu.Unlock()
 	why = d.core.Explain()
 	d.core.Reset()
+	d.countSpareSockets()
 	for _, a := range d.attempts {
 		a.close()
 	}
@@ -178,6 +182,7 @@ func (d *Dialer) act(now clock.Instant, g Greeting) {
 	for action, ok := d.core.Next(now); ok; action, ok = d.core.Next(now) {
 		d.do(action)
 	}
+	d.countSpareSockets()
 	d.wakeAt(now, d.core.Deadline())
 	if d.transport.Observe != nil {
 		d.transport.Observe(d.core, g)
@@ -189,14 +194,19 @@ func (d *Dialer) act(now clock.Instant, g Greeting) {
 }
 
 func (d *Dialer) wakeAt(now, at clock.Instant) {
+	d.timerAt = at
 	switch {
 	case at == clock.Never && d.timer == nil:
 	case at == clock.Never:
 		d.timer.Stop()
 		d.timer = nil
 	case d.timer == nil:
-		d.timer = time.AfterFunc(at.Sub(now), func() { d.step(func(clock.Instant) {}) })
+		d.timer = time.AfterFunc(at.Sub(now), d.ring)
 	default:
 		d.timer.Reset(at.Sub(now))
 	}
+}
+
+func (d *Dialer) ring() {
+	d.step(func(now clock.Instant) { d.core.RanLate(max(now.Sub(d.timerAt), 0)) })
 }

@@ -55,6 +55,8 @@ type Caller struct {
 	Purpose   Purpose
 	Certified bool // as in Config
 	LooksUp   bool // it can do a LookUp; if not, names are dialled as they are
+	// MayHaveMore, unless it is nil, reports whether the process can spare another socket for a caller that has so many.
+	MayHaveMore func(sockets int) bool
 }
 
 // An ID names one attempt to connect.
@@ -127,6 +129,7 @@ type effort struct {
 	vote     *vote      // takes the place of the table while there is no telling which cell is meant
 
 	crowdWait  time.Duration // between handshakes, once servers have shown that they have too many
+	lag        time.Duration // see RanLate
 	stalls     int           // handshakes that have been silent for a turn
 	useless    int           // handshakes that have ended, and come to nothing
 	pauseUntil clock.Instant // no connection is begun before then

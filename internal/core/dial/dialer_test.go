@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -170,5 +171,19 @@ func BenchmarkLogin(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestACallerWhoseTimerIsLateGivesItsServerLonger(t *testing.T) {
+	d := expect.That(New(Caller{Cell: "a:1,b:1"}, 0)).OK(t)
+	greetings(d, 0)
+	const late = 2 * time.Second
+	d.RanLate(late)
+	if begun, _ := greetings(d, clock.Instant(turn+late)); len(begun) != 0 || d.Deadline() != clock.Instant(lagFactor*late) {
+		t.Fatalf("it began %v, and waits until %v", begun, d.Deadline())
+	}
+	d.RanLate(late)
+	if begun, _ := greetings(d, d.Deadline().Add(late)); len(begun) != 1 {
+		t.Errorf("one that is always late began %v", begun)
 	}
 }

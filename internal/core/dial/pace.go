@@ -168,6 +168,7 @@ func (e *effort) repeatHandshakeAt() clock.Instant {
 func (e *effort) nextConnectAt() clock.Instant {
 	at := e.pauseUntil
 	for _, a := range e.attempts {
+		at = max(at, a.since.Add(lagFactor*e.lag))
 		if a.stage == connecting {
 			at = max(at, a.since.Add(stagger))
 		}
@@ -200,10 +201,14 @@ func (d *Dialer) tryBest(now clock.Instant) {
 	if best == nil {
 		return
 	}
-	if a := e.attemptAt(best.server, queued); a != nil {
+	switch a := e.attemptAt(best.server, queued); {
+	case a != nil:
 		d.greet(now, a)
-	} else if e.isDue(now, e.nextConnectAt()) {
+	case !e.isDue(now, e.nextConnectAt()):
+	case d.mayConnect():
 		d.lookUpOrConnect(now, best)
+	default:
+		d.Starved(now)
 	}
 }
 

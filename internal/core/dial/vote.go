@@ -93,6 +93,8 @@ func (d *Dialer) beginRound(now clock.Instant) {
 	switch {
 	case d.caller.Need == ForCensus: // proxies are few, and many clients wait for each
 		longest = turn / 5
+	case !d.mayConnect():
+		most = 1
 	case d.caller.Need == ForSession && !v.hasMaster: // one answer from a server that has a master is likely to settle it
 		most = min((v.rounds+1)/2, maxTargets)
 	}

@@ -1,0 +1,40 @@
+package dial
+
+// A process that is short of CPU or descriptors finds every server slow. If it answered with more
+// connections, one with thousands of clients would never recover. The Python client has no such rules.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// RanLate says how late the latest timer was. What has come for an attempt may be waiting as long to be read.
+func (d *Dialer) RanLate(late time.Duration) {
+	if d.effort != nil {
+		d.effort.lag = late
+	}
+}
+
+// Starved says that a connection could not be begun for want of a descriptor. No other server would do better just now.
+func (d *Dialer) Starved(now clock.Instant) {
+	e := d.exert()
+	e.pauseUntil = now.Add(turn/2 + d.upTo(turn/2))
+	e.isDue(now, e.pauseUntil)
+}
+
+// Sockets returns how many it has open, or on their way.
+func (d *Dialer) Sockets() (n int) {
+	if d.effort != nil {
+		n = len(d.effort.attempts)
+	}
+	if d.isConnected() {
+		n++
+	}
+	return n
+}
+
+// mayConnect reports whether it may have another socket. It may always have one.
+func (d *Dialer) mayConnect() bool {
+	return d.caller.MayHaveMore == nil || d.Sockets() == 0 || d.caller.MayHaveMore(d.Sockets())
+}
