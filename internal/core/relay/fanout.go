@@ -2,7 +2,10 @@ package relay
 
 // The way from the master to its clients: one batch becomes a frame for each client that it concerns.
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
+)
 
 // FromReplica takes a batch from a replica. A master that has since been
 // replaced checked its lease before it sent, so its word on leases is passed on too.
@@ -19,7 +22,8 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
 	// client could use its id again between the two, and have one read's answer cached as another's.
 	if r.uplink.master == "" || d.Epoch == r.uplink.epoch {
-		for _, replies := range d.Replies {
+		for i, replies := range d.Replies {
+			r.clients.prefetchReplies(d.Replies, i)
 			r.deliverReplies(replies)
 		}
 		r.deliverVersions(d.Versions)
@@ -106,6 +110,7 @@ func (r *Relay) deliverReplies(replies *pb.Replies) {
 func (r *Relay) deliverVersions(v *pb.Versions) {
 	check := cacheCheck{cache: &r.contents}
 	for i := range min(len(v.GetClients()), len(v.GetIds()), len(v.GetVersions()), len(v.GetCacheable())) {
+		r.clients.prefetchCalls(prefetch.Next(v.Clients, i), prefetch.Next(v.Ids, i))
 		c, id := r.clients.byID[ClientID(v.Clients[i])], v.Ids[i]
 		k := c.findCall(id)
 		if k == nil || k.Read == nil {

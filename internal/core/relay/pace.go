@@ -9,7 +9,7 @@ const (
 	// fanoutPart is how many frames can be written in about a millisecond.
 	fanoutPart = 96
 	// No part is sent while so many invalidations are unacknowledged, but for one at each Tick.
-	fanoutWindow = 4 * fanoutPart
+	fanoutWindow = 8 * fanoutPart
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
 )

@@ -48,8 +48,18 @@ func (r *Relay) SessionlessConns() []ClientID {
 
 // FromClient takes a frame from a client.
 func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
+	r.FromHandle(now, r.Handle(id), f)
+}
+
+// A Handle points to what the relay keeps of a client. It saves a lookup for each frame, and can be prefetched.
+type Handle = *client
+
+// Handle returns a client's, which is good until Disconnect.
+func (r *Relay) Handle(id ClientID) Handle { return r.clients.byID[id] }
+
+// FromHandle is FromClient for a caller that has the client's Handle.
+func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 	r.advance(now)
-	c := r.clients.byID[id]
 	if c.sawLostPast { // mutant:R2-FromClient
 		return
 	}
@@ -57,7 +67,7 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 		r.busy.notePing(now, &c.lastPingPeriod, r.clients.len(), r.uplink.master != "")
 	}
 	if f.Ping {
-		r.out.ToClient(id, r.pongFor(c), true)
+		r.out.ToClient(c.id, r.pongFor(c), true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
 		r.lists.noteWaiting(c)

@@ -18,8 +18,8 @@ const (
 	bytesPerWrite = 4 << 10
 	// minWriterWork is the fewest such writes that are worth a goroutine.
 	minWriterWork = 48
-	// fewWrites take less time than it does to wake a thread.
-	fewWrites = 8
+	// fewWrites take about as long as it does to wake a thread.
+	fewWrites = 16
 )
 
 // An Outbox gathers what one step of a core sends, to be written after it.
@@ -53,15 +53,20 @@ func (o *Outbox) Empty() bool { return len(o.conns) == 0 }
 // Flush starts to write all that has been sent. It never waits for the network.
 func (o *Outbox) Flush() {
 	taken := o.Take()
-	conns := taken.conns
-	work := len(conns) + taken.bytes/bytesPerWrite
-	if work <= inlineConns || len(conns) == 1 {
-		flushAll(conns)
+	if taken.work() <= inlineConns || len(taken.conns) == 1 {
+		flushAll(taken.conns)
 		return
 	}
-	// Leave threads to read the answers, or all else would queue behind them.
-	writers := max(min(runtime.GOMAXPROCS(0)/2, work/minWriterWork), 1)
-	for share := range slices.Chunk(conns, (len(conns)+writers-1)/writers) {
+	taken.startWriters()
+}
+
+// work returns how many small writes would take as long as all that has been sent.
+func (o *Outbox) work() int { return len(o.conns) + o.bytes/bytesPerWrite }
+
+// startWriters leaves threads to read the answers, or all else would queue behind them.
+func (o *Outbox) startWriters() {
+	writers := max(min(runtime.GOMAXPROCS(0)/2, o.work()/minWriterWork), 1)
+	for share := range slices.Chunk(o.conns, (len(o.conns)+writers-1)/writers) {
 		go flushAll(share)
 	}
 }
@@ -73,7 +78,7 @@ func (o *Outbox) FlushAside() {
 		return
 	}
 	taken := o.Take()
-	go taken.Flush()
+	taken.startWriters()
 }
 
 func flushAll(conns []*Conn) {

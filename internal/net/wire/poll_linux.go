@@ -26,7 +26,8 @@ const (
 	minSleep    = usualTurn / 10
 
 	maxReady     = 1024 // connections visited in one turn
-	perGoroutine = 128  // of those, by one goroutine
+	perGoroutine = 32   // of those, so many are worth another goroutine
+	perShare     = perGoroutine / 2
 
 	// restFactor leaves a principal a quarter of one thread, which reads large frames faster than they may go on to the master.
 	restFactor = 3
@@ -137,15 +138,34 @@ func turnLength(conns, ready, peers int) time.Duration {
 	return longest * time.Duration(min(conns, manyConns)) / manyConns
 }
 
+// visit reads some sockets. If they are many, other goroutines help. It waits
+// only for the shares that those have begun, since on a full machine they may be slow to start.
 func visit(ready []*polled) {
-	if len(ready) > perGoroutine {
-		var shares sync.WaitGroup
-		defer shares.Wait()
-		for share := range slices.Chunk(ready[perGoroutine:], perGoroutine) {
-			shares.Go(func() { visit(share) })
-		}
-		ready = ready[:perGoroutine]
+	if len(ready) <= perGoroutine {
+		visitShare(ready)
+		return
 	}
+	shares := make(chan []*polled, len(ready)/perShare+1)
+	for share := range slices.Chunk(ready, perShare) {
+		shares <- share
+	}
+	close(shares)
+	var unfinished sync.WaitGroup
+	unfinished.Add(len(shares))
+	work := func() {
+		for share := range shares {
+			visitShare(share)
+			unfinished.Done()
+		}
+	}
+	for range min(len(ready)/perGoroutine, runtime.GOMAXPROCS(0)-1) {
+		go work()
+	}
+	work()
+	unfinished.Wait()
+}
+
+func visitShare(ready []*polled) {
 	scratch := scratches.Get().(*[scratchBytes]byte)
 	defer scratches.Put(scratch)
 	for i, p := range ready {

@@ -54,17 +54,18 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn.Charge(p.gate.Clients.Memory, wire.OwnerOf(nc, hello))
 	conn.OnProgress(func() { conn.Send(receiving, true) })
 	var id relay.ClientID
+	from := &sender{proxy: p, fragments: wire.Assembler{Conn: conn}}
 	p.step(func() {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
-		conn.PrefetchWith(p.relay.Record(id))
+		from.client = p.relay.Handle(id)
+		conn.PrefetchWith(from, from.client)
 		p.relay.SetClientSeen(id, hello.Seen)
 		p.relay.SetClientZone(id, hello.Zone)
 		p.relay.SetClientAddr(id, remoteAddr(nc))
 	})
-	fragments := &wire.Assembler{Conn: conn}
-	p.poller.Adopt(conn, clientIdleTimeout, func(frame []byte) error { return p.receiveFrame(id, fragments, frame) }, func(err error) {
+	p.poller.Adopt(conn, clientIdleTimeout, from.receiveFrame, func(err error) {
 		p.disconnect(id, conn, err)
 		done()
 	})
@@ -85,7 +86,15 @@ func decodeFrame(f *pb.ClientFrame, fragments *wire.Assembler, frame []byte) (is
 	return true, f.Decode(whole)
 }
 
-func (p *Proxy) receiveFrame(id relay.ClientID, fragments *wire.Assembler, frame []byte) error {
+// A sender is what the reader of a client's connection keeps.
+type sender struct {
+	proxy     *Proxy
+	client    relay.Handle
+	fragments wire.Assembler
+}
+
+func (s *sender) receiveFrame(frame []byte) error {
+	p, fragments := s.proxy, &s.fragments
 	f := &pb.ClientFrame{} // on the stack
 	if isWhole, err := decodeFrame(f, fragments, frame); err != nil || !isWhole {
 		return err
@@ -99,7 +108,7 @@ func (p *Proxy) receiveFrame(id relay.ClientID, fragments *wire.Assembler, frame
 	now := clock.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.relay.FromClient(now, id, f)
+	p.relay.FromHandle(now, s.client, f)
 	return nil
 }
 

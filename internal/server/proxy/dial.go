@@ -49,7 +49,7 @@ func (n network) Dial(id relay.LinkID, to, via *pb.Address) {
 }
 
 func (n network) Send(id relay.LinkID, batch *pb.Uplink) {
-	n.p.out.Send(n.p.links[id].conn, batch, !batch.IsBulk())
+	n.p.uplinks.Send(n.p.links[id].conn, batch, !batch.IsBulk())
 }
 
 func (n network) Hangup(id relay.LinkID) {

@@ -13,7 +13,8 @@ func (p *Proxy) startFanouts() {
 				case <-p.ctx.Done():
 					return
 				case <-p.fanningOut:
-					p.step(p.relay.FanOut)
+					part := p.stepUnwritten(p.relay.FanOut)
+					part.Flush()
 					runtime.Gosched() // or on one thread all else would wait for it to be preempted
 				}
 			}

@@ -68,6 +68,7 @@ type Proxy struct {
 	caller     wire.Caller
 	unqueued   []clientFrame
 	out        wire.Outbox
+	uplinks    wire.Outbox   // these go first
 	renewals   wire.Outbox   // they come by the hundred, and neither they nor calls should wait for the other
 	pacer      wire.Pacer    // for answers to reads
 	cell       string        // its name, once known
@@ -183,6 +184,12 @@ func (p *Proxy) Close() error {
 
 // step runs f on the relay, and then sends what somebody is waiting for.
 func (p *Proxy) step(f func()) {
+	unwritten := p.stepUnwritten(f)
+	unwritten.FlushAside()
+}
+
+// stepUnwritten is step, but leaves its caller to write to clients all but their renewals.
+func (p *Proxy) stepUnwritten(f func()) wire.Outbox {
 	p.mu.Lock()
 	f()
 	p.queueFrames()
@@ -192,10 +199,11 @@ func (p *Proxy) step(f func()) {
 	p.queueFrames()
 	p.poller.SetShared(p.relay.Shared())
 	p.continueFanouts()
-	out, renewals := p.out.Take(), p.renewals.Take()
+	out, renewals, uplinks := p.out.Take(), p.renewals.Take(), p.uplinks.Take()
 	p.mu.Unlock()
+	uplinks.Flush()
 	renewals.FlushAside()
-	out.Flush()
+	return out
 }
 
 // flush ends a turn of the poller, all of whose frames then share a batch.
