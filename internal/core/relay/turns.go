@@ -247,6 +247,7 @@ func (u *uplink) seal(now clock.Instant, batch *pb.Uplink, q *callQueue) *pb.Upl
 	}
 	batch.Epoch = u.epoch
 	q.sent(now)
+	q.spacing.leftNothing = q.turns.Len() == 0
 	return batch
 }
 

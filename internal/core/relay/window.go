@@ -46,12 +46,16 @@ type batchWindow struct {
 	wasFilled  bool                       // by the latest
 	quickest   time.Duration              // that any batch has been out; zero until one has been taken
 	queuedAt   clock.Instant              // when the last call to be sent had come to the proxy
+	spacing    spacing
 }
 
 func (w *batchWindow) sent(now clock.Instant) {
 	w.inflightAt[w.inflight], w.sentAt = now, now
 	w.inflight++
 	w.wasFilled = w.inflight == maxInflight
+	if w.wasFilled {
+		w.spacing.filledAt = now
+	}
 }
 
 func (w *batchWindow) taken(now clock.Instant, batches int) {
@@ -59,7 +63,9 @@ func (w *batchWindow) taken(now clock.Instant, batches int) {
 	if batches == 0 {
 		return
 	}
-	if trip := max(now.Sub(w.inflightAt[batches-1]), 1); w.quickest == 0 || trip < w.quickest {
+	trip := max(now.Sub(w.inflightAt[batches-1]), 1)
+	w.spacing.noteTrip(trip)
+	if w.quickest == 0 || trip < w.quickest {
 		w.quickest = trip
 	}
 	copy(w.inflightAt[:], w.inflightAt[batches:])
@@ -78,6 +84,9 @@ func (w *batchWindow) isBacklogged(now clock.Instant) bool {
 
 // open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
 func (w *batchWindow) open(now clock.Instant, shared bool, principals int) bool {
+	if w.inflight > 0 && max(now.Sub(w.sentAt), 0) < w.spacing.interval(now) && !shared {
+		return false
+	}
 	return w.inflight < maxInflight && (!shared || w.inflight < max(principals, 1) || now.Sub(w.sentAt) >= sharedBatchInterval)
 }
 
