@@ -77,7 +77,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [busy-runs](runs/busy-runs.md) | the main job, `busy-names`, `fanout` and the failover workloads on one machine, after the work on busy names |
 | [main-job-at-version-4](runs/main-job-at-version-4.md) | what checksums, polls and the other fixes since `b30bd03c` cost the main job |
 | [main-job-with-shards](runs/main-job-with-shards.md) | the main job, a lost zone and a short grace period, after the work for a region |
-| [runs/region-with-phases](runs/region-with-phases.md) | A quarter of a region and its variants on one machine, with shards in phases. |
+| [region-with-phases](runs/region-with-phases.md) | a quarter of a region and its variants on one machine, with shards in phases |
 | [checks-after-bounds](runs/checks-after-bounds.md) | the simulator, torture, the outside check and the mutants, after the last change for safety and bounds |
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |

@@ -2,13 +2,12 @@
 
 One goroutine did all of a master's work, and was 82% busy on `region` at scale 0.25. The mark is half, at scale 1.
 
-**In short.** Acknowledgements, KeepAlives, reads and revalidations now run in shards, in phases over frozen state, and sockets have writers of their own.
-**That does not meet the mark.** Phases gain little on these machines, and about two thirds of the goroutine's work is still serial.
-Shards that run freely measured better, but exist only as an experiment.
+**In short.** The shards first ran in phases, which gained little. They now [run beside the coordinator](#shards-that-run-beside-the-coordinator),
+which at scale 0.25 on a machine of its own went from about 90% busy to 52%. What is left is the path of a change. The sections before that one are about the phases.
 
 Unless they say otherwise, the figures are from seven virtual cores of a machine with a load average near 80. Runs of the same code differ by a fifth or more.
 
-## What was built
+## What was built first
 
 The coordinator deals each request to its session's shard. In a phase the shards write only to their own sessions' leases, and the coordinator then takes
 the results in the order of arrival. So a phase needs no new rule, and the simulator has the same history with two shards in turn as with five at once.
@@ -78,12 +77,31 @@ With only the first of these, the coordinator was 89 to 96% busy at scale 0.25, 
 In three more pairs the writers' p50 was 0.1 to 0.5 ms worse. A small cell now starts at most one goroutine for them. Three runs then gave
 3.2 to 4.4 ms, against 3.0 to 6.7 before that, and 2.9 to 5.7 without writers: the noise is larger than any difference.
 
-## What to do next
+## Shards that run beside the coordinator
 
-Scale 1 needs about a quarter of today's cost. A change takes the coordinator 40 µs in a real cell and about 10 in the benchmark, mostly in cache misses.
+In a profile from [separate machines](region-machines.md), reads took 33% of a core on the coordinator and leases 10%, phases or not. It dealt each request, waited for the
+phase, and fetched each result from another core's cache. We weighed four designs, and built one (`e2f0d55a`).
 
-1. **Let the shards run freely,** fed by the links' readers. Each needs an ordered queue from the coordinator that begins and ends invalidations, its own copy of the pending names, and its own lists of cachers.
-   A change is proposed once every shard has said that it is clear (C2). A shard's output must carry the evidence that it needs, and wait for that (L1, V4). Model it first.
-2. **Apply in parallel.** Interests were 9% of the benchmark. Their log, topics and accounts are shared, and so need dividing first.
-3. **Keep the loop on one thread.** In a trace of 2 s at scale 0.25 it moved to another thread 745 times, which may be why even the table of pending names misses the cache.
-   Two runs each of `runtime.LockOSThread` at scale 0.025 could not tell.
+| | why not |
+|---|---|
+| Followers answer reads. | Leave to cache needs the pending names, so the master would still look each read up. |
+| Each shard has its own pending names and cachers, fed by an ordered queue. | It needs new rules for C2 and C5, and still a lock on the state. It would free only 7 points more. |
+| Each link's reader takes a read lock. | Go counts blocked readers as holders, so a busy writer waits for 80 goroutines to be scheduled. |
+| **The coordinator stops the shards before it writes.** | Built. Every step equals a serial one, so no rule changed. |
+
+A shard serves whole links, so a batch is never divided, and the coordinator touches none of its requests. Nearly every read is parked once: for its interest,
+for a change, or for its contents. So parking had to leave the coordinator too. The budgets that it needs stayed whole, behind locks, and fairness is as it was.
+New interests go to the log in groups. A change's invalidation waits for the next meeting, at most a millisecond.
+
+| scale 0.25 on separate machines, one run each | coordinator before the burst | worst second, ms | steady p99, ms |
+|---|---|---|---|
+| phases (`2268b746`) | 0.95 | 2,580 | 1,154 |
+| beside the coordinator (`9929e9c1`) | 0.52 | 660 | 367 |
+
+The second run also had cheaper changes and proxies. By the profiles, the shards alone took about 33 points off the coordinator. They use 0.55 of a core in all.
+
+- **Our first policy for a late shard was wrong.** The coordinator helped as soon as one round was left unfinished. On a full machine that was most rounds, and took 15% of a core. It now waits for 10 ms of that.
+- **Go's check for a nil pointer read each page of leases,** which was a cache miss for every KeepAlive: 3.4% of a core.
+- **A feed's reader filled a cache in the state,** which became a data race. We found it by reading. The test of the shards had no feeds, and now has.
+- **The simulator found an older fault** (seed 216): a KeepAlive that waited for a roster was forgotten if its link closed, and its session lost a tenth of a second of grace.
+- **Short time slices** for the replicas' threads (300 µs, by `sched_setattr`) cut their wait for a core by a quarter on a full machine, and did not move the p99. Real-time priority was tried only after that run had collapsed. Neither is kept.
