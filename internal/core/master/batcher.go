@@ -19,6 +19,8 @@ const (
 	// An interest is less work. Were it charged as much, the entries in flight
 	// would hold too few to keep the loop busy over a slow network.
 	interestOverhead = 128
+	// Even a full batch takes so much of interests, so that reads never queue behind a backlog of changes.
+	interestsAhead = proposalBytes / 2
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
 	maxProposed = 2
@@ -52,6 +54,7 @@ type proposal struct {
 	removals []removal        // answered, or looked at again, once it is applied
 	size     int
 	contents int // of that size
+	ofReads  int // likewise: interests and their removals
 	stepWork int // of its paced changes, in the unit of state.Work
 	encoded  int // bytes, once it is proposed
 
@@ -142,7 +145,14 @@ func interestSize(name string) int {
 
 // addInterests logs the interests of reads, which then wait for the entry.
 func (b *batcher) addInterests(g *interestGroup) {
-	p := b.reserve(g.size)
+	var p *proposal
+	if i := slices.IndexFunc(b.unproposed, func(p *proposal) bool { return p.ofReads < interestsAhead }); i >= 0 {
+		p = b.unproposed[i]
+		p.size += g.size
+	} else {
+		p = b.reserve(g.size)
+	}
+	p.ofReads += g.size
 	p.reads = append(p.reads, g)
 	p.batch.AddedInterests = append(p.batch.AddedInterests, g.interests...)
 }
@@ -154,6 +164,7 @@ func (b *batcher) removeInterest(sess *state.Session, name string, number uint64
 	if !b.removing[key] && b.state.Interests.WouldForget(sess, name, number) {
 		b.removing[key] = true
 		p := b.reserve(interestSize(name))
+		p.ofReads += interestSize(name)
 		p.batch.RemovedInterests = append(p.batch.RemovedInterests, &pb.Interest{Session: sess.Token, Name: name, Number: number})
 	}
 }
@@ -161,6 +172,7 @@ func (b *batcher) removeInterest(sess *state.Session, name string, number uint64
 // addRemoval has a removal wait for all that has been added so far.
 func (b *batcher) addRemoval(r removal) {
 	p := b.reserve(interestOverhead)
+	p.ofReads += interestOverhead
 	p.removals = append(p.removals, r)
 }
 
@@ -208,12 +220,13 @@ func (b *batcher) setCap(limit state.Footprint) {
 	}
 }
 
-// hasRoom says what proxies may send more of. Reads are held back only by a
-// backlog that they have a part in, or a flood of changes would starve them.
+// hasRoom says what proxies may send more of. Reads are held back only by their own part of the backlog, or a flood of changes would starve them.
 func (b *batcher) hasRoom() (reads, calls bool) {
-	ofReads := func(p *proposal) bool { return len(p.reads)+len(p.removals)+len(p.batch.RemovedInterests) > 0 }
-	backlog := len(b.unproposed)
-	return backlog <= readsBacklog || !slices.ContainsFunc(b.unproposed, ofReads), backlog <= callsBacklog
+	ofReads := 0
+	for _, p := range b.unproposed {
+		ofReads += p.ofReads
+	}
+	return ofReads <= readsBacklog*proposalBytes, len(b.unproposed) <= callsBacklog
 }
 
 // isFarBehind reports whether what need not be logged should be dropped.
