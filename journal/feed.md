@@ -49,16 +49,62 @@ No run missed or repeated a change.
 At low rates the servers' time follows the number of entries, and not the feed: with one subscriber and 500 writes a second they took 12.8 s, and the p99 was 18 ms.
 
 - With the master killed at 2,000 writes a second, the p99 was 118 ms and the longest delay 218 ms.
-- With a million names, four subscribers, 10,000 writes a second and the master killed, none was missed. The four had read the subtree after 23 s, and the p99 was 5.7 s. Why was not looked into.
+- With a million names, four subscribers, 10,000 writes a second and the master killed, none was missed. The four had read the subtree after 23 s, and the p99 was 5.7 s. See below.
 - Two clients read 100,000 files of 1,000 bytes, most of them from disk, in 13 s.
-
-The mark itself, with 100 subscribers to a million names on enough cores, has not been run.
 
 A decoder that put a page's changes in blocks took 0.44 to 0.47 µs for each, and the generated one 0.50 to 0.58. Nothing showed under load, so it was removed.
 It is in `146f34ed`. The row for 2,000 and the slower run at 10,000 had it.
 
+## At full size
+
+`feed-load -names 1000000 -readers 8 -duration 15s`, at `07eb6fed`, on 32 cores that were shared with work of a lower priority.
+It had 100 subscribers and 10,000 writes a second, and killed the master half way. It is one run, in the clear.
+Eight subscribers read the subtree before the writes began, and the others followed from that revision. Neither system missed any of 15 million deliveries.
+
+| | Bastion | etcd |
+|---|---|---|
+| p50 delay | 5.5 ms | 24 s |
+| p99 | 21 ms | 41 s |
+| longest | 62 ms | 46 s |
+| p99 of the writes that were due in the first third | 20 ms | 17 s |
+| servers' CPU, proxies included | 84.3 s | 168.4 s |
+| clients' CPU | 90.5 s | 84.8 s |
+| servers' memory at the end | 4.9 GiB | 2.6 GiB |
+| eight readings at once: time, servers' CPU, clients' | 4.8 s, 9.0 s, 44 s | 7.4 s, 27 s, 5.5 s |
+
+- The delay is far under half of etcd's. But etcd did not keep up: it took 59 s over 15 s of writes, and delays count from when a write was due. Its servers used only three cores, and what held it back was not found.
+- The servers' CPU is 0.501 of etcd's, so on the mark and not under it. With the clients it is 0.69.
+- Each follower took 0.57 of a core, the master 1.3, and a proxy 0.7, over half of that in system calls. So most of the cost is the writes, and not the feed.
+- That is the likely cause of the 5.7 s above: five replicas take 3.6 cores for these writes, and had two. That run was not repeated.
+
+An earlier run had all 100 read the subtree, 20 at a time. **It had not finished after 93 s**, when it was stopped. The machine's load average was 190, the master and proxies were mostly idle,
+and the proxies several times went through a follower. The cause was not found. A Go client spends about 5 µs on each node.
+
+## Sharing scans
+
+Each page says what to ask for next, so readers that have had one page ask for the same next one, and a proxy can answer them all. They must only begin alike.
+So a reader's first page is its own, and gives it a revision that it must reach. If there is more, it begins again with pages that may be a second old.
+That costs a large subtree one page, and a small one nothing. To share only among those who ask within one round trip would catch few. To join a scan in the middle would need a reader that goes round.
+
+Forty readers of 100,000 names took 23.9 s of the servers' CPU before, and 8.9 s after; the clients took 12.7 and 12.5. That is one run each, on three starved cores, and includes the servers' idling for 44 and 18 s.
+A reader that falls a second behind the others goes on alone.
+
+A connection with over 64 calls shared nothing, so a gateway's callers each cost the master a call. Now it shares a page if a copy for each of its calls would take 16 MiB at most.
+
+## Memory
+
+A page is a copy, and only the turn's work bounded them. While the outbox waited for evidence, turn after turn added more. They now draw on a pool until they leave, and a call that finds no room is refused and sent again.
+A change's bytes also cost four times as much of the turn, as a node's did already.
+
+`BenchmarkFloodOfFeeds` follows a file of 256 KiB, with each server told that it has 1 GiB. These are resident peaks, in one run of the three cases in turn, so each includes what the last left.
+
+| one principal has | proxy, MiB | largest replica | another's longest write and delivery |
+|---|---|---|---|
+| 4,000 feeds that read | 476 | 276 | 277 ms |
+| 32,000 calls on eight connections that never read | 641 | 377 | 117 ms |
+| 2,000 gRPC streams that never read | 758 | 382 | 122 ms |
+
 ## Left to do
 
-- Pages of nodes are not shared, so each `ReadTree` costs the master its own scan, on the coordinator and within the principal's budget of time.
-- A node that one transaction makes and deletes gives no change. ZooKeeper's watches will need one, and replies merged with the feed by revision. The record is in memory only, so it can change freely.
-- The gateway, Python and the torture test have no feeds.
+- A gateway's scans are not shared.
+- Python copies a listing's tuple of entries at each change, and tooz decodes every name at each call. The cell sends only the changes.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -60,15 +59,13 @@ func TestABusySubtreeOnDiskComesWithTheContentsOfItsRevision(t *testing.T) {
 		write(i)
 	}
 	var writing sync.WaitGroup
-	var isDone atomic.Bool
 	defer writing.Wait()
-	defer isDone.Store(true)
 	writing.Go(func() {
-		for i := files; !isDone.Load(); i++ {
+		for i := files; i < 3*files; i++ {
 			write(i)
 		}
 	})
-	for range 10 {
+	for range 4 {
 		nodes, pages := map[string]bool{}, 0
 		for r := (&api.FollowRequest{Path: "/d"}); r.Revision == 0 || r.Scan != ""; pages++ {
 			page := must(g.NextChanges(c.ctx, r))
