@@ -34,7 +34,7 @@ const (
 	gapPerSession = 200 * time.Nanosecond
 	minGap        = 200 * time.Microsecond
 	maxGap        = 2 * time.Millisecond
-	// With this many changes waiting, half the gap will do.
+	// A change waits for that only where the coordinator is short of time. With this many waiting, half the gap will do.
 	worthAnEntry = 5
 	// maxBacklog is the number of full batches past which the Forgets that
 	// came in frames, not in requests, are dropped.
@@ -265,7 +265,10 @@ func (b *batcher) proposeAt() clock.Instant {
 	case gap == 0:
 		return 0
 	}
-	if len(b.unproposed[0].changes) >= worthAnEntry {
+	switch changes := len(b.unproposed[0].changes); {
+	case changes > 0 && b.state.Sessions.Len() < largeFromSessions:
+		return 0
+	case changes >= worthAnEntry:
 		gap /= 2
 	}
 	return b.proposedAt.Add(gap)

@@ -173,3 +173,18 @@ func TestInterestsPassABacklogOfChanges(t *testing.T) {
 		t.Errorf("room for reads: %v; the next entry has %d of them", reads, b.unproposed[0].ofReads)
 	}
 }
+
+func TestOnlyALargeCellKeepsAChangeWaitingForAnEntry(t *testing.T) {
+	for sessions, wantWait := range map[uint64]time.Duration{largeFromSessions / 4: 0, largeFromSessions: maxGap} {
+		f := newFixture(sessions)
+		b := newBatcher(f.epoch, f.state)
+		b.addWait(longWait{name: "/f"})
+		if wait := b.proposeAt().Sub(b.proposedAt); wait != maxGap {
+			t.Errorf("among %d sessions, an entry with no change waits for %v", sessions, wait)
+		}
+		b.add([]*change{{command: &pb.Command{UnblockLocks: true}}})
+		if wait := b.proposeAt().Sub(b.proposedAt); wait != wantWait {
+			t.Errorf("among %d sessions, a change waits for %v", sessions, wait)
+		}
+	}
+}
