@@ -23,9 +23,12 @@ const (
 	// It may always reach the first of these, and passes the second only in proportion to a large live heap.
 	minGarbage   = 16 << 20
 	usualGarbage = 416 << 20
+	// A collection's cost is in the objects that have pointers. So a log that is long for a while earns no more garbage.
+	garbagePerScanned = 3
 	// The heap shrinks only this slowly. Memory that Go gives back to the
-	// system and then wants again has lost its huge pages.
-	shrinkTime = 10 * time.Minute
+	// system and then wants again has lost its huge pages. But a large heap keeps only so much more than is wanted.
+	shrinkTime      = 10 * time.Minute
+	maxSlackPercent = 25
 
 	tuneEvery = 250 * time.Millisecond
 )
@@ -58,12 +61,12 @@ func Start(ctx context.Context, kind Heap) {
 }
 
 func paceCollector(ctx context.Context, kind Heap) {
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
 	sizer := heapSizer{kind: kind, allocated: heap[2].Value.Uint64()} // the reservation of huge pages is no load
 	for last, ok := 0, true; ok; ok = clock.Sleep(ctx, tuneEvery) {
 		metrics.Read(heap)
-		percent := sizer.update(heap[0].Value.Uint64()+heap[1].Value.Uint64(), heap[2].Value.Uint64())
+		percent := sizer.update(heap[0].Value.Uint64()+heap[1].Value.Uint64(), heap[3].Value.Uint64(), heap[2].Value.Uint64())
 		if percent*20 > last*21 || percent*21 < last*20 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent
@@ -78,17 +81,24 @@ type heapSizer struct {
 	allocated uint64 // since the process began
 	lately    uint64 // in about the last garbageTime
 	size      uint64
+
+	live, scanned uint64 // as of the last collection
 }
 
-// update is called every tuneEvery, with the size of the live heap and the bytes allocated
+// update is called every tuneEvery, with the size of the live heap, that of the objects with pointers, live or not, and the bytes allocated
 // so far. It returns the garbage that may gather, as a percentage of the live heap.
-func (h *heapSizer) update(live, allocated uint64) (percent int) {
+func (h *heapSizer) update(live, scannable, allocated uint64) (percent int) {
+	if hasCollected := live != h.live; hasCollected {
+		h.live = live
+		h.scanned = scannable
+	}
 	live = max(live, minGarbage/4)
 	h.lately += allocated - h.allocated - h.lately/uint64(garbageTime/tuneEvery)
 	h.allocated = allocated
 	// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
-	forLoad := min(h.lately, live*3/2, max(live, usualGarbage), h.kind.maxGarbage)
+	forLoad := min(h.lately, live*3/2, max(min(live, garbagePerScanned*h.scanned), usualGarbage), h.kind.maxGarbage)
 	wanted := live + max(forLoad, live*uint64(h.kind.percent)/100, minGarbage)
 	h.size = max(wanted, h.size-h.size/uint64(shrinkTime/tuneEvery))
+	h.size = min(h.size, wanted+max(wanted*maxSlackPercent/100, usualGarbage))
 	return int(100 * (h.size - live) / live)
 }

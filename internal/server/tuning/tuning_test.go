@@ -24,7 +24,7 @@ func TestGarbageFollowsTheHeapAndTheLoad(t *testing.T) {
 	} {
 		sizer, percent := heapSizer{kind: c.kind}, 0
 		for i := range uint64(2 * time.Minute / tuneEvery) {
-			percent = sizer.update(c.live*mib, i*c.perSecond*mib/uint64(time.Second/tuneEvery))
+			percent = sizer.update(c.live*mib, c.live*mib/2, i*c.perSecond*mib/uint64(time.Second/tuneEvery))
 		}
 		if got := c.live * uint64(percent) / 100; got > c.want || got < c.want*97/100 {
 			t.Errorf("%s may have %d MiB of garbage, want %d", c.name, got, c.want)
@@ -36,17 +36,32 @@ func TestHeapShrinksSlowly(t *testing.T) {
 	sizer := heapSizer{kind: Replica}
 	sizeAfter := func(d time.Duration, live uint64) (size uint64) {
 		for range d / tuneEvery {
-			size = live + live*uint64(sizer.update(live*mib, 0))/100
+			size = live + live*uint64(sizer.update(live*mib, 0, 0))/100
 		}
 		return size
 	}
 	if size := sizeAfter(time.Second, 800); size != 1000 {
 		t.Fatalf("the heap may grow to %d MiB", size)
 	}
-	if size := sizeAfter(10*time.Second, 400); size < 970 || size > 1000 {
-		t.Errorf("soon after the live heap was halved, it may grow to %d MiB", size)
+	if size := sizeAfter(10*time.Second, 500); size < 970 || size > 1000 {
+		t.Errorf("soon after the live heap has dipped, it may grow to %d MiB", size)
 	}
 	if size := sizeAfter(shrinkTime, 400); size != 500 {
 		t.Errorf("long after, it may grow to %d MiB", size)
+	}
+}
+
+// While files are loaded in bulk, the log runs gigabytes ahead of the store.
+func TestALongLogLeavesNoLargeHeap(t *testing.T) {
+	sizer, allocated := heapSizer{kind: Replica}, uint64(0)
+	sizeWith := func(live uint64) (size uint64) {
+		for range 20 * time.Second / tuneEvery {
+			allocated += 200 * mib
+			size = live + live*uint64(sizer.update(live*mib, 100*mib, allocated))/100
+		}
+		return size
+	}
+	if during, after := sizeWith(2000), sizeWith(500); during > 2500 || after > 1400 {
+		t.Errorf("the heap may grow to %d MiB, and afterwards to %d", during, after)
 	}
 }
