@@ -120,7 +120,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, to
 	if !a.cpu.admit(now, ch.principal, touchCost*a.state.TouchWork(c)) {
 		return nil, errOverloaded
 	}
-	touches, failure := a.state.Preview(c)
+	touches, failure := a.state.PreviewNew(sess, c)
 	frees := c.Change.Frees() && (!freesNothing(sess, c.Change, touches, toDeleted) || a.state.FindsZKNode(sess, c.Change.Zk))
 	refusal, retry := a.checkLimits(now, sess, c, preview{touches, failure, frees})
 	if retry != nil {

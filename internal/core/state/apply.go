@@ -189,6 +189,11 @@ func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	if s.Sessions.PriorReply(sess, c) != nil {
 		return nil, nil
 	}
+	return s.PreviewNew(sess, c)
+}
+
+// PreviewNew is Preview for a caller that has the session, and has found no PriorReply.
+func (s *State) PreviewNew(sess *Session, c *pb.Command) (touches []string, failure *pb.Error) {
 	if call := c.Change.GetZk(); call != nil {
 		return s.zkTouches(sess, call), nil
 	}

@@ -37,7 +37,7 @@ type childIndex struct {
 }
 
 func newChildIndex(found *corruption) childIndex {
-	return childIndex{corruption: found, leaves: btree.NewG(32, func(a, b leaf) bool { return a.key.compare(b.key) < 0 })}
+	return childIndex{corruption: found, leaves: btree.NewG(32, func(a, b leaf) bool { return a.key.isBefore(b.key) })}
 }
 
 // fill puts runs in an index that is empty. They may be in any order, but none may have a child between two of another's.

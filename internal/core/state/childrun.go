@@ -45,6 +45,14 @@ func (k childKey) compare(other childKey) int {
 	return strings.Compare(k.base(), other.base())
 }
 
+// isBefore is quicker than compare, and lets its keys be on the stack.
+func (k childKey) isBefore(other childKey) bool {
+	if k.parent() != other.parent() {
+		return k.parent() < other.parent()
+	}
+	return k.base() < other.base()
+}
+
 // A childRun is some neighbours in the index, in order. It never changes. Each child is three bytes, which
 // have its kind, how much of its path it shares with the one before, and how much is left; and then what is left.
 type childRun struct {
@@ -110,7 +118,7 @@ func (r childRun) with(path string, n *node) (changed childRun, had bool) {
 	c, previous := childCursor{rest: r.data}, childCursor{rest: r.data}
 	place := childAt(path)
 	more := c.next()
-	for ; more && childAt(c.path()).compare(place) < 0; more = c.next() {
+	for ; more && childAt(c.path()).isBefore(place); more = c.next() {
 		previous.next()
 	}
 	changed.count = r.count
