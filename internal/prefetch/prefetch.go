@@ -41,3 +41,15 @@ func String(s string) {
 		lines(uintptr(unsafe.Pointer(unsafe.StringData(s))), min(uintptr(len(s)), mostBytes))
 	}
 }
+
+// NextPart is for a loop over a batch whose first part has been asked for. It returns the part
+// that begins at an index, if a later one does. What is asked for too early is gone before it is used.
+func NextPart[T any](batch []T, i, partLen int) []T {
+	if i == 0 || i%partLen != 0 {
+		return nil
+	}
+	return batch[i:min(i+partLen, len(batch))]
+}
+
+// FirstPart returns that first part.
+func FirstPart[T any](batch []T, partLen int) []T { return batch[:min(partLen, len(batch))] }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A change is a command on its way from acceptance, through invalidation and
@@ -57,7 +58,7 @@ func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
 		return
 	}
 	id := requestID{c.Session, c.Request}
-	if ch := m.changes[id]; ch != nil {
+	if ch := m.changes.Get(id); ch != nil {
 		ch.takeDuplicate(from, c.Change)
 		return
 	}
@@ -76,7 +77,7 @@ func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
 		from.Fail(retry)
 		return
 	}
-	m.changes[id] = ch
+	m.changes.Set(id, ch)
 	m.invalidate(ch, touches)
 }
 
@@ -177,6 +178,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	m.invalidator.noteWithdrawals(&p.batch)
 	m.batcher.add(p.deferred)
 	for i, ch := range p.changes {
+		m.prefetchToFinish(prefetch.NextPart(p.changes, i, state.PrefetchChanges))
 		m.scheduler.applied(now, ch)
 		if out := &outcomes[i]; out.Redo { // it would have touched a name that was not invalidated for it (C2)
 			m.invalidate(ch, out.Touches)
@@ -193,7 +195,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 func (m *Master) finish(ch *change, out *state.Outcome) {
 	c := ch.command
 	m.admission.release(ch)
-	delete(m.changes, requestID{c.Session, c.Request})
+	m.changes.Delete(requestID{c.Session, c.Request})
 	if c.Expire && !ch.paced {
 		m.sessions.Expired()
 	}

@@ -37,6 +37,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
@@ -54,7 +55,7 @@ type Master struct {
 
 	roomAt clock.Instant // the last Flush that had room for calls
 
-	changes map[requestID]*change // clients' changes that are accepted and not yet applied
+	changes flat.Map[requestID, *change] // clients' changes that are accepted and not yet applied
 	held    []heldUplink
 
 	links       *link.Table
@@ -112,7 +113,6 @@ type Config struct {
 func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover *pb.HandoverState, waits *WaitHistory) *Master {
 	m := &Master{
 		epoch: epoch, state: st, now: now, shardConfig: cfg.Shards,
-		changes:   map[requestID]*change{},
 		links:     &link.Table{Shards: cfg.Shards.Count},
 		sessions:  lease.NewTable(now, st, cfg.Leases, cfg.LeaseBounds, handover),
 		admission: newAdmission(st, cfg.Budget, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
@@ -212,7 +212,8 @@ func leaseBatch(now clock.Instant, l *link.Link, up *pb.Uplink) shard.Batch {
 // takeCalls takes those of a batch that is not of reads, and returns the ones that are for a shard.
 func (m *Master) takeCalls(l *link.Link, up *pb.Uplink) (forShard []*pb.Call) {
 	m.prefetchUnlessDone(up)
-	for _, call := range up.Calls {
+	for i, call := range up.Calls {
+		m.prefetchLaterCalls(up.Calls, i)
 		// A removal goes that way too, so as not to overtake the read that brings its interest.
 		isRemoval := len(call.Request.GetForgets()) > 0 // mutant:C1-takeCalls
 		if isRemoval || isQuery(call.Request) {

@@ -85,7 +85,8 @@ func (m *Master) arrive(a arrival) {
 func (m *Master) meet() {
 	m.shards.Stop()
 	m.takeResults()
-	for _, u := range m.agenda.unbegun {
+	for i, u := range m.agenda.unbegun {
+		m.prefetchUnbegun(m.agenda.unbegun, i)
 		m.invalidate(u.change, u.touches)
 	}
 	for _, a := range m.agenda.arrivals {

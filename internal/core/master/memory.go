@@ -12,6 +12,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -58,8 +59,8 @@ type sessionMemory struct {
 	most         int // the size in memory, if the replicas have room for that
 	memory, disk sessionPool
 
-	coming      *share.Pool    // the most that what is on its way will add to either pool; it has no size of its own
-	comingLanes map[uint64]int // by token, how many lanes a session will then have, if that is more than now
+	coming      *share.Pool           // the most that what is on its way will add to either pool; it has no size of its own
+	comingLanes flat.Map[uint64, int] // by token, how many lanes a session will then have, if that is more than now
 }
 
 // A growth is what one change has in sessionMemory.coming.
@@ -69,7 +70,7 @@ type growth struct {
 }
 
 func newSessionMemory(most int) *sessionMemory {
-	p := &sessionMemory{most: most, coming: share.NewPool(0), comingLanes: map[uint64]int{}}
+	p := &sessionMemory{most: most, coming: share.NewPool(0)}
 	p.fit(state.Footprint{})
 	return p
 }
@@ -173,12 +174,13 @@ func (p *sessionMemory) lacksCancellation(used state.Memory, sess *state.Session
 
 // expectChange counts a change that has been admitted, until it is passed to arrived.
 func (p *sessionMemory) expectChange(sess *state.Session, c *pb.Command) (g growth) {
-	lanes, before := int(c.Change.Lane)+1, max(sess.Lanes(), p.comingLanes[sess.Token])
+	lanes, before := int(c.Change.Lane)+1, max(sess.Lanes(), p.comingLanes.Get(sess.Token))
 	if c.NoNewLane {
 		lanes = 0
 	}
 	if lanes > before {
-		g.lanes, p.comingLanes[sess.Token] = lanes, lanes
+		g.lanes = lanes
+		p.comingLanes.Set(sess.Token, lanes)
 	}
 	g.charge = p.coming.Force(sess.Principal(), state.ChangeGrowth(c, max(lanes-before, 0)))
 	return g
@@ -193,7 +195,7 @@ func (p *sessionMemory) expectSession(principal string) growth {
 // arrived stops counting a change of the session with that token, now that the state has weighed what it added.
 func (p *sessionMemory) arrived(token uint64, g *growth) {
 	g.charge.Release()
-	if g.lanes != 0 && p.comingLanes[token] == g.lanes {
-		delete(p.comingLanes, token)
+	if g.lanes != 0 && p.comingLanes.Get(token) == g.lanes {
+		p.comingLanes.Delete(token)
 	}
 }

@@ -1,8 +1,6 @@
 package master
 
 import (
-	"slices"
-
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
@@ -52,24 +50,55 @@ func (m *Master) prefetchBatches(batches []*pb.Uplink) {
 		}
 	}
 	for _, up := range batches {
-		for _, call := range up.Calls {
-			p.calls = append(p.calls, call)
-			prefetch.Object(call)
-		}
+		p.calls = append(p.calls, prefetch.FirstPart(up.Calls, state.PrefetchChanges)...)
 	}
-	for _, call := range p.calls {
+	m.prefetchCalls(p.calls)
+	p.calls = emptied(p.calls)
+}
+
+// prefetchLaterCalls takes each index of a batch's calls in turn.
+func (m *Master) prefetchLaterCalls(calls []*pb.Call, i int) {
+	if part := prefetch.NextPart(calls, i, state.PrefetchChanges); part != nil {
+		m.prefetchCalls(part)
+	}
+}
+
+func (m *Master) prefetchCalls(calls []*pb.Call) {
+	p := &m.prefetch
+	for _, call := range calls {
+		prefetch.Object(call)
+	}
+	for _, call := range calls {
 		prefetch.Object(call.Request)
 	}
-	for _, call := range p.calls {
+	for _, call := range calls {
 		if !isQuery(call.Request) {
+			m.changes.Prefetch(requestID{call.Session, call.Request.GetId()})
+			m.admission.admitted.Prefetch(call.Session)
 			p.writes.Add(call.Session, call.Request.GetChange())
 		}
 	}
-	for _, path := range p.writes.Paths() {
+	m.prefetchNoted()
+}
+
+// prefetchUnbegun takes each index of a meeting's changes in turn. A few are still at hand from their admission.
+func (m *Master) prefetchUnbegun(all []unbegunChange, i int) {
+	if len(all) <= state.PrefetchChanges || i%state.PrefetchChanges != 0 {
+		return
+	}
+	p := &m.prefetch
+	for _, u := range prefetch.FirstPart(all[i:], state.PrefetchChanges) {
+		p.writes.AddTouched(u.touches)
+		m.scheduler.sessions.writers.Prefetch(u.change.command.Session)
+	}
+	m.prefetchNoted()
+}
+
+func (m *Master) prefetchNoted() {
+	for _, path := range m.prefetch.writes.Paths() {
 		m.invalidator.pending.Prefetch(path)
 	}
-	m.sessions.Prefetch(p.writes.ForAdmission(m.state))
-	p.calls = slices.Delete(p.calls, 0, len(p.calls))
+	m.sessions.Prefetch(m.prefetch.writes.ForAdmission(m.state))
 }
 
 // prefetchChanges asks for changes that have been waiting, as far as their commands.
@@ -85,15 +114,25 @@ func prefetchChanges(changes []*change) {
 
 // PrepareToFinish is state.State.Prepare for the next call of Applied, and likewise may run beside the shards.
 func (m *Master) PrepareToFinish() {
-	p := m.batcher.proposed[0]
-	prefetchChanges(p.changes)
-	for _, c := range p.batch.Commands {
-		for _, name := range c.Invalidated {
+	m.prefetchToFinish(prefetch.FirstPart(m.batcher.proposed[0].changes, state.PrefetchChanges))
+}
+
+func (m *Master) prefetchToFinish(changes []*change) {
+	prefetchChanges(changes)
+	for _, ch := range changes {
+		c := ch.command
+		prefetch.Slice(c.Invalidated)
+		m.changes.Prefetch(requestID{c.Session, c.Request})
+		m.admission.admitted.Prefetch(c.Session)
+		m.scheduler.sessions.writers.Prefetch(c.Session)
+	}
+	for _, ch := range changes {
+		for _, name := range ch.command.Invalidated {
 			m.invalidator.pending.Prefetch(name)
 		}
 	}
-	for _, c := range p.batch.Commands {
-		for _, name := range c.Invalidated {
+	for _, ch := range changes {
+		for _, name := range ch.command.Invalidated {
 			prefetch.Object(m.invalidator.pending.Get(name))
 		}
 	}

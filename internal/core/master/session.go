@@ -93,7 +93,7 @@ func (m *Master) continueEnd(sess *state.Session, last *change) {
 	c := last.command
 	next := &change{caller: last.caller, command: &pb.Command{Session: c.Session, Request: c.Request, Change: c.Change, Expire: c.Expire}}
 	if c.Change != nil {
-		m.changes[requestID{c.Session, c.Request}] = next
+		m.changes.Set(requestID{c.Session, c.Request}, next)
 	}
 	m.steps.push(stepOwner{principal: sess.Principal()}, next)
 }

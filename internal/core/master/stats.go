@@ -57,7 +57,7 @@ func (m *Master) Backlog() Backlog {
 	for _, rd := range m.readers {
 		parked += rd.parked
 	}
-	return Backlog{len(m.invalidator.active), len(m.changes), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
+	return Backlog{len(m.invalidator.active), m.changes.Len(), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
 }
 
 // countRetry takes the reason for which a change must be sent again.

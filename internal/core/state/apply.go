@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // An Outcome is what came of one command.
@@ -57,8 +58,9 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
 	logged := s.Interests.log.bytes
-	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
+	s.applyInterests(b)
 	for i, c := range b.Commands {
+		s.writePrefetcher.forCommands(s, prefetch.NextPart(b.Commands, i, PrefetchChanges))
 		if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
 			outcomes[i].Redo = true // its invalidations were another master's (C2)
 			continue

@@ -87,16 +87,6 @@ func sortSlots(slots []int32, limit int) []int32 {
 	return out
 }
 
-// apply makes an entry's losses, and then its gains.
-func (it *InterestTable) apply(lost, gained []*pb.Interest) {
-	for _, in := range lost {
-		it.lose(in)
-	}
-	for _, in := range gained {
-		it.gain(in)
-	}
-}
-
 func (it *InterestTable) gain(in *pb.Interest) {
 	sess := it.sessions.get(in.Session)
 	if sess == nil || sess.Ending() {

@@ -9,6 +9,9 @@ import (
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
+// PrefetchChanges is PrefetchBatch for changes, each of which needs more than a read does.
+const PrefetchChanges = PrefetchBatch / 2
+
 // fewItems is how many operations of a change, cachers of a name, or interests and files
 // of a session are prefetched. So no command that will be refused can make much work here.
 const fewItems = 16
@@ -32,6 +35,9 @@ func (p *WritePrefetcher) Add(token uint64, c *pb.Change) {
 	p.changes = append(p.changes, c)
 	prefetch.Object(c)
 }
+
+// AddTouched notes names that are about to be invalidated, for ForAdmission.
+func (p *WritePrefetcher) AddTouched(names []string) { p.paths = append(p.paths, few(names)...) }
 
 // Paths asks for the changes that have been noted, and returns the paths that they name. It comes before ForAdmission, which takes the slice back.
 func (p *WritePrefetcher) Paths() []string {
@@ -117,34 +123,51 @@ func (p *WritePrefetcher) prefetchLanes() {
 	}
 }
 
-// Prepare brings into the processor's caches what Apply will need for a batch, so that Apply is short.
+// Prepare brings into the processor's caches what Apply will first need for a batch, which is all that most batches need.
 // It writes nothing that a query reads, and so may run beside reads. Nothing depends on it but speed.
 func (s *State) Prepare(b *pb.Batch) {
 	p := &s.writePrefetcher
-	for _, interests := range [][]*pb.Interest{b.RemovedInterests, b.AddedInterests} {
-		for _, in := range interests {
-			prefetch.Object(in)
-		}
+	p.forCommands(s, prefetch.FirstPart(b.Commands, PrefetchChanges))
+	p.forLosses(s, prefetch.FirstPart(b.RemovedInterests, PrefetchBatch))
+	p.forGains(s, prefetch.FirstPart(b.AddedInterests, PrefetchBatch))
+}
+
+// applyInterests makes an entry's losses, and then its gains.
+func (s *State) applyInterests(b *pb.Batch) {
+	for i, in := range b.RemovedInterests {
+		s.writePrefetcher.forLosses(s, prefetch.NextPart(b.RemovedInterests, i, PrefetchBatch))
+		s.Interests.lose(in)
 	}
-	for commands := range slices.Chunk(b.Commands, PrefetchBatch) {
-		p.forCommands(s, commands)
+	for i, in := range b.AddedInterests {
+		s.writePrefetcher.forGains(s, prefetch.NextPart(b.AddedInterests, i, PrefetchBatch))
+		s.Interests.gain(in)
 	}
-	for lost := range slices.Chunk(b.RemovedInterests, PrefetchBatch) {
+}
+
+func (p *WritePrefetcher) forLosses(s *State, lost []*pb.Interest) {
+	if len(lost) > 0 {
 		p.forInterests(s, lost)
 		p.dropped = append(p.dropped, p.topics...)
 		p.forDrops(s)
 	}
-	for gained := range slices.Chunk(b.AddedInterests, PrefetchBatch) {
-		p.forInterests(s, gained)
-		for _, t := range p.topics {
-			if t != nil {
-				prefetch.End(t.sessions)
-			}
+}
+
+func (p *WritePrefetcher) forGains(s *State, gained []*pb.Interest) {
+	if len(gained) == 0 {
+		return
+	}
+	p.forInterests(s, gained)
+	for _, t := range p.topics {
+		if t != nil {
+			prefetch.End(t.sessions)
 		}
 	}
 }
 
 func (p *WritePrefetcher) forInterests(s *State, interests []*pb.Interest) {
+	for _, in := range interests {
+		prefetch.Object(in)
+	}
 	for _, in := range interests {
 		p.tokens = append(p.tokens, in.Session)
 		p.names = append(p.names, in.Name)
@@ -153,6 +176,9 @@ func (p *WritePrefetcher) forInterests(s *State, interests []*pb.Interest) {
 }
 
 func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
+	if len(commands) == 0 {
+		return
+	}
 	for _, c := range commands {
 		prefetch.Object(c)
 	}
