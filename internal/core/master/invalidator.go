@@ -63,7 +63,8 @@ type invalidator struct {
 
 	found         []*state.Session // kept only for its memory
 	acknowledging []*invalidation  // likewise
-	ready         ready            // made so by the present call
+	spares        spares[pendingWrite]
+	ready         ready // made so by the present call
 }
 
 // A pendingWrite is a name with changes on their way. While it has any the name can be
@@ -158,7 +159,8 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 	w := iv.pending.Get(name)
 	if w == nil {
-		w = &pendingWrite{name: name}
+		w = iv.spares.take()
+		w.name = name
 		iv.pending.Set(name, w)
 	}
 	return w
@@ -224,6 +226,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 		iv.churn.noteChange(now, name, &w.history)
 	} else if w.changes == 0 {
 		iv.pending.Delete(name)
+		defer iv.spares.keep(w)
 	}
 	iv.wake(now, w)
 	iv.wakeAbsent(now, name) // mutant:A1-end

@@ -46,6 +46,7 @@ type throttle[K comparable] struct {
 	writers flat.Map[K, *writer[K]] // those that have changes here or in the log, or are resting
 	bytes   int                     // of all their changes
 	heavy   []*writer[K]            // of those, oldest first
+	spares  spares[writer[K]]
 
 	writing, recentlyLight share.Recent[K]
 }
@@ -74,7 +75,8 @@ func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], 
 	th.bytes += ch.size
 	w = th.writers.Get(key)
 	if w == nil {
-		w = &writer[K]{key: key}
+		w = th.spares.take()
+		w.key = key
 		th.writers.Set(key, w)
 	}
 	if !w.isHeavy && w.logged+ch.size > th.limits.light {
@@ -166,6 +168,7 @@ func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
 	case !w.isHeavy:
 		th.recentlyLight.Note(w.key, now.Add(th.limits.lightFor))
 		th.writers.Delete(w.key)
+		th.spares.keep(w)
 	case w.burstBegan != 0:
 		w.restUntil = now.Add(min(w.restFactor*now.Sub(w.burstBegan), th.limits.maxRest))
 		w.burstBegan = 0
