@@ -31,6 +31,7 @@ var groups = map[string][]string{
 var coreImports = map[string][]string{
 	"state":  {"share"},
 	"master": {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard"},
+	"feed":   {"share"},
 	"lease":  {"share", "state", "link"},
 	"shard":  {"share", "state", "link", "lease"},
 	"node":   {"state", "master", "consensus"},
