@@ -48,6 +48,7 @@ type churnTable struct {
 // NoteLoad says whether the master's loop was saturated, with no time to spare, in a period that has just ended.
 func (m *Master) NoteLoad(period time.Duration, saturated bool) {
 	m.StopShards()
+	m.sessions.NoteLoad(saturated)
 	if !saturated {
 		period = -period
 	}

@@ -69,6 +69,8 @@ type Table struct {
 	holdersSlot int // likewise, for the sweep that goes ahead of it
 	sweptAt     clock.Instant
 	expiring    int // expiries on their way that are not paced as steps
+
+	windowCut int // how much less than expiryWindow may be in the log: see NoteLoad
 }
 
 // A Record is what this master knows of one session. The zero value is

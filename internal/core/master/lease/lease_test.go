@@ -43,6 +43,28 @@ func TestSweepReturnsASilentSessionOnce(t *testing.T) {
 	}
 }
 
+func TestFewerExpireAtOnceWhileTheMasterIsSaturated(t *testing.T) {
+	st := state.New()
+	leases := &pb.Leases{Session: int64(time.Second), Cache: int64(time.Second), Grace: int64(time.Second)}
+	commands := []*pb.Command{{Leases: leases}}
+	for range 1000 {
+		commands = append(commands, &pb.Command{Open: &pb.Open{Principal: &pb.Principal{Name: "p"}}})
+	}
+	st.Apply(1, &pb.Batch{Epoch: st.Epoch(1), Commands: commands})
+	table, now := NewTable(1, st, leases, Bounds{}, nil), clock.Instant(time.Minute)
+	const room = 10
+	for range 5 {
+		table.NoteLoad(true)
+	}
+	if due := table.Sweep(now, minExpiryWindow-room); len(due) != room {
+		t.Errorf("a saturated master began %d expiries", len(due))
+	}
+	table.NoteLoad(false)
+	if due := table.Sweep(now, minExpiryWindow-room); len(due) <= room {
+		t.Errorf("one with time to spare began %d", len(due))
+	}
+}
+
 func TestRouteFollowsAReplacedLink(t *testing.T) {
 	links := &link.Table{}
 	lease := &Record{Route: links.Add(1)}

@@ -3,7 +3,7 @@ package lease
 // The sweep looks at every session twice a second, and starts the end of those that may be expired (expiry.go).
 //
 // When a zone is lost, a third of the sessions are overdue at once. Only a window of their expiries is in the log
-// at a time, so they go as fast as the cell can apply them, and the living wait behind no more than that.
+// at a time, so they go as fast as the cell has time for, and the living wait behind no more than that.
 // It can still take many seconds. Others are waiting for the locks of a few of them,
 // so meanwhile a second sweep goes ahead, and expires only those.
 
@@ -21,7 +21,9 @@ const (
 	// maxExpiring bounds the expiries that have begun, with those that wait for cachers.
 	maxExpiring = 4096
 	// expiryWindow bounds the sessions in the log, and the things that they leave. Holders have a quarter more.
-	expiryWindow = 6144
+	// It shrinks as far as minExpiryWindow, which fills one entry, while the master has no time to spare.
+	expiryWindow    = 6 * minExpiryWindow
+	minExpiryWindow = 1024
 	// smallExpiry is the most that an expiry may cost and not wait for a turn.
 	smallExpiry = 256
 	// maxSkip is the longest that the sweep goes by what it has found of a session's grace period.
@@ -42,13 +44,25 @@ func (t *Table) Sweep(now clock.Instant, logged int) []expiration {
 	t.sweptAt = now
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
 
-	due, isBehind := t.sweepOn(now, &t.sweepSlot, expiryWindow-logged, false)
+	due, isBehind := t.sweepOn(now, &t.sweepSlot, expiryWindow-t.windowCut-logged, false)
 	if !isBehind {
 		t.holdersSlot = t.sweepSlot
 		return due
 	}
 	holders, _ := t.sweepOn(now, &t.holdersSlot, expiryWindow/4, true)
 	return append(holders, due...)
+}
+
+// NoteLoad halves the window of expiries after a period in which the master's loop was saturated, and
+// otherwise widens it a little. So the dead take the time that the living leave.
+func (t *Table) NoteLoad(saturated bool) {
+	window := expiryWindow - t.windowCut
+	if saturated {
+		window = max(window/2, minExpiryWindow)
+	} else {
+		window = min(window+minExpiryWindow/2, expiryWindow)
+	}
+	t.windowCut = expiryWindow - window
 }
 
 // sweepOn goes on from a slot, and reports whether it had to stop short of its share.
