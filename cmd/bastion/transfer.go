@@ -25,6 +25,9 @@ It leaves out ephemeral files, and whatever you may not read.`,
 			if err != nil {
 				return err
 			}
+			if err := transfer.Check(tree); err != nil {
+				return err
+			}
 			leftOut, err := transfer.Write(os.Stdout, args[0], tree)
 			if err != nil {
 				return exitError{exitUnreachable, fmt.Errorf("the export is cut short: %w", err)}

@@ -52,6 +52,17 @@ func (l *line) contents() string {
 	return string(l.Binary)
 }
 
+// Check refuses a tree that an import could not make again.
+func Check(tree bastion.Tree) error {
+	for path := range tree.All() {
+		dir, _ := name.Split(path)
+		if parent, ok := tree.Get(dir); ok && !parent.Dir {
+			return fmt.Errorf("%s is a tree of ZooKeeper's nodes, which cannot be exported; export what is beside it, or use 'bastion backup'", dir)
+		}
+	}
+	return nil
+}
+
 // Write exports a tree, but for its ephemeral files. It returns how many those are.
 func Write(to io.Writer, root string, tree bastion.Tree) (leftOut int, _ error) {
 	out := bufio.NewWriter(to)
