@@ -222,6 +222,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [session-cost](session-cost.md) | what a hit, a KeepAlive and a login cost the Go client and the proxy |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [feed](feed.md) | a subscriber to a subtree holds only a revision, and proxies share its polls |
+| [sequential-names](sequential-names.md) | names that need no invalidation, an atomic add, their recipes, times and export |
 | [wide](wide.md) | proxies find a popular name's cachers, acknowledge for them and share their reads |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
 | [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |

@@ -197,7 +197,11 @@ func (w *treeWatch) stepTo(tree bastion.Tree) bastion.Commit {
 
 func (w *treeWatch) print(commit bastion.Commit) error {
 	for _, c := range commit.Changes {
-		line := treeEvent{event{Path: c.Path, Exists: true, Generation: c.File.Generation}, c.File.Dir, c.Kind.String(), commit.Revision}
+		line := treeEvent{event{Path: c.Path, Exists: true, Generation: c.File.Generation}, c.File.Dir, c.Kind.String(), commit.Revision, nil, nil}
+		if c.Kind != bastion.ACLSet {
+			line.Modified = ifRecorded(c.File.Modified, c.File.Modified.String())
+			line.Writer = ifRecorded(c.File.Modified, c.File.Writer)
+		}
 		w.shown[c.Path] = c.File.Stat
 		if c.Kind == bastion.Deleted {
 			line.Exists = false
@@ -217,6 +221,9 @@ type treeEvent struct {
 	Dir      bool   `json:"dir"`
 	Change   string `json:"change"`
 	Revision uint64 `json:"revision"` // the lines of one transaction share it
+
+	Modified *string `json:"modified,omitempty"`
+	Writer   *string `json:"writer,omitempty"`
 }
 
 func (e treeEvent) String() string {

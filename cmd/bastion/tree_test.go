@@ -19,6 +19,7 @@ func TestASubtreeIsListedAndWatched(t *testing.T) {
 	c.bastion("put", "/t/c/d", "two").wantExit(0)
 	c.bastion("rm", "/t/c/d").wantExit(0)
 	watch.stdout.await(t, "\"two\"\n/t/c/d absent\n")
+	c.bastion("watch", "-R", "--json", "/t").stdout.await(t, `Z","writer":"anonymous"}`)
 }
 
 func TestASubtreeIsRemoved(t *testing.T) {
