@@ -29,7 +29,13 @@ func TestFileLifecycle(t *testing.T) {
 
 	stat, err := c.Stat(ctx, path)
 	is(t, err, nil)
-	equal(t, stat, bastion.Stat{Instance: created, Generation: written, ACLGeneration: created, Checksum: xxhash.Sum64String("two"), Size: 3})
+	equal(t, stat, bastion.Stat{
+		Instance: created, Generation: written, ACLGeneration: created, Checksum: xxhash.Sum64String("two"), Size: 3,
+		Created: stat.Created, Modified: stat.Modified, Writer: "anonymous",
+	})
+	for _, at := range []bastion.Timestamp{stat.Created, stat.Modified} {
+		equal(t, time.Since(at.Time()).Abs() < time.Hour, true)
+	}
 	f, err := c.Read(ctx, path) // the cached Stat must not pass for the contents
 	is(t, err, nil)
 	equal(t, f, bastion.File{Stat: stat, Data: "two"})
