@@ -22,6 +22,8 @@ var receiving = &pb.ServerFrame{Receiving: true}
 
 // Welcome implements wire.Service. Any caller may learn the cell's addresses.
 func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
+	p.newcomers.Lock()
+	defer p.newcomers.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster(), TakesFragments: true}
@@ -55,7 +57,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn.OnProgress(func() { conn.Send(receiving, true) })
 	var id relay.ClientID
 	from := &sender{proxy: p, fragments: wire.Assembler{Conn: conn}}
-	p.step(func() {
+	p.stepAsNewcomer(func() {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
@@ -123,6 +125,15 @@ func (p *Proxy) disconnect(id relay.ClientID, conn *wire.Conn, why error) {
 		delete(p.clients, id)
 	})
 	conn.Close()
+}
+
+// stepAsNewcomer is step for what sends nothing.
+func (p *Proxy) stepAsNewcomer(f func()) {
+	p.newcomers.Lock()
+	defer p.newcomers.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
 }
 
 // remoteAddr returns where a client has connected from. One within the process has no address.

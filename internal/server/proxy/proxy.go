@@ -61,6 +61,10 @@ type Proxy struct {
 
 	fanningOut chan struct{} // wakes a goroutine of fanout.go
 
+	// Thousands may connect at once, each on its own goroutine. They queue here
+	// for mu, so that a frame from a client that is here already waits behind only one.
+	newcomers sync.Mutex
+
 	mu         sync.Mutex
 	relay      *relay.Relay
 	router     *relay.Router
