@@ -198,7 +198,7 @@ var table = []mutant{
 	{"C6", "a proxy forgets what a client has long owed", catcher{"relay", "TestClientThatOwesTooMuchIsSentASummary"},
 		skip("C6-owe")},
 	{"C5", "a proxy forgets what a session owed the master when it was first tracked", catcher{"relay", "TestResumedSessionMayLoseItsFirstRenewals"},
-		never("C5-trackWhileOwing")},
+		skip("C5-trackWhileOwing")},
 	{"C6", "only a resumed session's first renewal voids a lapsed cache", catcher{"relay", "TestResumedSessionMayLoseItsFirstRenewals"},
 		never("C6-epochSalt")},
 	{"C10", "a proxy passes on leave that an invalidation has overtaken", catcher{"relay", "TestOvertakenLeaveIsWithheld"},

@@ -42,6 +42,8 @@ type clientCache struct {
 	askedAt  event // when the oldest of its unanswered KeepAlives came
 
 	owed []*wideCacher // the wide invalidations that it has yet to acknowledge, oldest first
+	// These came with the renewal from which it has been tracked, and it has yet to acknowledge them too.
+	inherited []*pb.Invalidation
 	// Unless this is zero it also owes a summary, which voids its whole cache and stands for all that came before then.
 	summaryAt event
 	epochSalt uint64 // see renewal.go

@@ -20,7 +20,7 @@ const (
 
 	// A crowd is assured of being through within crowdTime, and a small one of so many logins a second in the cell, or at each proxy.
 	crowdTime      = 20 * time.Second
-	cellLoginRate  = 1000
+	cellLoginRate  = 250
 	proxyLoginRate = 50
 	// If calls take longer than this, that pace falls in proportion.
 	crowdDelay = 150 * time.Millisecond

@@ -21,10 +21,11 @@ func (r *Relay) completeRenewal(c *client, renewal *pb.Renewal, list *pb.Interes
 	if !cache.tracked {
 		r.noteUntrackedRenewal(c, renewal, list)
 	}
-	if len(cache.owed) == 0 && cache.summaryAt == 0 && cache.epochSalt == 0 {
+	if len(cache.owed)+len(cache.inherited) == 0 && cache.summaryAt == 0 && cache.epochSalt == 0 {
 		return renewal
 	}
 	whole := &pb.Renewal{KeepAlive: renewal.KeepAlive, Leases: renewal.Leases, Unacknowledged: slices.Clip(renewal.Unacknowledged)}
+	whole.Unacknowledged = appendMissing(whole.Unacknowledged, cache.inherited)
 	if renewal.Epoch != 0 {
 		whole.Epoch = renewal.Epoch ^ cache.epochSalt
 	}
@@ -43,15 +44,13 @@ func (r *Relay) completeRenewal(c *client, renewal *pb.Renewal, list *pb.Interes
 }
 
 // noteUntrackedRenewal starts to track a session if it can. The master adds the wide invalidations that are
-// open only to the renewals of an untracked one, and this renewal may be lost. So a summary stands for what it carries.
+// open only to the renewals of an untracked one, and this renewal may be lost. So the relay repeats what it carries.
 func (r *Relay) noteUntrackedRenewal(c *client, renewal *pb.Renewal, list *pb.InterestKeys) {
 	isNewest := c.unrenewed && renewal.KeepAlive == c.stamp
 	overtaken := r.wide.lastAt > c.cache.askedAt
 	if isNewest && list != nil && r.track(c, list.Keys) {
 		overtaken = r.wide.cameSince(c.cache.askedAt, list.Keys...)
-		if len(renewal.Unacknowledged) > 0 { // mutant:C5-trackWhileOwing
-			c.cache.summaryAt = r.nextEvent()
-		}
+		c.cache.inherited = appendMissing(c.cache.inherited, renewal.Unacknowledged) // mutant:C5-trackWhileOwing
 	} else {
 		r.wide.untrackedAt = r.latest // mutant:C10-untracked
 	}
@@ -62,6 +61,18 @@ func (r *Relay) noteUntrackedRenewal(c *client, renewal *pb.Renewal, list *pb.In
 	if c.cache.tracked && renewal.Epoch == 0 { // mutant:C6-epochSalt
 		c.cache.epochSalt = pb.InterestKey(r.id, fmt.Sprint(r.nextEvent()))
 	}
+}
+
+func appendMissing(to, from []*pb.Invalidation) []*pb.Invalidation {
+	for _, inv := range from {
+		isSame := func(other *pb.Invalidation) bool {
+			return other.Epoch == inv.Epoch && other.Id == inv.Id && other.All == inv.All
+		}
+		if !slices.ContainsFunc(to, isSame) {
+			to = append(to, inv)
+		}
+	}
+	return to
 }
 
 // owe notes a wide invalidation that a client must acknowledge.
@@ -86,6 +97,7 @@ func (cache *clientCache) dropOwed(i int) {
 // takeWideAck takes an acknowledgement if it is of a wide invalidation or a summary of them, and reports whether it was.
 func (r *Relay) takeWideAck(c *client, ack *pb.Ack) bool {
 	cache := &c.cache
+	cache.inherited = slices.DeleteFunc(cache.inherited, func(inv *pb.Invalidation) bool { return inv.Epoch == ack.Epoch && inv.Id == ack.Id })
 	if ack.Epoch == 0 && event(ack.Id) == cache.summaryAt {
 		for len(cache.owed) > 0 && cache.owed[0].of.cameAt < cache.summaryAt {
 			r.noteAcknowledged(cache, 0)

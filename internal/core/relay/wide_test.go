@@ -329,7 +329,7 @@ func TestOvertakenRenewalOfAResumedSessionVoidsItsCache(t *testing.T) {
 func TestResumedSessionMayLoseItsFirstRenewals(t *testing.T) {
 	f := newFleet(t, 0)
 	f.resume(1)
-	for i, r := range []*pb.Renewal{{Unacknowledged: []*pb.Invalidation{{Name: "/f"}}}, {}, {Epoch: f.epoch}} {
+	for i, r := range []*pb.Renewal{{Unacknowledged: []*pb.Invalidation{{Epoch: f.epoch, Id: 9, Name: "/f"}}}, {}, {Epoch: f.epoch}} {
 		f.keepAlive(1)
 		if f.lastKeepAlives.Tracked != (i > 0) {
 			t.Fatalf("before the renewal %v, tracked is %v", r, f.lastKeepAlives.Tracked)
@@ -341,7 +341,11 @@ func TestResumedSessionMayLoseItsFirstRenewals(t *testing.T) {
 	if got := f.heard[1][2].Renewal.Epoch; got == f.epoch || got == 0 {
 		t.Errorf("its last renewal has the epoch %d, though it may have missed changes in %d", got, f.epoch)
 	}
-	f.wantHeard(1, "renewal with drop /f with drop all, renewal with drop all, renewal with drop all")
+	f.wantHeard(1, "renewal with drop /f, renewal with drop /f, renewal with drop /f")
+	f.acknowledge(1, 9)
+	f.keepAlive(1)
+	f.renew()
+	f.wantHeard(1, "renewal")
 }
 
 // If it did, the next would be open at its next renewal too, and so on for ever.
