@@ -92,7 +92,8 @@ type batcher struct {
 	expiryWork           int                  // likewise
 	removing             map[interestKey]bool // those that removeInterest has put in them
 
-	encoding []byte // of the last
+	prefetcher state.WritePrefetcher
+	encoding   []byte // of the last
 }
 
 // An interestKey names one session's interest in one name.
@@ -289,6 +290,7 @@ func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) 
 
 // offer encodes a proposal, and reports whether the log took it.
 func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
+	b.prefetcher.ForEncoding(p.batch.Commands)
 	b.screenClaims(p) // mutant:Q2-offer
 	p.batch.Version, p.batch.Cap = b.version, nil
 	if len(p.batch.Commands) > 0 {

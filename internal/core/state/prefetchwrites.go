@@ -39,7 +39,7 @@ func (p *WritePrefetcher) Add(token uint64, c *pb.Change) {
 // AddTouched notes names that are about to be invalidated, for ForAdmission.
 func (p *WritePrefetcher) AddTouched(names []string) { p.paths = append(p.paths, few(names)...) }
 
-// Paths asks for the changes that have been noted, and returns the paths that they name. It comes before ForAdmission, which takes the slice back.
+// Paths asks for the changes that have been noted, and returns the paths that they name. ForAdmission must follow, and takes the slice back.
 func (p *WritePrefetcher) Paths() []string {
 	p.linked = emptied(p.linked)
 	for _, c := range p.changes {
@@ -84,6 +84,20 @@ func (p *WritePrefetcher) addPath(path string, isLinked bool) {
 }
 
 func few[T any](s []T) []T { return s[:min(len(s), fewItems)] }
+
+// ForEncoding asks only for some commands themselves.
+func (p *WritePrefetcher) ForEncoding(commands []*pb.Command) {
+	for _, c := range commands {
+		prefetch.Object(c)
+	}
+	for _, c := range commands {
+		p.changes = append(p.changes, c.Change)
+		prefetch.Object(c.Change)
+		prefetch.Slice(c.Invalidated)
+	}
+	p.paths = emptied(p.Paths())
+	p.changes = emptied(p.changes)
+}
 
 // ForAdmission asks for all that a master needs to draft the changes, and to list their names' cachers.
 // It returns the likely slots of their sessions and of those cachers, in a slice that is good until the next call.
