@@ -104,10 +104,10 @@ func (r *Request) Validate() *Error {
 // a request until it is answered, which for an Await may be never.
 func (r *Request) maxSize() int {
 	switch {
+	case r.Change.GetZk() != nil, r.ZkRead != nil, r.Change.GetTxn().Imports():
+		return MaxZKRequest
 	case r.Change.GetTxn() != nil, r.Revalidate != nil, len(r.Forgets) > 0:
 		return MaxRequest
-	case r.Change.GetZk() != nil, r.ZkRead != nil:
-		return MaxZKRequest
 	case r.Await != nil:
 		return 128
 	case r.Feed != nil:
@@ -180,6 +180,8 @@ func (op *Op) validate() *Error {
 	}
 	writes := op.Kind == Op_WRITE || op.Kind == Op_CREATE
 	switch {
+	case op.Kind == Op_IMPORT_ZK:
+		return op.validateImport()
 	case op.Kind < Op_CHECK || op.Kind > Op_ADD:
 		return Errorf(Code_INVALID, "%s: operation %d is unknown to this cell", op.Path, op.Kind)
 	case len(op.Contents) > MaxFile:

@@ -3,6 +3,7 @@ package pb
 import (
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
 )
@@ -131,4 +132,30 @@ func (c *ZKCall) validate(isChange bool) *Error {
 		}
 	}
 	return CheckMount(c.Mount)
+}
+
+// Imports reports whether a Txn, which may be nil, has an IMPORT_ZK.
+func (t *Txn) Imports() bool {
+	return slices.ContainsFunc(t.GetOps(), func(op *Op) bool { return op.GetKind() == Op_IMPORT_ZK })
+}
+
+// Imported decodes the contents of an IMPORT_ZK.
+func (op *Op) Imported() (*ZKImport, *Error) {
+	const smallestGrant = 16
+	node := &ZKImport{}
+	if decodeWithin(op.Contents, node, MaxZKACL/smallestGrant) != nil || !name.IsWithin(op.Path, node.Mount) {
+		return nil, Errorf(Code_INVALID, "%s: an import must have a ZooKeeper node, and be within its mount", op.Path)
+	}
+	if len(node.Data) > MaxZKData {
+		return nil, Errorf(Code_TOO_LARGE, "%s: %d bytes is over the limit of %d for a ZooKeeper node", op.Path, len(node.Data), MaxZKData)
+	}
+	return node, CheckMount(node.Mount)
+}
+
+func (op *Op) validateImport() *Error {
+	if op.Ephemeral || op.Acl != nil || op.IfHeld != nil {
+		return Errorf(Code_INVALID, "%s: an import can have no sequencer or ACL of the cell's, and cannot be ephemeral", op.Path)
+	}
+	_, err := op.Imported()
+	return err
 }

@@ -1132,6 +1132,76 @@ func (x *ZKEvent) GetPath() string {
 	return ""
 }
 
+// A ZKImport is a persistent node of another ZooKeeper's. It takes the place of any such node
+// at its path, but never lowers the counter of that one's sequential names. A missing mount is made.
+type ZKImport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mount         string                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	Acl           []*ZKGrant             `protobuf:"bytes,3,rep,name=acl,proto3" json:"acl,omitempty"`
+	Stat          *ZKStat                `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"` // only its times and versions are kept, and the counter, which follows from cversion and num_children
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZKImport) Reset() {
+	*x = ZKImport{}
+	mi := &file_zookeeper_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZKImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZKImport) ProtoMessage() {}
+
+func (x *ZKImport) ProtoReflect() protoreflect.Message {
+	mi := &file_zookeeper_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZKImport.ProtoReflect.Descriptor instead.
+func (*ZKImport) Descriptor() ([]byte, []int) {
+	return file_zookeeper_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ZKImport) GetMount() string {
+	if x != nil {
+		return x.Mount
+	}
+	return ""
+}
+
+func (x *ZKImport) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ZKImport) GetAcl() []*ZKGrant {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *ZKImport) GetStat() *ZKStat {
+	if x != nil {
+		return x.Stat
+	}
+	return nil
+}
+
 // A ZKNodeRecord is what a ZooKeeper node has beyond a file.
 type ZKNodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1151,7 +1221,7 @@ type ZKNodeRecord struct {
 
 func (x *ZKNodeRecord) Reset() {
 	*x = ZKNodeRecord{}
-	mi := &file_zookeeper_proto_msgTypes[11]
+	mi := &file_zookeeper_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1233,7 @@ func (x *ZKNodeRecord) String() string {
 func (*ZKNodeRecord) ProtoMessage() {}
 
 func (x *ZKNodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[11]
+	mi := &file_zookeeper_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1246,7 @@ func (x *ZKNodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKNodeRecord.ProtoReflect.Descriptor instead.
 func (*ZKNodeRecord) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{11}
+	return file_zookeeper_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ZKNodeRecord) GetPzxid() uint64 {
@@ -1360,7 +1430,13 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +
 	"\aDELETED\x10\x02\x12\x10\n" +
-	"\fDATA_CHANGED\x10\x03\"\x89\x02\n" +
+	"\fDATA_CHANGED\x10\x03\"\x91\x01\n" +
+	"\bZKImport\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x17\n" +
+	"\x04data\x18\x02 \x01(\fH\x00R\x04data\x88\x01\x01\x12%\n" +
+	"\x03acl\x18\x03 \x03(\v2\x13.bastion.v1.ZKGrantR\x03acl\x12&\n" +
+	"\x04stat\x18\x04 \x01(\v2\x12.bastion.v1.ZKStatR\x04statB\a\n" +
+	"\x05_data\"\x89\x02\n" +
 	"\fZKNodeRecord\x12\x14\n" +
 	"\x05pzxid\x18\x01 \x01(\x04R\x05pzxid\x12\x1a\n" +
 	"\bchildren\x18\x02 \x01(\x05R\bchildren\x12\x18\n" +
@@ -1403,7 +1479,7 @@ func file_zookeeper_proto_rawDescGZIP() []byte {
 }
 
 var file_zookeeper_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_zookeeper_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_zookeeper_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_zookeeper_proto_goTypes = []any{
 	(ZKCode)(0),          // 0: bastion.v1.ZKCode
 	(ZKOp_Kind)(0),       // 1: bastion.v1.ZKOp.Kind
@@ -1420,7 +1496,8 @@ var file_zookeeper_proto_goTypes = []any{
 	(*ZKStat)(nil),       // 12: bastion.v1.ZKStat
 	(*ZKEvents)(nil),     // 13: bastion.v1.ZKEvents
 	(*ZKEvent)(nil),      // 14: bastion.v1.ZKEvent
-	(*ZKNodeRecord)(nil), // 15: bastion.v1.ZKNodeRecord
+	(*ZKImport)(nil),     // 15: bastion.v1.ZKImport
+	(*ZKNodeRecord)(nil), // 16: bastion.v1.ZKNodeRecord
 }
 var file_zookeeper_proto_depIdxs = []int32{
 	5,  // 0: bastion.v1.ZKCall.identities:type_name -> bastion.v1.ZKIdentity
@@ -1435,11 +1512,13 @@ var file_zookeeper_proto_depIdxs = []int32{
 	6,  // 9: bastion.v1.ZKResult.acl:type_name -> bastion.v1.ZKGrant
 	14, // 10: bastion.v1.ZKEvents.events:type_name -> bastion.v1.ZKEvent
 	3,  // 11: bastion.v1.ZKEvent.kind:type_name -> bastion.v1.ZKEvent.Kind
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 12: bastion.v1.ZKImport.acl:type_name -> bastion.v1.ZKGrant
+	12, // 13: bastion.v1.ZKImport.stat:type_name -> bastion.v1.ZKStat
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zookeeper_proto_init() }
@@ -1449,13 +1528,14 @@ func file_zookeeper_proto_init() {
 	}
 	file_zookeeper_proto_msgTypes[4].OneofWrappers = []any{}
 	file_zookeeper_proto_msgTypes[7].OneofWrappers = []any{}
+	file_zookeeper_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zookeeper_proto_rawDesc), len(file_zookeeper_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ var zkModelMutants = []mutant{
 	{"mount", "an ordinary directory is taken for a mount", zkApart, never("mount-checkMount")},
 	{"mount", "an ordinary client writes a ZooKeeper node", zkApart, never("mount-permit")},
 	{"mount", "an ordinary client is not told that a directory is ZooKeeper's", zkApart, never("mount-link")},
+	{"mount", "anybody may import", zkApart, never("mount-import")},
 	{"attach", "an old connection's write takes effect", zkFenced, never("attach-write")},
 	{"attach", "an old connection is still answered", zkFenced, never("attach-read")},
 	{"attach", "a refusal forgets the attachment", catcher{"master", "TestARefusalLeavesAConnectionAttached"}, never("attach-refusal")},

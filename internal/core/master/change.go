@@ -48,7 +48,7 @@ type change struct {
 
 // change takes a client's change, unless it is one that we have seen (P8).
 func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
-	if r.Change.Zk != nil && m.batcher.version < state.ZKVersion { // mutant:V2-zk
+	if m.batcher.version < state.ZKVersion && (r.Change.Zk != nil || r.Change.Txn.Imports()) { // mutant:V2-zk
 		from.Fail(errNoZK)
 		return
 	}

@@ -233,7 +233,7 @@ func NeedsSpace(c *pb.Change, admin bool) bool {
 	for _, op := range c.GetTxn().GetOps() {
 		_, isList := listName(op.Path)
 		writes := op.Kind == pb.Op_WRITE || op.Kind == pb.Op_CREATE
-		if op.Kind == pb.Op_ADD {
+		if op.Kind == pb.Op_ADD || op.Kind == pb.Op_IMPORT_ZK {
 			return true
 		}
 		if writes && len(op.Contents) > 0 && !op.Ephemeral && (!isList || !admin) {

@@ -112,6 +112,9 @@ func (d *draft) at(path string) *node     { return d.edits.at(&d.state.tree, pat
 func (d *draft) set(path string, n *node) { d.edits.at(&d.state.tree, path).next = n }
 
 func (d *draft) do(op *pb.Op) *pb.Error {
+	if op.Kind == pb.Op_IMPORT_ZK {
+		return d.importZK(op)
+	}
 	if op.Sequential {
 		return d.createSequential(op)
 	}

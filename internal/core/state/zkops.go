@@ -187,13 +187,8 @@ func (d *zkDraft) setData(op *pb.ZKOp) (*node, pb.ZKCode) {
 		return nil, code
 	}
 	n := d.changeZnode(path)
-	n.generation = d.revision
-	n.modified = d.state.time
-	n.writer = d.session.account
-	n.author = nil
+	d.setZKData(path, n, op.Data)
 	n.zk.version++
-	n.zk.nullData = op.Data == nil
-	d.state.Contents.setContents(n, path, op.Data)
 	d.noteZKEvent(pb.ZKEvent_DATA_CHANGED, path, n, n)
 	return n, pb.ZKCode_ZK_OK
 }
@@ -236,6 +231,16 @@ func (d *draft) changeZnode(path string) *node {
 		e.next = &n
 	}
 	return e.next
+}
+
+// setZKData takes the draft's own copy of a node.
+func (d *draft) setZKData(path string, n *node, data []byte) {
+	n.generation = d.revision
+	n.modified = d.state.time
+	n.writer = d.session.account
+	n.author = nil
+	n.zk.nullData = data == nil
+	d.state.Contents.setContents(n, path, data)
 }
 
 // changeZKChildren is changeZnode for the parent of a node that comes or goes.

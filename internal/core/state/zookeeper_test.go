@@ -285,6 +285,10 @@ func TestNeitherKindOfClientWritesTheOthersNodes(t *testing.T) {
 			t.Errorf("%v gave %v", call, err)
 		}
 	}
+	imported := pb.Encode(&pb.ZKImport{Mount: testMount, Acl: zkACL("").grants()})
+	if err := c.open(principals[1]).native(&pb.Op{Kind: pb.Op_IMPORT_ZK, Path: "/zk/a", Contents: imported}); err.GetCode() != pb.Code_PERMISSION {
+		t.Errorf("a tenant's import gave %v", err)
+	}
 	other := c.open(principals[0])
 	other.log(other.command(&pb.Change{Zk: &pb.ZKCall{Mount: testMount + "2", Attach: true}}))
 	c.want("NO_NODE", c.write(zkMake("2/a", 0))...)

@@ -61,6 +61,7 @@ func (g *generator) exerciseZooKeeper() {
 	super.attach()
 	super.do(write(&pb.Op{Path: zkMount + "/a/b"}))
 	super.do(txnOf(&pb.Op{Kind: pb.Op_DELETE, Path: zkMount + "/zookeeper/quota"}))
+	super.attach()
 	g.propose(&pb.Batch{AddedInterests: []*pb.Interest{{Session: super.sess.Token, Name: zkMount + "/b/", Number: 1}}})
 
 	clients := []*zkSession{super, g.openZK(&pb.Principal{Name: "zoe"}, "digest", zkrandom.Alice), g.openZK(principals[0], "ip", "127.0.0.1")}
@@ -70,6 +71,11 @@ func (g *generator) exerciseZooKeeper() {
 		switch reap := g.state.Reap(g.zkTime().Add(2 * time.Second)); {
 		case reap != nil && g.oneIn(2):
 			g.propose(&pb.Batch{Commands: []*pb.Command{reap}, Time: state.StampOf(g.zkTime())})
+		case g.oneIn(20):
+			n := g.rand.Int32N(9)
+			node := &pb.ZKImport{Mount: zkMount, Data: random.Write().Data, Stat: &pb.ZKStat{Ctime: 2, Mtime: 3, Version: n, Aversion: 1, Cversion: 2 * n}}
+			node.Acl = []*pb.ZKGrant{{Perms: 31, Scheme: pick(g, "world", "world", "sasl"), Id: "anyone"}}
+			z.do(&pb.Change{Lane: 1, Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_IMPORT_ZK, Path: zkMount + random.Path(), Contents: pb.Encode(node)}}}})
 		case g.oneIn(40):
 			z.attach()
 			z.call(&pb.ZKCall{Mount: zkMount, Ops: random.Run()})

@@ -1,0 +1,59 @@
+package state
+
+import (
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// importZK drafts an IMPORT_ZK. It is an ordinary operation, but for an administrator alone, since it passes ZooKeeper's ACLs.
+func (d *draft) importZK(op *pb.Op) *pb.Error {
+	if !d.session.Admin() { // mutant:mount-import
+		return pb.Errorf(pb.Code_PERMISSION, "%s may not import a ZooKeeper's nodes: only administrators may", d.session.Principal())
+	}
+	from, err := op.Imported()
+	if err != nil {
+		return err
+	}
+	acl, ok := resolveZKACL(&pb.ZKOp{Acl: from.Acl}, nil)
+	if !ok {
+		return pb.Errorf(pb.Code_INVALID, "%s has a ZooKeeper ACL that is not valid here", op.Path)
+	}
+	if err := d.checkPreconditions(op, d.at(op.Path)); err != nil {
+		return err
+	}
+	if err := d.mount(from.Mount); err != nil {
+		return err
+	}
+	n, err := d.persistentZnode(op.Path)
+	if err != nil {
+		return err
+	}
+	d.setZKData(op.Path, n, from.Data)
+	stampOf := func(ms int64) stamp { return stamp(min(max(ms, 1), maxStamp)) }
+	n.stamps = stamps{created: stampOf(from.Stat.GetCtime()), modified: stampOf(from.Stat.GetMtime())}
+	n.zk.acl = acl
+	n.zk.version = from.Stat.GetVersion()
+	n.zk.aversion = from.Stat.GetAversion()
+	created := (uint32(from.Stat.GetCversion()) + uint32(from.Stat.GetNumChildren())) / 2 // cversion may have wrapped
+	n.zk.created = max(n.zk.created, int32(created))
+	return nil
+}
+
+// persistentZnode returns the draft's own copy of the node at a path within a mount, which it makes if need be, to be written.
+func (d *draft) persistentZnode(path string) (*node, *pb.Error) {
+	dir, _ := name.Split(path)
+	switch old, parent := d.at(path), d.at(dir); {
+	case old != nil && old.owner != 0:
+		return nil, pb.Errorf(pb.Code_EXISTS, "%s already exists, and is ephemeral", path)
+	case old != nil:
+		d.noteZKEvent(pb.ZKEvent_DATA_CHANGED, path, old, old)
+		return d.changeZnode(path), nil
+	case parent == nil:
+		return nil, notFound(dir)
+	case parent.owner != 0:
+		return nil, pb.Errorf(pb.Code_NOT_DIR, "%s is ephemeral, and cannot have children", dir)
+	}
+	n := d.newZnode(znode{})
+	d.linkZnode(path, n)
+	return n, nil
+}

@@ -1,0 +1,163 @@
+// Package zkimport copies the persistent nodes of a live ZooKeeper into a cell's mount.
+package zkimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-zookeeper/zk"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// atOnce is how many nodes are being read at any time.
+	atOnce = 64
+	// systemTree is each ZooKeeper's own, and is not copied.
+	systemTree     = "/zookeeper"
+	sessionTimeout = 30 * time.Second
+)
+
+// ErrUnreachable means that no server of the ZooKeeper gave a session in time.
+var ErrUnreachable = errors.New("no ZooKeeper answers")
+
+// A Source is a subtree of a ZooKeeper. It is only ever read.
+type Source struct {
+	conn *zk.Conn
+	root string
+}
+
+// Connect takes a connect string, which may end with a path, and USER:PASSWORD for each digest to prove.
+func Connect(ctx context.Context, connect string, digests []string) (*Source, error) {
+	servers, root, _ := strings.Cut(connect, "/")
+	conn, events, err := zk.Connect(strings.Fields(strings.ReplaceAll(servers, ",", " ")), sessionTimeout, zk.WithLogger(log.New(io.Discard, "", 0)))
+	if err != nil {
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, servers, err)
+	}
+	for err == nil && conn.State() != zk.StateHasSession {
+		select {
+		case <-events:
+		case <-ctx.Done():
+			err = fmt.Errorf("%w at %s", ErrUnreachable, servers)
+		}
+	}
+	for _, digest := range digests {
+		if err == nil {
+			err = conn.AddAuth("digest", []byte(digest))
+		}
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return &Source{conn, path.Join("/", root)}, nil
+}
+
+// Close ends its session.
+func (s *Source) Close() { s.conn.Close() }
+
+// A Tree is what was read of a Source.
+type Tree struct {
+	nodes      []*node // parents first
+	Ephemerals int     // that were left out
+}
+
+type node struct {
+	path     string // from the Source's root
+	data     []byte
+	acl      []zk.ACL
+	stat     *zk.Stat // nil if it has gone
+	first    *zk.Stat // from before any of it was read
+	children []string
+}
+
+// Read reads the whole subtree, and calls progress after each part. ZooKeeper cannot give it as of one moment: see Changed.
+func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
+	tree := &Tree{}
+	for left := []*node{{path: "/"}}; len(left) > 0; progress(len(tree.nodes)) {
+		part := left[:min(len(left), atOnce*atOnce)]
+		left = left[len(part):]
+		if err := s.each(part, s.read); err != nil {
+			return nil, err
+		}
+		for _, n := range part {
+			switch {
+			case n.stat == nil:
+			case n.stat.EphemeralOwner != 0:
+				tree.Ephemerals++
+			default:
+				tree.nodes = append(tree.nodes, n)
+				left = append(left, s.takeChildren(n)...)
+			}
+		}
+	}
+	if len(tree.nodes) == 0 {
+		return nil, fmt.Errorf("the ZooKeeper has no persistent node at %s", s.root)
+	}
+	return tree, nil
+}
+
+func (s *Source) takeChildren(parent *node) (children []*node) {
+	slices.Sort(parent.children)
+	for _, name := range parent.children {
+		if path.Join(s.root, parent.path, name) != systemTree {
+			children = append(children, &node{path: path.Join(parent.path, name)})
+		}
+	}
+	parent.children = nil
+	return children
+}
+
+func (s *Source) each(nodes []*node, visit func(at string, n *node) error) error {
+	var all errgroup.Group
+	all.SetLimit(atOnce)
+	for _, n := range nodes {
+		all.Go(func() error {
+			at := path.Join(s.root, n.path)
+			switch err := visit(at, n); {
+			case errors.Is(err, zk.ErrNoAuth):
+				return fmt.Errorf("the ZooKeeper does not let us read %s; give --zookeeper-digests", at)
+			case err != nil:
+				return fmt.Errorf("reading the ZooKeeper's %s: %w", at, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// read asks for the Stat last, so that the counter of sequential names is past all the children that it has found.
+func (s *Source) read(at string, n *node) (err error) {
+	n.children, n.first, err = s.conn.Children(at)
+	if err == nil {
+		n.acl, _, err = s.conn.GetACL(at)
+	}
+	if err == nil {
+		n.data, n.stat, err = s.conn.Get(at)
+	}
+	if errors.Is(err, zk.ErrNoNode) {
+		n.stat = nil
+		return nil
+	}
+	return err
+}
+
+// Changed counts the nodes that are no longer as they were read, or whose children are not. If there are none, the tree is of one moment.
+func (s *Source) Changed(tree *Tree) (int, error) {
+	var changed atomic.Int64
+	err := s.each(tree.nodes, func(at string, n *node) error {
+		exists, stat, err := s.conn.Exists(at)
+		if !exists || err != nil || *stat != *n.first {
+			changed.Add(1)
+		}
+		return err
+	})
+	return int(changed.Load()), err
+}
