@@ -237,13 +237,14 @@ func (FeedChange_Kind) EnumDescriptor() ([]byte, []int) {
 type Op_Kind int32
 
 const (
-	Op_CHECK   Op_Kind = 0 // guards only
-	Op_WRITE   Op_Kind = 1
-	Op_CREATE  Op_Kind = 2
-	Op_MKDIR   Op_Kind = 3
-	Op_DELETE  Op_Kind = 4
-	Op_SET_ACL Op_Kind = 5
-	Op_ADD     Op_Kind = 6 // adds delta to the decimal number in a file; an absent or empty one has 0. From cell version 5.
+	Op_CHECK     Op_Kind = 0 // guards only
+	Op_WRITE     Op_Kind = 1
+	Op_CREATE    Op_Kind = 2
+	Op_MKDIR     Op_Kind = 3
+	Op_DELETE    Op_Kind = 4
+	Op_SET_ACL   Op_Kind = 5
+	Op_ADD       Op_Kind = 6 // adds delta to the decimal number in a file; an absent or empty one has 0. From cell version 5.
+	Op_IMPORT_ZK Op_Kind = 7 // from cell version 5, for administrators: the contents are an encoded ZKImport
 )
 
 // Enum value maps for Op_Kind.
@@ -256,15 +257,17 @@ var (
 		4: "DELETE",
 		5: "SET_ACL",
 		6: "ADD",
+		7: "IMPORT_ZK",
 	}
 	Op_Kind_value = map[string]int32{
-		"CHECK":   0,
-		"WRITE":   1,
-		"CREATE":  2,
-		"MKDIR":   3,
-		"DELETE":  4,
-		"SET_ACL": 5,
-		"ADD":     6,
+		"CHECK":     0,
+		"WRITE":     1,
+		"CREATE":    2,
+		"MKDIR":     3,
+		"DELETE":    4,
+		"SET_ACL":   5,
+		"ADD":       6,
+		"IMPORT_ZK": 7,
 	}
 )
 
@@ -3644,7 +3647,7 @@ const file_request_proto_rawDesc = "" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06cancel\x18) \x01(\bR\x06cancel\"'\n" +
 	"\x03Txn\x12 \n" +
-	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xfe\x03\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\x8d\x04\n" +
 	"\x02Op\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.bastion.v1.Op.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -3661,7 +3664,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"sequential\x18\x14 \x01(\bR\n" +
 	"sequential\x12\x14\n" +
-	"\x05delta\x18\x15 \x01(\x03R\x05delta\"U\n" +
+	"\x05delta\x18\x15 \x01(\x03R\x05delta\"d\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\n" +
@@ -3671,7 +3674,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x04\x12\v\n" +
 	"\aSET_ACL\x10\x05\x12\a\n" +
-	"\x03ADD\x10\x06B\x10\n" +
+	"\x03ADD\x10\x06\x12\r\n" +
+	"\tIMPORT_ZK\x10\aB\x10\n" +
 	"\x0e_if_generation\"\xa1\x01\n" +
 	"\aAcquire\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +

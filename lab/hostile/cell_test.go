@@ -87,7 +87,7 @@ func startCellWith(t testing.TB, memory int, serveFlags ...string) *cell {
 	t.Setenv("GOMEMLIMIT", strconv.Itoa(memory))
 	cfg := devcell.Config{
 		Program: cmp.Or(*program, filepath.Join(c.dir, "bastion")), Dir: c.dir, Port: testcell.PortsFor(t).First,
-		Replicas: 3, Proxies: 1, TLS: !*inClear, ServeFlags: serveFlags,
+		Replicas: 3, Proxies: 1, TLS: !*inClear, ZooKeeper: true, ServeFlags: serveFlags,
 		StartTimeout: waitLimit, Logger: slog.New(slog.DiscardHandler),
 	}
 	ready, ended := make(chan devcell.Manifest), make(chan struct{})
@@ -113,6 +113,7 @@ func startCellWith(t testing.TB, memory int, serveFlags ...string) *cell {
 		bastion.OpSetACL("/acl", tenants),
 		bastion.OpMkdir("/hostile"), bastion.OpSetACL("/hostile", tenants),
 		bastion.OpMkdir("/bystander"), bastion.OpSetACL("/bystander", bastion.ACL{Read: "bystanders", Write: "bystanders"})))
+	c.mount(tenants)
 	return c
 }
 

@@ -1,6 +1,6 @@
 // Package hostile sets one tenant on a cell of real processes, and watches what
 // becomes of another (P11). The hostile tenant, a process of its own, builds the
-// largest of everything and floods both ports of every server. The bystander is
+// largest of everything and floods every port of every server. The bystander is
 // an ordinary client of another principal.
 //
 //	go test ./hostile                       # small enough for two cores

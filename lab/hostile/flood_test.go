@@ -74,6 +74,10 @@ var floods = []flood{
 			t.next()
 		}
 	}},
+	{"zk-large-writes", zkRequests(zkLargeWrites, true)},
+	{"zk-large-multis", zkRequests(zkLargeMultis, true)},
+	{"zk-large-reads", zkRequests(zkLargeReads, true)},
+	{"zk-unread-answers", zkRequests(zkLargeReads, false)},
 	{"half-frames", halfFrames},
 	{"nested-frames", nestedFrames},
 	{"http-files", httpFiles},

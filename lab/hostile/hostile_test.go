@@ -78,6 +78,7 @@ func TestBystanderIsServedBesideAHostileTenant(t *testing.T) {
 			t.Errorf("the flood of %s never began", f.name)
 		}
 	}
+	c.checkMountWasWritten()
 	mallory.kill()
 	died := time.Now()
 	c.eventually("its sessions have ended", func() bool { return must(c.root.Usage(ctx, "mallory"))[0].Sessions == 0 })
