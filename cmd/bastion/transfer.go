@@ -42,16 +42,24 @@ It leaves out ephemeral files, and whatever you may not read.`,
 
 func (g *globals) importCommand() *cobra.Command {
 	var options transfer.Options
+	var zooKeeper zooKeeperSource
 	cmd := &cobra.Command{
 		Use:   "import PATH [FILE]",
 		Short: "Put an exported subtree at PATH, from stdin without FILE",
 		Long: `Put an exported subtree at PATH, with its ACLs. It deletes nothing, and writes nothing
 until it has checked all of the export against what is there. It may take many
-transactions: if it stops, run it again.`,
+transactions: if it stops, run it again.
+
+With --from-zookeeper it copies a live ZooKeeper's persistent nodes instead, with their
+ACLs, times and versions, and the counters of their sequential names.`,
 		Example: `  bastion import /config config.jsonl
-  bastion export /config | bastion import /staging/config`,
+  bastion export /config | bastion import /staging/config
+  bastion import /zookeeper --from-zookeeper zk1:2181`,
 		Args: pathArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if zooKeeper != (zooKeeperSource{}) {
+				return g.importZooKeeper(cmd, args, zooKeeper, options)
+			}
 			if len(args) == 1 && term.IsTerminal(int(os.Stdin.Fd())) {
 				return usageError(cmd, "give the FILE that export wrote, or pipe it in")
 			}
@@ -66,6 +74,7 @@ transactions: if it stops, run it again.`,
 	// readers than it had. Turn them on to update a tree, or to adopt its new place's rights. See journal/sequential-names.md.
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace contents and ACLs that differ, instead of refusing")
 	cmd.Flags().BoolVar(&options.IgnoreACLs, "ignore-acls", false, "set no ACL, so that new nodes get their directory's")
+	zooKeeper.addFlags(cmd)
 	return cmd
 }
 

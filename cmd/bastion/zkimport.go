@@ -66,6 +66,9 @@ func (z *zooKeeperSource) read(conn *connector) (tree *zkimport.Tree, changed in
 
 func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKeeperSource, options transfer.Options) error {
 	root := args[0]
+	if from.connect == "" {
+		return usageError(cmd, "--zookeeper-digests needs --from-zookeeper")
+	}
 	if len(args) > 1 || !name.IsWithin(root, zk.DefaultMount) {
 		return usageError(cmd, "with --from-zookeeper, give no FILE, and let PATH be "+zk.DefaultMount+" or below it")
 	}

@@ -1073,10 +1073,14 @@ func (x *ZKEvents) GetEvents() []*ZKEvent {
 
 // A ZKEvent of the kind CREATED or DELETED also stands for a change to the parent's children, which follows it.
 type ZKEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Zxid          uint64                 `protobuf:"varint,1,opt,name=zxid,proto3" json:"zxid,omitempty"`
-	Kind          ZKEvent_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.ZKEvent_Kind" json:"kind,omitempty"`
-	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // ZooKeeper's
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zxid  uint64                 `protobuf:"varint,1,opt,name=zxid,proto3" json:"zxid,omitempty"`
+	Kind  ZKEvent_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.ZKEvent_Kind" json:"kind,omitempty"`
+	Path  string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // ZooKeeper's
+	// Only those who may read the node are told of its event, and likewise for the parent.
+	// Each is as in a ZKNodeRecord, or absent if it is that of the event before.
+	Acl           []byte `protobuf:"bytes,4,opt,name=acl,proto3,oneof" json:"acl,omitempty"`
+	ParentAcl     []byte `protobuf:"bytes,5,opt,name=parent_acl,json=parentAcl,proto3,oneof" json:"parent_acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1134,20 @@ func (x *ZKEvent) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *ZKEvent) GetAcl() []byte {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *ZKEvent) GetParentAcl() []byte {
+	if x != nil {
+		return x.ParentAcl
+	}
+	return nil
 }
 
 // A ZKImport is a persistent node of another ZooKeeper's. It takes the place of any such node
@@ -1421,16 +1439,21 @@ const file_zookeeper_proto_rawDesc = "" +
 	" \x01(\x05R\vnumChildren\x12\x14\n" +
 	"\x05pzxid\x18\v \x01(\x04R\x05pzxid\"7\n" +
 	"\bZKEvents\x12+\n" +
-	"\x06events\x18\x01 \x03(\v2\x13.bastion.v1.ZKEventR\x06events\"\x9d\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x13.bastion.v1.ZKEventR\x06events\"\xef\x01\n" +
 	"\aZKEvent\x12\x12\n" +
 	"\x04zxid\x18\x01 \x01(\x04R\x04zxid\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.bastion.v1.ZKEvent.KindR\x04kind\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"<\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x15\n" +
+	"\x03acl\x18\x04 \x01(\fH\x00R\x03acl\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"parent_acl\x18\x05 \x01(\fH\x01R\tparentAcl\x88\x01\x01\"<\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +
 	"\aDELETED\x10\x02\x12\x10\n" +
-	"\fDATA_CHANGED\x10\x03\"\x91\x01\n" +
+	"\fDATA_CHANGED\x10\x03B\x06\n" +
+	"\x04_aclB\r\n" +
+	"\v_parent_acl\"\x91\x01\n" +
 	"\bZKImport\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x17\n" +
 	"\x04data\x18\x02 \x01(\fH\x00R\x04data\x88\x01\x01\x12%\n" +
@@ -1528,6 +1551,7 @@ func file_zookeeper_proto_init() {
 	}
 	file_zookeeper_proto_msgTypes[4].OneofWrappers = []any{}
 	file_zookeeper_proto_msgTypes[7].OneofWrappers = []any{}
+	file_zookeeper_proto_msgTypes[10].OneofWrappers = []any{}
 	file_zookeeper_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -41,8 +41,9 @@ type State struct {
 	time            stamp     // likewise
 	savePrefetcher  Prefetcher
 	writePrefetcher WritePrefetcher
-	lastDraft       draft     // its memory is used again
-	zkResults       []byte    // likewise
+	lastDraft       draft // its memory is used again
+	draftEvents     zkEventDraft
+	zkResults       []byte    // its memory is used again
 	loading         *LoadPart // from the first Restore until Restored
 }
 

@@ -3,35 +3,20 @@ package state
 // ZooKeeper's ACLs are judged beside the cell's own, and an operation must pass both.
 
 import (
-	"net/netip"
-	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// ZooKeeper's rights.
-const (
-	zkRead int32 = 1 << iota
-	zkWrite
-	zkCreate
-	zkDelete
-	zkAdmin
-
-	zkAll = 2*zkAdmin - 1
-)
-
 // A zkACL is an encoded pb.ZKGrants. It is empty for the usual one, which gives everyone every right.
 type zkACL string
-
-func isAnyone(g *pb.ZKGrant) bool { return g.Scheme == "world" && g.Id == "anyone" }
 
 func grantAnyone(perms int32) *pb.ZKGrant {
 	return &pb.ZKGrant{Perms: perms, Scheme: "world", Id: "anyone"}
 }
 
 func encodeZKACL(grants ...*pb.ZKGrant) zkACL {
-	if len(grants) == 1 && isAnyone(grants[0]) && grants[0].Perms == zkAll {
+	if len(grants) == 1 && grants[0].IsAnyone() && grants[0].Perms == pb.ZKPermAll {
 		return ""
 	}
 	return zkACL(pb.Encode(&pb.ZKGrants{Grants: grants}))
@@ -39,42 +24,13 @@ func encodeZKACL(grants ...*pb.ZKGrant) zkACL {
 
 func (a zkACL) grants() []*pb.ZKGrant {
 	if a == "" {
-		return []*pb.ZKGrant{grantAnyone(zkAll)}
+		return []*pb.ZKGrant{grantAnyone(pb.ZKPermAll)}
 	}
-	var decoded pb.ZKGrants
-	_ = decoded.UnmarshalVT([]byte(a)) // if it is altered, its node's seal shows that
-	return decoded.Grants
+	return pb.DecodeZKACL([]byte(a)).Grants
 }
 
-// allows reports whether the ACL gives any of the rights to any of the identities.
 func (a zkACL) allows(identities []*pb.ZKIdentity, rights int32) bool {
-	if a == "" || slices.ContainsFunc(identities, func(who *pb.ZKIdentity) bool { return who.Scheme == "super" }) {
-		return true
-	}
-	for _, g := range a.grants() {
-		names := func(who *pb.ZKIdentity) bool { return grantNames(g, who) }
-		if g.Perms&rights != 0 && (isAnyone(g) || slices.ContainsFunc(identities, names)) {
-			return true
-		}
-	}
-	return false
-}
-
-func grantNames(g *pb.ZKGrant, who *pb.ZKIdentity) bool {
-	if g.Scheme != "ip" || who.Scheme != "ip" {
-		return g.Scheme == who.Scheme && g.Id == who.Id
-	}
-	addr, err := netip.ParseAddr(who.Id)
-	return err == nil && parseNetwork(g.Id).Contains(addr.Unmap())
-}
-
-// parseNetwork takes an address, with or without a number of bits. It returns an invalid Prefix for anything else.
-func parseNetwork(id string) netip.Prefix {
-	if addr, err := netip.ParseAddr(id); err == nil {
-		return netip.PrefixFrom(addr, addr.BitLen())
-	}
-	network, _ := netip.ParsePrefix(id)
-	return network
+	return a == "" || pb.DecodeZKACL([]byte(a)).Allow(identities, rights)
 }
 
 // resolveZKACL returns the ACL that an operation asks for, with the caller's
@@ -117,11 +73,11 @@ func resolveGrant(g *pb.ZKGrant, identities []*pb.ZKIdentity) (grants []*pb.ZKGr
 			}
 		}
 	case "world":
-		isValid = isAnyone(g)
+		isValid = g.IsAnyone()
 	case "digest":
 		isValid = strings.Count(strings.TrimRight(g.Id, ":"), ":") == 1
 	case "ip":
-		isValid = parseNetwork(g.Id).IsValid()
+		isValid = g.Network().IsValid()
 	case "x509":
 		isValid = g.Id != ""
 	}
@@ -145,7 +101,7 @@ func (a zkACL) withoutDigests() []*pb.ZKGrant {
 // allowsZK reports whether a call has one of ZooKeeper's rights over a node, and its session the like right of the cell's.
 func (ac *AccessControl) allowsZK(sess *Session, call *pb.ZKCall, n *node, rights int32) bool {
 	list := n.acl.GetWrite()
-	if rights&zkRead != 0 {
+	if rights&pb.ZKPermRead != 0 {
 		list = n.acl.GetRead()
 	}
 	return ac.allows(sess, list) && n.zk.acl.allows(call.Identities, rights) // mutant:A1-allowsZK

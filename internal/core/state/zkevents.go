@@ -4,6 +4,8 @@ package state
 // a feedRecord of their own. It has no contents, and so reaches far back in little memory; a cell with no mount gives it none.
 
 import (
+	"bytes"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -14,6 +16,8 @@ const (
 	// A call's reply brings a page of events only if that takes no more work than this, or has no more bytes.
 	maxAttachedWork  = 64
 	maxAttachedBytes = 4 << 10
+	// maxEventACLBytes keeps a revision within a frame. Its later events go without their ACLs, and so are told to every watcher.
+	maxEventACLBytes = 256 << 10
 )
 
 // anyZKNode is a path that no node can have. ChangedAfter gives it when any ZooKeeper node has changed.
@@ -31,22 +35,73 @@ func (s *State) AwaitedPath(f *pb.Feed) string {
 	return anyZKNode
 }
 
+// A zkEventDraft is the events of the present draft. Its memory is used again.
+type zkEventDraft struct {
+	entries  []byte
+	acls     [2]zkACL // of the last one's node and parent
+	aclBytes int      // in the entries
+}
+
+// sameZKACL stands for that of the revision's event before. No ACL is so short.
+const sameZKACL = "="
+
 // noteZKEvent adds an event, for those who may read either of two nodes.
 func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) {
-	q := &d.state.zkEvents
+	e := &d.state.draftEvents
 	if !d.hasZKEvents {
-		q.scratch = q.scratch[:0]
+		*e = zkEventDraft{entries: e.entries[:0]}
 		d.hasZKEvents = true
 	}
-	q.scratch = appendText(appendText(append(appendText(q.scratch, path), byte(kind)), n.acl.GetRead()), parent.acl.GetRead())
+	e.entries = append(appendText(e.entries, path), byte(kind))
+	for i, of := range [...]*node{n, parent} {
+		acl := of.zk.acl
+		switch {
+		case acl == e.acls[i]:
+			acl = sameZKACL
+		case e.aclBytes > maxEventACLBytes:
+			acl = ""
+			fallthrough
+		default:
+			e.acls[i] = acl
+			e.aclBytes += len(acl)
+		}
+		e.entries = appendText(appendText(e.entries, of.acl.GetRead()), string(acl))
+	}
 }
 
 // recordZK takes a draft that has just been made, and has changed some ZooKeeper node.
 func (s *State) recordZK(d *draft) {
 	s.meta.zkRevision = d.revision
 	if d.hasZKEvents {
-		s.zkEvents.add(d.revision, s.zkEvents.scratch)
+		s.zkEvents.add(d.revision, s.draftEvents.entries)
 	}
+}
+
+// appendZKEvents encodes those of a revision that are in a mount, and that the cell's ACLs let a session see. It returns how many it looked at.
+func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Session, mount string) (looked int) {
+	var acls, sent [2][]byte
+	for rest := fields(r[revisionHeader:]); len(rest) > 0; looked++ {
+		path, kind := asString(rest.bytes()), pb.ZKEvent_Kind(rest.take(1)[0])
+		maySee := false
+		for i := range acls {
+			maySee = s.Access.allows(sess, asString(rest.bytes())) || maySee
+			if acl := rest.bytes(); string(acl) != sameZKACL {
+				acls[i] = acl
+			}
+		}
+		if !maySee || !name.IsWithin(path, mount) { // mutant:A1-zkEvents
+			continue
+		}
+		event := pb.ZKEvent{Zxid: r.number(), Kind: kind, Path: unmounted(mount, path)}
+		for i, field := range [...]*[]byte{&event.Acl, &event.ParentAcl} {
+			if sent[i] == nil || !bytes.Equal(sent[i], acls[i]) {
+				sent[i] = append([]byte{}, acls[i]...)
+				*field = sent[i]
+			}
+		}
+		page.Changes = event.AppendTo(page.Changes)
+	}
+	return looked
 }
 
 // zkEventPage is Feed for one that asks for events. The page ends with the revision that takes it past either limit.
@@ -62,15 +117,7 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 		return nil, 0, missed(f, "the subscriber is too far behind")
 	}
 	for r := range s.zkEvents.after(page.Since, &s.corruption) {
-		work += len(r) / feedBytesPerWork
-		for rest := fields(r[revisionHeader:]); len(rest) > 0; work++ {
-			path, kind := asString(rest.bytes()), pb.ZKEvent_Kind(rest.take(1)[0])
-			readers, parentReaders := asString(rest.bytes()), asString(rest.bytes())
-			if name.IsWithin(path, f.Path) && (s.Access.allows(sess, readers) || s.Access.allows(sess, parentReaders)) { // mutant:A1-zkEvents
-				event := pb.ZKEvent{Zxid: r.number(), Kind: kind, Path: unmounted(f.Path, path)}
-				page.Changes = event.AppendTo(page.Changes)
-			}
-		}
+		work += len(r)/feedBytesPerWork + s.appendZKEvents(page, r, sess, f.Path)
 		if isFull := work >= maxWork || len(page.Changes) >= maxBytes; isFull && r.number() < s.zkEvents.latest {
 			page.Through = r.number()
 			page.More = true

@@ -94,7 +94,7 @@ func (d *zkDraft) do(op *pb.ZKOp) (made string, n *node, code pb.ZKCode) {
 	case op.Kind == pb.ZKOp_SET_ACL:
 		n, code = d.setACL(op)
 	default:
-		_, code = d.findAtVersion(op, zkRead)
+		_, code = d.findAtVersion(op, pb.ZKPermRead)
 	}
 	return "", n, code
 }
@@ -126,7 +126,7 @@ func (d *zkDraft) create(op *pb.ZKOp) (made string, n *node, code pb.ZKCode) {
 	if !ok {
 		return "", nil, pb.ZKCode_ZK_INVALID_ACL
 	}
-	_, parent, code := d.find(zkDir, zkCreate)
+	_, parent, code := d.find(zkDir, pb.ZKPermCreate)
 	if parent == nil {
 		return "", nil, code
 	}
@@ -160,7 +160,7 @@ func (d *zkDraft) delete(op *pb.ZKOp) pb.ZKCode {
 	if !ok || slices.Contains(zkSystemPaths, op.Path) {
 		return pb.ZKCode_ZK_BAD_ARGUMENTS
 	}
-	if _, parent, code := d.find(zkDir, zkDelete); parent == nil {
+	if _, parent, code := d.find(zkDir, pb.ZKPermDelete); parent == nil {
 		return code
 	}
 	path, n := d.lookUp(op.Path)
@@ -182,7 +182,7 @@ func (d *zkDraft) delete(op *pb.ZKOp) pb.ZKCode {
 }
 
 func (d *zkDraft) setData(op *pb.ZKOp) (*node, pb.ZKCode) {
-	path, code := d.findAtVersion(op, zkWrite)
+	path, code := d.findAtVersion(op, pb.ZKPermWrite)
 	if code != pb.ZKCode_ZK_OK {
 		return nil, code
 	}
@@ -199,7 +199,7 @@ func (d *zkDraft) setACL(op *pb.ZKOp) (*node, pb.ZKCode) {
 	if !ok {
 		return nil, pb.ZKCode_ZK_INVALID_ACL
 	}
-	path, old, code := d.find(op.Path, zkAdmin)
+	path, old, code := d.find(op.Path, pb.ZKPermAdmin)
 	if old == nil {
 		return nil, code
 	}
@@ -282,7 +282,7 @@ func (d *draft) mount(mount string) *pb.Error {
 	for _, path := range zkSystemPaths[1:] {
 		var z znode
 		if path == zkConfigPath {
-			z.acl = encodeZKACL(grantAnyone(zkRead))
+			z.acl = encodeZKACL(grantAnyone(pb.ZKPermRead))
 		}
 		d.linkZnode(mount+path, d.newZnode(z))
 	}

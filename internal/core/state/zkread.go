@@ -94,9 +94,9 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 	case op.Kind == pb.ZKOp_EXISTS:
 		isAllowed = access.allows(rd.session, n.acl.GetRead())
 	case op.Kind == pb.ZKOp_GET_ACL:
-		isAllowed = access.allowsZK(rd.session, rd.call, n, zkRead|zkAdmin)
+		isAllowed = access.allowsZK(rd.session, rd.call, n, pb.ZKPermRead|pb.ZKPermAdmin)
 	default:
-		isAllowed = access.allowsZK(rd.session, rd.call, n, zkRead)
+		isAllowed = access.allowsZK(rd.session, rd.call, n, pb.ZKPermRead)
 	}
 	rd.work += len(n.zk.acl) / zkReadWork
 	if !isAllowed {
@@ -123,7 +123,7 @@ func (rd *zkReader) read(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (has
 			r.Data = []byte{}
 		}
 	case pb.ZKOp_GET_ACL:
-		if n.zk.acl.allows(rd.call.Identities, zkAdmin) {
+		if n.zk.acl.allows(rd.call.Identities, pb.ZKPermAdmin) {
 			r.Acl = n.zk.acl.grants()
 		} else {
 			r.Acl = n.zk.acl.withoutDigests()

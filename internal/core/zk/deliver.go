@@ -71,7 +71,7 @@ func (c *conn) fireThrough(zxid uint64) {
 		if !h.watch.isSet {
 			continue
 		}
-		if h.event != told {
+		if h.event != told && h.event.acl.Allow(c.identities, pb.ZKPermRead) { // mutant:A1-fireThrough
 			told = h.event
 			c.front.out.ToClient(c.id, told.packet)
 		}

@@ -9,6 +9,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// decodedACLGrowth is about how many times larger an ACL is in memory than in a page.
+const decodedACLGrowth = 4
+
 var errMissed = errors.New("this server has missed some events, so the client must set its watches again")
 
 // A streamKey is all that decides which events the cell gives.
@@ -34,11 +37,13 @@ type stream struct {
 
 // An event is a change, as the watches of one path are told of it.
 type event struct {
-	zxid   uint64
-	packet []byte
+	zxid    uint64
+	packet  []byte
+	acl     *pb.ZKGrants // of the path
+	aclCost int
 }
 
-func (e *event) cost() int { return 64 + len(e.packet) }
+func (e *event) cost() int { return 64 + len(e.packet) + e.aclCost }
 
 // A hit is an event that fires a watch, if that is set when its turn comes.
 type hit struct {
@@ -129,6 +134,7 @@ func (s *stream) takePages(pages ...*pb.FeedPage) {
 		if !leadsOn || page.ComputeChecksum(s.feed()) != page.Checksum || list.UnmarshalVT(page.Changes) != nil {
 			continue
 		}
+		list.FillACLs()
 		for _, e := range list.Events {
 			if e.Zxid > s.through { // mutant:Z4-repeat
 				s.offer(e)
@@ -152,20 +158,20 @@ func (s *stream) offer(e *pb.ZKEvent) {
 	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
 		lists = append(lists, s.watches[recursive][above])
 	}
-	offerTo(lists, e.Zxid, e.Kind, e.Path)
+	offerTo(lists, e.Zxid, e.Kind, e.Path, e.Acl)
 	if e.Kind != pb.ZKEvent_DATA_CHANGED {
 		parent := path.Dir(e.Path)
-		offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent)
+		offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)
 	}
 }
 
-func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string) {
+func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) {
 	var e *event
 	var full []*conn // to close them at once would change the lists
 	for _, list := range lists {
 		for _, w := range list {
 			if e == nil {
-				e = &event{zxid, jute.Event(kind, path)}
+				e = &event{zxid, jute.Event(kind, path), pb.DecodeZKACL(acl), decodedACLGrowth * len(acl)}
 			}
 			c := w.conn
 			c.hits = append(c.hits, hit{e, w})

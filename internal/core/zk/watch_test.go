@@ -80,3 +80,14 @@ func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {
 	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{{Id: c.poll.Id, Error: &pb.Error{Code: pb.Code_MISSED}}}})
 	c.expect("hangup")
 }
+
+func TestAWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
+	c := newRig(t).watching(get("/other", true))
+	c.send(fields{jute.OpAddWatch, "/", 1})
+	c.results(10)
+	closed, open := event(11, created, "/a"), event(11, created, "/c")
+	closed.Acl = pb.Encode(&pb.ZKGrants{Grants: []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "b:c"}}})
+	open.Acl = []byte{}
+	c.events(10, 11, closed, event(11, created, "/b"), open)
+	c.expect("#2 at 10", "created /c")
+}

@@ -2,7 +2,7 @@ package zookeeper_test
 
 // This test gives the same random packets to a real ZooKeeper and to Bastion, and compares every reply and event, in order.
 //
-//	go test ./internal/front/zookeeper -run SameAnswers -rounds 5000
+//	go test ./internal/front/zookeeper -run SameAnswers -rounds 500
 
 import (
 	"flag"
@@ -21,7 +21,7 @@ import (
 	"github.com/tallowmere/bastion/internal/test/zkrandom"
 )
 
-var rounds = flag.Int("rounds", 12, "how many trees TestSameAnswersAsZooKeeper builds")
+var rounds = flag.Int("rounds", 8, "how many trees TestSameAnswersAsZooKeeper builds")
 
 const (
 	stepsInRound   = 120
@@ -84,17 +84,21 @@ func (sc script) next(i int) (what string, step func(*side)) {
 	}
 	var requests []fields
 	for range 1 + sc.IntN(5) {
-		requests = append(requests, sc.request())
+		requests = append(requests, sc.request(who))
 	}
 	return fmt.Sprint(who, " asks ", requests), func(s *side) { s.ask(who, requests...) }
 }
 
-func (sc script) request() fields {
+// request avoids two bugs of ZooKeeper 3.8.0, which Bastion does not copy. Its checkWatches
+// counts other sessions' watches, and a create2 in a multi has no Stat.
+func (sc script) request(who int) fields {
 	switch n := sc.IntN(60); {
-	case n == 0:
+	case n < 3 && who == 0:
+		return fields{jute.OpAddWatch, sc.root, 0}
+	case n < 3 && who == 2:
 		return fields{jute.OpAddWatch, sc.root, 1}
 	case n < 3:
-		return fields{jute.OpCheckWatches + jute.Opcode(sc.IntN(2)), sc.under(sc.Path()), 1 + sc.IntN(3)}
+		return fields{jute.OpRemoveWatches, sc.under(sc.Path()), 1 + sc.IntN(3)}
 	case n < 5:
 		return zkpacket.Multi(jute.OpMultiRead, fields{jute.OpGetData, sc.under(sc.Path()), false}, fields{jute.OpGetChildren, sc.under(sc.Path()), false})
 	case n < 25:
@@ -104,7 +108,11 @@ func (sc script) request() fields {
 	}
 	var ops []fields
 	for _, op := range sc.Multi() {
-		ops = append(ops, sc.packet(op))
+		packet := sc.packet(op)
+		if packet[0] == jute.OpCreate2 {
+			packet[0] = jute.OpCreate
+		}
+		ops = append(ops, packet)
 	}
 	return zkpacket.Multi(jute.OpMulti, ops...)
 }

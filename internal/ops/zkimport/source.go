@@ -15,6 +15,8 @@ import (
 
 	"github.com/go-zookeeper/zk"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
@@ -99,7 +101,7 @@ func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
 		}
 	}
 	if len(tree.nodes) == 0 {
-		return nil, fmt.Errorf("the ZooKeeper has no persistent node at %s", s.root)
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "the ZooKeeper has no persistent node at %s", s.root)
 	}
 	return tree, nil
 }
@@ -123,7 +125,7 @@ func (s *Source) each(nodes []*node, visit func(at string, n *node) error) error
 			at := path.Join(s.root, n.path)
 			switch err := visit(at, n); {
 			case errors.Is(err, zk.ErrNoAuth):
-				return fmt.Errorf("the ZooKeeper does not let us read %s; give --zookeeper-digests", at)
+				return pb.Errorf(pb.Code_PERMISSION, "the ZooKeeper does not let us read %s; give --zookeeper-digests", at)
 			case err != nil:
 				return fmt.Errorf("reading the ZooKeeper's %s: %w", at, err)
 			}
