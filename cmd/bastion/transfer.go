@@ -57,7 +57,7 @@ ACLs, times and versions, and the counters of their sequential names.`,
   bastion import /zookeeper --from-zookeeper zk1:2181`,
 		Args: pathArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if zooKeeper != (zooKeeperSource{}) {
+			if zooKeeper.connect != "" || zooKeeper.digestsFile != "" {
 				return g.importZooKeeper(cmd, args, zooKeeper, options)
 			}
 			if len(args) == 1 && term.IsTerminal(int(os.Stdin.Fd())) {

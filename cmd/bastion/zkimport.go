@@ -20,10 +20,11 @@ import (
 )
 
 // A zooKeeperSource is the flags by which import names a live ZooKeeper.
-type zooKeeperSource struct{ connect, digestsFile string }
+type zooKeeperSource struct{ connect, digestsFile, mount string }
 
 func (z *zooKeeperSource) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&z.connect, "from-zookeeper", "", "copy the ZooKeeper at `HOST:PORT[/PATH]`, into "+zk.DefaultMount+" or below it")
+	cmd.Flags().StringVar(&z.connect, "from-zookeeper", "", "copy the ZooKeeper at `HOST:PORT[/PATH]` to PATH, which is the mount or below it")
+	cmd.Flags().StringVar(&z.mount, "zookeeper-mount", zk.DefaultMount, "the `PATH` that the servers have in their flag of this name")
 	cmd.Flags().StringVar(&z.digestsFile, "zookeeper-digests", "", "`FILE` with a USER:PASSWORD for that ZooKeeper on each line")
 }
 
@@ -69,8 +70,8 @@ func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKee
 	if from.connect == "" {
 		return usageError(cmd, "--zookeeper-digests needs --from-zookeeper")
 	}
-	if len(args) > 1 || !name.IsWithin(root, zk.DefaultMount) {
-		return usageError(cmd, "with --from-zookeeper, give no FILE, and let PATH be "+zk.DefaultMount+" or below it")
+	if len(args) > 1 || !name.IsWithin(root, from.mount) {
+		return usageError(cmd, "with --from-zookeeper, give no FILE, and let PATH be the --zookeeper-mount, "+from.mount+", or below it")
 	}
 	tree, changed, err := from.read(g.conn)
 	if err != nil {
@@ -81,7 +82,7 @@ func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKee
 		if err != nil {
 			return 0, err
 		}
-		txns, err := tree.Plan(zk.DefaultMount, root, there, options)
+		txns, err := tree.Plan(from.mount, root, there, options)
 		if err != nil {
 			return 0, fmt.Errorf("nothing was imported: %w", err)
 		}

@@ -49,7 +49,7 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 	digests := filepath.Join(t.TempDir(), "digests")
 	must(0, os.WriteFile(digests, []byte("alice:secret\r\n"), 0o600))
 	command := []string{"import", "/zookeeper", "--from-zookeeper", from, "--zookeeper-digests", digests}
-	run(1, "does not let us read /secret", command[:4]...)
+	run(4, "does not let us read /secret", command[:4]...)
 	run(0, "ephemeral nodes left out: 1", command...)
 	run(1, "give --overwrite", command...)
 
@@ -74,8 +74,8 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 
 	run(0, string(large), "get", "/zookeeper/q/n-0000000001")
 	run(0, "/zookeeper/q/n-0000000004\n/zookeeper/secret\n", "ls", "-R", "/zookeeper")
-	run(1, "only ZooKeeper's clients", "rm", "/zookeeper/secret")
-	run(0, "ZooKeeper nodes left out: 10", "export", "/")
+	run(4, "only ZooKeeper's clients", "rm", "/zookeeper/secret")
+	run(2, "cannot be exported", "export", "/")
 	run(0, "/zookeeper/q/n-0000000004", "--json", "acl", "set", "--recursive", "/zookeeper", "--read", "*")
 	watch := c.bastion("watch", "--children", "/zookeeper/q")
 	for _, child := range []string{"first", "second"} {

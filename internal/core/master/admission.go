@@ -182,7 +182,7 @@ func (a *admission) admitOpen(ch *change) *pb.Error {
 func replaceWithRefusal(c *pb.Command, refusal *pb.Error) {
 	call := c.Change.Zk
 	c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal // mutant:F3-replaceWithRefusal
-	if call != nil {                                                                                  // mutant:attach-refusal
+	if call != nil {                                                                                  // mutant:Z2-refusal
 		c.Change.Zk = &pb.ZKCall{Attachment: call.Attachment, Attach: call.Attach} // a refusal is fenced too
 	}
 }

@@ -38,7 +38,7 @@ func (sess *Session) priorZKReply(c *pb.Command) *pb.Reply {
 	switch call := c.Change.Zk; {
 	case call.Attach:
 		return nil
-	case call.Attachment != sess.attachment(): // mutant:attach-write
+	case call.Attachment != sess.attachment(): // mutant:Z2-write
 		return &pb.Reply{Id: c.Request, Error: errFenced}
 	}
 	return sess.replyInLane(c)

@@ -74,7 +74,7 @@ func (s *State) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {
 	switch {
 	case sess.Ending():
 		return ErrExpired
-	case call.Attachment != sess.attachment(): // mutant:attach-read
+	case call.Attachment != sess.attachment(): // mutant:Z2-read
 		return errFenced
 	}
 	return checkMount(call.Mount, s.tree.find(call.Mount))

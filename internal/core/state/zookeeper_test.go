@@ -312,6 +312,32 @@ func TestTheCellsACLsAndQuotasHoldInAMount(t *testing.T) {
 	root.want("QUOTA_EXCEEDED OK", root.results(root.Apply(0, full)[0].Reply)...)
 }
 
+func TestEventsCarryACLsUpToABound(t *testing.T) {
+	root := newZKCell(t)
+	c := root.open(principals[1])
+	acls := map[string]string{}
+	for i := range maxEphemerals {
+		op := &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: fmt.Sprintf("/%04d", i), Mode: pb.ZKOp_EPHEMERAL, OpenAcl: i%5 == 0}
+		if !op.OpenAcl {
+			op.Acl = []*pb.ZKGrant{{Scheme: "x509", Id: fmt.Sprintf("%04000d", i/2)}}
+			acls[op.Path] = string(encodeZKACL(op.Acl...))
+		}
+		c.want("OK", c.write(op)...)
+	}
+	since := c.Revision()
+	c.log(c.command(&pb.Change{Close: true}))
+	list := &pb.ZKEvents{Events: root.events(since)}
+	if len(list.Events) != maxEphemerals || list.SizeVT() > 2*maxEventACLBytes {
+		t.Fatalf("%d events take %d bytes", len(list.Events), list.SizeVT())
+	}
+	list.FillACLs()
+	for _, e := range list.Events[:100] {
+		if string(e.Acl) != acls[e.Path] || len(e.ParentAcl) > 0 {
+			t.Errorf("the event of %s has the wrong ACLs", e.Path)
+		}
+	}
+}
+
 func TestANodeIsReapedOnlyIfItIsStillDue(t *testing.T) {
 	c := newZKCell(t)
 	ttl := func(path string) *pb.ZKOp {

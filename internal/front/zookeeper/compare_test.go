@@ -24,8 +24,8 @@ import (
 var rounds = flag.Int("rounds", 8, "how many trees TestSameAnswersAsZooKeeper builds")
 
 const (
-	stepsInRound   = 120
-	comparedUsers  = 3
+	stepsInRound  = 120
+	comparedUsers = 3
 )
 
 func TestSameAnswersAsZooKeeper(t *testing.T) {

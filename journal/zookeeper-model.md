@@ -1,0 +1,45 @@
+# ZooKeeper's model in the replicated state
+
+ZooKeeper's clients need what no adapter over Bastion's files can give: a counter for sequential names, a result for each operation
+of a `multi`, the fencing of an old connection, and an event for each change. [The design](../internal/core/state/zookeeper.md) says what was built.
+The options that lost were reasoned about, and not built.
+
+## Choices
+
+| question | options | why |
+|---|---|---|
+| Where do the nodes live? | A tree of their own; or **files with a few more fields**. | A second tree would need its own records, sums, audits, caps, spilling, backups and feeds. |
+| How do sequential names keep C2? | Predict them; never let the mount be cached; or **invalidate only names with a replicated interest**. | With prediction, n contenders can cost n²/2 redone commands. An uncacheable mount needs every absent name checked against the mounts, every cache voided when one is made, and another way to wake watchers. The third needs no change to reads. Its price is that an ordinary client which caches a node and then hangs delays that node's writers by a cache lease. |
+| How is an old connection fenced? | A field in every session; or **in lane 0's reply**. | Other sessions pay nothing. A refusal must then keep the attachment, which has a mutant. |
+| Does a run share a revision? | One draft for all; or **one for each multi**. | Programs compare zxids. So a run may stop early, where C2 would have redone it whole. |
+| Where are events kept? | In the feeds' record; or **in a second of the same kind**. | The first merges a revision's changes, and a few writes of 1 MiB would empty it. |
+| What is a reply's zxid? | The cell's revision; or **the last that changed a ZooKeeper node**. | A reply waits for the events up to its zxid, and ordinary writes must not make it wait. |
+| How does an import write? | A private opcode on ZooKeeper's port; or **an ordinary operation**. | The command then has the client's retries, TLS and addresses, and the port stays ZooKeeper's protocol and no more. |
+
+## Costs
+
+`BenchmarkZooKeeperWrites` applies changes to a million nodes. These are for each operation, on two cores of a machine that was fully loaded, with no prefetching.
+
+| | time | allocations |
+|---|---|---|
+| a `setData` of 1 KiB | 5.4 µs | 9 |
+| one of a run of 32 | 3.5 µs | 5 |
+| a sequential `create` | 9.0 µs | 18 |
+| one of a `multi` of 5,000 | 8.0 µs | 12 |
+
+So the largest `multi` holds a replica's loop for about 40 ms, which is five times the largest ordinary change. Nearly half of a `create` is the child index.
+
+A cell with no mount stores nothing more, and its items are no larger. The unpacked copy of a node, which each write makes, grew from 112 bytes to 128.
+The first version raised the weight of a lane from 208 bytes to 256, for the larger `Reply`. The main job then no longer fitted its advised replicas,
+and it was undone once lanes kept plain replies inline.
+
+## The comparison
+
+`TestSameAnswersAsZooKeeper` sends the same pipelined packets from three sessions to Debian's ZooKeeper 3.8.0 and to Bastion, with closes, moves and every kind of watch.
+It compares every reply and event in order, with zxids and sessions numbered by first sight. Its first run found three differences.
+
+- **Ours.** A recursive watch named nodes that ZooKeeper's ACLs hide. Debian's build withholds those events. Events now carry the node's and the parent's ACL.
+- A `create2` within a `multi` has no Stat on that ZooKeeper. Bastion gives one, and the test avoids the case.
+- Its `checkWatches` also counts other sessions' watches. Bastion's does not, and the test uses only `removeWatches`.
+
+After that, 150 rounds and 59,232 replies and events had no difference. Reaping depends on time, and is not compared.
