@@ -104,6 +104,22 @@ A change's bytes also cost four times as much of the turn, as a node's did alrea
 | 32,000 calls on eight connections that never read | 641 | 377 | 117 ms |
 | 2,000 gRPC streams that never read | 758 | 382 | 122 ms |
 
+## Torture
+
+Every session now follows and mirrors its room. Seeds 101 (120 s), 105 (70 s, Python) and 9000000 (60 s) had 209 faults, 24,815 checked reports of feeds and 12,695 views, and no breach of P14.
+
+**But seed 101 broke P10, in the trial that makes every link 200 ms late, and that is not mended.** These are runs of `--seed 101 --duration 45s --trials slow_links`, on three cores, most of them two at a time:
+
+| load | servers | longest wait | violations |
+|---|---|---|---|
+| as it is | `07eb6fed` | 8.2 s | 2 |
+| as it is | `7154b58d`, before scans were shared | 11.6 s | 2 |
+| no reading of all the rooms | `07eb6fed` | 8.1 s | 5 |
+| nor any contents | `07eb6fed` | 8.3 s | 4 |
+| no feed or mirror | `07eb6fed` | 4.8 s | 0 |
+
+So feeds' calls bring it about, and not their bytes. The probes that waited were new clients and writers behind a silent cacher. The cause was not found, and the load stays as it is.
+
 ## Left to do
 
 - A gateway's scans are not shared.
