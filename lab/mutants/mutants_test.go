@@ -86,6 +86,9 @@ func TestSimulatorCatchesEachRuleBroken(t *testing.T) {
 			if m.rule == "P14" {
 				flags = append(flags, fmt.Sprint("-after=", sim.FeedSeeds))
 			}
+			if strings.HasPrefix(m.rule, "Z") {
+				flags = append(flags, fmt.Sprint("-after=", sim.ZooKeeperSeeds))
+			}
 			v := hunt(t, overlayFlag(t, m.mutation), flags...)
 			if caught[m.rule] = caught[m.rule] || v != nil; v == nil {
 				t.Skipf("it survived %d seeds", *seeds)
