@@ -9,6 +9,10 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// turnHits is about how many watches one stream fires in a Flush. So a principal with many
+// watchers and many changes holds up no other for long, and its hits do not pile up (P11).
+const turnHits = 4096
+
 // decodedACLGrowth is about how many times larger an ACL is in memory than in a page.
 const decodedACLGrowth = 4
 
@@ -26,7 +30,9 @@ type streamKey struct {
 type stream struct {
 	front   *Front
 	key     streamKey
-	through uint64 // zero until the first poll is answered
+	through uint64        // zero until the first poll is answered
+	fetched uint64        // as far as pages have come
+	backlog []*pb.ZKEvent // of those, yet to be offered
 	members []*conn
 	waiting []*conn                         // for through to rise
 	watches [watchKinds]map[string][]*watch // by path
@@ -95,7 +101,10 @@ func (s *stream) advance(c *conn) {
 	case len(c.watches) == 0:
 		c.leaveStream()
 		c.wake() // its replies need no longer wait
-	case s.carrier == nil:
+	case s.carrier != nil:
+	case s.through < s.fetched:
+		c.awaitStream()
+	default:
 		s.carrier = c
 		c.start(&s.poll, &pb.Request{Feed: s.feed()})
 	}
@@ -129,28 +138,45 @@ func (s *stream) takeReply(reply *pb.Reply) {
 // takePages takes the pages that have come with a poll's reply, or with any other. It skips those that do not lead on.
 func (s *stream) takePages(pages ...*pb.FeedPage) {
 	for _, page := range pages {
-		leadsOn := s.through < page.Through && (page.Since <= s.through || s.through == 0) // mutant:Z4-leadsOn
+		leadsOn := s.fetched < page.Through && (page.Since <= s.fetched || s.fetched == 0) // mutant:Z4-leadsOn
 		var list pb.ZKEvents
 		if !leadsOn || page.ComputeChecksum(s.feed()) != page.Checksum || list.UnmarshalVT(page.Changes) != nil {
 			continue
 		}
 		list.FillACLs()
+		if s.through == s.fetched {
+			s.front.behind = append(s.front.behind, s)
+		}
 		for _, e := range list.Events {
-			if e.Zxid > s.through { // mutant:Z4-repeat
-				s.offer(e)
+			if e.Zxid > s.fetched { // mutant:Z4-repeat
+				s.backlog = append(s.backlog, e)
 			}
 		}
-		s.through = page.Through
-		for _, c := range s.waiting {
-			c.isWaiting = false
-			c.wake()
-		}
-		s.waiting = nil
+		s.fetched = page.Through
 	}
 }
 
-// offer finds the watches that a change may fire. ZooKeeper tells of the node before its parent.
-func (s *stream) offer(e *pb.ZKEvent) {
+// offerSome takes one turn's worth of the backlog, and reports whether that was all.
+func (s *stream) offerSome() (caughtUp bool) {
+	for hits := 0; len(s.backlog) > 0 && hits < turnHits; s.backlog = s.backlog[1:] {
+		hits += 1 + s.offer(s.backlog[0])
+	}
+	for _, c := range s.waiting {
+		c.isWaiting = false
+		c.wake()
+	}
+	s.waiting = nil
+	if len(s.backlog) > 0 {
+		s.through = s.backlog[0].Zxid - 1 // mutant:Z4-backlog
+		return false
+	}
+	s.backlog = nil
+	s.through = s.fetched
+	return true
+}
+
+// offer finds the watches that a change may fire, and counts them. ZooKeeper tells of the node before its parent.
+func (s *stream) offer(e *pb.ZKEvent) (hits int) {
 	lists := append(make([][]*watch, 0, 8), s.watches[data][e.Path], s.watches[persistent][e.Path])
 	if e.Kind == pb.ZKEvent_DELETED {
 		lists = append(lists, s.watches[children][e.Path])
@@ -158,17 +184,19 @@ func (s *stream) offer(e *pb.ZKEvent) {
 	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
 		lists = append(lists, s.watches[recursive][above])
 	}
-	offerTo(lists, e.Zxid, e.Kind, e.Path, e.Acl)
+	hits = offerTo(lists, e.Zxid, e.Kind, e.Path, e.Acl)
 	if e.Kind != pb.ZKEvent_DATA_CHANGED {
 		parent := path.Dir(e.Path)
-		offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)
+		hits += offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)
 	}
+	return hits
 }
 
-func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) {
+func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) (hits int) {
 	var e *event
 	var full []*conn // to close them at once would change the lists
 	for _, list := range lists {
+		hits += len(list)
 		for _, w := range list {
 			if e == nil {
 				e = &event{zxid, jute.Event(kind, path), pb.DecodeZKACL(acl), decodedACLGrowth * len(acl)}
@@ -185,6 +213,7 @@ func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, a
 	for _, c := range full {
 		c.close(errNoRoom)
 	}
+	return hits
 }
 
 // awaitStream has the connection woken when its stream next moves on.

@@ -105,6 +105,10 @@ func (c *conn) sessionEnded() {
 	}
 }
 
+func (c *conn) isClosing() bool {
+	return len(c.queue) > 0 && c.queue[len(c.queue)-1].Opcode == jute.OpClose
+}
+
 // sessionClosed takes the answer to a close.
 func (c *conn) sessionClosed() {
 	if c.phase != serving {

@@ -100,6 +100,15 @@ func TestACloseIsAnsweredEvenIfTheEndOvertakesItsReply(t *testing.T) {
 	equal(t, c.front.Stats().Watches, 0)
 }
 
+func TestACloseIsCarriedOutThoughItsClientHasGone(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.send(set("/a"), fields{jute.OpClose})
+	c.front.Disconnect(c.id)
+	c.expect()
+	c.results(1, &pb.ZKResult{})
+	equal(t, c.call().Change.Close, true)
+}
+
 func TestPipelinedRequestsGoInRunsAndAreAnsweredInOrder(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.send(set("/a"), set("/b"), get("/a", false), get("/b", false), fields{jute.Opcode(77)}, set("/c"))

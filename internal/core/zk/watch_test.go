@@ -1,6 +1,7 @@
 package zk_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
@@ -68,6 +69,20 @@ func TestWatchesThatAreSetAgainFireForWhatWasMissed(t *testing.T) {
 	c.expect("changed /written", "deleted /gone", "created /made", "children /grown", "#1 at 0")
 	c.events(10, 11, event(11, changed, "/same"), event(11, changed, "/written"), event(11, created, "/absent"))
 	c.expect("changed /same", "created /absent")
+}
+
+func TestManyEventsGoInTurnsAndStillBeforeTheirReply(t *testing.T) {
+	const many = 10_000
+	c := newRig(t).watching(fields{jute.OpAddWatch, "/", 1})
+	c.send(get("/a", false))
+	c.results(11, &pb.ZKResult{})
+	c.events(10, 11, slices.Repeat([]*pb.ZKEvent{event(11, changed, "/a")}, many)...)
+	equal(t, len(c.heard) < many/2, true)
+	for more := true; more; {
+		more = c.front.Flush(c.now)
+	}
+	equal(t, slices.Index(c.heard, "#2 at 11"), many)
+	equal(t, c.poll.GetFeed().GetSince(), 11)
 }
 
 func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {

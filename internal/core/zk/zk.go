@@ -14,6 +14,7 @@ package zk
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
@@ -76,6 +77,7 @@ type Front struct {
 	delayed  []*conn          // those that the next Tick must advance
 	ready    []*conn          // those that Flush must advance
 	streams  map[streamKey]*stream
+	behind   []*stream // those that have fetched more than they have offered
 
 	held    *share.Pool // bytes of requests, results and events
 	watches *share.Pool
@@ -128,16 +130,26 @@ func (f *Front) FromRelay(id ConnID, frame *pb.ServerFrame) {
 	c.wake()
 }
 
-// Disconnect takes the end of a connection. Its session is the master's business.
+// Disconnect takes the end of a connection. Its session is the master's business. But some
+// clients hang up as soon as they have asked for a close, and that is still carried out.
 func (f *Front) Disconnect(id ConnID) {
-	if c := f.conns[id]; c != nil {
+	if c := f.conns[id]; c != nil && !c.isClosing() {
+		c.close(nil)
+	}
+}
+
+// Close hangs up on everybody.
+func (f *Front) Close() {
+	for _, c := range f.ordered {
 		c.close(nil)
 	}
 }
 
 // Flush sends all that may be sent. The time must be fresh, for it decides whether leases allow that (Z1).
-func (f *Front) Flush(now clock.Instant) {
+// If it reports that there is more to send, call it again once the other inputs have had a turn.
+func (f *Front) Flush(now clock.Instant) (more bool) {
 	f.now = now
+	f.behind = slices.DeleteFunc(f.behind, (*stream).offerSome)
 	for i := 0; i < len(f.ready); i++ { // the list may grow
 		c := f.ready[i]
 		f.ready[i] = nil
@@ -145,6 +157,7 @@ func (f *Front) Flush(now clock.Instant) {
 		c.advance()
 	}
 	f.ready = f.ready[:0]
+	return len(f.behind) > 0
 }
 
 // Tick sends refused calls again, and closes the connections that cannot be served here. It ends with a Flush.

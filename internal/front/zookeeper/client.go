@@ -64,7 +64,7 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	}
 	c.changed.L = &c.mu
 	c.conn.Charge(gate.Clients.Memory, wire.OwnerOf(nc, hello))
-	c.memory = gate.Clients.Memory.Take(wire.OwnerOf(nc, hello), 0, func() { p.inbox.post(input{client: c}) })
+	c.memory = gate.Clients.Memory.Take(wire.OwnerOf(nc, hello), 0, func() { go c.end() }) // its caller may hold c.mu
 	defer c.memory.Release()
 	defer context.AfterFunc(ctx, c.end)()
 

@@ -7,8 +7,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// turnInputs is how many of one principal's packets the loop takes before it turns to the others (P11).
-const turnInputs = 512
+// turnCost is how much of one principal's requests the loop takes before it turns to the others (P11).
+const turnCost = 512 << 10
 
 // An input is one thing for the loop to do. With only a client, it is the end of that one's connection.
 type input struct {
@@ -16,6 +16,13 @@ type input struct {
 	first   *jute.Connect
 	request *jute.Request
 	frame   *pb.ServerFrame
+}
+
+func (in input) cost() int {
+	if in.request == nil {
+		return jute.PartCost
+	}
+	return in.request.Cost
 }
 
 // An inbox holds the loop's inputs. Each client's window bounds what it has here.
@@ -61,7 +68,10 @@ func (b *inbox) take(list []input) []input {
 	clear(b.urgent)
 	b.urgent = b.urgent[:0]
 	for name, waiting := range b.turns {
-		n := min(len(waiting), turnInputs)
+		n := 0
+		for cost := 0; n < len(waiting) && cost < turnCost; n++ {
+			cost += waiting[n].cost()
+		}
 		list = append(list, waiting[:n]...)
 		clear(waiting[:n])
 		if n == len(waiting) {

@@ -58,12 +58,12 @@ func (l *loop) run(ctx context.Context) {
 			l.step(in)
 		}
 		clear(inputs)
-		l.front.Flush(clock.Now())
+		if more := l.front.Flush(clock.Now()); more {
+			l.inbox.signal()
+		}
 		l.flush()
 	}
-	for id := range l.clients {
-		l.front.Disconnect(id)
-	}
+	l.front.Close()
 	l.flush()
 }
 

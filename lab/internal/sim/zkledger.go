@@ -52,7 +52,7 @@ type zkWrite struct {
 	code   int
 }
 
-type zkSession struct{ believedUntil, expiredAt time.Duration }
+type zkSession struct{ believedUntil, keptUntil, expiredAt time.Duration }
 
 func (z *zkLedger) session(id uint64) *zkSession {
 	if z.sessions[id] == nil {
@@ -193,8 +193,18 @@ func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
 	}
 }
 
+// zkGranted notes a lease that a session has just been given.
+func (l *ledger) zkGranted(token uint64, lease time.Duration) {
+	s := l.zk.session(l.model.sessions[token])
+	s.keptUntil = max(s.keptUntil, l.now+onFastestClock(lease))
+}
+
 func (l *ledger) checkBelief(id uint64) {
-	if s := l.zk.session(id); s.expiredAt != 0 && s.expiredAt < s.believedUntil {
+	s := l.zk.session(id)
+	if s.keptUntil < s.believedUntil {
+		l.fail("Z1", "session %d has a lease until %v, but its client may think itself connected until %v", id, s.keptUntil, s.believedUntil)
+	}
+	if s.expiredAt != 0 && s.expiredAt < s.believedUntil {
 		l.fail("Z1", "session %d expired at %v, but its client may think itself connected until %v", id, s.expiredAt, s.believedUntil)
 	}
 }

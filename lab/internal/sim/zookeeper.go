@@ -91,12 +91,17 @@ func (w *world) loseMasters() {
 type zkPort struct {
 	*proxy
 	front *zk.Front
-	open  map[zk.ConnID]*end
+	open  map[zk.ConnID]zkConn
 	steps []func(clock.Instant) // what the front and the relay have for each other
 }
 
+type zkConn struct {
+	*end
+	origin clock.Instant // the machine's, as it connected
+}
+
 func (p *proxy) openZKPort() {
-	port := &zkPort{proxy: p, open: map[zk.ConnID]*end{}}
+	port := &zkPort{proxy: p, open: map[zk.ConnID]zkConn{}}
 	port.front = zk.New(port, zk.DefaultMount, budget.Server{}, p.rand.Uint64)
 	p.zk = port
 	p.settle = port.flush
@@ -113,13 +118,13 @@ func (p *zkPort) tick() {
 }
 
 func (p *zkPort) flush(now clock.Instant) {
-	for more := true; more; more = len(p.steps) > 0 {
+	for more := true; more; more = more || len(p.steps) > 0 {
 		steps := p.steps
 		p.steps = nil
 		for _, step := range steps {
 			step(now)
 		}
-		p.front.Flush(now)
+		more = p.front.Flush(now)
 		p.relay.Flush()
 	}
 }
@@ -131,7 +136,7 @@ func (p *zkPort) accept(e *end) {
 	e.receive = func(now clock.Instant, packet []byte) {
 		first, err := jute.ReadConnect(packet)
 		must(err)
-		p.open[id] = e
+		p.open[id] = zkConn{e, p.origin}
 		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
 		e.receive = func(_ clock.Instant, packet []byte) {
 			q, err := jute.ReadRequest(packet)
@@ -145,9 +150,11 @@ func (p *zkPort) fromRelay(id relay.ClientID, f *pb.ServerFrame) {
 	p.steps = append(p.steps, func(clock.Instant) { p.front.FromRelay(zk.ConnID(id), f) })
 }
 
-// ToClient puts the true time of the decision to send in place of the packet's length.
+// ToClient puts the true time of the decision to send in place of the packet's length. Z1 assumes
+// that the server's clock runs, so any time for which it has stood still counts as part of the journey.
 func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
-	p.open[id].sendBytes(append(zkpacket.Fields{uint64(p.reading.at)}.Encode(), packet[jute.LengthSize:]...), false)
+	decidedAt := p.reading.at - p.open[id].origin.Sub(p.origin)
+	p.open[id].sendBytes(append(zkpacket.Fields{uint64(decidedAt)}.Encode(), packet[jute.LengthSize:]...), false)
 }
 
 func (p *zkPort) Backlogged(zk.ConnID) bool { return p.chance(0.02) }
