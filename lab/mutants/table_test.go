@@ -133,7 +133,7 @@ var table = []mutant{
 	{"C2", "listings are not invalidated", script("cache"),
 		never("C2-touched")},
 	{"C2", "an ending session takes files that were not invalidated", script("peers_ephemeral_outlives_session"),
-		edit("C2-applyForSession-2", "touches := d.touched()", "touches := d.touched(); if ends(c) { touches = nil }")},
+		edit("C2-applyForSession-2", "4))", "4)); if ends(c) { touches = nil }")},
 	{"C2", "an entry counts in another epoch", catcher{"state", "TestEntryOfAnotherTermHasNoEffect"},
 		never("C2-Apply")},
 
@@ -377,6 +377,8 @@ var table = []mutant{
 
 	{"F3", "results are not remembered", script("failover"),
 		never("F3-replyInLane")},
+	{"S1", "a later draft overwrites a node that has yet to be saved", catcher{"state", "TestADraftLeavesUnsavedNodesAlone"},
+		skip("S1-spareNodes")},
 	{"F3", "a lane forgets the grant in its reply", catcher{"state", "TestALaneRemembersAllOfAReply"},
 		never("F3-newLane")},
 	{"F3", "an earlier request is not refused", script("sessions"),

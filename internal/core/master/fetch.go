@@ -62,7 +62,7 @@ func (m *Master) NextFetches(limit int) []*state.Fetch {
 // name that a change has touched. New contents are in memory, so a file that keeps changing cannot outrun its readers.
 func (m *Master) takeIfResident(name string) []shard.Read {
 	reads := m.fetches.waiting[name]
-	if reads == nil || m.state.Lookup(name).Spilled() {
+	if reads == nil || m.state.Contents.IsSpilled(name) {
 		return nil
 	}
 	delete(m.fetches.waiting, name)

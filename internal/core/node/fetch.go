@@ -131,6 +131,7 @@ func (n *Node) takeContents(now clock.Instant, f *Fetch) {
 	if n.incoming != nil || n.halted != nil {
 		return // a snapshot may have taken the store ahead of our state
 	}
+	n.state.Contents.PrefetchFetched(f.Files)
 	for _, file := range f.Files {
 		if err := n.state.Contents.Verify(file); err != nil {
 			n.diverge(now, err)

@@ -108,10 +108,10 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	if refusal := d.checkCap(); refusal != nil {
 		d, err = nil, refusal
 	}
-	touches := d.touched() // mutant:C2-applyForSession-2
+	touches := d.touchedIn(make([]string, 0, 4)) // mutant:C2-applyForSession-2
 	for _, name := range touches {
 		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok { // mutant:C2-applyForSession
-			out.Redo, out.Touches = true, touches // somebody may still cache that name (C2)
+			out.Redo, out.Touches = true, d.touched() // somebody may still cache that name (C2)
 			return
 		}
 	}
@@ -146,6 +146,7 @@ func (s *State) commit(d *draft) {
 	if d == nil {
 		return
 	}
+	s.spareNodes = s.spareNodes[d.copies:] // mutant:S1-spareNodes
 	s.meta.nextRevision()
 	s.recent.record(d)
 	for e := range d.edits.made {

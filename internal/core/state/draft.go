@@ -22,6 +22,7 @@ type draft struct {
 	session    *Session
 	revision   uint64
 	edits      edits
+	copies     int      // how many of the spareNodes it has used
 	ephemerals int      // that the session would own
 	results    []string // as in a Reply
 
@@ -85,12 +86,30 @@ func (s *State) newDraft(sess *Session) *draft {
 	return d
 }
 
+// spareNodesLen is how many nodes are allocated at once.
+const spareNodesLen = 32
+
+// copyOf returns a node for the draft to change. It lasts if the draft is committed, and otherwise its memory is used again.
+func (d *draft) copyOf(old *node) *node {
+	s := d.state
+	if d.copies == len(s.spareNodes) {
+		s.spareNodes = make([]node, spareNodesLen)
+		d.copies = 0
+	}
+	n := &s.spareNodes[d.copies]
+	d.copies++
+	*n = *old
+	return n
+}
+
 // touched returns, in order, the names whose answers the draft changes, and its revocations.
-func (d *draft) touched() []string {
+func (d *draft) touched() []string { return d.touchedIn(nil) }
+
+// touchedIn is touched, given an empty slice with some room.
+func (d *draft) touchedIn(names []string) []string {
 	if d == nil {
 		return nil
 	}
-	var names []string
 	for e := range d.edits.made {
 		if e.isUncached {
 			continue
@@ -200,12 +219,12 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	if err := d.checkOwner(op.Path, old); err != nil {
 		return err
 	}
-	n := *old
+	n := d.copyOf(old)
 	n.generation, n.writer = d.revision, d.session.account
 	n.author = nil
 	n.modified = d.state.time
-	d.state.Contents.setContents(&n, op.Path, op.Contents)
-	d.set(op.Path, &n)
+	d.state.Contents.setContents(n, op.Path, op.Contents)
+	d.set(op.Path, n)
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // scrubOverhead is what a step of the scrub counts for each node, so that small ones count too.
@@ -37,6 +39,24 @@ func (cs *ContentStore) FetchAll(paths []string) (fetches []*Fetch) {
 	}
 	return fetches
 }
+
+// PrefetchFetched asks for what Verify and Fetched will need.
+func (cs *ContentStore) PrefetchFetched(fetches []*Fetch) {
+	var room [PrefetchBatch]string
+	paths := room[:0]
+	fetches = prefetch.FirstPart(fetches, PrefetchBatch)
+	for _, f := range fetches {
+		prefetch.Object(f)
+	}
+	for _, f := range fetches {
+		paths = append(paths, f.Path)
+		prefetch.Slice(f.Found)
+	}
+	cs.tree.nodes.prefetchPaths(paths)
+}
+
+// IsSpilled reports whether there is a file at a path, whose contents are not in memory.
+func (cs *ContentStore) IsSpilled(path string) bool { return cs.tree.get(path).spilled() }
 
 // Scrub begins Fetches for about so many bytes of the saved contents, after those of the last call.
 func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {

@@ -41,7 +41,8 @@ type State struct {
 	time            stamp     // likewise
 	savePrefetcher  Prefetcher
 	writePrefetcher WritePrefetcher
-	lastDraft       draft // its memory is used again
+	lastDraft       draft  // its memory is used again
+	spareNodes      []node // see draft.copyOf
 	draftEvents     zkEventDraft
 	zkResults       []byte    // its memory is used again
 	loading         *LoadPart // from the first Restore until Restored
