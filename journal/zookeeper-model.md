@@ -28,10 +28,23 @@ The options that lost were reasoned about, and not built.
 | one of a `multi` of 5,000 | 8.0 µs | 12 |
 
 So the largest `multi` holds a replica's loop for about 40 ms, which is five times the largest ordinary change. Nearly half of a `create` is the child index.
+Six could at first be in flight, and so be applied in one step, which would outlast the election timeout. Now such an entry waits until none is.
+A replica that is catching up can still meet 32 in one step.
 
 A cell with no mount stores nothing more, and its items are no larger. The unpacked copy of a node, which each write makes, grew from 112 bytes to 128.
 The first version raised the weight of a lane from 208 bytes to 256, for the larger `Reply`. The main job then no longer fitted its advised replicas,
 and it was undone once lanes kept plain replies inline.
+
+## Beside a hostile tenant
+
+`lab/hostile` floods the port with writes and reads of 1 MiB, and with the largest `multi`. This is the part of its throughput that the bystander kept, in two
+runs of `BenchmarkBystander`. The cell, the tenant and the bystander shared two cores of a loaded machine, so only the comparison with the ordinary floods means anything.
+
+| flood | writes | reads |
+|---|---|---|
+| ZooKeeper's large writes; ordinary ones | 0.26; 0.003 | 0.12; 0.004 |
+| its largest multis; ordinary deep changes | 0.07; 0.02 | 0.03; 0.01 |
+| its large reads; ordinary ones | 0.18; 0.09 | 0.06; 0.05 |
 
 ## The comparison
 

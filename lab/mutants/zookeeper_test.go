@@ -24,6 +24,7 @@ var zkModelMutants = []mutant{
 	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "ac.allows(sess, list)", "(true || ac.allows(sess, list))")},
 	{"A1", "events name what may not be read", zkCellRule, never("A1-zkEvents")},
 	{"A1", "a watch tells of a node that ZooKeeper's ACL hides", catcher{"zk", "TestAWatchTellsNothingOfANodeThatMayNotBeRead"}, edit("A1-fireThrough", " && h.event.acl.Allow(c.identities, pb.ZKPermRead)", "")},
+	{"B3", "several of the largest multis are applied in one step", catcher{"master", "TestOnlyOneOfTheLargestMultisIsInTheLogAtATime"}, edit("B3-depth", "/max(p.size, 1)", "")},
 	{"Q1", "quotas and the cap do not hold in a mount", zkCellRule, never("Q1-multi")},
 	{"C2", "a ZooKeeper write changes a cached name", catcher{"state", "TestRandomZooKeeperWrites"}, edit("C2-commitZK", "; !ok", "; !ok && false")},
 	{"R1", "a ZooKeeper write does not wait after a restore", catcher{"state", "TestARestoredCellHasTheMountWithoutItsEphemeralNodes"}, never("R1-zkTouches")},

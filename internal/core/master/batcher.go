@@ -26,6 +26,8 @@ const (
 	maxProposed = 2
 	// maxFull is the same for entries that can grow no more.
 	maxFull = 6
+	// maxWorkInFlight lowers that for an entry that one change has far overfilled, as a ZooKeeper multi can.
+	maxWorkInFlight = 3 * maxFull * proposalBytes
 	// maxBulky is for those that are mostly files' contents. They are little work to
 	// apply but slow to sync, and with fewer the disks would stand idle between syncs.
 	maxBulky = state.MaxEntriesInFlight
@@ -66,7 +68,7 @@ func (p *proposal) depth() int {
 	if p.contents > p.size/2 {
 		return maxBulky
 	}
-	return maxFull
+	return min(max(maxWorkInFlight/max(p.size, 1), 1), maxFull) // mutant:B3-depth
 }
 
 // The batcher packs what is to be logged into entries, in the order in which it is added,
@@ -261,7 +263,7 @@ func (b *batcher) proposeAt() clock.Instant {
 	switch {
 	case len(b.unproposed) > 1 && len(b.proposed) < b.unproposed[0].depth():
 		return 0
-	case len(b.unproposed) == 0 || !b.mayPropose():
+	case len(b.unproposed) == 0 || !b.mayPropose() || len(b.proposed) >= b.unproposed[0].depth():
 		return clock.Never
 	case gap == 0:
 		return 0

@@ -2,9 +2,12 @@ package master_test
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -130,5 +133,29 @@ func TestTheMasterReapsWhatIsDue(t *testing.T) {
 		if took := z.until("its end", func() bool { return z.state.Lookup("/zk/a").Version() == 0 }); took < 490*time.Millisecond || took > 600*time.Millisecond {
 			t.Fatalf("it went after %v", took)
 		}
+	}
+}
+
+// A replica applies all that is committed in one step, and a few of these would take as long as an election timeout.
+func TestOnlyOneOfTheLargestMultisIsInTheLogAtATime(t *testing.T) {
+	z := newZKRig(t)
+	var sessions []uint64
+	for i := range 4 {
+		sessions = append(sessions, z.sessions(fmt.Sprint("p", i), 1)...)
+	}
+	ops := slices.Repeat([]*pb.ZKOp{{Kind: pb.ZKOp_CHECK, Path: "/", WithNext: true}}, pb.MaxZKOps)
+	proposed := 0
+	for _, session := range sessions {
+		z.now = z.now.Add(time.Second)
+		call := &pb.Call{Client: 1, Session: session, Request: &pb.Request{Id: 1, Change: &pb.Change{Zk: &pb.ZKCall{Mount: "/zk", Ops: ops}}}}
+		z.master.Receive(z.now, link, &pb.Uplink{Epoch: z.master.Epoch(), Calls: []*pb.Call{call}})
+		z.master.Propose(z.now, func([]byte) bool {
+			proposed++
+			return true
+		})
+		z.master.Flush(func(master.LinkID, *pb.Downlink) {})
+	}
+	if proposed != 1 {
+		t.Fatalf("%d entries are in flight", proposed)
 	}
 }
