@@ -8,6 +8,11 @@ const (
 	arrivalsPerShard = 40_000
 	namesPerArrival  = 50 // to check so many in a listing costs as much as a cache hit
 	changesPerShard  = 20_000
+	// A watcher's event is an invalidation, a read and a listing to check. A cell merges those beyond mostEvents.
+	eventsPerShard = 10_000
+	mostEvents     = 20_000
+	// startSeconds is about how long a batch of new clients takes to join its groups.
+	startSeconds = 20
 )
 
 // A ShardRange is the run of shards that play one group.
@@ -49,7 +54,25 @@ func (w *Workload) weight(g *Group) float64 {
 		rate += s.Rate * (1 + float64(w.namesListed(s))/namesPerArrival)
 	}
 	// KeepAlives and changes add up, since the same threads do both. Cache hits have their own.
-	return max(float64(g.Sessions)/sessionsPerShard+g.Rate(Write, CAS, Delete)/changesPerShard, rate/arrivalsPerShard)
+	calls := float64(g.Sessions)/sessionsPerShard + g.Rate(Write, CAS, Delete)/changesPerShard + w.joinsHeard(g)/eventsPerShard
+	return max(calls, rate/arrivalsPerShard)
+}
+
+// joinsHeard returns about how many events a group's watchers have in a second, while the largest batch of clients starts.
+func (w *Workload) joinsHeard(g *Group) (rate float64) {
+	for _, s := range g.Ops {
+		joining := w.Groups[s.On]
+		if s.Op != List || !s.Watch || joining == nil {
+			continue
+		}
+		watchers := float64(g.Sessions*s.WorkingSet) / float64(w.Items(s))
+		for _, e := range w.Events {
+			if e.Do == LoseZone || e.Do == CrashClients && e.Group == s.On {
+				rate = max(rate, watchers*float64(e.Victims(joining))/startSeconds)
+			}
+		}
+	}
+	return min(rate, mostEvents)
 }
 
 // namesListed returns about how many names each of a stream's answers has.
