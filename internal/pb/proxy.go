@@ -17,6 +17,7 @@ func PingPadding(size int) []byte { return pingPadding[:min(size, MaxPingPadding
 const (
 	ProxyReady    = "ready"
 	ProxyFull     = "full"
+	ProxyBusy     = "busy"
 	ProxyHidden   = "hidden" // clients reach it only by an address that it does not know
 	ProxyNoMaster = "adrift" // it is in touch with no master, or cannot get calls to it
 	ProxyDraining = "draining"

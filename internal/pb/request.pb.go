@@ -3041,7 +3041,7 @@ func (x *CellStatus) GetFitVoters() []string {
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, hidden, adrift (it has no master) or draining; clients are sent only to the first
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, busy, hidden, adrift (it has no master) or draining; clients are sent only to the first
 	Clients       uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
 	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"` // empty if it names none
 	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"`   // the follower through which it reaches the master, if it cannot do so directly

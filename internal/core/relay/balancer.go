@@ -81,7 +81,7 @@ func (b *balancer) peers(l loads, most int) []string {
 	for _, i := range b.random(l).Perm(len(l.proxyList)) {
 		switch p := l.proxyList[i]; {
 		case p.Addr == l.self.Addr:
-		case p.State == pb.ProxyReady:
+		case p.State == pb.ProxyReady, p.State == pb.ProxyBusy:
 			ready = append(ready, p.Addr)
 		case p.State == pb.ProxyNoMaster:
 			adrift = append(adrift, p.Addr)

@@ -104,3 +104,21 @@ func TestDrainKeepsClientsInTheirZoneIfItCan(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsAreNotSentBackToAProxyThatTheyFindSlow(t *testing.T) {
+	const away = 200
+	f := inZones("ab")
+	slow := f.proxies[0]
+	slow.admitFrom("a", 2000)
+	f.proxies[1].admitFrom("a", away)
+	for range 20 {
+		slow.busy.busyUntil = f.now.Add(busyFor)
+		f.run(1)
+	}
+	if f.asks != 0 {
+		t.Fatalf("%d were sent back", f.asks)
+	}
+	if f.run(20); f.away() != 0 {
+		t.Errorf("%d are still away, though it has recovered", f.away())
+	}
+}

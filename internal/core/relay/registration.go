@@ -19,6 +19,8 @@ type Registration struct {
 type registration struct {
 	Registration
 	draining bool
+	// Clients leave a proxy that they find slow. Until then none is sent to it, or they would come straight back.
+	busyUntil clock.Instant
 
 	announced  *pb.ProxyStatus // the latest; nil until there has been one
 	announceAt clock.Instant
@@ -27,7 +29,7 @@ type registration struct {
 // isEmbedded reports whether the relay is a replica's own.
 func (g *registration) isEmbedded() bool { return g.Addr == "" }
 
-func (g *registration) state(clients int, hasMaster bool) string {
+func (g *registration) state(now clock.Instant, clients int, hasMaster bool) string {
 	switch {
 	case g.draining:
 		return pb.ProxyDraining
@@ -37,13 +39,15 @@ func (g *registration) state(clients int, hasMaster bool) string {
 		return pb.ProxyHidden
 	case clients >= g.MaxClients:
 		return pb.ProxyFull
+	case now < g.busyUntil:
+		return pb.ProxyBusy
 	}
 	return pb.ProxyReady
 }
 
 // takeAnnouncement returns what to tell the replicas, or nil if they have been told it lately.
 func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaster bool, via string) *pb.ProxyStatus {
-	state := g.state(clients, hasMaster)
+	state := g.state(now, clients, hasMaster)
 	if g.isEmbedded() || now < g.announceAt && state == g.announced.GetState() {
 		return nil
 	}
@@ -56,6 +60,9 @@ func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaste
 func (r *Relay) Register(g Registration) { r.self.Registration = g }
 
 func (r *Relay) announce() {
+	if r.busy.isBusy(r.now) && r.clients.len() >= busyPart*busyAtLeast { // fewer make no storm
+		r.self.busyUntil = r.now.Add(askAgain)
+	}
 	status := r.self.takeAnnouncement(r.now, r.clients.len(), r.CanServe(), r.connectivity.via)
 	if status != nil {
 		r.toReplicas(&pb.Uplink{Proxy: status})
