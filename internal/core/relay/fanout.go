@@ -131,7 +131,7 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 		return
 	}
 	c.removeCall(k)
-	r.logins.noteAnswer(r.now, c, k, len(r.cell.proxies))
+	r.paceLogins(c, k)
 	if k.Open != nil {
 		r.endLogin(c)
 	}

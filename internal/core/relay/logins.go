@@ -18,6 +18,8 @@ type loginQueues struct {
 	byPrincipal map[string]*loginQueue
 	quickest    time.Duration // that the master has answered an Open; zero until it has
 	waiting     int           // in all queues
+	// otherChanges is the part of recent Opens and changes that were neither Opens nor joins of a group.
+	otherChanges float64
 }
 
 type loginQueue struct {
@@ -81,23 +83,36 @@ func (l *loginQueues) remove(c *client) {
 	l.waiting--
 }
 
-// noteAnswer learns from how long the master took over a call. The cell has so many proxies.
-func (l *loginQueues) noteAnswer(now clock.Instant, c *client, k *call, proxies int) {
-	if k.Open == nil && !k.Read.GetFirst() {
-		return
-	}
-	q, took := l.byPrincipal[c.principal.GetName()], max(now.Sub(k.queuedAt), 1)
+// paceLogins learns from a call that has been answered.
+func (r *Relay) paceLogins(c *client, k *call) {
+	l, took := &r.logins, max(r.now.Sub(k.queuedAt), 1)
 	switch {
 	case k.Open != nil:
 		l.quickest = min(cmp.Or(l.quickest, took), took)
-		q.movedAt = now
-		q.window.opens.add(now, took)
+		l.otherChanges -= l.otherChanges / recentAnswers
+		q := l.byPrincipal[c.principal.GetName()]
+		q.movedAt = r.now
+		q.window.opens.add(r.now, took)
 		if len(q.clients) > 0 { // otherwise the window is not what holds anybody back
-			q.window.adjust(now, took, l.quickest, assuredLoginRate(q.crowd, proxies))
+			q.window.adjust(r.now, took, l.quickest+r.loginDelay(), assuredLoginRate(q.crowd, len(r.cell.proxies)))
 		}
-	case q != nil:
-		q.window.firstReads.add(now, took)
+	case k.Read.GetFirst():
+		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
+			q.window.firstReads.add(r.now, took)
+		}
+	case k.Change != nil && k.kind() != kindJoin:
+		l.otherChanges += (1 - l.otherChanges) / recentAnswers
 	}
+}
+
+// loginDelay returns how much delay logins may cause. It is more if the cell is doing little else. A
+// proxy can tell that only if it has about its share of the sessions, as one of a zone that returns has not.
+func (r *Relay) loginDelay() time.Duration {
+	isFairSample := 2*len(r.clients.bySession)*len(r.cell.proxies) >= totalClients(r.cell.proxies)
+	if isFairSample && r.logins.otherChanges < fewOtherChanges {
+		return crowdDelay
+	}
+	return loginDelay
 }
 
 // isWorthWaiting reports whether a client is in a queue that moves.

@@ -50,11 +50,38 @@ func (f *fleet) logIn(clients int, cost, roundTrip time.Duration) (took, longest
 	return f.time.Sub(began), longestQueue
 }
 
+// newReturningZone returns an empty proxy in a cell whose other proxy has many clients.
+func newReturningZone(t *testing.T) *fleet {
+	f := newFleet(t, 0)
+	f.cell.proxies = []*pb.ProxyStatus{{}, {Clients: 100_000}}
+	return f
+}
+
+func TestLoginsGiveWayOnlyIfTheCellHasOtherWork(t *testing.T) {
+	f := newFleet(t, 1)
+	if f.loginDelay() != crowdDelay {
+		t.Error("they give way in an idle cell")
+	}
+	for range recentAnswers {
+		f.ask(1, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{}}})
+		f.reply(&pb.Reply{})
+	}
+	if f.loginDelay() != loginDelay {
+		t.Error("they do not give way to changes")
+	}
+	for f.arrive(2, 4*recentAnswers, "fleet"); len(f.calls) > 0; {
+		f.openOldest()
+	}
+	if f.loginDelay() != crowdDelay {
+		t.Error("they give way to changes that have long ceased")
+	}
+}
+
 func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
 	const clients = 5000
 	for _, cost := range []time.Duration{200 * time.Microsecond, 500 * time.Microsecond} {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
-			took, queue := newFleet(t, 0).logIn(clients, cost, roundTrip)
+			took, queue := newReturningZone(t).logIn(clients, cost, roundTrip)
 			if took > clients*cost+time.Second || queue > 2*loginDelay {
 				t.Errorf("at %v each and %v away they took %v, and others waited %v", cost, roundTrip, took, queue)
 			}
@@ -63,7 +90,7 @@ func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
 }
 
 func TestACellThatHasBecomeSlowDoesNotStarveACrowd(t *testing.T) {
-	f := newFleet(t, 0)
+	f := newReturningZone(t)
 	f.logins.quickest = time.Millisecond
 	if took, _ := f.logIn(15_000, 0, 100*time.Millisecond); took > crowdTime+time.Second {
 		t.Errorf("they took %v", took)
@@ -82,7 +109,7 @@ func TestSlowFirstReadsHoldLoginsBack(t *testing.T) {
 	f.arrive(2, 100, "fleet")
 	q := f.logins.byPrincipal["fleet"]
 	for range 20 {
-		f.logins.noteAnswer(f.time, f.clients.byID[1], &call{Request: &pb.Request{Read: &pb.Read{First: true}}, queuedAt: f.time.Add(-time.Second)}, 1)
+		f.paceLogins(f.clients.byID[1], &call{Request: &pb.Request{Read: &pb.Read{First: true}}, queuedAt: f.time.Add(-time.Second)})
 		f.openOldest()
 	}
 	if q.atMaster >= firstLoginWindow {

@@ -24,6 +24,10 @@ const (
 	proxyLoginRate = 50
 	// If calls take longer than this, that pace falls in proportion.
 	crowdDelay = 150 * time.Millisecond
+
+	// A cell is doing little but logins if so small a part of so many answers were to other changes.
+	fewOtherChanges = 0.1
+	recentAnswers   = 64
 )
 
 // assuredLoginRate returns how many of a crowd at one proxy are let in each second, though others wait longer for it.
@@ -39,9 +43,9 @@ type loginWindow struct {
 }
 
 // adjust takes the answer to an Open.
-func (w *loginWindow) adjust(now clock.Instant, took, quickest time.Duration, assuredRate float64) {
+func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assuredRate float64) {
 	opens, reads := w.opens.at(now), w.firstReads.at(now)
-	if max(took, reads) > quickest+loginDelay {
+	if max(took, reads) > target {
 		w.size -= loginBackoff
 	} else {
 		w.size += 1 / w.size
