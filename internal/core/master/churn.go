@@ -49,6 +49,7 @@ type churnTable struct {
 func (m *Master) NoteLoad(period time.Duration, saturated bool) {
 	m.StopShards()
 	m.sessions.NoteLoad(saturated)
+	m.scheduler.principals.noteLoad(saturated)
 	if !saturated {
 		period = -period
 	}

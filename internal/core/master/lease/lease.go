@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -70,7 +71,7 @@ type Table struct {
 	sweptAt     clock.Instant
 	expiring    int // expiries on their way that are not paced as steps
 
-	windowCut int // how much less than expiryWindow may be in the log: see NoteLoad
+	window share.LoadWindow // of expiryWindow
 }
 
 // A Record is what this master knows of one session. The zero value is

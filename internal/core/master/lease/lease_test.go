@@ -56,11 +56,11 @@ func TestFewerExpireAtOnceWhileTheMasterIsSaturated(t *testing.T) {
 	for range 5 {
 		table.NoteLoad(true)
 	}
-	if due := table.Sweep(now, minExpiryWindow-room); len(due) != room {
+	if due := table.Sweep(now, expiryWindow/8-room); len(due) != room {
 		t.Errorf("a saturated master began %d expiries", len(due))
 	}
 	table.NoteLoad(false)
-	if due := table.Sweep(now, minExpiryWindow-room); len(due) <= room {
+	if due := table.Sweep(now, expiryWindow/8-room); len(due) <= room {
 		t.Errorf("one with time to spare began %d", len(due))
 	}
 }

@@ -21,9 +21,7 @@ const (
 	// maxExpiring bounds the expiries that have begun, with those that wait for cachers.
 	maxExpiring = 4096
 	// expiryWindow bounds the sessions in the log, and the things that they leave. Holders have a quarter more.
-	// It shrinks as far as minExpiryWindow, which fills one entry, while the master has no time to spare.
-	expiryWindow    = 6 * minExpiryWindow
-	minExpiryWindow = 1024
+	expiryWindow = 6144
 	// smallExpiry is the most that an expiry may cost and not wait for a turn.
 	smallExpiry = 256
 	// maxSkip is the longest that the sweep goes by what it has found of a session's grace period.
@@ -44,7 +42,7 @@ func (t *Table) Sweep(now clock.Instant, logged int) []expiration {
 	t.sweptAt = now
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
 
-	due, isBehind := t.sweepOn(now, &t.sweepSlot, expiryWindow-t.windowCut-logged, false)
+	due, isBehind := t.sweepOn(now, &t.sweepSlot, t.window.Of(expiryWindow)-logged, false)
 	if !isBehind {
 		t.holdersSlot = t.sweepSlot
 		return due
@@ -53,17 +51,8 @@ func (t *Table) Sweep(now clock.Instant, logged int) []expiration {
 	return append(holders, due...)
 }
 
-// NoteLoad halves the window of expiries after a period in which the master's loop was saturated, and
-// otherwise widens it a little. So the dead take the time that the living leave.
-func (t *Table) NoteLoad(saturated bool) {
-	window := expiryWindow - t.windowCut
-	if saturated {
-		window = max(window/2, minExpiryWindow)
-	} else {
-		window = min(window+minExpiryWindow/2, expiryWindow)
-	}
-	t.windowCut = expiryWindow - window
-}
+// NoteLoad says whether the master's loop was saturated in the last period. The dead take the time that the living leave.
+func (t *Table) NoteLoad(saturated bool) { t.window.NoteLoad(saturated) }
 
 // sweepOn goes on from a slot, and reports whether it had to stop short of its share.
 func (t *Table) sweepOn(now clock.Instant, slot *int, room int, holdersOnly bool) (due []expiration, isBehind bool) {
