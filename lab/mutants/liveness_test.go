@@ -18,6 +18,7 @@ var weaknesses = []struct {
 	}},
 	{"a master ignores complaints that it is slow", []mutation{
 		edit("P10-update", "= msg.Complaint, ", "= false, "),
+		skip("P10-suspects"),
 	}},
 	{"a master ignores complaints that probes do not get through", []mutation{
 		edit("P10-update-2", "= msg.ProbesFail, ", "= false, "),

@@ -71,7 +71,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle // mutant:P10-update
 		f.inDoubt, f.reported, f.reportedAt = msg.InDoubt, true, now
 		f.narrow = msg.Narrow
-		f.suspects = msg.Suspects
+		f.suspects = msg.Suspects // mutant:P10-suspects
 		f.majorityTrip = time.Duration(msg.MajorityTrip)
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches // mutant:P10-update-2
 		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter)                                                 // a release that does not say cannot be waited for
