@@ -105,3 +105,22 @@ func TestAHerdOfExpensiveReadsWaitsAndIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+// While a master is slow, every proxy dials it through each follower.
+func TestLinkThatIsNotUsedHasNoInvalidationRepeated(t *testing.T) {
+	const tunnel = 77
+	c := newCell(t)
+	c.script("open a b\na write /x 1\nb read /x\nb freeze\na write /x 2")
+	repeats := func() (n int) {
+		c.master.Flush(func(_ master.LinkID, d *pb.Downlink) { n += len(d.Fanouts) })
+		return n
+	}
+	c.master.LinkUp(c.now, tunnel)
+	if n := repeats(); n != 0 {
+		t.Errorf("%d invalidations were repeated for a link that nobody uses", n)
+	}
+	c.master.Receive(c.now, tunnel, &pb.Uplink{Epoch: c.master.Epoch()})
+	if n := repeats(); n != 1 {
+		t.Errorf("%d were repeated once it was used", n)
+	}
+}

@@ -342,11 +342,11 @@ func (iv *invalidator) endTurn(now clock.Instant) (watchers [][]shard.Read, more
 	})
 }
 
-// resend starts every invalidation again for the cachers that have yet to acknowledge
-// it. Call it when there is a new link, which may reach some that could not be reached.
-func (iv *invalidator) resend() {
+// resend starts every invalidation that had begun by some time again, for the cachers that have yet to
+// acknowledge it. Call it when there is a new link, which may reach some that could not be reached.
+func (iv *invalidator) resend(begunBy clock.Instant) {
 	for _, inv := range iv.active {
-		if len(inv.Cachers) > 0 {
+		if len(inv.Cachers) > 0 && inv.began <= begunBy {
 			iv.fanouts.addInvalidation(inv)
 		}
 	}

@@ -153,8 +153,17 @@ func (m *Master) Epoch() uint64 { return m.epoch }
 func (m *Master) LinkUp(now clock.Instant, id LinkID) {
 	m.now = now
 	m.StopShards()
-	m.links.Add(id)
-	m.invalidator.resend()
+	m.links.Add(id).UnusedSince = now
+}
+
+// noteFirstUse sends again the invalidations that began before a link came, once its proxy turns out to use it.
+// While a master is slow every proxy dials it through each follower, and uses none of those links.
+func (m *Master) noteFirstUse(l *link.Link) {
+	if l.UnusedSince != 0 {
+		m.StopShards()
+		m.invalidator.resend(l.UnusedSince)
+		l.UnusedSince = 0
+	}
 }
 
 // LinkDown notes its end, which says nothing about the sessions behind it (L4).
@@ -172,7 +181,7 @@ func (m *Master) ReplaceLink(old, next LinkID) {
 	replaced := m.links.Find(old)
 	if m.links.Replace(old, next) != nil {
 		m.invalidator.wide.LinkDown(replaced)
-		m.invalidator.resend()
+		m.invalidator.resend(clock.Never)
 	}
 }
 
@@ -183,6 +192,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if l == nil || up.Epoch != m.epoch {
 		return // the proxy sends it again when it hears of us
 	}
+	m.noteFirstUse(l)
 	m.invalidator.wide.Identify(l, up)
 	if !m.admitOrHold(from, up) {
 		return

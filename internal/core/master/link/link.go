@@ -4,6 +4,7 @@ package link
 import (
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -27,6 +28,8 @@ type Link struct {
 	Standalone bool // it was made with a proxy's certificate
 	// Successor is the link that its proxy uses instead, if it is closed for that reason.
 	Successor *Link
+	// UnusedSince is when it came, until its proxy first sends the master something by it.
+	UnusedSince clock.Instant
 
 	// The coordinator and the shard each have their own.
 	*Queue
