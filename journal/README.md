@@ -9,6 +9,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [mutant-markers](mutant-markers.md) | mutants that move with the code |
 | [master-lease](master-lease.md) | the log as the lease |
 | [lapsed-lease](lapsed-lease.md) | answers that wait for a commit, a lease of 20 ms, and a handover outside the log |
+| [one-verdict](one-verdict.md) | a single verdict on the master, which lost; its own symptoms; elections that fed themselves |
 | [slow-master](slow-master.md) | telling a slow master from a busy one, and from a slow cell |
 | [several-faults](several-faults.md) | replacing a master that has several faults at once; status when a disk is lost during a removal |
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
@@ -203,6 +204,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [baseline](baseline.md) | the first figures |
 | [full-size](full-size.md) | the bottlenecks, in order |
 | [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out |
+| [herds-at-size](herds-at-size.md) | starvation, a herd and a mass expiry at a quarter of a region; windows that follow the load |
 | [overload-loops](overload-loops.md) | the ways in which overload fed itself, one queue and one limiter, and herds of each kind |
 | [shares](shares.md) | a share of memory and time for each principal, and what a bystander keeps beside a flood |
 | [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy |

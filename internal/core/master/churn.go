@@ -45,15 +45,10 @@ type churnTable struct {
 	overload time.Duration
 }
 
-// NoteLoad says whether the master's loop was saturated, with no time to spare, in a period that has just ended.
-func (m *Master) NoteLoad(period time.Duration, saturated bool) {
-	m.StopShards()
-	m.sessions.NoteLoad(saturated)
-	m.scheduler.principals.noteLoad(saturated)
+func (t *churnTable) noteLoad(period time.Duration, saturated bool) {
 	if !saturated {
 		period = -period
 	}
-	t := &m.invalidator.churn
 	t.overload = min(max(t.overload+period, 0), maxOverloadedLag)
 }
 
