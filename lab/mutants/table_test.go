@@ -635,7 +635,7 @@ var table = []mutant{
 	{"revocation", "a proxy's key opens an administrator's session", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
 		edit("revocation-RefuseAdministrators", "needsAdministrator(call.Request) || ", "")},
 	{"revocation", "a proxy's key uses an administrator's session", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
-		edit("revocation-RefuseAdministrators", "isAdmin(call.Session)", "false")},
+		edit("revocation-RefuseAdministrators", "m.isAdmin(call.Session)", "false")},
 	{"revocation", "or reads and renews in it", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
 		never("revocation-identify")},
 	{"revocation", "a revoked name keeps its role", catcher{"trust", "TestARevokedNameLosesItsRole"},

@@ -27,6 +27,9 @@ const (
 	// minShare is the part of the window that a fan-out has, however many others there are.
 	minShare = 256
 
+	// An invalidation of up to sentAtOnce cachers is sent as it begins, while their leases are in the processor's cache.
+	sentAtOnce = 32
+
 	// maxOffers bounds how often one invalidation names a session to a proxy that may not have it.
 	maxOffers = 1 << 20
 )

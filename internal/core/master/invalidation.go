@@ -61,7 +61,11 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	iv.stats.CachersInvalidated += uint64(len(cachers))
 	iv.sessions.Register(&inv.CacherList)
 	iv.budget.spend(now, len(cachers), iv.proxies())
-	iv.fanouts.addInvalidation(inv)
+	if len(cachers) <= sentAtOnce {
+		iv.send(now, inv, len(cachers))
+	} else {
+		iv.fanouts.addInvalidation(inv)
+	}
 	return inv
 }
 

@@ -97,6 +97,9 @@ func (o *outbox) release(has evidence, send func(master.LinkID, *pb.Downlink)) {
 	o.held, o.measured = slices.Delete(o.held, 0, covered), max(o.measured-covered, 0)
 }
 
+// isFlowing reports whether no batch has waited long. They are then not worth measuring, since the budgets for renewals let little gather in that time.
+func (o *outbox) isFlowing(now clock.Instant) bool { return o.wait(now) < pb.Heartbeat }
+
 // isFull reports whether no more renewals may be made. Only batches that have had to wait are ever measured.
 func (o *outbox) isFull(now clock.Instant) bool {
 	for ; o.measured < len(o.held); o.measured++ {

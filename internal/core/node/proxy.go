@@ -31,7 +31,7 @@ func (n *Node) HasLink(link master.LinkID) bool { return n.proxies.find(link) !=
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	if !up.IsAboutLink() {
-		if n.master != nil && (up.IsBulk() || !n.outbox.isFull(now)) {
+		if n.master != nil && (up.IsBulk() || n.outbox.isFlowing(now) || !n.outbox.isFull(now)) {
 			n.master.Receive(now, link, up)
 		}
 		return

@@ -12,7 +12,8 @@ const (
 	// them and looks for something urgent again.
 	turn = 500 * time.Microsecond
 	// A large master's shards run while it takes calls, and stop for much of the rest. So there calls have a longer turn.
-	callTurnBesideShards = 8 * turn
+	// It is a fifth of what they will cost, and every answer waits for several passes, so it must not be much longer.
+	callTurnBesideShards = 4 * turn
 	// leaseTurn gives leases most of the time if they need it (L5). But not all: a new
 	// master is owed a whole fleet's at once, and must keep up its own heartbeats.
 	leaseTurn = 25 * time.Millisecond

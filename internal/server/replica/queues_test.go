@@ -85,7 +85,7 @@ func TestCallsHaveALongerTurnBesideShards(t *testing.T) {
 			q.post(q.reads, func(clock.Instant) { time.Sleep(turn) })
 		}
 		q.takeTurns()
-		if calls, reads := 10-len(q.calls), 10-len(q.reads); calls != 8 || reads != 1 {
+		if calls, reads := 10-len(q.calls), 10-len(q.reads); calls != 4 || reads != 1 {
 			t.Errorf("a pass took %d batches of calls, and %d of reads", calls, reads)
 		}
 	})
