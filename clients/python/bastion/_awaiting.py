@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent import futures
 from typing import TypeVar
 
-from . import _clock, _threads, errors
+from . import _threads, errors
 from ._core.calls import Call
 from ._core.protocol import NEVER, SECOND
 from ._driver import MAX_WAIT, Driver, Outcome, Signal
@@ -65,7 +65,7 @@ def on_thread(work: Callable[[], T]) -> futures.Future[T]:
     def run() -> None:
         try:
             result = work()
-        except Exception as e:
+        except Exception as e:  # noqa: BLE001 - whoever awaits the future gets it
             future.set_exception(e)
         else:
             future.set_result(result)

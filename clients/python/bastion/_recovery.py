@@ -30,7 +30,7 @@ class Recovery:
     def __init__(self, first: "Client") -> None:
         self._latest = first  # all before it have expired
         self._closed = False
-        self._attempts: dict["Client", futures.Future[None]] = {}  # under way, by the client that each replaces
+        self._attempts: dict[Client, futures.Future[None]] = {}  # under way, by the client that each replaces
         self._backoff = FIRST_BACKOFF  # of the last attempt
         self._resets_at = 0
 
@@ -62,7 +62,7 @@ class Recovery:
         def run() -> None:
             try:
                 self._replace(expired)
-            except Exception as e:
+            except Exception as e:  # noqa: BLE001 - whoever waits for the attempt gets it
                 self._attempts.pop(expired, None)
                 new.set_exception(e)
             else:

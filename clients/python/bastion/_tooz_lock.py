@@ -147,7 +147,7 @@ class BastionLock(locking.Lock):
         """Return false if the lock was not held, or was lost with its session. This never fails, so never repeat it."""
         return self._release(ends_block=False)
 
-    def __exit__(self, *raised: Any) -> None:
+    def __exit__(self, *raised: object) -> None:
         self._release(ends_block=True)
 
     def _release(self, ends_block: bool) -> bool:

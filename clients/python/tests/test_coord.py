@@ -83,5 +83,5 @@ class CoordTest(unittest.TestCase):
             return taken
 
         with ThreadPoolExecutor(3) as pool:
-            taken = sum(pool.map(work, [self.cell.connect() for _ in range(3)]), [])
+            taken = [item for items in pool.map(work, [self.cell.connect() for _ in range(3)]) for item in items]
         self.assertEqual(sorted(taken), list(range(1, 13)))

@@ -29,11 +29,11 @@ class CredentialsTest(unittest.TestCase):
         issued, other = self.issue(), self.issue()
         parts = {name: (issued / name).read_text() for name in ("ca.crt", "tls.crt", "tls.key")}
         parts["other ca.crt"] = (other / "ca.crt").read_text()
-        parts["serial"] = "%x" % _tls._serial(ssl.PEM_cert_to_DER_cert(parts["tls.crt"]))
+        parts["serial"] = format(_tls._serial(ssl.PEM_cert_to_DER_cert(parts["tls.crt"])), "x")
 
         def fill(text):
             for name, part in parts.items():
-                text = text.replace("{%s}" % name, part)
+                text = text.replace("{" + name + "}", part)
             return text
 
         for case in json.loads(CASES.read_text()):

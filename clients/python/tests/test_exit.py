@@ -40,7 +40,8 @@ class ExitTest(unittest.TestCase):
     def run_program(self, body):
         """Run a program, and see that it then holds up no write."""
         argv = [sys.executable, "-c", PRELUDE + textwrap.dedent(body), self.path]
-        ended = subprocess.run(argv, env=self.cell.env, cwd=os.path.dirname(bastion.__path__[0]), capture_output=True, timeout=PATIENCE)
+        folder = os.path.dirname(bastion.__path__[0])
+        ended = subprocess.run(argv, env=self.cell.env, cwd=folder, capture_output=True, timeout=PATIENCE, check=False)
         self.assertEqual((ended.returncode, b"Traceback" in ended.stderr), (0, False), ended.stderr)
         self.client.write(self.path, "next", timeout=4)
 
