@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/server/replica"
 )
 
 // operate runs an operator's task against the cell, within --timeout.
@@ -51,17 +52,15 @@ func (g *globals) handover() *cobra.Command {
 func (g *globals) member() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "member",
-		Short: "Add or remove a replica",
-		Long: `Add or remove a replica. A cell keeps an odd number of voters.
-To replace one, add the new and then remove the old: the new one votes from then on.
+		Short: "Add, remove or replace a replica",
+		Long: `Add, remove or replace a replica. A cell keeps an odd number of voters.
 To grow, add two, one after the other. To shrink, remove two in one command.
 A replica that has only lost its disk needs neither: start it again as it was.`,
-		Example: `  bastion member add r6=10.0.0.6:7400 --timeout 5m
-  bastion member remove r3`,
-		Args: argCount(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error { return usageError(cmd, "say add or remove") },
+		Example: "  bastion member replace r3 r6=10.0.0.6:7400 --timeout 5m",
+		Args:    argCount(0, 0),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return usageError(cmd, "say add, remove or replace") },
 	}
-	cmd.AddCommand(g.memberAdd(), g.memberRemove())
+	cmd.AddCommand(g.memberAdd(), g.memberRemove(), g.memberReplace())
 	return cmd
 }
 
@@ -80,15 +79,15 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 		Example: "  bastion member add r6=10.0.0.6:7400 --timeout 5m",
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var m members
-			if err := m.Set(args[0]); err != nil || len(m) != 1 {
-				return usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", args[0]))
+			m, err := oneMember(cmd, args[0])
+			if err != nil {
+				return err
 			}
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				cell.ImagesDestroyed = imagesDestroyed
 				votes, err := withProgress(func(p admin.Progress) (bool, error) {
 					cell.Progress = p
-					return cell.AddMember(ctx, m[0].Name, m[0].Addr)
+					return cell.AddMember(ctx, m.Name, m.Addr)
 				})
 				if err != nil {
 					return err
@@ -97,7 +96,7 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 				if !votes {
 					outcome = " has caught up, and will vote once you remove the member that it replaces, or add a second"
 				}
-				return g.out.print(map[string]any{"added": m[0].Name, "votes": votes}, m[0].Name+outcome+"; add it to --members on the others\n")
+				return g.out.print(map[string]any{"added": m.Name, "votes": votes}, m.Name+outcome+"; add it to --members on the others\n")
 			})
 		},
 	}
@@ -133,6 +132,50 @@ or name two voters to shrink the cell.`,
 	}
 	imagesDestroyedFlag(cmd, &imagesDestroyed)
 	return cmd
+}
+
+func (g *globals) memberReplace() *cobra.Command {
+	var imagesDestroyed bool
+	cmd := &cobra.Command{
+		Use:   "replace OLD NEW=HOST:PORT",
+		Short: "Give a replica's place to a new one",
+		Long: `Give the place of a replica, which may be dead, to a new one.
+
+Start the new one first, with 'bastion serve' on an empty directory and itself among the --members.
+It catches up without a vote, and then the two are swapped in one step. Until then leave the old one
+running, if it can. If this is interrupted, or --timeout passes, run it again.`,
+		Example: "  bastion member replace r3 r6=10.0.0.6:7400 --timeout 5m",
+		Args:    argCount(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			old := args[0]
+			m, err := oneMember(cmd, args[1])
+			if err != nil {
+				return err
+			}
+			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
+				cell.ImagesDestroyed = imagesDestroyed
+				_, err := withProgress(func(p admin.Progress) (struct{}, error) {
+					cell.Progress = p
+					return struct{}{}, cell.ReplaceMember(ctx, old, m.Name, m.Addr)
+				})
+				if err != nil {
+					return err
+				}
+				return g.out.print(map[string]string{"added": m.Name, "removed": old},
+					fmt.Sprintf("%s is a member and %s is not; stop %[2]s, and correct --members on the others\n", m.Name, old))
+			})
+		},
+	}
+	imagesDestroyedFlag(cmd, &imagesDestroyed)
+	return cmd
+}
+
+func oneMember(cmd *cobra.Command, arg string) (replica.Member, error) {
+	var m members
+	if err := m.Set(arg); err != nil || len(m) != 1 {
+		return replica.Member{}, usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", arg))
+	}
+	return m[0], nil
 }
 
 // imagesDestroyedFlag allows changes that are otherwise refused. It is off because only the operator can know that it

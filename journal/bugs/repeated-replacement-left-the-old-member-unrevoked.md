@@ -16,6 +16,8 @@ The job goes on if a status with a master no longer lists that member.
 
 `TestReplacementThatIsTypedAgainAfterTheRemovalRevokesTheOldMember`. A new case of `TestRunbookStopsAtAnError` shows that a removal which is refused still stops it.
 
+That logic has since become `bastion member replace`, and `TestRunbookUpgradesAndReplacesOnThreeReplicas` repeats the job on real replicas.
+
 ## Cost
 
 None.

@@ -26,7 +26,8 @@ const standIns = `
 	bastion() {
 		did "$@" || return
 		case $1 in
-		status) echo "${ANSWERS:-$(readlink machines/r1/bastion-replica.pid || echo cell prod)}: master r1; it can take 2 more failures"; printf '%s master\n' ${LISTED-r1 r5} ;;
+		status) echo "${ANSWERS:-$(readlink machines/r1/bastion-replica.pid || echo cell prod)}: master r1" ;;
+		roll) BASTION_SERVER_HOST=r1 BASTION_SERVER_ROLE=replica "${@:5}" && BASTION_SERVER_HOST=p1 BASTION_SERVER_ROLE=proxy "${@:5}" ;;
 		backup) echo backup >$2 ;;
 		certs) [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
 		esac
@@ -82,8 +83,8 @@ func TestRunbookStopsAtAnError(t *testing.T) {
 		"the build fails":                   {"FAIL=make", "job Upgrade", "systemctl restart"},
 		"the backup before raising fails":   {"FAIL=^backup", "job Finish an upgrade", "raise-version"},
 		"a server misses the new authority": {"DOWN=r3", "job Replace the authority", "certs issue"},
-		"a new member is not added":         {"FAIL='^member add'", "job Replace a replica", "certs revoke"},
-		"the old member is not removed":     {"FAIL='^member remove'", "job Replace a replica", "certs revoke"},
+		"the member is not replaced":        {"FAIL='^member replace'", "job Replace a replica", "certs revoke"},
+		"the program does not arrive":       {"FAIL=daemon-reload", "job Upgrade", "systemctl restart"},
 		"the backup to restore is bad":      {"FAIL=^verify", "job Restore", "systemctl stop"},
 		"a restore is typed twice":          {"on r1 'mkdir /var/lib/bastion/prod.1'", "echo >prod.backup; job Restore", "systemctl stop"},
 		"an earlier salvage left its files": {"(salvage_all salvaged)", salvage, restores},
@@ -257,13 +258,6 @@ func TestRunbookDoesNotRestoreOverACellThatItLeftUnfinished(t *testing.T) {
 			t.Errorf("it does this:\n%s", done)
 		}
 	})
-}
-
-func TestReplacementThatIsTypedAgainAfterTheRemovalRevokesTheOldMember(t *testing.T) {
-	t.Parallel()
-	if done := typeIn(t, "install; FAIL='^member remove' LISTED='r1 r6'; job Replace a replica"); !strings.Contains(done, "certs revoke r5") {
-		t.Errorf("it does only this:\n%s", done)
-	}
 }
 
 func TestRestoredCellIsFoundedWithTheSamePlan(t *testing.T) {

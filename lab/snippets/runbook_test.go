@@ -103,19 +103,14 @@ const succeeded = `(( $? == 0 ))`
 
 func TestRunbook(t *testing.T) {
 	t.Parallel()
-	root, _ := filepath.Abs(repository)
-	page, err := os.ReadFile(filepath.Join(root, "docs", "runbook.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	script := []string{fmt.Sprintf("ln -s %q .; source %q", root+"/deploy", root+"/lab/snippets/testdata/machines.sh"), refused, noSync}
+	page := readText(t, "docs/runbook.md")
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	script = append(script, fmt.Sprintf("TEST_PROGRAM=%q", self))
+	script := []string{fmt.Sprintf("TEST_PROGRAM=%q", self)}
 	played := 0
-	for section := range strings.SplitSeq(string(page), "\n## ") {
+	for section := range strings.SplitSeq(page, "\n## ") {
 		title, _, _ := strings.Cut(section, "\n")
 		scene, ok := scenes[title]
 		if ok {
@@ -128,27 +123,33 @@ func TestRunbook(t *testing.T) {
 	if played != len(scenes) {
 		t.Fatal("a section has been renamed; rename its scene too")
 	}
+	runOnMachines(t, script...)
+}
+
+func readText(t *testing.T, file string) string {
+	text, err := os.ReadFile(filepath.Join(repository, file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// runOnMachines runs a script with the real program, and stand-ins for ssh and systemd.
+func runOnMachines(t *testing.T, script ...string) {
+	root, _ := filepath.Abs(repository)
+	script = append([]string{fmt.Sprintf("ln -s %q .; source %q", root+"/deploy", root+"/lab/snippets/testdata/machines.sh"), refused, noSync}, script...)
+	// The functions are put in line, so that their ports are moved with the page's.
+	text := strings.Replace(strings.Join(script, "\n"), "source deploy/runbook.sh\n", readText(t, "deploy/runbook.sh"), 1)
 	loopback := fmt.Sprintf("127.%d.", 128+rand.N(64))
 	const limit = 3 * waitLimit // the sections together take over a minute on an idle machine
-	if output, err := runAloneWithin(t, limit, strings.ReplaceAll(strings.Join(script, "\n"), "10.0.", loopback)); err != nil {
+	if output, err := runAloneWithin(t, limit, strings.ReplaceAll(text, "10.0.", loopback)); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }
 
-// A release that the replicas refuse must not reach the proxies, whose clients would lose their sessions.
-func TestUpgradeStopsAtTheFirstReplicaThatIsNotReady(t *testing.T) {
-	t.Parallel()
-	page, err := os.ReadFile(filepath.Join(repository, "docs", "runbook.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, section, _ := strings.Cut(string(page), "\n## Upgrade\n")
-	const standIns = `REPLICAS="r1 r2"; make() { :; }; sleep() { :; }; on() { :; }; ready() { false; }
-		bastion() { echo "it can take 2 more failures"; }; send_program() { echo "sent to $1"; }
-		`
-	out, _ := exec.Command(testcell.Tool(t, "bash"), "-c", standIns+blocksOf(section)[0].text).CombinedOutput()
-	if string(out) != "sent to r1\n" {
-		t.Errorf("the program must go to r1 alone:\n%s", out)
+func TestRunbooksFunctionsUseCommandsThatExist(t *testing.T) {
+	if err := checkCommands(readText(t, "deploy/runbook.sh")); err != nil {
+		t.Error(err)
 	}
 }
 

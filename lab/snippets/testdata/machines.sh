@@ -9,7 +9,7 @@ ssh() (
 	export BASTION_WITNESS_DIR=$MEMORY/${1#root@}
 	[[ -d $ROOT ]] || mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
 	cd "$ROOT"
-	bash -c "$(moved <<<"$2")" || return
+	PATH=$ROOT/usr/local/bin:$PATH bash -c "$(moved <<<"$2")" || return
 	for file in etc/bastion/*.yaml; do
 		[[ ! -e $file || $(<"$file") == *$ROOT* ]] || { moved <"$file" >moved && mv moved "$file"; }
 	done
@@ -66,5 +66,6 @@ chown() { :; }
 
 export MACHINES=$PWD/machines
 MEMORY=$(mktemp -d /dev/shm/bastion-runbook.XXXXXX) # in place of each machine's /run
-export -f moved running start_process stop_process systemctl boot lose_power runuser useradd chown
+export MEMORY
+export -f ssh moved running start_process stop_process systemctl boot lose_power runuser useradd chown
 trap 'set +ex; tail -n 30 $MACHINES/*/log; kill -9 $(jobs -p) $(cat $MACHINES/*/*.pid); rm -rf $MEMORY' EXIT

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion/internal/ops/admin"
+)
+
+func (g *globals) roll() *cobra.Command {
+	return &cobra.Command{
+		Use:   "roll [SERVER...] -- COMMAND [ARG...]",
+		Short: "Upgrade or restart a cell's servers, one at a time",
+		Long: `Upgrade or restart a cell's servers one at a time, by running COMMAND here for each.
+
+COMMAND finds the server in BASTION_SERVER_NAME, BASTION_SERVER_HOST and BASTION_SERVER_ROLE (replica or proxy).
+It must not return until the old process has stopped, as 'systemctl restart' does not.
+It is run only while every replica is up and has caught up. If it fails, or its server does not
+serve again within --timeout, no other server is touched.
+
+A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
+'bastion status' lists). The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
+		Example: `  bastion roll --timeout 10m -- sh -c 'ssh root@$BASTION_SERVER_HOST systemctl restart bastion-$BASTION_SERVER_ROLE'`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); dash < 0 || dash == len(args) {
+				return usageError(cmd, "give the command that restarts one server, after --")
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			targets := args[:cmd.ArgsLenAtDash()]
+			if len(targets) == 0 {
+				targets = []string{"replicas", "proxies"}
+			}
+			return g.rollThrough(targets, args[cmd.ArgsLenAtDash():])
+		},
+	}
+}
+
+func (g *globals) rollThrough(targets, command []string) error {
+	var plan []admin.Server
+	err := g.conn.operate(func(ctx context.Context, cell admin.Cell) (err error) {
+		plan, err = cell.PlanRoll(ctx, targets)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("no server was touched: %w", err)
+	}
+	for i, server := range plan {
+		if err := g.restart(server, command); err != nil {
+			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(plan), err)
+		}
+		done := fmt.Sprintf("%s %s serves again (%d of %d)\n", server.Role, server.Name, i+1, len(plan))
+		if err := g.out.print(map[string]string{"restarted": server.Name, "role": server.Role}, done); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restart runs the operator's command for one server, and waits until the cell could spare the next.
+func (g *globals) restart(server admin.Server, command []string) error {
+	host, _, err := net.SplitHostPort(server.Addr)
+	if err != nil {
+		return err
+	}
+	job := exec.Command(command[0], command[1:]...)
+	job.Env = append(os.Environ(), "BASTION_SERVER_NAME="+server.Name, "BASTION_SERVER_HOST="+host, "BASTION_SERVER_ROLE="+server.Role)
+	job.Stdin = os.Stdin
+	job.Stdout = os.Stderr // standard output is for results
+	job.Stderr = os.Stderr
+	if err := job.Run(); err != nil {
+		return exitError{exitNo, fmt.Errorf("%s failed: %w", command[0], err)}
+	}
+	return g.conn.operate(func(ctx context.Context, cell admin.Cell) error { return cell.AwaitReturn(ctx, server) })
+}

@@ -1,0 +1,157 @@
+# The steps of the jobs in docs/runbook.md, for bash to source. They need the variables that its first section sets.
+#
+# An operator's shell goes on after a command has failed, so each joins its steps with &&.
+# Whatever is sent to a machine is synced, and then renamed into place, so that a power cut leaves either the old file or the new.
+
+declare -gA IP
+
+on() { ssh "root@${IP[$1]:-$1}" "$2"; } # MACHINE_OR_HOST COMMANDS
+members() { for r in $REPLICAS; do echo "$r=${IP[$r]}:7400"; done | paste -sd,; }
+addresses() { members | sed 's/[^,]*=//g'; }
+ready() {
+  curl -fs --retry 60 --retry-delay 1 --retry-all-errors --cacert certs/admin/ca.crt "https://${IP[$1]}:7410/readyz" ||
+    { echo "$1 is not ready" >&2; false; }
+}
+
+each() { # COMMAND MACHINE...; tries them all, and fails if any did
+  local machine failed=
+  for machine in "${@:2}"; do $1 $machine || failed+=" $machine"; done
+  [[ -z $failed ]] || { echo "$1 failed on$failed" >&2; false; }
+}
+
+send() { # MACHINE FOLDER OWNER; unpacks the archive on standard input
+  on $1 "cd $2 && rm -rf .new && mkdir .new && tar -xo -C .new && chown $3: .new/* && sync .new/* && mv .new/* . && sync ."
+}
+send_text() { on $1 "cat >$2.new && sync $2.new && mv $2.new $2 && sync ${2%/*}"; } # MACHINE FILE
+send_program() {
+  tar -c -C bin bastion | send $1 /usr/local/bin root &&
+    tar -c -C deploy bastion-{replica,proxy}.service | send $1 /etc/systemd/system root &&
+    on $1 'systemctl daemon-reload && { id bastion >/dev/null 2>&1 || useradd --system --shell /bin/false bastion; }' &&
+    on $1 'mkdir -p /etc/bastion/certs /var/lib/bastion && chown bastion: /var/lib/bastion && sync /etc/{,bastion} /var/lib/{,bastion}'
+}
+send_certs() { # the key goes first: it has its certificate with it, so a server can start if this is cut short
+  tar -c -C certs/$1 --exclude tls.crt . | send $1 /etc/bastion/certs bastion &&
+    tar -c -C certs/$1 tls.crt | send $1 /etc/bastion/certs bastion
+}
+stem() { sed -E 's/\.[0-9]+$//' <<<$1; } # CELL_NAME; prints it without its incarnation
+certified() { # prints the cell's name in the certificates, which a restore does not change
+  grep -v ^- certs/admin/tls.crt | base64 -d | LC_ALL=C grep -aom1 'bastion://[^/]*' | sed -n '1s,.*/,,p' | grep .
+}
+cells_of() { # MACHINE...; prints the cells that they have had, and those that were founded from here, each with where it was found
+  local machine folders configured name
+  for machine; do
+    folders=$(on $machine 'test ! -e /var/lib/bastion || ls /var/lib/bastion') &&
+      configured=$(on $machine 'test ! -e /etc/bastion/replica.yaml || sed -n "s/^cell-name: //p" /etc/bastion/replica.yaml') ||
+      { echo "$machine does not answer" >&2; return 1; }
+    for name in $(grep -xE "$(stem $CELL)(\.[0-9]+){0,2}" <<<$folders); do echo "$name in $machine:/var/lib/bastion"; done
+    [[ -z $configured ]] || echo "$configured in $machine:/etc/bastion/replica.yaml"
+  done
+  [[ ! -e founded ]] || sed 's/$/ in founded/' founded
+}
+incarnation() { printf '%s\n' .0 "$@" | sed -nE 's/.*\.(0|[1-9][0-9]{0,4})$/\1/p' | awk '$1 <= 32767' | sort -n | tail -1; } # WORD...; the highest
+send_config() { # never takes a machine back to an earlier cell
+  local had
+  had=$(cells_of $1) || return
+  (( $(incarnation $had) <= $(incarnation $CELL) )) ||
+    { printf '%s\n' "$had" "one of those is a later cell than $CELL; correct CELL, or move away what is no cell's" >&2; return 1; }
+  send_text $1 /etc/bastion/replica.yaml <<END
+cell-name: $CELL
+name: $1
+members: $(members)
+data: /var/lib/bastion/$CELL
+certs: /etc/bastion/certs
+http: ${IP[$1]}:7410
+END
+}
+enable_unit() { on $1 "systemctl enable --now $2 && sync /etc/systemd/system/{,multi-user.target.wants}"; } # MACHINE UNIT
+AS_REPLICA='runuser -u bastion -- bastion --config /etc/bastion/replica.yaml'
+
+stop_replica() { # it stays stopped if the machine restarts
+  on $1 'systemctl disable bastion-replica && sync $(find /etc/systemd/system -type d) && systemctl stop bastion-replica'
+}
+stop_all() { each stop_replica $REPLICAS; }
+is_stopped() {
+  [[ $(on $1 'systemctl is-active bastion-replica') =~ ^(inactive|failed)$ ]] || { echo "$1 runs a replica, or does not answer" >&2; false; }
+}
+cell_answers() { # fails unless the cell that answers is CELL
+  local shown=$(bastion status --cell $(addresses))
+  echo "$shown" && [[ $shown == "cell $CELL: "* ]] || { echo "$CELL is not the cell that answers" >&2; false; }
+}
+unused() { # CELL_NAME [FOLDER...]; fails if an earlier job has used any of these names, or as high an incarnation
+  local folder had last
+  for folder in "${@:2}"; do [[ ! -e $folder ]] || { echo "$folder is from an earlier job; move it away" >&2; return 1; }; done
+  [[ $(stem $1) == "$1" ]] || (( $(incarnation $1) > 0 )) || { echo "the number in $1 must be from 1 to 32767" >&2; return 1; }
+  had=$(cells_of $REPLICAS) && last=$(incarnation $CELL $had) || return
+  [[ $'\n'$had != *$'\n'"$1 "* ]] && (( last == 0 || $(incarnation $1) > last )) ||
+    { printf '%s\n' "$had" "there has been a cell called $1, or a later one; only a restore with a number above $last may follow it" >&2; false; }
+}
+may_restore() { # CELL_NAME [FOLDER...]
+  [[ ! -s unfinished ]] || { only_finish; return; }
+  local base=$(stem $CELL) signed
+  signed=$(certified) || { echo "certs/admin has no certificate" >&2; return 1; }
+  [[ $base. == "$signed".* ]] || base=$signed # the number may be part of the name that the certificates are for
+  [[ $1 == "$base.$(incarnation $1)" ]] || { echo "the new cell's name must be $base, a dot and a number from 1 to 32767" >&2; return 1; }
+  unused "$@"
+}
+record_cell() { echo $CELL >>founded && sync founded .; }
+restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
+  may_restore $2 && each is_stopped $REPLICAS && CELL=$2 && record_cell || return
+  for r in $REPLICAS; do # a replica that is stopped after it has the new configuration can never serve the old cell again
+    send_config $r && is_stopped $r && on $r "$AS_REPLICA restore - --incarnation $(incarnation $CELL) $PLAN" <$1 || return
+  done
+  echo $CELL >unfinished && sync unfinished . && finish_restore
+}
+start_replica() { enable_unit $1 bastion-replica; }
+restart_proxy() { on $1 'systemctl restart bastion-proxy'; }
+only_finish() { echo "$(<unfinished) may have taken writes, so do not restore again: mend what failed, and run finish_restore" >&2; false; }
+finish_restore() { # starts the cell that restore_all has founded; it is safe to repeat
+  [[ -s unfinished ]] && CELL=$(<unfinished) || { echo "no restore has come as far as starting its cell, or it is finished" >&2; return 1; }
+  each start_replica $REPLICAS && each restart_proxy $PROXIES && each ready $REPLICAS $PROXIES && cell_answers ||
+    { only_finish; return; }
+  rm unfinished && sync .
+}
+salvage_copy() { # MACHINE DIRECTORY FOLDER [EARLIER_FOLDER]; a copy that can never be used is no failure
+  local copy=$1-${2//\//-} up_to=
+  [[ -z $4 ]] || up_to=$(sed -n 's/.*, add \(--up-to [0-9]*\)$/\1/p' $4/$copy.txt)
+  on $1 "cd /var/lib/bastion && bastion backup --data $2 $up_to -" >$3/$copy 2>$3/$copy.txt &&
+    bastion verify $3/$copy >/dev/null && grep -q 'ends at term' $3/$copy.txt && return
+  rm -f $3/$copy
+  grep -qE "; try (another replica's directory|the data that it set aside)" $3/$copy.txt || { echo "$copy was not saved" >&2; false; }
+}
+salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, and each copy that it set aside
+  local dirs result=0
+  mkdir $1 || return
+  for r in $REPLICAS; do
+    dirs=$(on $r "! grep -s ^cell-name: /etc/bastion/replica.yaml | grep -qvx 'cell-name: $CELL' && cd /var/lib/bastion &&
+      { ls -d $CELL $CELL/quarantine/* 2>/dev/null || true; }") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }
+    for dir in $dirs; do salvage_copy $r $dir $1 "$2" || result=1; done
+  done
+  return $result
+}
+best_of() {
+  (( $(grep -h "^The cell's id" $1/*.txt | sort -u | wc -l) <= 1 )) || { echo "$1 has copies of more than one cell" >&2; return 1; }
+  local best=$(grep -Ho -m1 'ends at term [0-9]*, index [0-9]*' $1/*.txt | sort -k4,4n -k6,6n | sed -n '$s/.txt:.*//p')
+  [[ -s $best ]] || { echo "$1 has no backup, or lacks its best" >&2; return 1; }
+  ! grep -H ^SUSPECT $best.txt >&2 && echo $best
+}
+
+install_replica() {
+  is_stopped $1 && send_program $1 && send_certs $1 && send_config $1 && on $1 "$AS_REPLICA init $PLAN" && enable_unit $1 bastion-replica
+}
+upgrade_server() { send_program $BASTION_SERVER_HOST && on $BASTION_SERVER_HOST "systemctl restart bastion-$BASTION_SERVER_ROLE"; } # for bastion roll
+
+share() { bastion certs share && each send_certs $REPLICAS $PROXIES && sleep 2; }
+trust_both() {
+  [[ ! -e certs.old ]] && { [[ -e certs.new ]] || bastion certs init --dir certs.new --cell-name "$(certified)" --members $(members); } &&
+    cat certs.new/authority/tls.crt >>certs/authority/ca.crt && sync certs/authority/ca.crt && share
+}
+reissue_proxy() { bastion certs issue --dir certs.new $1 --role proxy --host ${IP[$1]}; }
+issue_from_new() {
+  if [[ ! -e certs.old ]]; then
+    cp -r certs/authority/{ca.crt,revoked,issued} certs.new/authority && sync $(find certs.new/authority) &&
+      each reissue_proxy $PROXIES && bastion certs issue --dir certs.new scheduler &&
+      mv -T certs certs.old && mv -T certs.new certs && sync . || return
+  fi
+  share
+}
+distrust_old() { cp certs/authority/{tls,ca}.crt && sync certs/authority/ca.crt && share; }

@@ -1,0 +1,106 @@
+package admin
+
+// A rolling restart may cost the cell one server at a time, and never a second.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// proxyStatusAge is longer than a status may go on describing a proxy's process that has ended.
+const proxyStatusAge = 2 * time.Second
+
+// The roles of a Server.
+const (
+	RoleReplica = "replica"
+	RoleProxy   = "proxy"
+)
+
+// A Server is a replica, or a proxy that stands alone. A proxy's name is its address.
+type Server struct{ Role, Name, Addr string }
+
+// PlanRoll waits until the cell is whole, and returns the servers that the targets name, in order. A target is a
+// replica's name, a proxy's address, "replicas" or "proxies". The master is the last of the replicas, so that it changes only once.
+func (c Cell) PlanRoll(ctx context.Context, targets []string) (plan []Server, err error) {
+	err = c.retry(ctx, func(status bastion.Status) error {
+		if err := checkWhole(status); err != nil {
+			return err
+		}
+		plan, err = planRoll(status, targets)
+		return err
+	})
+	return plan, err
+}
+
+func planRoll(status bastion.Status, targets []string) (plan []Server, err error) {
+	var replicas, proxies []Server
+	for _, r := range status.Replicas {
+		if r.Name != status.Master {
+			replicas = append(replicas, Server{RoleReplica, r.Name, r.Addr})
+		}
+	}
+	replicas = append(replicas, Server{RoleReplica, status.Master, statusOf(status, status.Master).Addr})
+	for _, p := range status.Proxies {
+		proxies = append(proxies, Server{RoleProxy, p.Addr, p.Addr})
+	}
+	named := map[string][]Server{"replicas": replicas, "proxies": proxies}
+	for _, s := range slices.Concat(replicas, proxies) {
+		named[s.Name] = []Server{s}
+	}
+	for _, target := range targets {
+		servers, ok := named[target]
+		if !ok {
+			return nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no server %q; 'bastion status' lists its replicas' names and its proxies' addresses", status.Cell, target)
+		}
+		for _, s := range servers {
+			if !slices.Contains(plan, s) {
+				plan = append(plan, s)
+			}
+		}
+	}
+	return plan, nil
+}
+
+// AwaitReturn returns once a server that has just been restarted serves again, and the cell is whole.
+func (c Cell) AwaitReturn(ctx context.Context, s Server) error {
+	restarted := time.Now()
+	return c.retry(ctx, func(status bastion.Status) error {
+		if s.Role == RoleProxy && (time.Since(restarted) < proxyStatusAge || !proxyServes(status, s.Addr)) {
+			return notYet("proxy %s does not serve", s.Addr)
+		}
+		return checkWhole(status)
+	})
+}
+
+func proxyServes(status bastion.Status, addr string) bool {
+	return slices.ContainsFunc(status.Proxies, func(p bastion.ProxyStatus) bool {
+		return p.Addr == addr && p.State != pb.ProxyNoMaster && p.State != pb.ProxyDraining
+	})
+}
+
+// checkWhole fails unless every replica says that it has caught up, and the master can spare as many as the cell's size allows.
+func checkWhole(status bastion.Status) error {
+	if status.Master == "" {
+		return unsentError{noMaster(status)}
+	}
+	for _, r := range status.Replicas {
+		if r.State != "master" && r.State != "follower" {
+			return notYet("%s is %s", r.Name, strings.TrimSuffix(r.State+": "+r.Detail, ": "))
+		}
+	}
+	if status.Spare < (len(status.Replicas)-1)/2 {
+		return notYet("a replica does not keep up with the master; see 'bastion status'")
+	}
+	return nil
+}
+
+// notYet makes retry try again, and says why if time runs out.
+func notYet(format string, args ...any) error {
+	return unsentError{fmt.Errorf(format, args...)}
+}

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+)
+
+// statusWith returns the status of replicas r1, r2 and so on, which are in the states given.
+func statusWith(states string, spare int) bastion.Status {
+	status := bastion.Status{Spare: spare, Proxies: []bastion.ProxyStatus{{Addr: "p:1", State: "hidden"}, {Addr: "p:2", State: "adrift"}}}
+	for i, state := range strings.Fields(states) {
+		name := fmt.Sprint("r", i+1)
+		status.Replicas = append(status.Replicas, bastion.ReplicaStatus{Name: name, State: state})
+		if state == "master" {
+			status.Master = name
+		}
+	}
+	return status
+}
+
+func TestARollGoesOnOnlyInAWholeCell(t *testing.T) {
+	for _, test := range []struct {
+		states string
+		spare  int
+		whole  bool
+	}{
+		{"master", 0, true},
+		{"master follower follower", 1, true},
+		{"master follower follower follower", 1, true}, // one has no vote yet
+		{"master follower follower follower follower", 2, true},
+		{"master follower follower", 0, false},
+		{"master follower follower follower follower", 1, false},
+		{"follower follower follower", 1, false},
+		// The master has yet to miss these.
+		{"master follower unreachable", 1, false},
+		{"master follower behind", 1, false},
+		{"master unproven follower", 1, false},
+	} {
+		if err := checkWhole(statusWith(test.states, test.spare)); (err == nil) != test.whole {
+			t.Errorf("%s, with %d spare: %v", test.states, test.spare, err)
+		}
+	}
+}
+
+func TestARollTakesEachServerOnceAndTheMasterLast(t *testing.T) {
+	for targets, want := range map[string]string{
+		"replicas proxies": "r1 r3 r2 p:1 p:2",
+		"proxies replicas": "p:1 p:2 r1 r3 r2",
+		"r3 replicas p:2":  "r3 r1 r2 p:2",
+	} {
+		plan, err := planRoll(statusWith("follower master follower", 1), strings.Fields(targets))
+		must(t, err)
+		var names []string
+		for _, s := range plan {
+			names = append(names, s.Name)
+		}
+		if got := strings.Join(names, " "); got != want {
+			t.Errorf("%s: got %s, want %s", targets, got, want)
+		}
+	}
+}
+
+func TestARollWaitsForAProxyThatIsAdriftOrGone(t *testing.T) {
+	for addr, want := range map[string]bool{"p:1": true, "p:2": false, "p:3": false} {
+		if got := proxyServes(statusWith("master", 0), addr); got != want {
+			t.Errorf("%s: got %v", addr, got)
+		}
+	}
+}
