@@ -1,8 +1,21 @@
-.PHONY: build quick-test test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build dist dist-test quick-test test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
 	cd lab && go build -o ../bin/bastion-lab ./cmd/bastion-lab
+
+# What docs/installing.md lists. PYTHON must have pip, setuptools and wheel.
+PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+PYTHON = /usr/bin/python3
+dist:
+	PYTHON=$(PYTHON) deploy/dist.sh $(PLATFORMS)
+
+# It installs the package, so it needs root, and namespaces in which this machine is not changed.
+ISOLATED = unshare --mount --net --pid --mount-proc --kill-child
+dist-test:
+	go mod download
+	@if $(ISOLATED) true; then PYTHON=$(PYTHON) $(ISOLATED) deploy/dist_test.sh; \
+	else echo "Skipping the test of the packages: this machine does not permit namespaces."; fi
 
 # The deterministic tests: the cores, the formats, the simulator, and that the layers and the mutants' markers are in order.
 # They use no real time, so they may share a machine.
@@ -62,7 +75,9 @@ fencing-demo:
 	go build -o bin/ ./cmd/bastion ./examples/storage
 	bin/storage demo -fencing=$(FENCING)
 
+RUFF = ruff
 lint:
+	$(RUFF) check
 	go vet ./...
 	cd lab && go vet ./...
 	cd model/identity && go vet ./...
@@ -86,4 +101,4 @@ refixtures:
 	go test -count=1 ./internal/test/compat -record -afresh
 
 clean:
-	rm -rf bin
+	rm -rf bin dist

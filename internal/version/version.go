@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 )
 
 // Cell is the range of cell versions whose data this program opens. A cell's version
@@ -68,14 +69,18 @@ func CheckCell(v uint32) error {
 	return fmt.Errorf("%w: it is of cell version %d, and this program supports %v; %s", ErrUnsupported, v, Cell, advice)
 }
 
-// Unnamed is what Go calls a build whose tag or commit it could not tell.
-const Unnamed = "(devel)"
+// Number is that of the release which this source is, or is to become. The Python package has the same.
+const Number = "0.2.0"
 
-// Release names this build: the module's version, which Go takes from the tag or
-// the commit that it was built from, or else Unnamed.
+// Unnamed is the name of every build whose tag or commit Go could not tell.
+const Unnamed = "v" + Number + "-devel"
+
+// Release names this build: the module's version, which Go takes from the tag or the commit
+// that it was built from, or else Unnamed. If Go found no tag at all, Number takes the place of its 0.0.0.
 func Release() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok || !strings.HasPrefix(info.Main.Version, "v") {
+		return Unnamed
 	}
-	return Unnamed
+	return strings.Replace(info.Main.Version, "v0.0.0-", "v"+Number+"-", 1)
 }
