@@ -44,4 +44,5 @@ At a master that stays saturated, sessions without locks now expire at about 60 
 - `region-restarts`, `region-wipe` and the `region-all-*` herds. Two runs that combined them at scale 0.25 shared the machine with other work, and neither finished.
   The first [collapsed into elections](one-verdict.md#elections-that-fed-themselves) after the handover. The second had none, and served through the handover, the wipe and the creations, seconds late.
   **It then collapsed as the herd of listings began:** hardly any read was served in its last 15 s. We do not know why.
+  At scale 0.025 on four busy cores, the five herds, a wipe and a handover in one run had no violation or election, and a worst second of 583 ms, against about 170 between them.
 - `ten-million-names`. On four shared cores, creating its files ended with `ErrOverloaded` after ten minutes.

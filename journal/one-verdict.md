@@ -38,7 +38,8 @@ that repeats its heartbeats oversleeps again and again. With either symptom it r
 | a link of 12 MiB a second | 496, 537 | **432, 483** |
 
 **The narrow link still misses the mark.** It drops packets, and we guess that heartbeats, and the resignation itself, wait for TCP's retry of 200 ms. We did not trace it.
-The rule for a loaded master has only its deterministic test, since we could not make a real one resign so on one machine.
+The rule for a loaded master has only deterministic tests, and **one saturated master still resigned at scale 1**, at `6b951691`, on a host that withheld CPU.
+We then found that passes of over 66 ms made its own pings count as late, and mended that. We do not know that it was the cause.
 
 It costs two fields in a heartbeat's reply. A master whose loop is full now stays though its network is up to about 20 ms slower, or it is paused for under half of the time.
 

@@ -22,6 +22,9 @@ type symptoms struct {
 	late   time.Duration // for which its round trip to a majority has been late, without a break
 
 	saturatedUntil clock.Instant // see Saturated
+
+	tickedAt clock.Instant
+	pass     time.Duration // the longest of the loop's recent passes, as the gaps between ticks show it
 }
 
 // Paused says that the whole process has just been kept from running for so long, which is at least MinPause.
@@ -43,9 +46,12 @@ func (n *Node) Saturated(now clock.Instant, period time.Duration) {
 func (ld *leader) watchSymptoms(now clock.Instant, elapsed time.Duration) {
 	s := &ld.symptoms
 	s.paused.add(elapsed, false, ld.cfg.slowLimit())
+	gap := now.Sub(max(s.tickedAt, ld.began))
+	s.tickedAt = now
+	s.pass = max(gap, s.pass-gap/2)
 
 	trip, isKnown := ld.peers.paths.toMajority(now, ld.log.position.members, "", func(p *path) time.Duration { return p.delay(now) })
-	inLoop := 2 * elapsed // a ping waits for the end of one pass, and its pong for another
+	inLoop := 2 * s.pass // a ping waits for the end of one pass, and its pong for another
 	if isKnown && trip <= slowFactor*ld.tracker.tripWithoutMaster()+inLoop+ld.cfg.slowMargin() {
 		s.late = 0
 	} else {

@@ -76,3 +76,15 @@ func TestStallsThatFollowTheMasterSoonStopMovingIt(t *testing.T) {
 	master.pause(time.Hour)
 	c.wantSuccessor(master, time.Second, "fell silent")
 }
+
+// A pause of which the master is not told stands for a long pass of its loop.
+func TestLongPassesAreNoSymptom(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	c.saturate(master)
+	c.delays[master.name] = 5 * time.Millisecond
+	for range 20 {
+		master.pause(150 * time.Millisecond)
+		c.wantNoElection(151 * time.Millisecond)
+	}
+}
