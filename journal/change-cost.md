@@ -2,8 +2,8 @@
 
 Scale 1 of `region` has 24,000 changes a second, and 54,000 in its burst. So a change may take the coordinator 10 µs, and it [took 40](region-machines.md).
 
-**In short.** It now takes a fifth to a third less in a benchmark, and about 26 µs in a real cell on a full machine. **That misses.** The profile is flat,
-and we found no further part worth over a twentieth. Unless they say otherwise, the figures are from a shared machine with a load average near 100.
+**In short.** It now takes a fifth to a third less in a benchmark, and about 26 µs in a real cell on a full machine. At scale 1, on many machines, it took 30. **That misses.**
+The profile is flat, but for a login, in which the index of children takes a sixth: each insertion descends its tree five times. Unless they say otherwise, the figures are from a shared machine with a load average near 100.
 
 ## The floor
 
