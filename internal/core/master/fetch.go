@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -19,9 +20,9 @@ const fetchCost = 4 << 10
 
 // A fetchQueue is the reads that wait for contents.
 type fetchQueue struct {
-	mu      sync.Mutex                  // for readers, which add to it side by side
-	waiting map[string][]shard.Read     // by path
-	wanted  share.Queue[uint64, string] // paths that have yet to be asked for, by session
+	mu      sync.Mutex                     // for readers, which add to it side by side
+	waiting flat.Map[string, []shard.Read] // by path
+	wanted  share.Queue[uint64, string]    // paths that have yet to be asked for, by session
 }
 
 func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
@@ -35,10 +36,11 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
 		r.Caller.Fail(rd.admission.pools.errFetchesFull)
 		return
 	}
-	if f.waiting[r.Name] == nil {
+	others := f.waiting.Get(r.Name)
+	if others == nil {
 		f.wanted.Push(sess.Principal(), sess.Token, r.Name)
 	}
-	f.waiting[r.Name] = append(f.waiting[r.Name], r)
+	f.waiting.Set(r.Name, append(others, r))
 }
 
 // NextFetches returns up to limit of those that reads are waiting for, or none while the shards run.
@@ -49,7 +51,7 @@ func (m *Master) NextFetches(limit int) []*state.Fetch {
 	var paths []string
 	for f := &m.fetches; f.wanted.Len() > 0 && len(paths) < limit; {
 		f.wanted.Pop(func(path string) int {
-			if f.waiting[path] != nil {
+			if f.waiting.Get(path) != nil {
 				paths = append(paths, path)
 			}
 			return fetchCost
@@ -61,11 +63,11 @@ func (m *Master) NextFetches(limit int) []*state.Fetch {
 // takeIfResident returns the reads that wait for a name, if they need wait no longer. It is also called for each
 // name that a change has touched. New contents are in memory, so a file that keeps changing cannot outrun its readers.
 func (m *Master) takeIfResident(name string) []shard.Read {
-	reads := m.fetches.waiting[name]
+	reads := m.fetches.waiting.Get(name)
 	if reads == nil || m.state.Contents.IsSpilled(name) {
 		return nil
 	}
-	delete(m.fetches.waiting, name)
+	m.fetches.waiting.Delete(name)
 	return reads
 }
 

@@ -117,7 +117,6 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 		sessions:  lease.NewTable(now, st, cfg.Leases, cfg.LeaseBounds, handover),
 		admission: newAdmission(st, cfg.Budget, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
 		scheduler: newScheduler(),
-		fetches:   fetchQueue{waiting: map[string][]shard.Read{}},
 		batcher:   newBatcher(epoch, st),
 		waiters:   lockWaiters{state: st, byClaim: map[requestID]link.Caller{}},
 		delays:    newLockDelays(now, st, handover.GetDelays()),
