@@ -15,7 +15,7 @@ var (
 )
 
 func TestArchitectureNamesOnlyWhatExists(t *testing.T) {
-	for _, file := range []string{"docs/architecture.md", "internal/core/README.md"} {
+	for _, file := range []string{"docs/architecture.md", "internal/core/README.md", "internal/core/RULES.md"} {
 		t.Run(file, func(t *testing.T) { checkQuotedNames(t, file) })
 	}
 }

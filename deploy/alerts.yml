@@ -1,5 +1,5 @@
 # Prometheus alerts for Bastion. They take one scrape job to be one cell, with all
-# its replicas and proxies. docs/operations.md says what to do about each.
+# its replicas and proxies. README.md says what to do about each.
 groups:
   - name: bastion
     rules:

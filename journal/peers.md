@@ -167,6 +167,6 @@ Between them Bastion changed, and so did the drivers, for all systems: [the disp
 
 ## A third time, at `c15d743`
 
-[docs/comparison](../docs/comparison/comparison.md) has this one. Our ZooKeeper client had been [losing watches](test-review.md) as it reconnected, and is mended. ZooKeeper's stale reads
+[A run's page](runs/comparison/comparison.md) has this one. Our ZooKeeper client had been [losing watches](test-review.md) as it reconnected, and is mended. ZooKeeper's stale reads
 were 5,705, against 38,076 and 10,132 before, so some of those were probably our client's. It was also quicker than before without faults (a p99 of 4.8 ms, against 8.8 and our 7.4), and cheaper
 (275 s of CPU, against 319). So our CPU is again 0.51 of its own, a miss. The peak was 3.08 times, and the last watcher 0.83 of etcd's.

@@ -79,7 +79,7 @@ over the smallest fleet: a busy replica lets [garbage](#where-a-replicas-memory-
 | three times Tallowmere on one 32-core machine | no loss; a worst second of 1 s; a steady p99 of 50 ms | **2.3 s and 1.6 s, with reads 115 s behind.** Nothing was lost in the last try; the two before it lost sessions. Clients and servers together need more than the 32 cores. At scale 1.25: 269 and 27 ms. [The tries](../triple.md). |
 | a million sessions on separate machines | no loss; a worst second of 2 s | **Met in the last run**: no violation or lost session, and 1.2 s (0.8 s at the master's loss). The two before it lost nothing either, but one had **2.4 s**, after a popular write, and the other **a needless election**, whose likely cause was [mended only afterwards](../muster.md). In all three, caches filled 25 to 30 s late, and **the median read was 22 to 30 s behind**. [The runs](../million.md#on-separate-machines). |
 | the gap at a million, over that at 10,000 | 2 | 1.13 (241 and 213 ms), [on shared connections](#failover-and-the-master-against-the-size-of-the-fleet) |
-| peak writes of 1 KiB | three times the better peer's | 140,738 a second with a p99 of 57 ms, at `c15d743`: 3.08 times ZooKeeper's 45,648 and 4.8 times etcd's 29,517, [in one search each](../../docs/comparison/comparison.md) on a 32-core EPYC. Trials last 6 s. On 16 cores of a busy Xeon, 130,000 passed [two trials of five](../peak.md). |
+| peak writes of 1 KiB | three times the better peer's | 140,738 a second with a p99 of 57 ms, at `c15d743`: 3.08 times ZooKeeper's 45,648 and 4.8 times etcd's 29,517, [in one search each](comparison/comparison.md) on a 32-core EPYC. Trials last 6 s. On 16 cores of a busy Xeon, 130,000 passed [two trials of five](../peak.md). |
 | twice the peak | 80% completed; the rest refused quickly | A cell held to 3 cores, which completes 72,000 to 86,000 a second at most, was offered 140,000 to 160,000: it completed 76,000 to 86,000, refused the rest in 0.9 ms or less (p99 31 to 67), and lost no session. [Three runs](../overload.md#twice-the-peak-really-offered); not tried at full size. |
 | the p99 of the rest, beside one rude client | under twice | [Two short runs](../overload.md#neighbours-again) at `d048c27`: **2.05** and 1.6 (a flood); 1.1 and 1.15 (256 KiB files); 1.7 and 1.9 (rewrites a file that 30,000 watch). On a busy machine the worst were **2.85**, 1.4 and **3.25**. |
 | leaving a hung proxy | 2 s | 0.3 s for a client that makes a call; **3.2 s** for an idle one, or 1.9 s `WithIdlePing` ([proxies](../../docs/deploying.md#proxies)) |

@@ -1,6 +1,6 @@
 # An independent review of busy names
 
-It covers [busy names](../../docs/architecture.md#the-rules-and-where-each-lives) (C9), listings that travel as edits, the one window for
+It covers [busy names](../../internal/core/RULES.md) (C9), listings that travel as edits, the one window for
 fan-outs, and the cache lease of 2.3 s. All runs were on at most 8 cores of a 32-core machine that other work held at load averages of 65 to 130.
 
 ## What broke

@@ -1,5 +1,5 @@
 // Package mutants shows that the tests can fail. It breaks each rule of
-// docs/architecture.md in turn, and sees that a test catches it.
+// internal/core/RULES.md in turn, and sees that a test catches it.
 //
 //	make mutants                          each against its directed test
 //	make mutants MUTANTFLAGS=-seeds=1000  and against the simulator too

@@ -67,7 +67,7 @@ func brokenLinks(tree fs.FS, page string) (broken []error) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, page := range append(testedPages(t), matching(t, "KNOWN_ISSUES.md", "CHANGELOG.md", "docs/*/*.md", "clients/*/*.md", "lab/*/*.md")...) {
+	for _, page := range append(testedPages(t), matching(t, "KNOWN_ISSUES.md", "CHANGELOG.md", "journal/runs/comparison/*.md", "clients/*/*.md", "lab/*/*.md")...) {
 		for _, err := range brokenLinks(os.DirFS(repository), page) {
 			t.Errorf("%s: %v", page, err)
 		}

@@ -11,7 +11,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
 
-# The rule (see docs/architecture.md), the test that must catch it, the file, and the text with what replaces it.
+# The rule (see internal/core/RULES.md), the test that must catch it, the file, and the text with what replaces it.
 # fmt: off
 MUTANTS = [
     ("L2", "leases_run_from_the_send", "_core/lease.py", "self.cache_until, sent_at +", "self.cache_until, self.now +"),

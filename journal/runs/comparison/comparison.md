@@ -2,7 +2,7 @@
 
 One run of each, at commit c15d743, on an AMD EPYC virtual machine with 32 cores and 125 GiB, against etcd 3.7.4 and
 ZooKeeper 3.8.0. This command, run as root, writes the tables and plots below; we ran it a system and a job at a time.
-[The lab](../../lab/README.md#beside-etcd-and-zookeeper) says what it does.
+[The lab](../../../lab/README.md#beside-etcd-and-zookeeper) says what it does.
 
 ```sh
 bin/bastion-lab compare lab/workloads/tallowmere.yaml --scale 0.15 --out comparison
@@ -10,7 +10,7 @@ bin/bastion-lab compare lab/workloads/tallowmere.yaml --scale 0.15 --out compari
 
 - The scale is the largest at which we had got all five to run. We did not search again at this commit.
 - etcd's lost sessions and violations in the main job look like its revoking live leases after a paused leader wakes
-  ([journal/peers.md](../../journal/peers.md)), but these runs' logs were not kept. Tuned, it has done the same in one run of three.
+  ([journal/peers.md](../../peers.md)), but these runs' logs were not kept. Tuned, it has done the same in one run of three.
 - We do not know why etcd lost sessions in `fanout`, where no server is struck. It may be our client, so do not hold it against etcd.
 - In `fanout`'s five healthy publishes the last watcher was current in 170 to 217 ms with Bastion, 185 to 228 with etcd, and 398 to 565 with
   ZooKeeper. In the sixth, only Bastion waits for the frozen cacher: 1,763 ms (3,550 in an earlier run), against 303 and 418.
@@ -19,7 +19,7 @@ bin/bastion-lab compare lab/workloads/tallowmere.yaml --scale 0.15 --out compari
 - `peak` is found to 5%, in trials of 6 s.
 - The peers' writes do not wait for caches, so their `held.max_ms` is not like Bastion's, and their promises allow `stale_reads`.
   ZooKeeper's memory is its heap's size, not its need.
-- This is the third such comparison. [The journal](../../journal/peers.md) has the other two.
+- This is the third such comparison. [The journal](../../peers.md) has the other two.
 
 Each figure is the median of the runs, with the worst in brackets if it differs.
 
@@ -66,6 +66,6 @@ Each figure is the median of the runs, with the worst in brackets if it differs.
 | `writes_per_s`, 1 KiB, with p99 under 100 ms | 140738 | 29517 | 45648 |
 | `violations` | 0 | 0 | 0 |
 
-![Latency over time](over-time.svg)
+![Latency over time](../../../docs/over-time.svg)
 
 ![Latency by percentile](percentiles.svg)
