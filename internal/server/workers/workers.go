@@ -16,8 +16,8 @@ const (
 	// The owner spins for so long while the last steps finish. To sleep and be woken takes longer.
 	maxSpin = workPerThread
 	// Shards that have been behind for starvedAfter may run for as long as they were stopped, up to maxOwed. So a busy owner cannot starve them.
-	starvedAfter = 5 * maxOwed
-	maxOwed      = 2 * time.Millisecond
+	starvedAfter = 10 * time.Millisecond
+	maxOwed      = 2 * starvedAfter
 )
 
 // A Pool runs shards, and measures how busy each is. Only the owner calls its methods.
@@ -55,7 +55,7 @@ func (p *Pool) Busy() []time.Duration {
 
 // Start implements shard.Runner.
 func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
-	r := &round{shards: shards, step: step, busy: p.busy}
+	r := &round{shards: shards, step: step, busy: p.busy, done: make(chan struct{})}
 	p.round = r
 	if !p.isBehind {
 		p.behindSince = time.Now()
@@ -98,7 +98,8 @@ type round struct {
 	step   func(shard int) bool
 	busy   []atomic.Int64
 
-	working  sync.RWMutex // threads hold it to read, and stop takes it for good
+	done     chan struct{} // closed when every shard has finished
+	working  sync.RWMutex  // threads hold it to read, and stop takes it for good
 	stopping atomic.Bool
 
 	beganAt         atomic.Pointer[time.Time] // when the first thread woke
@@ -137,8 +138,8 @@ func (r *round) work(deadline time.Time) {
 		began = began.Add(took)
 		r.busy[shard].Add(int64(took))
 		r.took.Add(int64(took))
-		if !more {
-			r.finished.Add(1)
+		if !more && int(r.finished.Add(1)) == len(r.shards) {
+			close(r.done)
 		}
 	}
 }
@@ -151,7 +152,9 @@ func (r *round) catchUp(owed time.Duration) {
 	}
 	deadline := time.Now().Add(left)
 	r.work(deadline)
-	for !r.isFinished() && time.Now().Before(deadline) {
+	select {
+	case <-r.done:
+	case <-time.After(time.Until(deadline)):
 	}
 }
 

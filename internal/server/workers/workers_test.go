@@ -3,6 +3,8 @@ package workers
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func newPool(shards int) *Pool { return &Pool{busy: make([]atomic.Int64, shards), threads: shards} }
@@ -43,4 +45,24 @@ func TestOwnerStepsShardsThatNoThreadHasTaken(t *testing.T) {
 	if p.Stop(); steps == 0 || !p.isBehind {
 		t.Errorf("a shard with endless work had %d steps, and is behind: %v", steps, p.isBehind)
 	}
+}
+
+// Were they stopped as soon as the owner liked, KeepAlives would take all their time, and no read would be answered.
+func TestShardsThatAreBehindHaveHalfTheTimeOfASaturatedOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pass = maxOwed * 3 / 4
+		p := newPool(1)
+		p.isBehind, p.stoppedAt = true, time.Now()
+		time.Sleep(pass)
+		left := pass - time.Millisecond
+		p.Start([]int{0}, func(int) bool {
+			time.Sleep(time.Millisecond)
+			left -= time.Millisecond
+			return left > 0
+		})
+		if p.Stop(); left != 0 || p.isBehind {
+			t.Errorf("%v of their work is left", left)
+		}
+		p.Close()
+	})
 }
