@@ -66,6 +66,18 @@ The host's part in `region`'s first run is unknown.
 In `tallowmere` the second of the kill had a p99 of 85 ms, and no change completed for 78. So little is left to gain in resending: the rest is the election.
 Of its servers' 33 GiB, the seven proxies have 1.9.
 
+## What gained too little
+
+One run at scale 0.015 with one proxy, which changed its ways every 330 ms. Two like settings have differed by 4%, so none of these was kept.
+
+| median cores | proxy | the workers' driver |
+|---|---|---|
+| as it is | 0.54 | 0.63 |
+| turns of 1 ms, not 0.5 | 0.52 | 0.62 |
+| KeepAlives go to the master every 30 ms, not 10 | 0.51 | 0.60 |
+| the poller never goes idle | 0.55 | 0.63 |
+| it writes renewals itself | 0.53 | 0.63 |
+
 ## Fan-out
 
 Nobody may read the new value until every cache has dropped the old. So a cacher needs three frames, where etcd's watcher needs one. To push the value saves none: the acknowledgement already carries the next read.
