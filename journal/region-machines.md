@@ -107,3 +107,28 @@ Two things gave way.
 
 Reads and KeepAlives have [left the coordinator](shards.md). On one machine its threads still wait for a core longer than they run, and scale 1 does not fit.
 **Are the marks of latency met at scale 0.25 when each server has its own machine, and what gives way first at scale 1?**
+
+## The answer
+
+**No, though they are four times nearer. Scale 1 runs to its end, but the cell cannot do its load, and the run fails.** The machines and commands are as above.
+Under load a bare round trip took 4 to 7 ms, and a change with cachers needs five of them. So these machines cannot show a p99 of 25 ms.
+
+| run | scale | at | checked | violations; lost sessions; lost leaders; failed | steady p99, ms | worst second, ms | longest gap, ms | first start, s |
+|---|---|---|---|---|---|---|---|---|
+| 7 | 0.25 | `9929e9c1` | all | 0; 0; 0; 0 | 367 | 660 | 174 | 33 |
+| 8 | 1 | `6b951691` | 280 M | **39**; 0; **876**; **4.8 M** | 88,639 | 105,128 | 472 | 103 |
+
+In run 7 the first master's coordinator was 52% busy, and a change spent 22 ms there. The last master's was full at the same load, on a slower host.
+
+Run 8 had the smaller `state` files, which took 80% of the cap. Its backlog outlasted the 90 s after which the lab cancels every call, and all the failures are those cancellations.
+All 39 violations are watchers that lacked the latest version 7 s later, while the backlog was still draining. We take them and the lost leaders for effects of the cancellation, and **did not prove that**. No read was stale.
+
+- **The coordinator is full at 24,000 changes a second** on a good host, which is 30 µs each, and at 12,000 to 15,000 on one that withholds CPU. The workload has 24,000, and 54,000 in its burst.
+  Percent of a core: applying 24, taking calls in 17, invalidating 16, replying 6, proposing 4, saving 3. For a fifth of the time it did not run.
+- **Reads starved.** A pass of the coordinator took 25 ms, and the shards had 4 of them, which KeepAlives used up. The master answered 40,000 reads a second at first, and under 1,000 at worst, of about 145,000.
+  Shards that are behind now have up to half the time (`adc73c90`), and passes are shorter (`7801932f`).
+- **The login** opened a million sessions in 50 s, and served only 2 million of their 12 million first reads meanwhile. The rest went at 180,000 a second.
+- A saturated master resigned once, as slow, after the timed part.
+
+**One raft group with one coordinator will not do the burst.** That needs 15 µs a change in all, on the slowest of five hosts, and applying alone takes 10.
+Moving all of the intake to the shards would save a fifth. The next design must apply in parallel, or divide the tree among several groups.
