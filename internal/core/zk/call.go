@@ -137,7 +137,7 @@ func (c *conn) startRun(class class) {
 		zk.Ops = append(zk.Ops, q.Ops[len(q.results):]...)
 		run++
 	}
-	if c.stream != nil && len(c.stream.backlog) == 0 {
+	if c.stream != nil && len(c.stream.backlog) == 0 && !c.stream.isDense {
 		zk.EventsSince = c.stream.through
 	}
 	if class == write {

@@ -16,6 +16,9 @@ const turnHits = 4096
 // decodedACLGrowth is about how many times larger an ACL is in memory than in a page.
 const decodedACLGrowth = 4
 
+// A stream is dense while its pages have over densePage events. Replies then bring none, since each would have the same ones.
+const densePage = 16
+
 var errMissed = errors.New("this server has missed some events, so the client must set its watches again")
 
 // A streamKey is all that decides which events the cell gives.
@@ -33,6 +36,7 @@ type stream struct {
 	through uint64        // zero until the first poll is answered
 	fetched uint64        // as far as pages have come
 	backlog []*pb.ZKEvent // of those, yet to be offered
+	isDense bool
 	members []*conn
 	waiting []*conn                         // for through to rise
 	watches [watchKinds]map[string][]*watch // by path
@@ -153,6 +157,7 @@ func (s *stream) takePages(pages ...*pb.FeedPage) {
 			}
 		}
 		s.fetched = page.Through
+		s.isDense = len(list.Events) > densePage
 	}
 }
 

@@ -75,6 +75,7 @@ func TestManyEventsGoInTurnsAndStillBeforeTheirReply(t *testing.T) {
 	const many = 10_000
 	c := newRig(t).watching(fields{jute.OpAddWatch, "/", 1})
 	c.send(get("/a", false))
+	equal(t, c.call().ZkRead.EventsSince, 10)
 	c.results(11, &pb.ZKResult{})
 	c.events(10, 11, slices.Repeat([]*pb.ZKEvent{event(11, changed, "/a")}, many)...)
 	equal(t, len(c.heard) < many/2, true)
@@ -83,6 +84,8 @@ func TestManyEventsGoInTurnsAndStillBeforeTheirReply(t *testing.T) {
 	}
 	equal(t, slices.Index(c.heard, "#2 at 11"), many)
 	equal(t, c.poll.GetFeed().GetSince(), 11)
+	c.send(set("/a"))
+	equal(t, c.call().Change.Zk.EventsSince, 0)
 }
 
 func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {
