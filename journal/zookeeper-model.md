@@ -46,6 +46,10 @@ runs of `BenchmarkBystander`. The cell, the tenant and the bystander shared two 
 | its largest multis; ordinary deep changes | 0.07; 0.02 | 0.03; 0.01 |
 | its large reads; ordinary ones | 0.18; 0.09 | 0.06; 0.05 |
 
+With these floods added to all the others, the bystander's test passed once and failed twice on those two cores, where a call took over 12 s. Without them its slowest
+calls there took 8 and 10 s, and a third run failed with a refused write. On six cores, with them, it passed, and the slowest took 0.4 s. The floods alone cost it 0.4 to 0.7 s on two.
+A profile of the multis showed no single large cost. One gap is known, and not mended: reading ZooKeeper's port is not held to a `fair.DutyCycle`.
+
 ## The comparison
 
 `TestSameAnswersAsZooKeeper` sends the same pipelined packets from three sessions to Debian's ZooKeeper 3.8.0 and to Bastion, with closes, moves and every kind of watch.
