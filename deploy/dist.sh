@@ -15,7 +15,8 @@ pack() { tar --owner=0 --group=0 --numeric-owner --sort=name "$@"; }
 archive() { # PROGRAM OS ARCH
 	local name=bastion_${version}_$2_$3
 	install -D "$1" "$work/$name/bastion"
-	install -D -m 644 -t "$work/$name/deploy" deploy/bastion-* deploy/{README.md,alerts.yml,runbook.sh}
+	install -D -m 644 -t "$work/$name/deploy" deploy/bastion-* deploy/{README.md,alerts.yml,dashboard.json,runbook.sh}
+	install -D -m 644 -t "$work/$name/deploy/kubernetes" deploy/kubernetes/*.{md,yaml}
 	cp -r README.md CHANGELOG.md KNOWN_ISSUES.md docs "$work/$name"
 	pack -czf "$out/$name.tar.gz" -C "$work" "$name"
 }
@@ -25,7 +26,7 @@ debian_package() { # PROGRAM ARCH
 	install -D "$1" "$root/usr/bin/bastion"
 	install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/bastion-*
 	sed -i 's,/usr/local/bin/,/usr/bin/,' "$root"/usr/lib/systemd/system/*
-	install -D -m 644 -t "$root/usr/share/bastion" deploy/{README.md,alerts.yml}
+	install -D -m 644 -t "$root/usr/share/bastion" deploy/{README.md,alerts.yml,dashboard.json}
 	install -D -m 644 -t "$root/usr/share/doc/bastion" README.md CHANGELOG.md KNOWN_ISSUES.md
 	cp -r docs "$root/usr/share/doc/bastion"
 	install -d "$root/etc/bastion/certs"

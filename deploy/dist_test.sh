@@ -11,7 +11,10 @@ mount -t tmpfs -o mode=755 tmpfs "$work"
 mount -t tmpfs tmpfs /dev/shm
 ip link set lo up
 cd "$work"
+umask 022
 unset GOFLAGS "${!BASTION_@}"
+
+step() { echo "[$SECONDS s] $1"; }
 
 # block prints the page's block that has some text, moved to loopback.
 block() { awk -v RS='```' -v text="$1" 'sub(/^sh parse\n/, "") && index($0, text) { print; found = 1 } END { if (!found) print "false" }' "$work/installing.md"; }
@@ -19,6 +22,17 @@ sed 's/10\.0\./127.0./g' "$repository/docs/installing.md" >installing.md
 
 git init --quiet --initial-branch main checkout
 git -C checkout pull --quiet --no-tags "$repository" HEAD
+pip() { "$PYTHON" -m pip --quiet "$@" --no-index --no-build-isolation --root-user-action ignore; }
+( # this compiles beside the build
+	export GIT_ALLOW_PROTOCOL=file GIT_CONFIG_GLOBAL=$work/gitconfig
+	git config --global "url.file://$work/checkout.insteadOf" https://github.com/tallowmere/bastion
+	GOPROXY=file://$(go env GOMODCACHE)/cache/download
+	export GOPROXY GONOPROXY=github.com/tallowmere GOSUMDB=off GOMODCACHE=$work/modules GOBIN=$work/go-bin PIP_TARGET=from-git
+	export CGO_ENABLED=0 GOFLAGS=-trimpath # as dist.sh does, to share its cache
+	eval "$(block 'go install')"
+) >from-git.log 2>&1 &
+from_git=$!
+
 arch=$(go env GOARCH)
 make -C checkout --silent dist PLATFORMS="linux/$arch"
 mv checkout/dist/* .
@@ -27,14 +41,14 @@ version=$(dpkg-deb --field bastion_*.deb Version)
 commit=$(git -C checkout rev-parse --short=12 HEAD)
 has_version() { "$@" --version | tee version.log | grep -x "bastion version v$version-[0-9]*-$commit"; }
 
-echo "The archive is the operator's program."
+step "The archive is the operator's program."
 tar -xf "bastion_${version}_linux_$arch.tar.gz"
 operator=$work/bastion_${version}_linux_$arch
 bastion() { "$operator/bastion" "$@"; }
 has_version bastion
-eval "$(block 'certs init')"
+eval "$(block 'certs init')" >/dev/null
 
-echo "The package runs a cell."
+step "The package runs a cell."
 systemctl() { # enable --now UNIT
 	local unit=/usr/lib/systemd/system/$3.service
 	runuser -u "$(sed -n 's/^User=//p' "$unit")" -- $(sed -n 's/^ExecStart=//p' "$unit") &
@@ -59,7 +73,7 @@ bastion acl set /greeting --read '*' --timeout 1m
 [[ $(bastion get /greeting --certs certs/app --pin --cell 127.0.1.1:7400 --timeout 1m) == hello ]]
 unset BASTION_CERTS
 
-echo "The image runs a cell."
+step "The image runs a cell."
 mkdir layout
 tar -xf "bastion_${version}_$arch.oci.tar" -C layout
 umoci unpack --image "layout:$version" bundle
@@ -71,7 +85,10 @@ contained init "${replica[@]}"
 contained serve "${replica[@]}" >image.log 2>&1 &
 bastion put /greeting hello --timeout 1m
 
-echo "The wheel is a client."
+step "So do the manifests for Kubernetes."
+source "$repository/deploy/kubernetes/cell_test.sh"
+
+step "The wheel is a client."
 python_reads() { # FOLDER
 	PYTHONPATH=$1 "$PYTHON" -c '
 import importlib.metadata, sys, bastion, bastion.aio
@@ -79,18 +96,12 @@ assert importlib.metadata.version("bastion-client") == sys.argv[2]
 with bastion.connect(sys.argv[1]) as client:
     assert client.read("/greeting").data == b"hello"' "$BASTION_CELL" "$version"
 }
-pip() { "$PYTHON" -m pip --quiet "$@" --no-index --no-build-isolation --root-user-action ignore; }
 PIP_TARGET=from-wheel pip install "bastion_client-$version-py3-none-any.whl"
 python_reads from-wheel
 
-echo "So are go install and pip install, from a git URL."
-export GIT_ALLOW_PROTOCOL=file GIT_CONFIG_GLOBAL=$work/gitconfig
-git config --global "url.file://$work/checkout.insteadOf" https://github.com/tallowmere/bastion
-GOPROXY=file://$(go env GOMODCACHE)/cache/download
-export GOPROXY GONOPROXY=github.com/tallowmere GOSUMDB=off GOMODCACHE=$work/modules GOBIN=$work/go-bin PIP_TARGET=from-git
-export CGO_ENABLED=0 GOFLAGS=-trimpath # as above, so that the libraries need no compiling
-eval "$(block 'go install')"
+step "So are go install and pip install, from a git URL."
+wait $from_git
 has_version go-bin/bastion
 [[ $(go-bin/bastion get /greeting --timeout 1m) == hello ]]
 python_reads from-git
-echo "All of them work."
+step "All of them work."

@@ -77,7 +77,7 @@ func matching(t *testing.T, patterns ...string) (files []string) {
 // testedPages returns the manual, and the pages beside the code that continue it.
 func testedPages(t *testing.T) []string {
 	return matching(t, "README.md", "docs/*.md",
-		"cmd/*/README.md", "deploy/README.md", "internal/core/RULES.md", "examples/storage/README.md", "fence/README.md", "proto/README.md",
+		"cmd/*/README.md", "deploy/README.md", "deploy/*/README.md", "internal/core/RULES.md", "examples/storage/README.md", "fence/README.md", "proto/README.md",
 		"internal/*/README.md", "internal/*/*/README.md", "lab/README.md", "lab/internal/*/README.md")
 }
 

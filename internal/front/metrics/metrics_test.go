@@ -90,8 +90,8 @@ func TestMetricsCountWhatWasDone(t *testing.T) {
 func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
 	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1", `zone_loss_survivable{zone_lost="east"} 0`) + scrapeWithPeers(t)
 	names := regexp.MustCompile(`bastion_\w+`)
-	for _, file := range []string{"../../../deploy/alerts.yml", "../../../deploy/README.md", "../../../docs/operations.md"} {
-		text, err := os.ReadFile(file)
+	for _, file := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "deploy/README.md", "docs/operations.md"} {
+		text, err := os.ReadFile("../../../" + file)
 		must(t, err)
 		for _, name := range names.FindAllString(string(text), -1) {
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(exported) {
