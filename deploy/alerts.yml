@@ -199,3 +199,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The sessions of {{ $labels.job }} hold half of the memory that they may."
+
+      - alert: BastionNoRecentBackup
+        expr: sum by (job) (increase(bastion_replica_backups_sent_total[1d])) == 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "No replica of {{ $labels.job }} has sent a backup in the last day."

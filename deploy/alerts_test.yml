@@ -334,3 +334,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, zone_lost: east, severity: ticket}
             exp_annotations: {summary: "c would not survive the loss of zone east."}
+
+  - interval: 30m
+    input_series:
+      - {series: 'bastion_replica_backups_sent_total{job="c", instance="a"}', values: 0 1x56}
+      - {series: 'bastion_replica_backups_sent_total{job="c", instance="b"}', values: 0x57}
+    alert_rule_test:
+      - {alertname: BastionNoRecentBackup, eval_time: 25h}
+      - alertname: BastionNoRecentBackup
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {job: c, severity: ticket}
+            exp_annotations: {summary: "No replica of c has sent a backup in the last day."}

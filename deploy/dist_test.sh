@@ -55,7 +55,7 @@ systemctl() { # enable --now UNIT
 }
 sync() { :; }
 export -f systemctl sync
-machine() { # NAME IP UNIT; sees this machine's files, and changes none
+machine() { # NAME IP COMMANDS; sees this machine's files, and changes none
 	NAME=$1 IP=$2 ZONE=$1 PATH=/usr/sbin:/usr/bin:/sbin:/bin unshare --mount bash -exc '
 		for dir in etc usr var; do
 			mkdir -p $NAME/{upper,work}/$dir
@@ -63,14 +63,32 @@ machine() { # NAME IP UNIT; sees this machine's files, and changes none
 		done
 		mount -t tmpfs tmpfs /run
 		mount -t tmpfs tmpfs /dev/shm
-		eval "$1"' - "$(block 'dpkg -i bastion_' && block "enable --now $3")" >"$1.log" 2>&1
+		eval "$1"' - "$(block 'dpkg -i bastion_'); $3" >"$1.log" 2>&1
 }
-for i in 1 2 3; do machine r$i 127.0.0.$i bastion-replica; done
-machine p1 127.0.1.1 bastion-proxy
+for i in 1 2 3; do machine r$i 127.0.0.$i "$(block 'now bastion-replica')"; done
+machine p1 127.0.1.1 "$(block 'now bastion-proxy')"
 eval "$(block 'put /greeting')"
 bastion certs issue app
 bastion acl set /greeting --read '*' --timeout 1m
 [[ $(bastion get /greeting --certs certs/app --pin --cell 127.0.1.1:7400 --timeout 1m) == hello ]]
+
+step "Its timer's unit takes a backup, and deletes only old ones."
+back_up() {
+	printf 'cell: %s\ncerts: /etc/bastion/certs\n' "$BASTION_CELL" >/etc/bastion/backup.yaml
+	unset "${!BASTION_@}"
+	install -d -o bastion /var/lib/bastion-backups
+	cd /var/lib/bastion-backups
+	touch -d '15 days ago' 20000101-000000.backup mine.backup
+	touch -d '13 days ago' 20000103-000000.backup
+	sed -n 's/\([%$]\)\1/\1/g; s/^ExecStart=//p' /usr/lib/systemd/system/bastion-backup.service | runuser -u bastion -- sh -e
+	rm mine.backup 20000103-000000.backup
+	bastion verify ./* # which takes only one
+}
+bastion certs issue saver --role backup
+machine saver - "$(declare -f back_up); back_up"
+for i in 1 2 3; do
+	curl -fsS --noproxy '*' --cacert certs/app/ca.crt --cert certs/app/tls.crt --key certs/app/tls.key https://127.0.0.$i:7410/metrics
+done | grep '^bastion_replica_backups_sent_total 1'
 unset BASTION_CERTS
 
 step "The image runs a cell."

@@ -92,7 +92,7 @@ latest certificate is revoked starts afresh: it is a client, unless --role says 
   bastion certs issue p1 --role proxy --host 10.0.1.1,p1.example.net`,
 		Args: argCount(1, math.MaxInt),
 	})
-	cmd.Flags().StringVar(&request.Role, "role", "", "client, admin, proxy or replica (default: as before, or client)")
+	cmd.Flags().StringVar(&request.Role, "role", "", "client, admin, backup, proxy or replica (default: as before, or client)")
 	cmd.Flags().StringSliceVar(&request.Hosts, "host", nil, "a server's `names` and IP addresses, for callers of its HTTP port")
 	cmd.Flags().IntVar(&days, "days", int(authority.DefaultLifetime.Hours()/24), "how long the certificate lasts")
 	return cmd

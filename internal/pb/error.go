@@ -24,3 +24,6 @@ func (e *Error) Err() error {
 	}
 	return e
 }
+
+// ErrOnlyBackup refuses the role BACKUP whatever else it asks.
+var ErrOnlyBackup = Errorf(Code_PERMISSION, "this certificate's role may only back up; use a client's or an administrator's")

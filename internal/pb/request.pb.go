@@ -137,6 +137,7 @@ const (
 	Principal_ADMIN   Principal_Role = 1
 	Principal_PROXY   Principal_Role = 2
 	Principal_REPLICA Principal_Role = 3
+	Principal_BACKUP  Principal_Role = 4 // it opens no session, so this is never in the log
 )
 
 // Enum value maps for Principal_Role.
@@ -146,12 +147,14 @@ var (
 		1: "ADMIN",
 		2: "PROXY",
 		3: "REPLICA",
+		4: "BACKUP",
 	}
 	Principal_Role_value = map[string]int32{
 		"CLIENT":  0,
 		"ADMIN":   1,
 		"PROXY":   2,
 		"REPLICA": 3,
+		"BACKUP":  4,
 	}
 )
 
@@ -3509,16 +3512,18 @@ const file_request_proto_rawDesc = "" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04shed\x18\x03 \x01(\bR\x04shed\"\x86\x01\n" +
+	"\x04shed\x18\x03 \x01(\bR\x04shed\"\x92\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x04role\x18\x02 \x01(\x0e2\x1a.bastion.v1.Principal.RoleR\x04role\"5\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x1a.bastion.v1.Principal.RoleR\x04role\"A\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05ADMIN\x10\x01\x12\t\n" +
 	"\x05PROXY\x10\x02\x12\v\n" +
-	"\aREPLICA\x10\x03\"\x9b\x01\n" +
+	"\aREPLICA\x10\x03\x12\n" +
+	"\n" +
+	"\x06BACKUP\x10\x04\"\x9b\x01\n" +
 	"\x04Open\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x14\n" +

@@ -42,6 +42,7 @@ var (
 	errOverloaded = &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Message: "the cell is overloaded; try again", Shed: true}}
 	errClientFull = noRoomReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
 	errSecondOpen = &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "a connection serves only one session; open the next on a new connection, with no secret in its hello")}
+	errOnlyBackup = &pb.Reply{Error: pb.ErrOnlyBackup}
 	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 )
 
@@ -77,6 +78,8 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 	size += overhead(request)
 	k := &call{Request: request, size: size, queuedAt: now}
 	switch q := request.Question; {
+	case c.principal.GetRole() == pb.Principal_BACKUP && (request.Open != nil || !request.Status):
+		return nil, errOnlyBackup
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
 		return nil, errNotAdmin
 	case c.calls.len() >= maxClientCalls, c.callBytes+size > maxClientBytes:

@@ -42,6 +42,8 @@ func Admit(r *http.Request) (*pb.Principal, error) {
 		return nil, errCrossSite
 	case principal == nil:
 		return nil, ErrUnknown
+	case principal.Role == pb.Principal_BACKUP:
+		return nil, pb.ErrOnlyBackup
 	case principal.Role != pb.Principal_CLIENT && principal.Role != pb.Principal_ADMIN:
 		return nil, errServer // it would pass for the client of the same name
 	}

@@ -36,7 +36,7 @@ func NewIdentity(cell, role, name string) (Identity, error) {
 	case !cellPattern.MatchString(cell):
 		return Identity{}, fmt.Errorf("a certificate cannot name cell %q; use letters, digits, '-', '_' and '.'", cell)
 	case !known || role != strings.ToLower(role):
-		return Identity{}, fmt.Errorf("there is no role %q; choose client, admin, proxy or replica", role)
+		return Identity{}, fmt.Errorf("there is no role %q; choose client, admin, backup, proxy or replica", role)
 	case !namePattern.MatchString(name):
 		return Identity{}, fmt.Errorf("a certificate cannot name %q; use up to 64 letters, digits, '-', '_', '.' and '@'", name)
 	}

@@ -30,6 +30,11 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		return
 	}
 	log := r.cfg.Logger.With("who", who.Name, "request", request.String(), "from", nc.RemoteAddr().String())
+	if !mayAsk(who, request) {
+		log.Info("not done for an operator", "error", pb.ErrOnlyBackup)
+		_ = wire.WriteMessage(conn, &pb.AdminReply{Error: pb.ErrOnlyBackup}) // it may have gone
+		return
+	}
 	if request.Backup != 0 {
 		log.Info("sending a backup to an operator")
 		if err := r.sendBackup(conn, request.Backup); err != nil {
@@ -88,8 +93,15 @@ func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
 	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
 		return err
 	}
-	return r.writeSnapshot(conn, view)
+	if err := r.writeSnapshot(conn, view); err != nil {
+		return err
+	}
+	r.backupsSent.Add(1)
+	return nil
 }
+
+// BackupsSent returns how many whole backups this process has sent.
+func (r *Replica) BackupsSent() uint64 { return r.backupsSent.Load() }
 
 // viewAt returns a view of the store that reaches index, or nil if none soon does.
 func (d *disk) viewAt(ctx context.Context, index uint64) (*storage.View, error) {

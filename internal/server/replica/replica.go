@@ -52,6 +52,8 @@ type Replica struct {
 	done    chan struct{}
 	err     error // why it stopped, once done is closed
 
+	backupsSent atomic.Uint64
+
 	lastLink atomic.Uint64
 	tunnels  atomic.Int32 // that are open
 	status   atomic.Pointer[pb.ReplicaStatus]

@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -14,17 +16,26 @@ func authorize(hello *pb.Hello) *pb.Error {
 	case pb.Hello_CLIENT:
 		allowed = true
 	case pb.Hello_TUNNEL:
-		allowed = who.Role == pb.Principal_PROXY || who.Role == pb.Principal_REPLICA || who.Role == pb.Principal_ADMIN
+		allowed = who.Role == pb.Principal_PROXY || who.Role == pb.Principal_REPLICA || isOperator(who)
 		needed = "a proxy or an administrator"
 	case pb.Hello_PROXY: // every replica has a proxy within it
 		allowed, needed = who.Role == pb.Principal_PROXY || who.Role == pb.Principal_REPLICA, "a proxy"
 	case pb.Hello_PEER, pb.Hello_SNAPSHOT:
 		allowed, needed = who.Role == pb.Principal_REPLICA && who.Name == hello.Replica, fmt.Sprintf("replica %.64q", hello.Replica)
 	case pb.Hello_ADMIN:
-		allowed, needed = who.Role == pb.Principal_ADMIN, "an administrator"
+		allowed, needed = isOperator(who), "an administrator"
 	}
 	if allowed || who == wire.Anonymous {
 		return nil
 	}
 	return pb.Errorf(pb.Code_PERMISSION, "%s has the role %v, and this takes the certificate of %s", who.Name, who.Role, needed)
+}
+
+func isOperator(who *pb.Principal) bool {
+	return who.Role == pb.Principal_ADMIN || who.Role == pb.Principal_BACKUP
+}
+
+// mayAsk reports whether an operator's role allows all that a request has.
+func mayAsk(who *pb.Principal, request *pb.AdminRequest) bool {
+	return who.Role == pb.Principal_ADMIN || proto.Equal(request, &pb.AdminRequest{Locate: request.Locate, Backup: request.Backup})
 }
