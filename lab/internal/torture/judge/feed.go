@@ -46,8 +46,14 @@ func commitsByRoom(ops []*record.Op) map[string]commits {
 	all := slices.Concat(changes, vanishings)
 	slices.SortStableFunc(all, func(a, b *record.Op) int { return cmp.Compare(a.Revision, b.Revision) })
 	byRoom := map[string]commits{}
-	for _, op := range slices.CompactFunc(all, func(a, b *record.Op) bool { return a.Revision == b.Revision }) {
-		byRoom[op.Room] = append(byRoom[op.Room], op)
+	changed := map[uint64]bool{}
+	for _, op := range all {
+		known := byRoom[op.Room]
+		isRepeat := len(known) > 0 && known[len(known)-1].Revision == op.Revision
+		if !isRepeat && !changed[op.Revision] { // only the end of a session can change several rooms at one revision
+			byRoom[op.Room] = append(known, op)
+			changed[op.Revision] = op.Kind == record.Change
+		}
 	}
 	return byRoom
 }

@@ -70,6 +70,12 @@ var stories = []struct {
 		op.Steps = append(op.Steps, record.Step{Verb: record.Write, File: 1})
 		s.tell(op, 9).Steps = op.Steps[:either(s, 2, 1)]
 	}},
+	{"an ephemeral file goes at the revision of another room's change", "P14", func(s *historyBuilder) {
+		vanishing := &record.Op{Revision: 10, Steps: []record.Step{{Verb: record.Delete, File: record.Ephemeral}}}
+		s.tell(vanishing, 9).Room = "left"
+		s.tell(vanishing, 9).Room = "entered"
+		s.write(1, 2, either[uint64](s, 9, 10))
+	}},
 	{"a tree is not of its revision", "P14", func(s *historyBuilder) {
 		s.write(1, 4, 10)
 		s.add(record.Tree, 2, 3, either[uint64](s, 9, 10)).Nodes = make([]record.Node, len(record.Files))
