@@ -25,7 +25,7 @@ T = TypeVar("T")
 _ITEM = "item-"
 _TAKEN = "+taken"
 _PERMIT = "permit-of-"
-_PARTY = "party-"
+_TICKET = "+"
 
 
 @dataclass(frozen=True)
@@ -168,13 +168,18 @@ class Barrier:
         check_path(self.path)
         _check_count("a barrier's number of parties", self.parties)
 
-    def wait(self, *, timeout: float | None = None) -> None:
-        """Return once the caller's round is full. One that raises no longer counts, but its round may have filled just before."""
+    def wait(self, party: str, *, timeout: float | None = None) -> None:
+        """Return once the caller's round is full. One that raises no longer counts, but its round may have filled just before.
+
+        Each party gives a name of its own, such as its host's, so that it counts once if it tries again or is restarted.
+        """
+        if not isinstance(party, str) or not party or "/" in party:
+            raise errors.Invalid(f"a party's name must be text that is not empty and has no slash, not {party!r}")
         deadline = _clock.deadline(timeout)
         place = Hold(self.client)
         try:
-            place._make(deadline, op.create_sequential(f"{self.path}/{_PARTY}", parents=True, ephemeral=True))
-            own = place._file()[0].rpartition("/")[2]
+            place._make(deadline, op.create_sequential(f"{self.path}/{party}{_TICKET}", parents=True, ephemeral=True))
+            own = place._file()[0].rpartition(_TICKET)[2]
             _await(self.client, self.path, deadline, lambda entries: self._may_pass(entries, own, deadline))
         finally:
             place._start_release()  # which has the others look at the gate again
@@ -183,19 +188,31 @@ class Barrier:
         """Open the gate if the caller's round is full."""
         try:
             gate = self.client.fetch(f"{self.path}/gate", timeout=_left(deadline))
-            last, generation = gate.text, gate.stat.generation
+            passed, generation = gate.text, gate.stat.generation
         except errors.NotFound:
-            last, generation = "", 0
-        if own <= last:
+            passed, generation = "", 0
+        if passed > f"{generation:020d}":
+            passed = ""  # a ticket is older than the gate that holds it, so this was copied from another cell
+        if own <= passed:
             return True
-        waiting = [entry.name for entry in entries if entry.name > last and entry.name.startswith(_PARTY)]
-        if len(waiting) < self.parties or own > waiting[self.parties - 1]:
+        last = self._last_of_round(entries, passed)
+        if own > last:
             return False
         try:
-            self.client.write(f"{self.path}/gate", waiting[self.parties - 1], if_generation=generation, timeout=_left(deadline))
+            self.client.write(f"{self.path}/gate", last, if_generation=generation, timeout=_left(deadline))
         except errors.Conflict:
             return self._may_pass(entries, own, deadline)
         return True
+
+    def _last_of_round(self, entries: tuple[Entry, ...], passed: str) -> str:
+        """Return the last ticket of the round that follows a ticket, or "" if that round is not full."""
+        places = (entry.name.rpartition(_TICKET) for entry in entries)
+        last, parties = "", set()
+        for ticket, party in sorted((ticket, party) for party, _, ticket in places if party and ticket > passed):
+            parties.add(party)
+            if len(parties) == self.parties:
+                last = ticket
+        return last
 
 
 def _check_count(what: str, count: int) -> None:

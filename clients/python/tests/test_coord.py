@@ -61,6 +61,15 @@ class CoordTest(unittest.TestCase):
             ends.client.close()
         stays.client.commit(stays.acquire(timeout=PATIENCE).op_check())
 
+    def test_a_barrier_counts_a_party_once_and_ignores_a_gate_from_another_cell(self):
+        client = self.cell.connect()
+        barrier = coord.Barrier(client, "/barrier", 2)
+        client.create_sequential("/barrier/a+", parents=True, ephemeral=True)  # as its last run left
+        client.write("/barrier/gate", "09000000000000000000")
+        self.assertRaises(bastion.Unavailable, barrier.wait, "a", timeout=0.2)
+        self.assertRaises(bastion.Invalid, barrier.wait, "a/b")
+        barrier.wait("b", timeout=PATIENCE)
+
     def test_with_the_master_killed(self):
         master, arrivals, holders = self.cell.master(), [], []
 
@@ -68,7 +77,7 @@ class CoordTest(unittest.TestCase):
             queue, taken = coord.Queue(client, "/all/queue"), []
             for turn in range(4):
                 arrivals.append(turn)
-                coord.Barrier(client, "/all/barrier", 3).wait(timeout=PATIENCE)
+                coord.Barrier(client, "/all/barrier", 3).wait(str(id(client)), timeout=PATIENCE)
                 self.assertEqual(arrivals.count(turn), 3)
                 number = coord.Counter(client, "/all/ids").add()
                 if number == 5:
