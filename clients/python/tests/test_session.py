@@ -91,6 +91,12 @@ class SessionTest(unittest.TestCase):
 
 
 class Leases(SessionTest):
+    def test_a_new_session_is_not_safe_only_to_lapse(self):
+        self.setUp(open_takes=9 * SECOND)
+        self.assertIs(self.session.leases.state, State.JEOPARDY)
+        self.renew(delay=6)
+        self.assertIs(self.session.leases.state, State.SAFE)
+
     def test_acknowledgements_fit_in_the_frames_that_a_proxy_accepts(self):
         self.frames = []
         self.receive(invalidations=[m.Invalidation(epoch=3, id=i, all=True) for i in range(32769)])

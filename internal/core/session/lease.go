@@ -65,6 +65,14 @@ func (l *lease) opened(askedAt clock.Instant, grace time.Duration) {
 	l.graceUntil = l.now.Add(grace)
 }
 
+// dropIfTooShort gives up a first lease that would end before a renewal could come, and fail the caller's first reads.
+// The session then begins in jeopardy, which Dial waits out.
+func (l *lease) dropIfTooShort(renewalDue clock.Instant) {
+	if l.sessionUntil < renewalDue {
+		l.sessionUntil = min(l.sessionUntil, l.now)
+	}
+}
+
 func (l *lease) sentKeepAlive() { l.lastKeepAlive, l.renewAt = l.now, l.now.Add(l.renewEvery) }
 
 // accepts reports whether a renewal can be the answer to a KeepAlive that we sent.

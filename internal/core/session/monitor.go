@@ -239,6 +239,9 @@ func (m *connMonitor) renewed(now, sentAt clock.Instant, lease time.Duration) {
 	}
 }
 
+// expectRenewal notes that the next cannot be hoped for sooner. To move before then would only lose it.
+func (m *connMonitor) expectRenewal(due clock.Instant) { m.lastChance = max(m.lastChance, due) }
+
 func (m *connMonitor) pinged(now clock.Instant) { m.quietUntil, m.pingedAt = 0, now }
 
 // received notes a frame, and what the session still needs after it.

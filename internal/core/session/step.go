@@ -89,6 +89,12 @@ func (s *Session) renew(r *pb.Renewal) {
 	untold := l.leavesGap(r)
 	l.extend(r, s.monitor.isOverloaded())
 	s.monitor.renewed(l.now, clock.Instant(r.KeepAlive), time.Duration(r.Leases.Session))
+	if l.state == Opening {
+		// An Open takes a round trip, a commit and a poll. A renewal needs no commit.
+		due := l.now.Add(min(l.now.Sub(clock.Instant(r.KeepAlive)), l.granted) * 2 / 3)
+		l.dropIfTooShort(due)
+		s.monitor.expectRenewal(due)
+	}
 
 	if untold { // mutant:C6-renew
 		s.reader.invalidateAll()

@@ -75,6 +75,11 @@ class Leases:
         # The grace period only bounds how long we try for a renewal, so it can start now.
         self.grace_until = self.now + grace
 
+    def drop_if_too_short(self, renewal_due: int) -> None:
+        """Give up a first lease that would end before a renewal could come."""
+        if self.session_until < renewal_due:
+            self.session_until = min(self.session_until, self.now)
+
     def sent_keep_alive(self) -> None:
         self.last_keep_alive, self.renew_at = self.now, self.now + self.renew_every
 

@@ -163,6 +163,10 @@ class Monitor:
         elif conn.search:
             self.search_request, conn.search = Search.STOP, None
 
+    def expect_renewal(self, due: int) -> None:
+        """Note that the next cannot be hoped for sooner. To move before then would only lose it."""
+        self._last_chance = max(self._last_chance, due)
+
     def deadline(self, reply_due: bool) -> int:
         return min(_after(self._conn.quiet_until, 0), self._leave_at(), self._search_at(reply_due))
 

@@ -207,6 +207,11 @@ class Session:
             self._invalidate(invalidation)  # before anything can be read under the new lease (C5)
         leases.extend(renewal.keep_alive, renewal.leases, overloaded=self.monitor.overloaded)
         self.monitor.renewed(leases.now, renewal.keep_alive, renewal.leases.session)
+        if leases.state is State.OPENING:
+            # A renewal takes two of an Open's three round trips.
+            due = leases.now + min(leases.now - renewal.keep_alive, leases.granted) * 2 // 3
+            leases.drop_if_too_short(due)
+            self.monitor.expect_renewal(due)
         if not leases.state.final:
             # The answer may have been too long on its way.
             self._enter(State.SAFE if leases.now < leases.session_until else State.JEOPARDY)
