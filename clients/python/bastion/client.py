@@ -439,7 +439,8 @@ class Client:
 
 def _txn(ops: tuple[op.Op, ...]) -> messages.Txn:
     txn = messages.Txn([step._message for step in ops])
-    size = len(codec.encode(txn))  # which also raises here, and not in the driver, if an argument has the wrong type
+    txn.encoded = codec.encode(txn)  # which also raises here, and not in the driver, if an argument has the wrong type
+    size = len(txn.encoded)
     if size > MAX_REQUEST:
         raise errors.TooLarge(f"a commit of {size} bytes is over the limit of {MAX_REQUEST}; split it")
     if not 1 <= len(ops) <= MAX_OPS:

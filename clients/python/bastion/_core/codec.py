@@ -13,6 +13,7 @@ M = TypeVar("M")
 _VARINT, _FIXED64, _DELIMITED, _FIXED32 = 0, 1, 2, 5
 _ZEROS = {"uint": 0, "bool": False, "fixed32": 0, "fixed64": 0, "string": "", "bytes": b""}
 _WIRE_TYPES = {"uint": _VARINT, "bool": _VARINT, "fixed32": _FIXED32, "fixed64": _FIXED64}
+_SMALL_VARINTS = [bytes([n]) for n in range(0x80)]
 
 
 class Malformed(ValueError):
@@ -46,7 +47,7 @@ class Field(NamedTuple):
 def fields(message_type: Any) -> dict[int, Field]:
     """Return a message's fields by number, in order: a request's checksum depends on that."""
     by_number = {}
-    for f in dataclasses.fields(message_type):
+    for f in filter(lambda f: f.metadata, dataclasses.fields(message_type)):
         number, kind = f.metadata["number"], f.metadata["kind"]
         wire_type = _WIRE_TYPES.get(kind, _DELIMITED)
         tag = _varint(number << 3 | wire_type)
@@ -55,13 +56,17 @@ def fields(message_type: Any) -> dict[int, Field]:
 
 
 def encode(message: Any) -> bytes:
+    if encoded := getattr(message, "encoded", b""):
+        return encoded
     parts: list[bytes] = []
     for f in fields(type(message)).values():  # type: ignore[arg-type]
         value = getattr(message, f.name)
+        if value is None:
+            continue
         if f.repeated:
             for item in value:
                 parts += f.tag, _encode_value(f, item)
-        elif value or (f.optional and value is not None):
+        elif value or f.optional:
             parts += f.tag, _encode_value(f, value)
     return b"".join(parts)
 
@@ -76,6 +81,8 @@ def _encode_value(f: Field, value: Any) -> bytes:
 
 
 def _varint(n: int) -> bytes:
+    if 0 <= n < 0x80:
+        return _SMALL_VARINTS[n]
     if not 0 <= n < 1 << 64:
         raise OverflowError(f"{n} is not between 0 and 2**64")
     out = bytearray()

@@ -3,7 +3,7 @@
 The schema says what each field means. tests/test_messages.py holds these to it.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .codec import optional, repeated, scalar
 
@@ -198,6 +198,7 @@ class Op:
 @dataclass(slots=True)
 class Txn:
     ops: list[Op] = repeated(1, Op)
+    encoded: bytes = field(default=b"", compare=False, repr=False)  # if set, it stands for the steps
 
 
 @dataclass(slots=True)
