@@ -24,6 +24,8 @@ const (
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
 	maxProposed = 2
+	// But if commits are so slow that a change would wait this long for its entry to leave, there may be as many as maxFull.
+	slowCommitGap = 100 * time.Millisecond
 	// maxFull is the same for entries that can grow no more.
 	maxFull = 6
 	// maxWorkInFlight lowers that for an entry that one change has far overfilled, as a ZooKeeper multi can.
@@ -263,8 +265,10 @@ func (b *batcher) proposeAt() clock.Instant {
 	switch {
 	case len(b.unproposed) > 1 && len(b.proposed) < b.unproposed[0].depth():
 		return 0
-	case len(b.unproposed) == 0 || !b.mayPropose() || len(b.proposed) >= b.unproposed[0].depth():
+	case len(b.unproposed) == 0 || len(b.proposed) >= min(b.unproposed[0].depth(), maxFull):
 		return clock.Never
+	case !b.mayPropose():
+		return b.proposedAt.Add(slowCommitGap)
 	case gap == 0:
 		return 0
 	}

@@ -4,12 +4,14 @@ package relay
 // send nothing for the rest of the round trip. So once its window has filled, it spaces its batches evenly.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
-// Below minSpacing there is little to gain. After a stall, a round trip says too much.
+// Below minSpacing there is little to gain. After a stall, a round trip says too much,
+// so it counts for more than maxSpacing only if two windows in a row have been as slow.
 const (
 	minSpacing = sharedBatchInterval / maxInflight
 	maxSpacing = maxFullWait
@@ -20,9 +22,18 @@ type spacing struct {
 	trip        time.Duration // of recent batches, on average
 	filledAt    clock.Instant // when the window was last full
 	leftNothing bool          // the last batch took all the calls that waited
+
+	recent [2 * maxInflight]time.Duration // the latest trips, newest first
 }
 
 func (s *spacing) noteTrip(trip time.Duration) {
+	copy(s.recent[1:], s.recent[:])
+	s.recent[0] = trip
+	if steady := slices.Min(s.recent[:]); steady > maxInflight*maxSpacing {
+		s.trip = steady
+		return
+	}
+	s.trip = min(s.trip, maxInflight*maxSpacing)
 	s.trip += (min(trip, maxInflight*maxSpacing) - s.trip) / maxInflight
 }
 

@@ -9,7 +9,13 @@ import (
 )
 
 func TestBatchesAreSpacedWhenCreditIsSlow(t *testing.T) {
-	const trip, turn = 20 * time.Millisecond, 500 * time.Microsecond
+	testSpacing(t, 20*time.Millisecond)
+}
+
+func TestBatchesAreSpacedOnASlowLink(t *testing.T) { testSpacing(t, 400*time.Millisecond) }
+
+func testSpacing(t *testing.T, trip time.Duration) {
+	turn := trip / 40
 	f := newFleet(t, 50)
 	var creditAt []clock.Instant
 	askedAt := map[uint64]clock.Instant{}
