@@ -21,7 +21,7 @@ The price is that names are long and not consecutive, and that names imported fr
 
 We modelled the rule only after building it (`cache.pml`, `SEQUENTIAL=1`). No cache is ever stale, and the control that looks at the interests when the change is
 proposed fails. The model did refute an invariant that we had assumed, that a parked watch never has news. A watcher with no interest yet, parked behind another write
-to the very name, hears of the sequential file only when that write ends. It must have guessed the name, so this is listed as a known wait, and those runs allow it.
+to the very name, heard of the sequential file only when that write ended. [The review](runs/review-of-trees.md) has the master wake it.
 
 A lane remembers the results, so a repeat gets the same. They are weighed as session memory, and a principal that has none left is refused changes with more than one.
 

@@ -64,6 +64,7 @@ mtype = {
 	ProposeFirst,       /* C2: a change does not wait for cachers */
 	NoRedo,             /* C2: an entry takes effect on a name that was not invalidated for it */
 	InterestOfProposal, /* C2: a sequential name is made if nobody had an interest when its change was proposed */
+	NoWakeUnannounced,  /* P9: a sequential name wakes no parked poll */
 	CacheWhilePending,  /* C3 */
 	KeepOvertaken,      /* C4 */
 	BareRenewal,        /* C5 */
@@ -399,7 +400,8 @@ active proctype master() {
 	:: d_step { SEQUENTIAL && interest[READER] == NONE && interest[WATCHER] == NONE -> /* draft.createSequential */
 		if
 		:: broken(InterestOfProposal) -> proposedUncached = true
-		:: else -> write()
+		:: broken(NoWakeUnannounced) -> write()
+		:: else -> write(); wake() /* invalidator.wakePath */
 		fi
 	}
 	:: d_step { proposedUncached -> proposedUncached = false; write() }
@@ -502,9 +504,8 @@ active proctype invariants() {
 		/* P9: a watch has a call under way, or a valid entry. If that has let a change pass, the next renewal will void it. */
 		assert(!watching || underWay(POLL) || queued || underWay(revalidation(WATCHER)) ||
 			valid[WATCHER] && (told == CURRENT || leaseLeft[WATCHER] == 0));
-		/* The master parks a poll only while it has no news, and on a pending write that will wake it.
-		   One with no interest may get news of a sequential name meanwhile, and hears it only then. */
-		assert(call[POLL].phase != PARKED || (call[POLL].known == CURRENT || SEQUENTIAL) && keptOut)
+		/* The master parks a poll only while it has no news, and on a pending write that will wake it. */
+		assert(call[POLL].phase != PARKED || call[POLL].known == CURRENT && keptOut)
 	}
 	od
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/name"
 )
 
 // absentWait is how long such a watch waits before it must ask again, since its client may have gone.
@@ -45,7 +46,17 @@ func (iv *invalidator) wakeAbsent(now clock.Instant, name string) {
 	}
 }
 
-// wakeOverdueAbsent does so for those that have waited long enough.
+// wakePath is for a node that has changed with no invalidation. A watcher needs no interest to wait here, or behind a pending write.
+func (iv *invalidator) wakePath(now clock.Instant, path string) {
+	for _, of := range [...]string{path, name.Listing(path)} {
+		if w := iv.pending.Get(of); w != nil { // mutant:P9-wakePath
+			iv.wake(now, w)
+		}
+		iv.wakeAbsent(now, of)
+	}
+}
+
+// wakeOverdueAbsent wakes the watchers that have waited long enough.
 func (iv *invalidator) wakeOverdueAbsent(now clock.Instant) {
 	for a := &iv.absent; len(a.due) > 0 && a.due[0].at <= now; {
 		iv.wakeAbsent(now, a.due[0].name)

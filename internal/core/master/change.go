@@ -236,7 +236,8 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 		m.invalidator.end(m.now, name)
 		m.resumeAtOnce(m.takeIfResident(name))
 	}
-	for _, path := range out.Unspilled {
+	for _, path := range out.Unannounced {
+		m.invalidator.wakePath(m.now, path)
 		m.resumeAtOnce(m.takeIfResident(path))
 	}
 }

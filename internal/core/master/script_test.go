@@ -179,6 +179,8 @@ func (c *cell) change(cl *client, verb string, args []string) {
 			op.IfHeld = c.client(holder).grants[path]
 		} else if arg == "ephemeral" {
 			op.Ephemeral = true
+		} else if arg == "sequential" {
+			op.Sequential = true
 		} else {
 			op.Contents = []byte(arg)
 		}

@@ -27,8 +27,8 @@ type Outcome struct {
 
 	// KeptWriters says that the cell was over its cap, so that the files which the change made no larger are charged as before.
 	KeptWriters bool
-	// Unspilled has the paths, perhaps not among those invalidated, whose contents need no longer be fetched.
-	Unspilled []string
+	// Unannounced has the paths that may have changed with no invalidation, since nobody had an interest. Reads may be parked on them all the same.
+	Unannounced []string
 }
 
 // Apply applies the entry that was committed in the given term, and returns
@@ -136,6 +136,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
 		if d != nil {
 			out.Reply.Results = d.results
+			out.Unannounced = d.sequential
 		}
 	}
 	s.Sessions.finish(sess, c, out.Reply)

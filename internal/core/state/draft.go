@@ -25,6 +25,7 @@ type draft struct {
 	copies     int      // how many of the spareNodes it has used
 	ephemerals int      // that the session would own
 	results    []string // as in a Reply
+	sequential []string // the paths that it has chosen
 
 	keepsWriters bool // see Outcome
 	changesZK    bool // it changes a ZooKeeper node

@@ -172,9 +172,7 @@ func (s *State) commitZK(d *draft, c *pb.Command, out *Outcome) (ok bool) {
 		}
 	}
 	for e := range d.edits.made {
-		if e.old.spilled() && !e.next.spilled() {
-			out.Unspilled = append(out.Unspilled, e.path)
-		}
+		out.Unannounced = append(out.Unannounced, e.path)
 	}
 	s.commit(d)
 	out.KeptWriters = out.KeptWriters || d.keepsWriters
