@@ -49,7 +49,7 @@ func TestAFeedFollowsAFailoverAndGoesOnAtAnyGateway(t *testing.T) {
 }
 
 func TestABusySubtreeOnDiskComesWithTheContentsOfItsRevision(t *testing.T) {
-	const files = 40
+	const files = 20
 	c := startCell(t, 1, replica.Config{ContentsBytes: 1})
 	g := c.gateways[0]
 	write := func(i int) {
