@@ -18,7 +18,10 @@ import (
 // may read, and can reach from its root through directories that it may read.
 type Tree struct {
 	Revision uint64
-	nodes    map[string]*session.Node
+	// Unreadable is how many nodes ReadTree passed over because the caller may not read them, not counting what is below those.
+	Unreadable int
+
+	nodes map[string]*session.Node
 }
 
 // Len returns the number of nodes, the root included. It is zero if the root is absent.
@@ -108,7 +111,7 @@ func (c *Client) ReadTree(ctx context.Context, path string, opts ...TreeOption) 
 	if err != nil {
 		return Tree{}, err
 	}
-	return Tree{read.Revision, read.Nodes}, nil
+	return Tree{Revision: read.Revision, Unreadable: read.Unreadable, nodes: read.Nodes}, nil
 }
 
 func (c *Client) readTree(ctx context.Context, path string, o treeOptions) (*session.TreeRead, error) {

@@ -80,3 +80,22 @@ func TestFeedsHaveEveryChangeOnceThroughAFailover(t *testing.T) {
 		}
 	}
 }
+
+// The second reading is given the first one's pages, if it comes within a second.
+func TestATreeLacksAndCountsWhatHasJustBecomeUnreadable(t *testing.T) {
+	ctx, admin, dir := dial(t)
+	changed(t, nil)(admin.SetACL(ctx, dir, bastion.ACL{Read: "*"}))
+	names := fillPages(t, ctx, admin, dir)
+	changed(t, nil)(admin.Create(ctx, dir+"/private/f", nil, bastion.Parents()))
+	alice := dialAs(ctx, t, "alice")
+	for hidden, path := range []string{dir + "/private", dir + "/a-token"} {
+		is(t, errOf(alice.ReadTree(ctx, dir)), nil)
+		changed(t, nil)(admin.SetACL(ctx, path, bastion.ACL{}))
+		tree, err := alice.ReadTree(ctx, dir)
+		is(t, err, nil)
+		_, isShown := tree.Get(path)
+		equal(t, isShown, false)
+		equal(t, tree.Len(), len(names)+1-hidden)
+		equal(t, tree.Unreadable > 0, true)
+	}
+}

@@ -31,6 +31,9 @@ func TestACellInTLS(t *testing.T) {
 			t.Errorf("%s gave other bytes", p.Name)
 		}
 	}
+	admin("acl", "set", "/", "--read", "*").wantExit(0)
+	admin("rm", "/big").wantExit(0)
+	c.bastion("--certs", filepath.Join(authority, "alice"), "export", "/").wantFailure(exitForbidden, "left out of the export")
 
 	for _, p := range c.Processes {
 		log, err := os.ReadFile(filepath.Join(c.dir, "logs", p.Name+".log"))

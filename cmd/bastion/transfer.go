@@ -17,7 +17,8 @@ func (g *globals) export() *cobra.Command {
 		Use:   "export PATH",
 		Short: "Print a subtree as of one revision, in JSON lines, for import",
 		Long: `Print a subtree as of one revision, in JSON lines, with its contents and ACLs.
-It leaves out ephemeral files, and whatever you may not read.`,
+It leaves out ephemeral files. If there are nodes that you may not read, it prints
+the rest, and then fails.`,
 		Example: `  bastion export /config > config.jsonl`,
 		Args:    pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -34,6 +35,9 @@ It leaves out ephemeral files, and whatever you may not read.`,
 			}
 			if leftOut > 0 {
 				fmt.Fprintf(os.Stderr, "bastion: ephemeral files left out: %d\n", leftOut)
+			}
+			if tree.Unreadable > 0 {
+				return fmt.Errorf("%w: nodes left out of the export, with all below them, because you may not read them: %d", bastion.ErrPermission, tree.Unreadable)
 			}
 			return nil
 		},

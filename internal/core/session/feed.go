@@ -88,7 +88,8 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 // Until IsWhole, the caller calls NextPage, and then Fill for each of the paths that it gives.
 type TreeRead struct {
 	Feed
-	Nodes map[string]*Node
+	Nodes      map[string]*Node
+	Unreadable int // nodes that the scan has passed over
 
 	scan    string          // empty once every node has been seen
 	lacking map[string]bool // the nodes whose contents have yet to come
@@ -131,6 +132,7 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 		return nil, nil
 	}
 	t.scan = page.Next
+	t.Unreadable += int(pages[0].Unreadable)
 	for _, c := range slices.Concat(page.Changes, page.Nodes) {
 		t.apply(c)
 		if t.lacking[c.Path] {

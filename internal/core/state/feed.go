@@ -226,6 +226,9 @@ func (p *feedPager) addNode(path string) (more bool) {
 	var found node
 	n := p.state.tree.findInto(path, &found)
 	if !p.sees(path, n) { // mutant:A1-feed-scan
+		if n != nil {
+			p.page.Unreadable++
+		}
 		return true
 	}
 	c := pb.FeedChange{Path: path, Stat: n.stat()}
