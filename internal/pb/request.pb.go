@@ -1498,11 +1498,12 @@ type FeedPage struct {
 	// a page that begins before the Feed's since, and the client skips what it has had.
 	Since         uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	Changes       []byte `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`     // an encoded FeedChanges, in order of revision, with each revision whole
-	Nodes         []byte `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`         // likewise, all CREATED, as they are at through
-	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`           // where the scan goes on; empty at its end
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's. See proto/README.md.
-	More          bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`          // through is not the master's present revision
+	Changes       []byte `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`        // an encoded FeedChanges, in order of revision, with each revision whole
+	Nodes         []byte `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`            // likewise, all CREATED, as they are at through
+	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`              // where the scan goes on; empty at its end
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`    // the master's. See proto/README.md.
+	More          bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`             // through is not the master's present revision
+	Unreadable    uint32 `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // nodes that the scan passed over, in directories that the caller may list. No checksum covers it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1585,13 @@ func (x *FeedPage) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *FeedPage) GetUnreadable() uint32 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return 0
 }
 
 type FeedChanges struct {
@@ -3583,7 +3591,7 @@ const file_request_proto_rawDesc = "" +
 	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x1b\n" +
 	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
-	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xae\x01\n" +
+	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xce\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
@@ -3591,7 +3599,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x01(\fR\x05nodes\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\tR\x04next\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12\x12\n" +
-	"\x04more\x18\a \x01(\bR\x04more\"?\n" +
+	"\x04more\x18\a \x01(\bR\x04more\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\b \x01(\rR\n" +
+	"unreadable\"?\n" +
 	"\vFeedChanges\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\"\xeb\x01\n" +
 	"\n" +
