@@ -25,13 +25,14 @@ const (
 // features changes what an entry means, what an audit hashes and what is stored, wherever a condition on the state s holds.
 func features(condition string) []overlay.Patch {
 	return []overlay.Patch{
-		{File: "internal/core/state/draft.go", Old: "d.state.Contents.setContents(&n, op.Path, op.Contents)", New: fmt.Sprintf(`
+		{File: "internal/core/state/draft.go", Old: "d.set(op.Path, n)", New: fmt.Sprintf(`
 			contents := op.Contents
 			if s := d.state; %s && op.Path == %q {
 				contents = append(append([]byte(nil), old.contents...), contents...)
 				contents = contents[max(len(contents)-%d, 0):]
 			}
-			d.state.Contents.setContents(&n, op.Path, contents)`, condition, journal, journalBytes)},
+			d.state.Contents.setContents(n, op.Path, contents)
+			d.set(op.Path, n)`, condition, journal, journalBytes)},
 		{File: "internal/core/state/audit.go", Old: "h.node(name.Root)", New: "h.node(name.Root); if " + condition + " { h.numbers(s.Revision()) }"},
 		{File: "internal/core/state/apply.go", Old: "s.Locks.beginEntry()", New: "s.Locks.beginEntry(); if " + condition + " { s.Contents.limits.Inline = 1023 }"},
 	}

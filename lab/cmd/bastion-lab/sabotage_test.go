@@ -50,7 +50,7 @@ func TestSabotageIsCaught(t *testing.T) {
 		},
 		{
 			"an acknowledged write is dropped", "internal/core/state/draft.go",
-			"d.set(op.Path, &n)", "if d.revision%7 != 0 { d.set(op.Path, &n) }", check.StaleRead,
+			"d.set(op.Path, n)", "if d.revision%7 != 0 { d.set(op.Path, n) }", check.StaleRead,
 		},
 	} {
 		t.Run(c.name, func(t *testing.T) {
