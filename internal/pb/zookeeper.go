@@ -47,6 +47,11 @@ func (e *ZKEvent) AppendTo(events []byte) []byte {
 	return events
 }
 
+// IsZK reports whether a request, which may be nil, is one of ZooKeeper's. The cell believes the identities that those list.
+func (r *Request) IsZK() bool {
+	return r.GetZkRead() != nil || r.GetChange().GetZk() != nil || r.GetOpen().GetZookeeper()
+}
+
 // IsWrite reports whether the operation is one that a change may have.
 func (op *ZKOp) IsWrite() bool { return op.Kind >= ZKOp_CHECK && op.Kind <= ZKOp_SET_ACL }
 

@@ -101,7 +101,7 @@ func (s *sender) receiveFrame(frame []byte) error {
 	if isWhole, err := decodeFrame(f, fragments, frame); err != nil || !isWhole {
 		return err
 	}
-	if slices.ContainsFunc(f.Requests, isOnlyForLocals) { // mutant:Z-onlyForLocals
+	if slices.ContainsFunc(f.Requests, (*pb.Request).IsZK) { // mutant:Z-onlyForLocals
 		return errOnlyForLocals
 	}
 	if f.ReplyAllowance > 0 {

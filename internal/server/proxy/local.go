@@ -19,11 +19,6 @@ type Locals struct {
 
 var errOnlyForLocals = errors.New("ZooKeeper's calls are taken only at a --zookeeper port, in its protocol")
 
-// isOnlyForLocals reports whether a request is one of ZooKeeper's. The cell believes the identities that those list.
-func isOnlyForLocals(r *pb.Request) bool {
-	return r.GetZkRead() != nil || r.GetChange().GetZk() != nil || r.GetOpen().GetZookeeper()
-}
-
 // WithLocals runs f as one step of the proxy, so that all that it sends shares a batch.
 func (p *Proxy) WithLocals(f func(Locals)) { p.step(func() { f(Locals{p, clock.Now()}) }) }
 
@@ -50,3 +45,6 @@ func (l Locals) Disconnect(id relay.ClientID) {
 	l.p.relay.Disconnect(id)
 	delete(l.p.locals, id)
 }
+
+// Shared reports whether several principals have lately made calls, here or through other proxies.
+func (l Locals) Shared() bool { return l.p.relay.Shared() }

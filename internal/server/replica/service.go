@@ -48,7 +48,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		if hello.TakesFragments {
 			conn.Interleave(wire.DownlinkFragment)
 		}
-		s.serveProxy(conn, hello.Principal.Role == pb.Principal_PROXY)
+		s.serveProxy(conn, hello)
 	case pb.Hello_TUNNEL:
 		s.serveTunnel(nc, hello)
 	case pb.Hello_PEER:
@@ -67,8 +67,9 @@ func (s service) serverConn(nc net.Conn, hello *pb.Hello) *wire.Conn {
 	return conn
 }
 
-func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
+func (r *Replica) serveProxy(conn *wire.Conn, hello *pb.Hello) {
 	defer conn.Close()
+	standalone := hello.Principal.Role == pb.Principal_PROXY
 	conn.OnProgress(func() { conn.Send(&pb.Downlink{Pong: true, Receiving: true}, true) })
 	link := master.LinkID(r.lastLink.Add(1))
 	r.inputs.postUrgent(func(now clock.Instant) {
@@ -82,6 +83,9 @@ func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
 	fragments := &wire.Assembler{Conn: conn}
 	for {
 		up, err := receiveUplink(fragments)
+		if hello.Version < zkProxyProtocol {
+			voidZKCalls(up)
+		}
 		if err != nil || up != nil && !r.postUplink(link, up, standalone) {
 			return
 		}
