@@ -59,6 +59,23 @@ func TestFollowerThatCatchesUpAppliesFewEntriesAtATime(t *testing.T) {
 	}
 }
 
+func TestFollowerThatCatchesUpAppliesDenseEntriesOneAtATime(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	rest[0].crash()
+	master.padding = denseEntryBytes
+	last := master.node.Position().Index + maxApplyEntries
+	c.await("a backlog is committed", func() bool {
+		master.input(func() { master.propose() })
+		return master.node.Position().Index >= last
+	})
+	rest[0].start()
+	rest[0].node.ExpectDenseEntries(true)
+	c.await("the follower has caught up", func() bool { return rest[0].node.Position().Index >= last })
+	if most := rest[0].mostAppliedBytes; most >= 2*denseEntryBytes || most == 0 {
+		t.Errorf("it applied %d bytes without a break", most)
+	}
+}
+
 func TestCellRestartsWithFullLogs(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 	maxInflightMessages = 512
 	maxApplyBytes       = 4 << 20  // committed entries in one Ready, unless a single entry is larger
 	maxApplyEntries     = 32       // likewise: an entry of a few bytes can be a millisecond of work
+	denseEntryBytes     = 48 << 10 // about the least that a ZooKeeper multi with the most operations takes
 	maxUncommittedBytes = 32 << 20 // proposed and not yet applied
 	maxProposals        = 1024     // likewise, in entries
 	maxBacklogBytes     = 128 << 20

@@ -23,6 +23,7 @@ type raftLog struct {
 	position   Position        // of the last entry handed out
 	electorate electorate      // follows from position and tail; see updateElectorate
 	unapplied  []*raftpb.Entry // committed entries that raft wants handed out
+	mayBeDense bool            // see ExpectDenseEntries
 	durable    uint64          // how far the store is flushed; at most position.Index
 	membersAt  uint64          // the last change of membership that this run has handed out
 	flushAsked uint64          // position.Index when we last asked for a flush

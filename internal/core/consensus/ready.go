@@ -101,10 +101,24 @@ func (n *Node) drain(now clock.Instant) {
 	}
 }
 
+// ExpectDenseEntries says that an entry of denseEntryBytes may take tens of milliseconds to apply, so that a Ready must have few such.
+func (n *Node) ExpectDenseEntries(on bool) { n.log.mayBeDense = on }
+
+func (l *raftLog) nextToApply() []*raftpb.Entry {
+	entries := l.unapplied[:min(len(l.unapplied), maxApplyEntries)]
+	bytes := 0
+	for i, e := range entries {
+		if bytes += len(e.GetData()); l.mayBeDense && bytes >= denseEntryBytes { // mutant:B3-nextToApply
+			return entries[:i+1]
+		}
+	}
+	return entries
+}
+
 // apply hands out the next committed entries, except those that a snapshot has
 // overtaken. There must be some.
 func (n *Node) apply(now clock.Instant) {
-	entries := n.log.unapplied[:min(len(n.log.unapplied), maxApplyEntries)]
+	entries := n.log.nextToApply()
 	n.log.unapplied = n.log.unapplied[len(entries):]
 	for _, e := range entries {
 		if n.log.installing != nil || e.GetIndex() <= n.log.position.Index {

@@ -29,7 +29,8 @@ type replica struct {
 	repeats   bool   // it sends its last heartbeats again at every tick
 	noFlush   bool   // the store is never flushed
 
-	mostApplied int // entries in one Ready
+	mostApplied      int // entries in one Ready
+	mostAppliedBytes int
 
 	memory *PrivateMemory // the witness's; it outlives the process, but not a power cut
 	// The log as it was last synced, and as the last process left it.
@@ -239,6 +240,11 @@ func (r *replica) repeatHeartbeats() {
 func (r *replica) carryOut(rd Ready) {
 	r.more = rd.More
 	r.mostApplied = max(r.mostApplied, len(rd.Committed))
+	applied := 0
+	for _, e := range rd.Committed {
+		applied += len(e.Data)
+	}
+	r.mostAppliedBytes = max(r.mostAppliedBytes, applied)
 	r.queue = append(r.queue, rd.Writes...)
 	for _, notice := range slices.Concat(rd.Notices, rd.Warnings) {
 		r.note("%s: %s", r.name, notice)

@@ -262,6 +262,7 @@ func (n *Node) propose(now clock.Instant) {
 
 // handleReady does what consensus asks.
 func (n *Node) handleReady(now clock.Instant) (more bool) {
+	n.consensus.ExpectDenseEntries(n.master == nil && n.state.ZKRevision() != 0) // a master has only one in flight
 	rd := n.consensus.Ready(now)
 	for _, m := range rd.Messages {
 		if m.Kind == pb.PeerMessage_HEARTBEAT {
