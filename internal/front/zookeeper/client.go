@@ -69,8 +69,10 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	defer context.AfterFunc(ctx, c.end)()
 
 	p.inbox.postInTurn(input{client: c, first: &first})
+	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group}
+	defer turn.end()
 	for in := bufio.NewReaderSize(boundedReader{nc}, readAhead); c.awaitRoom(); {
-		q, err := c.readRequest(in, nc)
+		q, err := c.readRequest(ctx, in, turn)
 		if err != nil {
 			break
 		}
@@ -100,12 +102,13 @@ func (p *port) readFirst(nc net.Conn) (jute.Connect, bool) {
 	return first, err == nil
 }
 
-func (c *client) readRequest(in *bufio.Reader, nc net.Conn) (*jute.Request, error) {
+func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTurn) (*jute.Request, error) {
 	head, err := in.Peek(jute.LengthSize)
 	if err != nil {
 		return nil, err
 	}
 	size := jute.LengthSize + int(binary.BigEndian.Uint32(head))
+	turn.await(ctx, size+jute.PartCost)
 	var packet []byte
 	switch {
 	case size > jute.LengthSize+jute.MaxPacket: // ZooKeeper hangs up too
@@ -125,8 +128,11 @@ func (c *client) readRequest(in *bufio.Reader, nc net.Conn) (*jute.Request, erro
 	if err != nil {
 		return nil, err
 	}
+	if in.Buffered() == 0 {
+		turn.pause()
+	}
 	heldByTLS := 0
-	if secured, ok := nc.(*trust.Conn); ok && in.Buffered() == 0 {
+	if secured, ok := c.nc.(*trust.Conn); ok && in.Buffered() == 0 {
 		heldByTLS = secured.Trim()
 	}
 	c.account(q.Cost, heldByTLS)

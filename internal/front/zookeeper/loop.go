@@ -102,6 +102,7 @@ func (l *loop) flush() {
 }
 
 func (l *loop) relay(locals proxy.Locals) {
+	l.shared.Store(locals.Shared())
 	for _, r := range l.toRelay {
 		c := r.client
 		if r.hello == nil {

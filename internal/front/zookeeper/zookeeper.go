@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/server/proxy"
@@ -44,6 +45,8 @@ type Config struct {
 type port struct {
 	Config
 	inbox     inbox
+	duty      *fair.DutyCycle
+	shared    atomic.Bool // several principals are calling
 	lastID    atomic.Uint64
 	startedAt time.Time
 	figures   atomic.Pointer[figures] // at most a second old
@@ -51,7 +54,7 @@ type port struct {
 
 // Serve answers at l until ctx ends. Then it closes l and every connection, and waits for them.
 func Serve(ctx context.Context, l net.Listener, cfg Config) {
-	p := &port{Config: cfg, inbox: inbox{wake: make(chan struct{}, 1)}, startedAt: time.Now()}
+	p := &port{Config: cfg, inbox: inbox{wake: make(chan struct{}, 1)}, duty: fair.NewDutyCycle(restFactor), startedAt: time.Now()}
 	l = cfg.Credentials.Listener(cfg.Server.Gate().Listener(l), trust.Port{Log: cfg.Logger})
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
 
