@@ -16,6 +16,9 @@ const (
 	ZKPermAll = 2*ZKPermAdmin - 1
 )
 
+// OmittedZKACL stands in an event for an ACL that its revision had no room for. No ACL is so short, and it grants nothing.
+const OmittedZKACL = "?"
+
 // DecodeZKACL takes an ACL as a ZKNodeRecord has it. It returns nil for the empty one, which gives everyone every right.
 func DecodeZKACL(encoded []byte) *ZKGrants {
 	if len(encoded) == 0 {

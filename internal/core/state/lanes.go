@@ -80,6 +80,9 @@ func (st *SessionTable) finish(sess *Session, c *pb.Command, r *pb.Reply) {
 	if c.BriefError && len(r.Error.GetMessage()) > len(BriefError) {
 		r = &pb.Reply{Id: r.Id, Fingerprint: r.Fingerprint, Error: &pb.Error{Code: r.Error.Code, Message: BriefError}}
 	}
+	if c.Change.Lane == 0 && r.Zk == nil {
+		r = sess.withAttachment(r) // mutant:Z2-finish
+	}
 	if !c.NoNewLane || int(c.Change.Lane) < len(sess.lanes) {
 		st.remember(sess, c.Change.Lane, r)
 		return

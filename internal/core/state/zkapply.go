@@ -32,6 +32,15 @@ func (sess *Session) attachment() uint64 {
 	return sess.lanes[0].reply().Zk.GetAttachment()
 }
 
+// withAttachment returns the reply for lane 0 to remember in place of one that lacks the attachment.
+func (sess *Session) withAttachment(r *pb.Reply) *pb.Reply {
+	if attachment := sess.attachment(); attachment != 0 {
+		r = r.For(r.Id)
+		r.Zk = &pb.ZKReply{Attachment: attachment}
+	}
+	return r
+}
+
 // priorZKReply is PriorReply for a ZKCall. A fenced connection's leaves no trace in the lane,
 // where its number could shut out the new connection's. To repeat an attach does no harm.
 func (sess *Session) priorZKReply(c *pb.Command) *pb.Reply {

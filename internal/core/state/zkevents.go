@@ -16,7 +16,7 @@ const (
 	// A call's reply brings a page of events only if that takes no more work than this, or has no more bytes.
 	maxAttachedWork  = 64
 	maxAttachedBytes = 4 << 10
-	// maxEventACLBytes keeps a revision within a frame. Its later events go without their ACLs, and so are told to every watcher.
+	// maxEventACLBytes keeps a revision within a frame. Its later events go without their ACLs, and their watchers must connect again.
 	maxEventACLBytes = 256 << 10
 )
 
@@ -58,8 +58,8 @@ func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) 
 		switch {
 		case acl == e.acls[i]:
 			acl = sameZKACL
-		case e.aclBytes > maxEventACLBytes:
-			acl = ""
+		case e.aclBytes > maxEventACLBytes && acl != "":
+			acl = pb.OmittedZKACL // mutant:A1-noteZKEvent
 			fallthrough
 		default:
 			e.acls[i] = acl

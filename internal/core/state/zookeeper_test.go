@@ -269,6 +269,19 @@ func TestAnAttachFencesTheConnectionBefore(t *testing.T) {
 	c.want("OK", c.write(zkMake("/orphan", 0))...)
 }
 
+func TestNoReplyInItsLaneDetachesAConnection(t *testing.T) {
+	c := newZKCell(t)
+	refused := c.command(&pb.Change{Zk: c.call()})
+	refused.Refusal = pb.Errorf(pb.Code_LIMIT, "%s, at greater length", BriefError)
+	refused.BriefError = true
+	for _, command := range []*pb.Command{refused, c.command(&pb.Change{Release: 1})} {
+		c.log(command)
+		if err := c.ReadZK(c.Session(c.token), c.call()).Reply.Error; err != nil {
+			t.Fatalf("after %v: %v", command, err)
+		}
+	}
+}
+
 func TestNeitherKindOfClientWritesTheOthersNodes(t *testing.T) {
 	c := newZKCell(t)
 	c.write(zkMake("/a", 0))
@@ -331,8 +344,9 @@ func TestEventsCarryACLsUpToABound(t *testing.T) {
 		t.Fatalf("%d events take %d bytes", len(list.Events), list.SizeVT())
 	}
 	list.FillACLs()
-	for _, e := range list.Events[:100] {
-		if string(e.Acl) != acls[e.Path] || len(e.ParentAcl) > 0 {
+	for i, e := range list.Events {
+		isOmitted := i >= 100 && acls[e.Path] != "" && string(e.Acl) == pb.OmittedZKACL
+		if string(e.Acl) != acls[e.Path] && !isOmitted || len(e.ParentAcl) > 0 {
 			t.Errorf("the event of %s has the wrong ACLs", e.Path)
 		}
 	}

@@ -198,6 +198,13 @@ func (s *stream) offer(e *pb.ZKEvent) (hits int) {
 }
 
 func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) (hits int) {
+	if string(acl) == pb.OmittedZKACL { // nobody can tell who may hear of it // mutant:Z4-omitted
+		for _, w := range slices.Concat(lists...) {
+			w.conn.close(errMissed)
+			hits++
+		}
+		return hits
+	}
 	var e *event
 	var full []*conn // to close them at once would change the lists
 	for _, list := range lists {

@@ -109,3 +109,14 @@ func TestAWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
 	c.events(10, 11, closed, event(11, created, "/b"), open)
 	c.expect("#2 at 10", "created /c")
 }
+
+func TestAnEventWithoutItsACLDisconnectsOnlyItsWatchers(t *testing.T) {
+	c := newRig(t).watching(get("/a", true))
+	other, own := event(11, changed, "/b"), event(12, changed, "/a")
+	other.Acl = []byte(pb.OmittedZKACL)
+	own.Acl = other.Acl
+	c.events(10, 11, other)
+	c.expect()
+	c.events(11, 12, own)
+	c.expect("hangup")
+}
