@@ -13,6 +13,8 @@ var checksumMutants = []mutant{
 		skip("S4-lookUp")},
 	{"S4", "a change that is altered while it waits is logged", catcher{"master", "TestChangeThatIsAlteredWhileItWaitsIsNotLogged"},
 		never("S4-propose")},
+	{"S4", "a change that is altered after it is screened gets the result of another", catcher{"master", "TestChangeThatIsAlteredAfterItIsScreenedGetsNoPriorReply"},
+		never("S4-prior")},
 	{"S4", "the master gives an answer no checksum", catcher{"..", "TestAlteredBytesCostOnlyTime"},
 		skip("S4-answer")},
 	{"S4", "a client takes an altered answer", catcher{"..", "TestAlteredBytesCostOnlyTime"},

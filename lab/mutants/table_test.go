@@ -379,6 +379,8 @@ var table = []mutant{
 		never("F3-replyInLane")},
 	{"S1", "a later draft overwrites a node that has yet to be saved", catcher{"state", "TestADraftLeavesUnsavedNodesAlone"},
 		skip("S1-spareNodes")},
+	{"S1", "a page of lanes is saved only once", catcher{"state", "TestAPageOfLanesIsSavedWheneverItHasChanged"},
+		skip("S1-lanePages")},
 	{"F3", "a lane forgets the grant in its reply", catcher{"state", "TestALaneRemembersAllOfAReply"},
 		never("F3-newLane")},
 	{"F3", "an earlier request is not refused", script("sessions"),

@@ -71,10 +71,6 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	if to.name == "" {
 		return nil
 	}
-	if err := verify(m.Entries...); err != nil {
-		n.out.Altered = err // the follower would refuse it, and so could never catch up
-		return nil
-	}
 	msg := n.self.message(pb.PeerMessage_Kind(slices.Index(raftTypes[:], m.GetType())), to, m.GetTerm())
 	msg.Index, msg.LogTerm, msg.Commit = m.GetIndex(), m.GetLogTerm(), m.GetCommit()
 	msg.Reject, msg.RejectHint = m.GetReject(), m.GetRejectHint()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -83,6 +84,7 @@ func (n *Node) Position() Position { return n.log.position }
 
 // drain takes from raft everything that it wants done.
 func (n *Node) drain(now clock.Instant) {
+	var verified []*raftpb.Entry // most followers are sent the same, and one check serves them all
 	for n.raft.HasReady() {
 		for _, m := range n.raft.Ready().Messages {
 			switch m.GetType() {
@@ -93,6 +95,13 @@ func (n *Node) drain(now clock.Instant) {
 			case raftpb.MsgSnap:
 				// requestSnapshots sends one when the follower is ready for it.
 			default:
+				if len(m.Entries) > 0 && !slices.Equal(m.Entries, verified) {
+					if err := verify(m.Entries...); err != nil {
+						n.out.Altered = err // the follower would refuse it, and so could never catch up
+						continue
+					}
+					verified = m.Entries
+				}
 				if msg := n.fromRaft(m); msg != nil && (n.leader == nil || !n.leader.isRedundant(now, msg)) {
 					n.out.send(msg)
 				}

@@ -105,7 +105,7 @@ func newAdmission(st *state.State, b budget.Server, sessionMemory int) *admissio
 // The caller calls release when the change is finished.
 func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, toDeleted bool) (touches []string, retry *pb.Error) {
 	c, pool := ch.command, a.pools.changes
-	ch.principal, ch.size = sess.Principal(), commandWeight(c)
+	ch.principal = sess.Principal()
 	if a.space.mayMisjudge(a.state, c.Change) || a.space.holdsBack(now, sess, c.Change) {
 		return nil, errDisksBehind
 	}
@@ -120,7 +120,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, to
 	if !a.cpu.admit(now, ch.principal, touchCost*a.state.TouchWork(c)) {
 		return nil, errOverloaded
 	}
-	touches, failure := a.state.PreviewNew(sess, c)
+	touches, failure := a.state.PreviewNew(sess, c, ch.fewNames[:0])
 	frees := c.Change.Frees() && (!freesNothing(sess, c.Change, touches, toDeleted) || a.state.FindsZKNode(sess, c.Change.Zk))
 	refusal, retry := a.checkLimits(now, sess, c, preview{touches, failure, frees})
 	if retry != nil {

@@ -3,6 +3,7 @@ package master
 // This file has the whole way of a change, from top to bottom. At each stage a
 // part may keep the change, and return it from a later call:
 //
+//	Screen      checks it, before it reaches the coordinator (screen.go)
 //	change      drops a duplicate, and asks admission for room
 //	invalidate  has the invalidator clear the caches (C2)
 //	proceed     takes what the invalidator had kept
@@ -36,7 +37,8 @@ type change struct {
 	growth    growth       // what it may add to the state of sessions
 
 	// The invalidator's.
-	blockedBy int // open invalidations that it waits for
+	blockedBy int       // open invalidations that it waits for
+	fewNames  [2]string // room for those that most commands invalidate
 
 	// The scheduler's.
 	bySession   *writer[uint64] // nil unless it is a session's
@@ -47,13 +49,17 @@ type change struct {
 }
 
 // change takes a client's change, unless it is one that we have seen (P8).
-func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
-	if m.batcher.version < state.ZKVersion && (r.Change.Zk != nil || r.Change.Txn.Imports()) { // mutant:V2-zk
+func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
+	c := ch.command
+	if m.batcher.version < state.ZKVersion && (c.Change.Zk != nil || c.Change.Txn.Imports()) { // mutant:V2-zk
 		from.Fail(errNoZK)
 		return
 	}
-	c := &pb.Command{Session: sess.Token, Request: r.Id, Change: r.Change}
 	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
+		request := pb.Request{Id: c.Request, Change: c.Change, Checksum: ch.checksum}
+		if request.IsAltered() { // since it was screened // mutant:S4-prior
+			reply = &pb.Reply{Error: pb.ErrAltered}
+		}
 		from.Reply(reply)
 		return
 	}
@@ -66,8 +72,9 @@ func (m *Master) change(from link.Caller, sess *state.Session, r *pb.Request) {
 		from.Fail(errOverloaded) // when it asks again it will have expired
 		return
 	}
-	ch := &change{command: c, caller: from, checksum: r.Checksum, accepted: m.now}
-	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), commandWeight(c)) {
+	ch.caller = from
+	ch.accepted = m.now
+	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), ch.size) {
 		from.Fail(errOverloaded)
 		return
 	}
@@ -161,7 +168,7 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 		m.meet()
 	}
 	m.batcher.add(m.scheduler.release(now))
-	m.batcher.propose(now, func(data []byte) bool { return m.isNextEntrySound() && appendToLog(data) })
+	m.batcher.propose(now, func(data []byte) bool { return m.isNextEntrySound(data) && appendToLog(data) })
 }
 
 // Committed returns the oldest batch that this master has proposed and not yet

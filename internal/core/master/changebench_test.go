@@ -81,7 +81,7 @@ func newChangeBench(b *testing.B) *changeBench {
 	r.millisecond(nil, nil)
 	r.millisecond(nil, nil)
 	for _, token := range r.tokens {
-		r.receive(r.uplink(token, &pb.Uplink{KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}}}))
+		r.receive(master.Screen(r.uplink(token, &pb.Uplink{KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}}})))
 	}
 	return r
 }
@@ -144,9 +144,9 @@ func (r *changeBench) uplink(token uint64, up *pb.Uplink) *pb.Uplink {
 	return up
 }
 
-func (r *changeBench) receive(up *pb.Uplink) {
-	r.master.RefuseAdministrators(master.LinkID(up.Tracker-1), up)
-	r.master.Receive(r.now, master.LinkID(up.Tracker-1), up)
+func (r *changeBench) receive(up master.Screened) {
+	r.master.RefuseAdministrators(master.LinkID(up.Tracker-1), up.Uplink)
+	r.master.ReceiveScreened(r.now, master.LinkID(up.Tracker-1), up)
 }
 
 // calls returns those of one millisecond, each in a batch of its own, as they come from many proxies.
@@ -194,8 +194,12 @@ func (r *changeBench) millisecond(calls []*pb.Uplink, interests []*pb.Interest) 
 	for i := part; i < part+len(r.noise)/64; i += 64 {
 		r.noise[i]++ // the rest of a replica uses the caches too
 	}
+	var screened []master.Screened
+	for _, up := range calls {
+		screened = append(screened, master.Screen(up))
+	}
 	r.timed("receive", func() {
-		for part := range slices.Chunk(calls, state.PrefetchChanges) {
+		for part := range slices.Chunk(screened, state.PrefetchChanges) {
 			r.master.Prefetch(part)
 			for _, up := range part {
 				r.receive(up)
@@ -203,7 +207,7 @@ func (r *changeBench) millisecond(calls []*pb.Uplink, interests []*pb.Interest) 
 		}
 	})
 	for _, up := range r.acks {
-		r.receive(up)
+		r.receive(master.Screen(up))
 	}
 	r.acks = nil
 	for _, entry := range r.log {

@@ -4,11 +4,12 @@ import "github.com/tallowmere/bastion/internal/pb"
 
 // isNextEntrySound holds the changes in the entry that has just been encoded to their clients' checksums once
 // more (S4). They may have lain in our memory for seconds, and every replica will store whatever the entry has.
-func (m *Master) isNextEntrySound() bool {
+func (m *Master) isNextEntrySound(entry []byte) bool {
+	rest := pb.EncodedCommands(entry)
 	for _, ch := range m.batcher.unproposed[0].changes {
-		c := ch.command
-		request := pb.Request{Id: c.Request, Change: c.Change, Checksum: ch.checksum}
-		if c.Refusal == nil && request.IsAltered() { // mutant:S4-propose
+		command := rest.Next()
+		hasChecksum := ch.checksum != 0 && ch.command.Refusal == nil
+		if hasChecksum && command.RequestChecksum() != ch.checksum { // mutant:S4-propose
 			m.state.ReportDamage("a change was altered while it waited for the log")
 			return false
 		}

@@ -51,3 +51,25 @@ func TestAlteredRequestIsAskedForAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeThatIsAlteredAfterItIsScreenedGetsNoPriorReply(t *testing.T) {
+	r := newRig(t, version.Cell.Newest)
+	token := r.sessions("alice", 1)[0]
+	first := txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/f"})
+	done := r.must(token, first)
+	request := &pb.Request{Id: done.Id, Change: txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/g"})}
+	request.Change.Lane = first.Lane ^ 1
+	request.Checksum = request.ComputeChecksum()
+	screened := master.Screen(&pb.Uplink{Epoch: r.master.Epoch(), Calls: []*pb.Call{{Session: token, Request: request}}})
+	request.Change.Lane ^= 1
+	r.master.ReceiveScreened(r.now, link, screened)
+	var reply *pb.Reply
+	r.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+		for _, replies := range d.Replies {
+			reply = replies.Reply
+		}
+	})
+	if reply.GetError() != pb.ErrAltered {
+		t.Errorf("the reply is %v", reply)
+	}
+}

@@ -186,7 +186,13 @@ func (m *Master) ReplaceLink(old, next LinkID) {
 
 // Receive takes a batch from a proxy.
 func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
+	m.ReceiveScreened(now, from, Screen(up))
+}
+
+// ReceiveScreened is Receive for a caller that has had another goroutine do the first part.
+func (m *Master) ReceiveScreened(now clock.Instant, from LinkID, screened Screened) {
 	m.now = now
+	up := screened.Uplink
 	l := m.links.Find(from)
 	if l == nil || up.Epoch != m.epoch {
 		return // the proxy sends it again when it hears of us
@@ -201,7 +207,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 		batch.Calls = up.Calls
 		batch.EarnsCredit = true
 	} else {
-		batch.Calls = m.takeCalls(l, up)
+		batch.Calls = m.takeCalls(l, screened)
 	}
 	m.arrive(arrival{up, batch})
 	m.sessions.Locate(up.Locations)
@@ -219,16 +225,16 @@ func leaseBatch(now clock.Instant, l *link.Link, up *pb.Uplink) shard.Batch {
 }
 
 // takeCalls takes those of a batch that is not of reads, and returns the ones that are for a shard.
-func (m *Master) takeCalls(l *link.Link, up *pb.Uplink) (forShard []*pb.Call) {
+func (m *Master) takeCalls(l *link.Link, up Screened) (forShard []*pb.Call) {
 	m.prefetchUnlessDone(up)
 	for i, call := range up.Calls {
-		m.prefetchLaterCalls(up.Calls, i)
+		m.prefetchLaterCalls(up, i)
 		// A removal goes that way too, so as not to overtake the read that brings its interest.
 		isRemoval := len(call.Request.GetForgets()) > 0 // mutant:C1-takeCalls
 		if isRemoval || isQuery(call.Request) {
 			forShard = append(forShard, call)
 		} else {
-			m.call(l, call)
+			m.call(l, call, up.changes[i])
 		}
 	}
 	if up.IsBulk() {
@@ -237,10 +243,14 @@ func (m *Master) takeCalls(l *link.Link, up *pb.Uplink) (forShard []*pb.Call) {
 	return forShard
 }
 
-// call takes one request that is not a query.
-func (m *Master) call(l *link.Link, call *pb.Call) {
+// call takes one request that is not a query, and what screenChange made of it.
+func (m *Master) call(l *link.Link, call *pb.Call, ch *clientChange) {
 	from, r := l.CallerOf(call), call.Request
-	switch err := refuseCall(call); {
+	var err *pb.Error
+	if ch == nil {
+		err = refuseCall(call)
+	}
+	switch {
 	case l.Standalone && m.isAdministrators(call):
 		from.Fail(errAdminByProxy)
 	case err != nil:
@@ -250,12 +260,12 @@ func (m *Master) call(l *link.Link, call *pb.Call) {
 	case r.Open != nil:
 		m.open(from, r.Open)
 	default:
-		m.sessionCall(from, call)
+		m.sessionCall(from, call, ch)
 	}
 }
 
 // sessionCall takes such a request that is made in the name of a session.
-func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
+func (m *Master) sessionCall(from link.Caller, call *pb.Call, ch *clientChange) {
 	token, r := call.Session, call.Request
 	sess := m.state.Session(token)
 	if r.Change != nil {
@@ -270,8 +280,8 @@ func (m *Master) sessionCall(from link.Caller, call *pb.Call) {
 	switch {
 	case len(r.Forgets) > 0:
 		m.removeInterests(removal{caller: from, session: token, forgets: r.Forgets})
-	case r.Change != nil:
-		m.change(from, sess, r)
+	case ch != nil:
+		m.change(from, sess, &ch.change)
 	case r.Await != nil:
 		m.waiters.await(from, requestID{token, r.Await.Claim})
 	case r.Usage != nil:

@@ -155,7 +155,7 @@ func (m *Master) takeResults() {
 		}
 		rd.interests = emptied(rd.interests)
 		for _, c := range rd.passedOn { // after the interests, so that no removal overtakes its own
-			m.call(c.from, c.call)
+			m.call(c.from, c.call, screenChange(c.call))
 		}
 		rd.passedOn = emptied(rd.passedOn)
 	}

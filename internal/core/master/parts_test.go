@@ -144,7 +144,7 @@ func TestAdmissionChargesOnlyForWhatItAdmits(t *testing.T) {
 	f := newFixture(1)
 	a, sess := newAdmission(f.state, budget.Server{}, defaultSessionMemory), f.opened[0]
 	write := &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, 64<<10)}}}}
-	ch := &change{command: &pb.Command{Session: sess.Token, Request: 1, Change: write}}
+	ch := &screenChange(&pb.Call{Session: sess.Token, Request: &pb.Request{Id: 1, Change: write}}).change
 
 	a.setSpace(Space{Limited: true})
 	if _, retry := a.admit(start, sess, ch, false); retry != errDisksBehind || a.pools.changes.Used() != 0 {

@@ -11,13 +11,13 @@ type prefetcher struct {
 	writes state.WritePrefetcher
 	calls  []*pb.Call
 
-	batches []*pb.Uplink // of the last Prefetch; nil once they have been received
-	next    int          // the first that has not
+	batches []Screened // of the last Prefetch; zero once they have been received
+	next    int        // the first that has not
 }
 
 // Prefetch brings into the processor's caches what some batches will need, but for what is left to the shards. It changes nothing.
 // Each proxy's batch may have only a change or two, and misses overlap only within one call. So pass all that are waiting, in order.
-func (m *Master) Prefetch(batches []*pb.Uplink) {
+func (m *Master) Prefetch(batches []Screened) {
 	p := &m.prefetch
 	clear(p.batches)
 	p.batches = append(p.batches[:0], batches...)
@@ -29,19 +29,20 @@ func (m *Master) Prefetch(batches []*pb.Uplink) {
 func (rd *reader) Prefetch(name string) { rd.invalidator.pending.Prefetch(name) }
 
 // prefetchUnlessDone takes a batch as it is received.
-func (m *Master) prefetchUnlessDone(up *pb.Uplink) {
-	if p := &m.prefetch; p.next < len(p.batches) && p.batches[p.next] == up {
-		p.batches[p.next] = nil
+func (m *Master) prefetchUnlessDone(up Screened) {
+	if p := &m.prefetch; p.next < len(p.batches) && p.batches[p.next].Uplink == up.Uplink {
+		p.batches[p.next] = Screened{}
 		p.next++
 	} else if !up.Reads && len(up.Calls)+len(up.Locations) > 0 {
-		m.prefetchBatches([]*pb.Uplink{up})
+		m.prefetchBatches([]Screened{up})
 	}
 }
 
-func (m *Master) prefetchBatches(batches []*pb.Uplink) {
+func (m *Master) prefetchBatches(batches []Screened) {
 	p := &m.prefetch
 	for _, up := range batches {
-		prefetch.Object(up)
+		prefetch.Object(up.Uplink)
+		prefetch.Slice(up.changes)
 	}
 	for _, up := range batches {
 		prefetch.Slice(up.Calls)
@@ -51,15 +52,23 @@ func (m *Master) prefetchBatches(batches []*pb.Uplink) {
 	}
 	for _, up := range batches {
 		p.calls = append(p.calls, prefetch.FirstPart(up.Calls, state.PrefetchChanges)...)
+		prefetchScreened(prefetch.FirstPart(up.changes, state.PrefetchChanges))
 	}
 	m.prefetchCalls(p.calls)
 	p.calls = emptied(p.calls)
 }
 
 // prefetchLaterCalls takes each index of a batch's calls in turn.
-func (m *Master) prefetchLaterCalls(calls []*pb.Call, i int) {
-	if part := prefetch.NextPart(calls, i, state.PrefetchChanges); part != nil {
+func (m *Master) prefetchLaterCalls(up Screened, i int) {
+	if part := prefetch.NextPart(up.Calls, i, state.PrefetchChanges); part != nil {
+		prefetchScreened(up.changes[i:][:len(part)])
 		m.prefetchCalls(part)
+	}
+}
+
+func prefetchScreened(changes []*clientChange) {
+	for _, ch := range changes {
+		prefetch.Object(ch)
 	}
 }
 

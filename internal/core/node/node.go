@@ -153,8 +153,8 @@ func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
 // Receiving says that some more bytes have come of a message that is slow to arrive from another replica.
 func (n *Node) Receiving(now clock.Instant, name string) { n.consensus.Receiving(now, name) }
 
-// Prefetch takes the batches that FromProxy is about to be given: see master.Master.Prefetch.
-func (n *Node) Prefetch(batches []*pb.Uplink) {
+// Prefetch takes the batches that FromProxyScreened is about to be given: see master.Master.Prefetch.
+func (n *Node) Prefetch(batches []master.Screened) {
 	if n.master != nil {
 		n.master.Prefetch(batches)
 	}

@@ -30,9 +30,14 @@ func (n *Node) HasLink(link master.LinkID) bool { return n.proxies.find(link) !=
 
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+	n.FromProxyScreened(now, link, master.Screen(up))
+}
+
+// FromProxyScreened is FromProxy for a caller that has had another goroutine do the first part.
+func (n *Node) FromProxyScreened(now clock.Instant, link master.LinkID, up master.Screened) {
 	if !up.IsAboutLink() {
 		if n.master != nil && (up.IsBulk() || n.outbox.isFlowing(now) || !n.outbox.isFull(now)) {
-			n.master.Receive(now, link, up)
+			n.master.ReceiveScreened(now, link, up)
 		}
 		return
 	}
@@ -54,13 +59,13 @@ func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	}
 }
 
-// FromStandaloneProxy is FromProxy for a link that was made with a proxy's certificate, and not
+// FromStandaloneProxy is FromProxyScreened for a link that was made with a proxy's certificate, and not
 // with a replica's. Nothing that comes by it is an administrator's (revocation).
-func (n *Node) FromStandaloneProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+func (n *Node) FromStandaloneProxy(now clock.Instant, link master.LinkID, up master.Screened) {
 	if n.master != nil {
-		n.master.RefuseAdministrators(link, up)
+		n.master.RefuseAdministrators(link, up.Uplink)
 	}
-	n.FromProxy(now, link, up)
+	n.FromProxyScreened(now, link, up)
 }
 
 // TunnelTo returns the address of the replica named, if that is the master which this one follows.

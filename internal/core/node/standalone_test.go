@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -17,7 +18,7 @@ type heard struct {
 
 func (r *replica) fromStandalone(up *pb.Uplink) (h heard) {
 	up.Epoch, r.sent = r.epoch(), nil
-	r.node.FromStandaloneProxy(r.now, link, up)
+	r.node.FromStandaloneProxy(r.now, link, master.Screen(up))
 	r.run(100 * time.Millisecond)
 	for _, d := range r.sent {
 		for _, replies := range d.Replies {

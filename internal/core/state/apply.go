@@ -193,16 +193,16 @@ func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	if s.Sessions.PriorReply(sess, c) != nil {
 		return nil, nil
 	}
-	return s.PreviewNew(sess, c)
+	return s.PreviewNew(sess, c, nil)
 }
 
-// PreviewNew is Preview for a caller that has the session, and has found no PriorReply.
-func (s *State) PreviewNew(sess *Session, c *pb.Command) (touches []string, failure *pb.Error) {
+// PreviewNew is Preview for a caller that has the session, and has found no PriorReply. It may use the room of an empty slice.
+func (s *State) PreviewNew(sess *Session, c *pb.Command, room []string) (touches []string, failure *pb.Error) {
 	if call := c.Change.GetZk(); call != nil {
 		return s.zkTouches(sess, call), nil
 	}
 	d, err := s.draft(sess, c)
-	return d.touched(), err
+	return d.touchedIn(room), err
 }
 
 // RefuseClaim takes a claim that may create its file. If the locks would refuse it now, it

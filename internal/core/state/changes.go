@@ -17,6 +17,8 @@ type changeSet struct {
 	prepared   []changedRecord     // captured values; a key that has changed again is also in dirty
 	unprepared int                 // how many keys and nodes the last quota left
 
+	lanePages map[uint64]uint64 // by token, a bit for each page whose key is known to be in dirty
+
 	sessions         []uint64 // by token, those whose own records have changed; likewise
 	preparedSessions int      // so many of the first are in prepared
 
@@ -35,9 +37,19 @@ type changedNode struct {
 	lock         *pb.LockRecord // set as it is captured
 }
 
-func newChangeSet() changeSet { return changeSet{dirty: map[string]struct{}{}} }
+func newChangeSet() changeSet {
+	return changeSet{dirty: map[string]struct{}{}, lanePages: map[uint64]uint64{}}
+}
 
 func (c *changeSet) mark(key string) { c.dirty[key] = struct{}{} }
+
+// markLanePage makes no key for a page that is marked already, as those of a busy session are.
+func (c *changeSet) markLanePage(token uint64, page int) {
+	if bit := uint64(1) << page; c.lanePages[token]&bit == 0 {
+		c.lanePages[token] |= bit
+		c.mark(lanePageKey(token, page))
+	}
+}
 
 // markSession takes a session whose own record will change. The session remembers where it was last put, so that no map need be searched.
 func (c *changeSet) markSession(sess *Session) {
@@ -51,15 +63,25 @@ func (c *changeSet) markSession(sess *Session) {
 // markNode takes a node as it is now in the tree. Its item remembers its place likewise.
 func (c *changeSet) markNode(t *tree, changed changedNode) {
 	if p := t.nodes.find(changed.path); p != nil {
-		i := int(p.header().change) - c.firstPlace
-		if i >= c.preparedNodes && i < len(c.nodes) && c.nodes[i].path == changed.path {
-			changed.withContents = changed.withContents || c.nodes[i].withContents
-			c.nodes[i] = changed
+		if earlier := c.likelyChange(p); earlier != nil && earlier.path == changed.path {
+			changed.withContents = changed.withContents || earlier.withContents
+			*earlier = changed
 			return
 		}
 		p.header().change = uint32(c.firstPlace + len(c.nodes))
 	}
 	c.nodes = append(c.nodes, changed)
+}
+
+// likelyChange returns what is in the place that an item remembers, if that has yet to be captured. The item may be nil.
+func (c *changeSet) likelyChange(p packedNode) *changedNode {
+	if p == nil {
+		return nil
+	}
+	if i := int(p.header().change) - c.firstPlace; i >= c.preparedNodes && i < len(c.nodes) {
+		return &c.nodes[i]
+	}
+	return nil
 }
 
 // markPath is markNode for a node that has not itself changed. The path may be absent.
@@ -91,6 +113,7 @@ func (c *changeSet) quota(step int) (keys int, ready bool) {
 
 // prepare returns the records of up to so many dirty keys, in no order. The caller must give them their present values.
 func (c *changeSet) prepare(limit int) []changedRecord {
+	clear(c.lanePages) // mutant:S1-lanePages
 	first := len(c.prepared)
 	c.prepared = slices.Grow(c.prepared, len(c.dirty))
 	for key := range c.dirty {

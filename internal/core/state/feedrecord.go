@@ -11,9 +11,8 @@ import (
 	"iter"
 	"sort"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -44,7 +43,14 @@ type sealedRevision []byte
 
 func (r sealedRevision) number() uint64   { return binary.LittleEndian.Uint64(r[8:]) }
 func (r sealedRevision) previous() uint64 { return binary.LittleEndian.Uint64(r[16:]) }
-func (r sealedRevision) isSound() bool    { return binary.LittleEndian.Uint64(r) == xxhash.Sum64(r[8:]) }
+
+func (r sealedRevision) isSound() bool {
+	return binary.LittleEndian.Uint64(r) == revisionSeal(r.number(), r.previous(), r[revisionHeader:])
+}
+
+func revisionSeal(number, previous uint64, entries []byte) uint64 {
+	return derivedChecksum.number(number).number(previous).text(asString(entries)).end()
+}
 
 func (b *feedBlock) at(i int) sealedRevision {
 	if i == 0 {
@@ -63,11 +69,11 @@ func (q *feedRecord) beginAt(revision uint64) {
 
 func (q *feedRecord) add(revision uint64, entries []byte) {
 	b := q.blockFor(revisionHeader + len(entries))
-	start := len(b.data)
-	b.data = append(appendNumbers(b.data, 0, revision, q.latest), entries...)
-	binary.LittleEndian.PutUint64(b.data[start:], xxhash.Sum64(b.data[start+8:]))
+	b.data = append(appendNumbers(b.data, revisionSeal(revision, q.latest, entries), revision, q.latest), entries...)
 	b.ends = append(b.ends, uint32(len(b.data)))
 	q.latest = revision
+	room := b.data[len(b.data):cap(b.data)]
+	prefetch.Slice(room[:min(len(room), revisionHeader+len(entries))]) // for the next, which may well be alike
 }
 
 // blockFor returns the last block, once that has room for so many bytes.

@@ -38,6 +38,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	s.resetSessions()
 
 	clear(s.changes.dirty) // the new cell's store is empty, so it has nothing to delete
+	clear(s.changes.lanePages)
 	s.changes.sessions = s.changes.sessions[:s.changes.preparedSessions]
 	s.changes.mark(cellKey)
 	for principal := range s.Accounts.quotas {

@@ -110,7 +110,7 @@ func (st *SessionTable) remember(sess *Session, lane uint32, r *pb.Reply) {
 	st.setLane(sess, int(lane), r)
 	st.accounts.chargeSession(sess)
 	if sess.paged && lane >= pageLanes {
-		st.changes.mark(lanePageKey(sess.Token, int(lane)/pageLanes))
+		st.changes.markLanePage(sess.Token, int(lane)/pageLanes)
 	}
 }
 
@@ -139,7 +139,7 @@ func (st *SessionTable) mark(sess *Session) {
 func (st *SessionTable) markLanePages(sess *Session) {
 	for page := 1; sess.paged && page*pageLanes < len(sess.lanes); page++ {
 		if sess.lanePage(page) != nil {
-			st.changes.mark(lanePageKey(sess.Token, page))
+			st.changes.markLanePage(sess.Token, page)
 		}
 	}
 }

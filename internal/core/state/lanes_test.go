@@ -122,3 +122,18 @@ func TestALaneRemembersAllOfAReply(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageOfLanesIsSavedWheneverItHasChanged(t *testing.T) {
+	s := New()
+	var opened Outcome
+	s.Sessions.open(&pb.Open{Principal: &pb.Principal{Name: "alice"}}, &opened)
+	sess := opened.Opened
+	sess.paged = true
+	for id := range uint64(3) {
+		s.Sessions.remember(sess, pageLanes, &pb.Reply{Id: id + 1})
+		isPage := func(r changedRecord) bool { return r.key == lanePageKey(sess.Token, 1) }
+		if !slices.ContainsFunc(s.TakeChanges().records, isPage) {
+			t.Errorf("save %d lacks it", id)
+		}
+	}
+}

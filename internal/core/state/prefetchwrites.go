@@ -56,7 +56,6 @@ func (p *WritePrefetcher) Paths() []string {
 		}
 		for _, op := range few(c.GetZk().GetOps()) {
 			p.paths = append(p.paths, mounted(c.Zk.Mount, op.GetPath()))
-			prefetch.Slice(op.GetData())
 		}
 		if a := c.GetAcquire(); a != nil {
 			p.addPath(a.Path, a.Create)
@@ -69,11 +68,20 @@ func (p *WritePrefetcher) Paths() []string {
 		}
 	}
 	prefetchStrings(p.paths)
-	for _, op := range p.ops {
-		prefetch.Slice(op.GetContents())
-	}
 	p.ops = emptied(p.ops)
 	return p.paths
+}
+
+// prefetchContents follows Paths. Admission does not look at contents.
+func (p *WritePrefetcher) prefetchContents() {
+	for _, c := range p.changes {
+		for _, op := range few(c.GetTxn().GetOps()) {
+			prefetch.Slice(op.GetContents())
+		}
+		for _, op := range few(c.GetZk().GetOps()) {
+			prefetch.Slice(op.GetData())
+		}
+	}
 }
 
 func (p *WritePrefetcher) addPath(path string, isLinked bool) {
@@ -96,6 +104,7 @@ func (p *WritePrefetcher) ForEncoding(commands []*pb.Command) {
 		prefetch.Slice(c.Invalidated)
 	}
 	p.paths = emptied(p.Paths())
+	p.prefetchContents()
 	p.changes = emptied(p.changes)
 }
 
@@ -205,8 +214,10 @@ func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
 		}
 	}
 	p.addParents(s, p.Paths())
+	p.prefetchContents()
 	p.find(s)
 	p.prefetchLanes()
+	s.changes.prefetchPlaces(p.items)
 	p.rehearse(s, commands)
 	ending := p.sessions[:0]
 	for i, sess := range p.sessions {
@@ -326,6 +337,18 @@ func (p *Prefetcher) prefetchRecords(s *State, tokens []uint64) {
 	p.sessions = slices.DeleteFunc(p.sessions, func(sess *Session) bool { return sess == nil })
 	for _, sess := range p.sessions {
 		prefetch.Slice(few(sess.lanes))
+	}
+}
+
+// prefetchPlaces asks for what markNode will compare, for items that may be nil.
+func (c *changeSet) prefetchPlaces(items []packedNode) {
+	for _, item := range items {
+		prefetch.Object(c.likelyChange(item))
+	}
+	for _, item := range items {
+		if earlier := c.likelyChange(item); earlier != nil {
+			prefetch.String(earlier.path)
+		}
 	}
 }
 

@@ -4,21 +4,21 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // gatheredCalls are batches that the loop has taken from its queue in this pass. One proxy's may
 // have only a change or two, so they are given to the node together, and their cache misses overlap.
 type gatheredCalls struct {
-	batches []*pb.Uplink
+	batches []master.Screened
 	inputs  []input // one for each
 	calls   int
 	now     clock.Instant // of the last
 }
 
 // gatherCalls returns an input that has another run by the end of the pass.
-func (r *Replica) gatherCalls(up *pb.Uplink, take input) input {
+func (r *Replica) gatherCalls(up master.Screened, take input) input {
 	calls := len(up.Calls)
 	return func(now clock.Instant) {
 		g := &r.gathered

@@ -117,11 +117,12 @@ func (r *Replica) closeReplacedLinks() {
 }
 
 func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink, standalone bool) bool {
+	screened := master.Screen(up)
 	take := func(now clock.Instant) {
 		if standalone {
-			r.node.FromStandaloneProxy(now, link, up)
+			r.node.FromStandaloneProxy(now, link, screened)
 		} else {
-			r.node.FromProxy(now, link, up)
+			r.node.FromProxyScreened(now, link, screened)
 		}
 		if up.Claim != nil {
 			r.closeReplacedLinks()
@@ -131,7 +132,7 @@ func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink, standalone bool)
 	case up.Reads:
 		return r.inputs.post(r.inputs.reads, take)
 	case up.IsBulk():
-		return r.inputs.post(r.inputs.calls, r.gatherCalls(up, take))
+		return r.inputs.post(r.inputs.calls, r.gatherCalls(screened, take))
 	case up.IsAboutLink():
 		return r.inputs.postUrgent(take)
 	}
