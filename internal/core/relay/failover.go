@@ -87,7 +87,31 @@ func (r *Relay) resend(master string, epoch uint64) {
 		}
 		r.requeue(c, r.clients.isCurrent(c)) // mutant:handover-resend
 	}
+	r.uplink.awaitsPerTick = max(len(r.uplink.awaits)/awaitTicks+1, minBatchCalls)
+	r.requeueAwaits(minBatchCalls)
 	r.sendKeepAlives()
+}
+
+// awaitTicks is how many Ticks a new master may have to wait for the last Await.
+const awaitTicks = 8
+
+// requeueAwaits gives a new uplink so many more of the waits for locks. They far outnumber the calls that a failover
+// has held up, and nearly all will only go on waiting. All at once, they would keep the master from committing those.
+func (r *Relay) requeueAwaits(most int) {
+	u := &r.uplink
+	due := u.awaits[:min(most, len(u.awaits))]
+	u.awaits = u.awaits[len(due):]
+	for _, ref := range due {
+		if k := ref.client.findCall(ref.id); k != nil && !ref.client.sawLostPast {
+			r.requeueCall(ref.client, k)
+		}
+	}
+	clear(due)
+}
+
+func (r *Relay) requeueCall(c *client, k *call) {
+	k.queuedAt = r.now // a failover says nothing of how long the queue is
+	r.forward(c, k)
 }
 
 // requeue gives a new uplink all that a client has unanswered. Current says that its session still uses this connection.
@@ -100,9 +124,12 @@ func (r *Relay) requeue(c *client, current bool) {
 		return
 	}
 	for _, id := range c.calls.sortedKeys() {
-		if k := c.findCall(id); c.isForMaster(k) {
-			k.queuedAt = r.now // a failover says nothing of how long the queue is
-			r.forward(c, k)
+		switch k := c.findCall(id); {
+		case !c.isForMaster(k):
+		case k.Await != nil:
+			r.uplink.awaits = append(r.uplink.awaits, callRef{c, id})
+		default:
+			r.requeueCall(c, k)
 		}
 	}
 }

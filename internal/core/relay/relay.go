@@ -96,6 +96,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.uplink.feeds.trim(now)
 	r.uplink.scans.trim(now)
 	r.lists.forgetDeparted(now, &r.interests)
+	r.requeueAwaits(r.uplink.awaitsPerTick)
 	r.toMaster(r.uplink.takeLocations())
 	r.answerStatus()
 	if probe := r.statusQueries.nextProbe(); probe != 0 {

@@ -37,6 +37,9 @@ type uplink struct {
 	wideAcks   []uint64
 	wideSilent []uint64 // one for each of those
 
+	awaits        []callRef // from before this uplink, and yet to be queued: see requeueAwaits
+	awaitsPerTick int
+
 	sharedReads map[question]*sharedRead
 	feeds       sharedFeeds
 	scans       sharedFeeds

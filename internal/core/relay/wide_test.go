@@ -444,6 +444,31 @@ func TestNewMasterIsSentChangesBeforeWaitsForLocks(t *testing.T) {
 	}
 }
 
+func TestNewMasterIsSentManyWaitsForLocksByDegrees(t *testing.T) {
+	const waiters = 800
+	f := newFleet(t, waiters)
+	for id := range ClientID(waiters) {
+		f.ask(id+1, &pb.Request{Await: &pb.Await{Claim: 1}})
+	}
+	f.failover()
+	f.wait(time.Millisecond)
+	f.failover()
+	if len(f.calls) != minBatchCalls {
+		t.Errorf("it was sent %d at once", len(f.calls))
+	}
+	for range awaitTicks {
+		f.say(&pb.Downlink{Taken: maxInflight})
+		f.wait(time.Millisecond)
+	}
+	sent := map[uint64]bool{}
+	for _, call := range f.calls {
+		sent[call.Client] = true
+	}
+	if len(f.calls) != waiters || len(sent) != waiters {
+		t.Errorf("in the end it was sent %d, of %d clients", len(f.calls), len(sent))
+	}
+}
+
 func BenchmarkFailover(b *testing.B) {
 	f := newFleet(b, 15_000)
 	for b.Loop() {
