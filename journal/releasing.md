@@ -15,15 +15,15 @@ The first package still said `devel`, since this machine's `GOFLAGS` turn the st
 
 `tar`, `dpkg-deb`, `umoci` and `pip wheel`. GoReleaser was not tried: it would be one more large module for CI to compile, and the image and the wheel would still need steps of their own.
 The test installs the package with the real `dpkg`, on an overlay for each machine, and types the blocks of `docs/installing.md`. It has no systemd and no container runtime: it runs the units' commands, and the image under `chroot`.
-On a crowded machine it took 51 s, of which 42 were two compilations, so those now run side by side.
+On a crowded machine it took 51 s, of which 42 were two compilations, so those now run side by side: 46 s.
 
 The package restarts nothing, against Debian's custom, because a tool that upgrades all machines at once would restart all replicas at once.
 
 ## `bastion roll`
 
 It runs the operator's command, and knows nothing of ssh or systemd. It goes on when every replica, freshly probed, says that it follows, and the master can spare as many as the cell's size allows.
-Neither is enough alone: the master may not yet have missed a replica, and a follower does not know that it is slow. The list of proxies may be a second old, so it waits 2 s after each.
-Three replicas and a proxy took 4 s. `TestRunbook` took 82 s before, and 119 s and 72 s after, each once on two crowded cores.
+Neither is enough alone: the master may not yet have missed a replica, and a follower does not know that it is slow. The list of proxies may be a second old, so it gathers that for 2 s, and waits as long after each.
+Without the gathering, three replicas and a proxy took 4 to 6 s, from `b30bd03c` too; 247 writes through that upgrade and its undoing all succeeded. `TestRunbook` took 82 s before, and 119 s and 72 s after, each once on two crowded cores.
 
 It cannot tell that a command has restarted nothing, or has returned before its restart. Two rolls at once are not kept apart.
 Restoring and salvaging are still shell, in `deploy/runbook.sh`.
@@ -41,4 +41,4 @@ The alert counts backups that replicas have sent, which needs no other exporter,
 ## The manual
 
 It had 32,000 words, and its prose was already dense. So most of the cut is by moving: the table of rules, the lists of metrics and alerts, the runbook's functions, a past comparison,
-and the details of tooz and DNS now lie beside what they describe. Rewriting saved only some 400 words.
+and the details of tooz, DNS and late watchers now lie beside what they describe. Rewriting saved only some 400 words.

@@ -11,9 +11,9 @@ const fails = `fails() { local said; if said=$("${@:2}" 2>&1); then false; fi; e
 // rollStopsAtAFailure checks that a release which the replicas refuse reaches one of them, and no proxy, whose clients would lose their sessions.
 const rollStopsAtAFailure = `
 	fails 'no server "r9"' bastion roll r1 r9 --timeout 1m -- touch touched; [[ ! -e touched ]]
-	fails 'with 0 of 4 done' bastion roll --timeout 1m -- sh -c 'echo >>touched; false'; [[ $(wc -l <touched) == 1 ]]; rm touched
+	fails 'with 0 of 3 done' bastion roll replicas --timeout 1m -- sh -c 'echo >>touched; false'; [[ $(wc -l <touched) == 1 ]]; rm touched
 	until [[ -e touched ]]; do # a stall of this machine may use up so short a timeout before the first replica
-		fails '' bastion roll --timeout 2s -- bash -c 'echo $BASTION_SERVER_NAME >>touched; ssh root@$BASTION_SERVER_HOST "systemctl stop bastion-$BASTION_SERVER_ROLE"'
+		fails '' bastion roll --timeout 3s -- bash -c 'echo $BASTION_SERVER_NAME >>touched; ssh root@$BASTION_SERVER_HOST "systemctl stop bastion-$BASTION_SERVER_ROLE"'
 	done
 	fails 'no server was touched' bastion roll --timeout 1s -- sh -c 'echo >>touched'
 	[[ $(wc -l <touched) == 1 && $(<touched) == r? ]]
@@ -37,7 +37,6 @@ func TestRunbookUpgradesAndReplacesOnThreeReplicas(t *testing.T) {
 	}
 	runOnMachines(t, fails, job("Before each job"), `REPLICAS="r1 r2 r5"; BASTION_CELL=$(addresses)`,
 		job("Install"), scene("Let a service in"), scene("Add a proxy"),
-		`until [[ $(bastion status) == *PROXY* ]]; do sleep 0.1; done`,
 		scene("Upgrade"), rollStopsAtAFailure, `each ready $REPLICAS`,
 		replacementStopsAtAFailure, scene("Replace a replica"),
 		job("Replace a replica"), // typed again after the swap, it must still come as far as the revocation

@@ -78,7 +78,7 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 	size += overhead(request)
 	k := &call{Request: request, size: size, queuedAt: now}
 	switch q := request.Question; {
-	case c.principal.GetRole() == pb.Principal_BACKUP && (request.Open != nil || !request.Status):
+	case c.principal.GetRole() == pb.Principal_BACKUP && (request.Open != nil || !request.Status): // mutant:backup-admit
 		return nil, errOnlyBackup
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
 		return nil, errNotAdmin

@@ -5,6 +5,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// proxyStatusAge is longer than a status may go on describing a proxy's process that has ended.
+// proxyStatusAge is longer than a status takes to show that a proxy has started or stopped.
 const proxyStatusAge = 2 * time.Second
 
 // The roles of a Server.
@@ -28,17 +29,25 @@ type Server struct{ Role, Name, Addr string }
 // PlanRoll waits until the cell is whole, and returns the servers that the targets name, in order. A target is a
 // replica's name, a proxy's address, "replicas" or "proxies". The master is the last of the replicas, so that it changes only once.
 func (c Cell) PlanRoll(ctx context.Context, targets []string) (plan []Server, err error) {
+	began := time.Now()
+	proxies := map[string]bool{} // one status may leave out a proxy that is new or has stalled
 	err = c.retry(ctx, func(status bastion.Status) error {
+		for _, p := range status.Proxies {
+			proxies[p.Addr] = true
+		}
 		if err := checkWhole(status); err != nil {
 			return err
 		}
-		plan, err = planRoll(status, targets)
+		if slices.Contains(targets, "proxies") && time.Since(began) < proxyStatusAge {
+			return notYet("it takes %v to list the proxies", proxyStatusAge)
+		}
+		plan, err = planRoll(status, slices.Sorted(maps.Keys(proxies)), targets)
 		return err
 	})
 	return plan, err
 }
 
-func planRoll(status bastion.Status, targets []string) (plan []Server, err error) {
+func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Server, err error) {
 	var replicas, proxies []Server
 	for _, r := range status.Replicas {
 		if r.Name != status.Master {
@@ -46,8 +55,8 @@ func planRoll(status bastion.Status, targets []string) (plan []Server, err error
 		}
 	}
 	replicas = append(replicas, Server{RoleReplica, status.Master, statusOf(status, status.Master).Addr})
-	for _, p := range status.Proxies {
-		proxies = append(proxies, Server{RoleProxy, p.Addr, p.Addr})
+	for _, addr := range proxyAddrs {
+		proxies = append(proxies, Server{RoleProxy, addr, addr})
 	}
 	named := map[string][]Server{"replicas": replicas, "proxies": proxies}
 	for _, s := range slices.Concat(replicas, proxies) {
@@ -90,11 +99,11 @@ func checkWhole(status bastion.Status) error {
 		return unsentError{noMaster(status)}
 	}
 	for _, r := range status.Replicas {
-		if r.State != "master" && r.State != "follower" {
+		if r.State != "master" && r.State != "follower" { // mutant:roll-follows
 			return notYet("%s is %s", r.Name, strings.TrimSuffix(r.State+": "+r.Detail, ": "))
 		}
 	}
-	if status.Spare < (len(status.Replicas)-1)/2 {
+	if status.Spare < (len(status.Replicas)-1)/2 { // mutant:roll-spare
 		return notYet("a replica does not keep up with the master; see 'bastion status'")
 	}
 	return nil

@@ -51,7 +51,7 @@ func TestARollTakesEachServerOnceAndTheMasterLast(t *testing.T) {
 		"proxies replicas": "p:1 p:2 r1 r3 r2",
 		"r3 replicas p:2":  "r3 r1 r2 p:2",
 	} {
-		plan, err := planRoll(statusWith("follower master follower", 1), strings.Fields(targets))
+		plan, err := planRoll(statusWith("follower master follower", 1), []string{"p:1", "p:2"}, strings.Fields(targets))
 		must(t, err)
 		var names []string
 		for _, s := range plan {

@@ -30,7 +30,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		return
 	}
 	log := r.cfg.Logger.With("who", who.Name, "request", request.String(), "from", nc.RemoteAddr().String())
-	if !mayAsk(who, request) {
+	if !mayAsk(who, request) { // mutant:backup-mayAsk
 		log.Info("not done for an operator", "error", pb.ErrOnlyBackup)
 		_ = wire.WriteMessage(conn, &pb.AdminReply{Error: pb.ErrOnlyBackup}) // it may have gone
 		return
