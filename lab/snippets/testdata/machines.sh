@@ -7,7 +7,7 @@ ssh() (
 	export ROOT=$MACHINES/${1#root@}
 	unset "${!BASTION_@}"
 	export BASTION_WITNESS_DIR=$MEMORY/${1#root@}
-	[[ -d $ROOT ]] || mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
+	[[ -d $ROOT/usr ]] || mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
 	cd "$ROOT"
 	PATH=$ROOT/usr/local/bin:$PATH bash -c "$(moved <<<"$2")" || return
 	for file in etc/bastion/*.yaml; do
