@@ -193,6 +193,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [old-reproductions](runs/old-reproductions.md) | an independent review: earlier bugs' reproductions, run against cell version 4 |
 | [review-of-membership](runs/review-of-membership.md) | an independent review of former members' disks and of suspension |
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
+| [review-of-trees](runs/review-of-trees.md) | an independent review of sequential names, the recipes and export, and new sessions on slow links |
 | [review-of-the-feed](runs/review-of-the-feed.md) | an independent review of the ordered feed |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |

@@ -118,7 +118,7 @@ Every session now follows and mirrors its room. Seeds 101 (120 s), 105 (70 s, Py
 | nor any contents | `07eb6fed` | 8.3 s | 4 |
 | no feed or mirror | `07eb6fed` | 4.8 s | 0 |
 
-So feeds' calls bring it about, and not their bytes. The probes that waited were new clients and writers behind a silent cacher. The cause was not found, and the load stays as it is.
+So feeds' calls bring it about, and not their bytes. The probes that waited were new clients and writers behind a silent cacher. The cause was not found, and the load stays as it is. [A review](runs/review-of-trees.md) later traced it to the first lease.
 
 ## Left to do
 
