@@ -15,7 +15,7 @@ The first package still said `devel`, since this machine's `GOFLAGS` turn the st
 
 `tar`, `dpkg-deb`, `umoci` and `pip wheel`. GoReleaser was not tried: it would be one more large module for CI to compile, and the image and the wheel would still need steps of their own.
 The test installs the package with the real `dpkg`, on an overlay for each machine, and types the blocks of `docs/installing.md`. It has no systemd and no container runtime: it runs the units' commands, and the image under `chroot`.
-On a crowded machine it took 51 s, of which 42 were two compilations, so those now run side by side: 46 s.
+On a crowded machine it took 51 s, of which 42 were two compilations, so those now run side by side: 46 s, or 24 with a warm cache, and 260 at idle priority under a load average of 300.
 
 The package restarts nothing, against Debian's custom, because a tool that upgrades all machines at once would restart all replicas at once.
 
@@ -23,7 +23,7 @@ The package restarts nothing, against Debian's custom, because a tool that upgra
 
 It runs the operator's command, and knows nothing of ssh or systemd. It goes on when every replica, freshly probed, says that it follows, and the master can spare as many as the cell's size allows.
 Neither is enough alone: the master may not yet have missed a replica, and a follower does not know that it is slow. The list of proxies may be a second old, so it gathers that for 2 s, and waits as long after each.
-Without the gathering, three replicas and a proxy took 4 to 6 s, from `b30bd03c` too; 247 writes through that upgrade and its undoing all succeeded. `TestRunbook` took 82 s before, and 119 s and 72 s after, each once on two crowded cores.
+Without the gathering, three replicas and a proxy took 4 to 6 s, from `b30bd03c` too; 247 writes through that upgrade and its undoing all succeeded. `TestRunbook` took 82 s before and 72 to 119 s after, as the load varied. Side by side on two crowded cores, the old took 152 s and the new 132.
 
 It cannot tell that a command has restarted nothing, or has returned before its restart. Two rolls at once are not kept apart.
 Restoring and salvaging are still shell, in `deploy/runbook.sh`.
