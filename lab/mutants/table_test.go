@@ -146,7 +146,7 @@ var table = []mutant{
 	{"C5", "renewals carry no invalidations", script("cache_lost_invalidation"),
 		edit("C5-keepAlive", "if len(r.Owed) > 0 || ", "if ")},
 	{"C5", "a session that owes much is not renewed", catcher{"master", "TestSessionIsRenewedWhateverItOwes"},
-		edit("L4-keepAlive", "if record.Expiring || ", "if !record.OwesLittle() || record.Expiring || ")},
+		edit("L4-keepAlive", "if record.Expiring || ", "if owed := rn.Ledger.Unacknowledged(now, sess, record); len(owed) > 0 && owed[0].Id&pb.SummaryBit != 0 || record.Expiring || ")},
 	{"C5", "a summary voids nothing", catcher{"master", "TestSessionIsRenewedWhateverItOwes"},
 		edit("C5-summary", ", All: true}", "}")},
 	{"C5", "a summary stands for later invalidations too", catcher{"master", "TestAcknowledgedSummarySettlesNoLaterInvalidation"},
