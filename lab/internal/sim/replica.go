@@ -36,6 +36,7 @@ type run struct {
 	timing    timing
 	wallError time.Duration // how far its wall clock is ahead
 	node      *node.Node
+	sharded   master.Shards
 	links     map[master.LinkID]*end
 	lastLink  master.LinkID
 	seeds     []*pb.Address // the members that it was started with
@@ -124,6 +125,7 @@ func (r *replica) start() {
 	r.linkClaims = newLinkClaims()
 	r.seeds, r.callers, r.peerConns = r.configuredMembers(), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
+	r.sharded = r.shards()
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
 		Consensus: consensus.Config{
@@ -139,7 +141,7 @@ func (r *replica) start() {
 		AlwaysWideFrom: r.settings.alwaysWideFrom,
 		FanoutRate:     r.settings.fanoutRate,
 		SessionMemory:  r.settings.sessionMemory,
-		Shards:         r.shards(),
+		Shards:         r.sharded,
 	}, found, r.state, r)
 	must(err)
 	r.checkInheritedProof()

@@ -9,18 +9,18 @@ import (
 )
 
 // A threadedRunner gives each shard a goroutine, until it has done all its work.
-type threadedRunner struct{ running sync.WaitGroup }
+type threadedRunner struct{ sync.WaitGroup }
 
 func (r *threadedRunner) Start(shards []int, step func(int) bool) {
 	for _, shard := range shards {
-		r.running.Go(func() {
+		r.Go(func() {
 			for step(shard) {
 			}
 		})
 	}
 }
 
-func (r *threadedRunner) Stop() { r.running.Wait() }
+func (r *threadedRunner) Stop() { r.Wait() }
 
 // Under the race detector this also shows that nothing writes to what running shards use.
 func TestShardsRunBesideTheCoordinator(t *testing.T) {
