@@ -29,7 +29,7 @@ func tortured(t *testing.T, want int, args ...string) torture.Result {
 
 func TestTorture(t *testing.T) {
 	r := tortured(t, 0, "--seed", "1", "--duration", "15s", "--bastion", filepath.Join(bin, "bastion"))
-	if r.Faults == 0 || r.CheckedOps == 0 || r.Violations != 0 || !checkedFeeds(r) {
+	if r.Faults == 0 || r.CheckedOps == 0 || r.Violations != 0 || !checkedFeeds(r) || r.CheckedByKind[record.ZooKeeper] == 0 {
 		t.Errorf("result %+v", r)
 	}
 }

@@ -28,6 +28,8 @@ func (r *run) finalChecks(ctx context.Context, cell string) {
 	if r.hasRecipes() {
 		r.history.Recipes = r.recipes.Stop()
 		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadRecipes(ctx, &r.history.Recipes) })
+		r.history.ZooKeeper = r.zkUsers.Stop()
+		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadZKLog(ctx, &r.history.ZooKeeper) })
 	}
 	// A dead client is owed a lease and the grace period from the last failover.
 	expiry := r.Session + r.Grace + nemesis.RecoverWithin

@@ -13,8 +13,10 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/peer"
 	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/torture/judge"
+	"github.com/tallowmere/bastion/lab/internal/torture/load"
 	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
@@ -50,11 +52,33 @@ func (c commands) zoneFlags(self cell.Node) []string {
 }
 
 func (c commands) Serve(self cell.Node, members []cell.Node) []string {
-	return slices.Concat(c.Bastion.Serve(self, members), c.timing.flags(), c.zoneFlags(self))
+	return slices.Concat(c.Bastion.Serve(self, members), c.timing.flags(), c.zoneFlags(self), zooKeeperFlags(self))
 }
 
 func (c commands) Proxy(self cell.Node, founders []cell.Node) []string {
-	return append(c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0]))), c.zoneFlags(self)...)
+	return slices.Concat(c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0]))), c.zoneFlags(self), zooKeeperFlags(self))
+}
+
+func zooKeeperAddr(server cell.Node) string { return peer.Port(server, 2).String() }
+
+func zooKeeperFlags(self cell.Node) []string { return []string{"--zookeeper", zooKeeperAddr(self)} }
+
+// startZKUsers puts one at each client's address. They move among all the servers.
+func (r *run) startZKUsers(c *cell.Cell) error {
+	var ports []string
+	for _, server := range slices.Concat(c.Proxies, c.Replicas) {
+		ports = append(ports, zooKeeperAddr(server.Node))
+	}
+	for i := range clientProcesses {
+		cfg := load.Config{
+			Cell: nemesis.Addresses(c.Proxies), From: neighbour(c.Replicas[0].Node, clientHost+i),
+			Seed: r.Seed*clientProcesses + uint64(i), Steady: i%2 == 0,
+		}
+		if err := r.zkUsers.Start(cfg, ports); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // spares returns the machines that the operator has beside the founders'.
@@ -107,6 +131,9 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 		return nemesis.Addresses(servers), neighbour(c.Replicas[0].Node, clientHost+i)
 	})
 	if err != nil {
+		return err
+	}
+	if err := r.startZKUsers(c); err != nil {
 		return err
 	}
 	return r.injectFaults(ctx, nemesis.New(nemesis.Config{

@@ -62,6 +62,7 @@ type run struct {
 	layout  load.Layout
 	clients []*load.Process
 	recipes load.RecipeUsers
+	zkUsers load.ZKUsers
 	history record.History
 	result  Result
 }
@@ -171,6 +172,7 @@ func (r *run) hasRecipes() bool { return r.Cell == "" && r.history.LocksBarredUn
 
 func (r *run) killClients() {
 	r.recipes.Stop()
+	r.zkUsers.Stop()
 	for _, p := range r.clients {
 		p.Kill()
 	}

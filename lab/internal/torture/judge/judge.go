@@ -47,6 +47,7 @@ func Judge(h *record.History, opts Options) Verdict {
 	t.checkExpiries()
 	t.checkOutcomes()
 	t.checkRecipes()
+	t.checkZooKeeper()
 	ops := t.applyReceipts()
 	t.checkRevisions(ops)
 	t.checkWatchers(ops)

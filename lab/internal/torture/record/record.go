@@ -20,12 +20,13 @@ const Ephemeral = len(Files) - 1
 
 // A History is all that is known of a run.
 type History struct {
-	Leases   Leases
-	Ops      []Op
-	Sessions []Session
-	Faults   []Fault
-	Trials   []Trial
-	Recipes  Recipes
+	Leases    Leases
+	Ops       []Op
+	Sessions  []Session
+	Faults    []Fault
+	Trials    []Trial
+	Recipes   Recipes
+	ZooKeeper ZKHistory
 	// LocksBarredUntil, if not zero, is a time before which a restored cell must grant no lock.
 	LocksBarredUntil history.Time
 	// Receipts are those found once every session had ended, by path.
