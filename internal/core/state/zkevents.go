@@ -16,6 +16,8 @@ const (
 	// A call's reply brings a page of events only if that takes no more work than this, or has no more bytes.
 	maxAttachedWork  = 64
 	maxAttachedBytes = 4 << 10
+	// A revision that is passed over is only hashed, at so many bytes for a unit of work.
+	passedBytesPerWork = 4 * feedBytesPerWork
 	// maxEventACLBytes keeps a revision within a frame. Its later events go without their ACLs, and their watchers must connect again.
 	maxEventACLBytes = 256 << 10
 )
@@ -37,10 +39,17 @@ func (s *State) AwaitedPath(f *pb.Feed) string {
 
 // A zkEventDraft is the events of the present draft. Its memory is used again.
 type zkEventDraft struct {
-	entries  []byte
+	entries  []byte   // sameReaders or mixedReaders, then the readers, then the events
+	readers  string   // the cell's ACL name for the first one's node
 	acls     [2]zkACL // of the last one's node and parent
 	aclBytes int      // in the entries
 }
+
+// These say whether the cell's ACLs let the same principals see all of a revision's events.
+const (
+	sameReaders byte = iota
+	mixedReaders
+)
 
 // sameZKACL stands for that of the revision's event before. No ACL is so short.
 const sameZKACL = "="
@@ -49,11 +58,14 @@ const sameZKACL = "="
 func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) {
 	e := &d.state.draftEvents
 	if !d.hasZKEvents {
-		*e = zkEventDraft{entries: e.entries[:0]}
+		*e = zkEventDraft{entries: appendText(append(e.entries[:0], sameReaders), n.acl.GetRead()), readers: n.acl.GetRead()}
 		d.hasZKEvents = true
 	}
 	e.entries = append(appendText(e.entries, path), byte(kind))
 	for i, of := range [...]*node{n, parent} {
+		if of.acl.GetRead() != e.readers { // mutant:Z4-mixedReaders
+			e.entries[0] = mixedReaders
+		}
 		acl := of.zk.acl
 		switch {
 		case acl == e.acls[i]:
@@ -77,10 +89,15 @@ func (s *State) recordZK(d *draft) {
 	}
 }
 
-// appendZKEvents encodes those of a revision that are in a mount, and that the cell's ACLs let a session see. It returns how many it looked at.
-func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Session, mount string) (looked int) {
+// appendZKEvents encodes those of a revision that are in a mount, and that the cell's ACLs let a session see. It returns its work.
+func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Session, mount string) (work int) {
+	rest := fields(r[revisionHeader:])
+	hasSameReaders := rest.take(1)[0] == sameReaders
+	if readers := asString(rest.bytes()); hasSameReaders && !s.Access.allows(sess, readers) { // another tenant's (P11)
+		return 1 + len(r)/passedBytesPerWork
+	}
 	var acls, sent [2][]byte
-	for rest := fields(r[revisionHeader:]); len(rest) > 0; looked++ {
+	for work = len(r) / feedBytesPerWork; len(rest) > 0; work++ {
 		path, kind := asString(rest.bytes()), pb.ZKEvent_Kind(rest.take(1)[0])
 		maySee := false
 		for i := range acls {
@@ -101,7 +118,7 @@ func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Sessio
 		}
 		page.Changes = event.AppendTo(page.Changes)
 	}
-	return looked
+	return work
 }
 
 // zkEventPage is Feed for one that asks for events. The page ends with the revision that takes it past either limit.
@@ -117,7 +134,7 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 		return nil, 0, missed(f, "the subscriber is too far behind")
 	}
 	for r := range s.zkEvents.after(page.Since, &s.corruption) {
-		work += len(r)/feedBytesPerWork + s.appendZKEvents(page, r, sess, f.Path)
+		work += s.appendZKEvents(page, r, sess, f.Path)
 		if isFull := work >= maxWork || len(page.Changes) >= maxBytes; isFull && r.number() < s.zkEvents.latest {
 			page.Through = r.number()
 			page.More = true

@@ -325,6 +325,28 @@ func TestTheCellsACLsAndQuotasHoldInAMount(t *testing.T) {
 	root.want("QUOTA_EXCEEDED OK", root.results(root.Apply(0, full)[0].Reply)...)
 }
 
+// A subscriber that took a round trip for each of these would fall out of the record.
+func TestOnePagePassesAllOfAnotherTenantsMultis(t *testing.T) {
+	root := newZKCell(t)
+	alice := root.open(principals[1])
+	root.write(zkMake("/closed", 0), zkMake("/open", 0))
+	root.native(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/zk/closed"})
+	since := root.Revision()
+	for range 8 {
+		var ops []*pb.ZKOp
+		for range pb.MaxZKOps {
+			ops = append(ops, zkSet("/closed", nil))
+		}
+		root.write(zkMulti(ops...)...)
+	}
+	root.write(zkMulti(zkSet("/closed", nil), zkSet("/open", nil))...)
+	page, _, err := root.Feed(root.Session(alice.token), &pb.Feed{Path: testMount, Since: since, ZkEvents: true}, 0)
+	if err != nil || page.More {
+		t.Fatalf("the page is %v, with the error %v", page, err)
+	}
+	alice.wantEvents(since, "DATA_CHANGED /open")
+}
+
 func TestEventsCarryACLsUpToABound(t *testing.T) {
 	root := newZKCell(t)
 	c := root.open(principals[1])
