@@ -88,7 +88,7 @@ func (c *zkClient) disconnect(clock.Instant) {
 	if c.conn == nil {
 		return
 	}
-	if c.accepted && c.settings.liveness && c.phase != calm { // after the calm a bare majority is restarted
+	if c.accepted && c.settings.liveness && c.answeredIn != calm { // after that a bare majority is restarted
 		c.fail("P10", "%s is disconnected, though only masters have failed", c.name)
 	}
 	c.note("%s disconnects", c.name)

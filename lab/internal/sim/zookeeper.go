@@ -93,7 +93,12 @@ type zkPort struct {
 	front *zk.Front
 	open  map[zk.ConnID]zkConn
 	steps []func(clock.Instant) // what the front and the relay have for each other
+
+	origins []clock.Instant // the machine's, at each tick of the last zkRenewalUse
 }
+
+// zkRenewalUse is more than the time for which one renewal lets a client with the longest of these timeouts be sent anything.
+const zkRenewalUse = 3500 * time.Millisecond
 
 type zkConn struct {
 	*end
@@ -109,6 +114,9 @@ func (p *proxy) openZKPort() {
 }
 
 func (p *zkPort) tick() {
+	if p.origins = append(p.origins, p.origin); len(p.origins) > int(zkRenewalUse/zk.TickEvery) {
+		p.origins = p.origins[1:]
+	}
 	p.later(zk.TickEvery, func() {
 		p.post(func(now clock.Instant) {
 			p.front.Tick(now)
@@ -151,9 +159,9 @@ func (p *zkPort) fromRelay(id relay.ClientID, f *pb.ServerFrame) {
 }
 
 // ToClient puts the true time of the decision to send in place of the packet's length. Z1 assumes
-// that the server's clock runs, so any time for which it has stood still counts as part of the journey.
+// that the server's clock runs, so any time for which it may have stood still since the lease was sought counts as part of the journey.
 func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
-	decidedAt := p.reading.at - p.open[id].origin.Sub(p.origin)
+	decidedAt := p.reading.at - min(p.open[id].origin, p.origins[0]).Sub(p.origin)
 	p.open[id].sendBytes(append(zkpacket.Fields{uint64(decidedAt)}.Encode(), packet[jute.LengthSize:]...), false)
 }
 
