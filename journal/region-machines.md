@@ -132,3 +132,7 @@ All 39 violations are watchers that lacked the latest version 7 s later, while t
 
 **One raft group with one coordinator will not do the burst.** That needs 15 µs a change in all, on the slowest of five hosts, and applying alone takes 10.
 Moving all of the intake to the shards would save a fifth. The next design must apply in parallel, or divide the tree among several groups.
+
+## Half a region
+
+Its burst is 27,000 changes a second, which is about what the coordinator can do. **With those two mends, does a full master now only slow, and answer reads?**
