@@ -152,8 +152,11 @@ func (l loads) isTarget(p *pb.ProxyStatus) bool {
 	return p.State == pb.ProxyReady && p.Addr != l.self.Addr
 }
 
-// others returns the proxies that they may be sent to.
+// others returns the proxies that they may be sent to. A server that must be rid of its clients makes do with busy ones.
 func (l loads) others() []*pb.ProxyStatus {
+	if l.isLeftByAll() && !slices.ContainsFunc(l.proxyList, l.isTarget) {
+		return slices.DeleteFunc(slices.Clone(l.proxyList), func(p *pb.ProxyStatus) bool { return p.State != pb.ProxyBusy || p.Addr == l.self.Addr })
+	}
 	return slices.DeleteFunc(slices.Clone(l.proxyList), func(p *pb.ProxyStatus) bool { return !l.isTarget(p) })
 }
 
@@ -168,11 +171,12 @@ func (l loads) ownCount() int {
 	return 0
 }
 
+func (l loads) isLeftByAll() bool { return l.draining || l.self.Addr == "" }
+
 func (l loads) plan(f flow) plan {
 	others := l.others()
-	isLeftByAll := l.draining || l.self.Addr == ""
 	switch {
-	case isLeftByAll && f != anywhere:
+	case l.isLeftByAll() && f != anywhere:
 		return plan{}
 	case l.draining && l.self.Hidden:
 		return plan{rate: drainRate}

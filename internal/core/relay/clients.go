@@ -57,6 +57,7 @@ type client struct {
 	hasLeft, listedAsWaiting bool          // the clientLists'
 	awaitsLogin              bool          // the loginQueues'
 	scoutedAt                clock.Instant // the scouts'
+	patience                 patience      // likewise
 	unsent                   unsent        // the uplink's
 	lastPingPeriod           clock.Instant // the busyDetector's
 }
@@ -190,6 +191,9 @@ func (c *client) noteLeaseFrame(now clock.Instant, f *pb.ServerFrame) {
 
 func (c *client) extendLease(now clock.Instant, leases *pb.Leases) {
 	c.leaseUntil = max(c.leaseUntil, now.Add(time.Duration(leases.GetSession())))
+	if leases != nil {
+		c.patience = patienceOf(now, leases)
+	}
 }
 
 // findCall returns an unanswered call, or nil. The client may be nil.

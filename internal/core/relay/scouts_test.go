@@ -3,6 +3,9 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // newOutage returns a fleet whose proxy, like all others, has long been cut off from the replicas.
@@ -10,6 +13,7 @@ func newOutage(t *testing.T, clients ClientID) *fleet {
 	f := newFleet(t, 0)
 	for id := range clients {
 		f.resume(id + 1)
+		f.clients.byID[id+1].extendLease(f.time, testLeases)
 	}
 	f.LinkDown("master")
 	f.SetOutage(true)
@@ -67,5 +71,50 @@ func TestAllAreToldOnceSomeScoutsFindAMaster(t *testing.T) {
 	const clients = 4 * cellScouts
 	if told := newOutage(t, clients).pingAll(func(id ClientID) bool { return id%10 == 0 }); len(told) != clients {
 		t.Errorf("only %d of %d were told", len(told), clients)
+	}
+}
+
+// newBusyOutage is newOutage, but one more client has been renewed, and the others take every turn.
+func newBusyOutage(t *testing.T, lease, grace time.Duration) (isToldToStayAfter func(time.Duration) bool) {
+	const id = cellScouts + 1
+	f := newOutage(t, id)
+	f.clients.byID[id].extendLease(f.time, &pb.Leases{Session: int64(lease), Grace: int64(grace)})
+	renewedAt := f.time
+	return func(d time.Duration) bool {
+		f.time = renewedAt.Add(d)
+		f.scouts = scouts{periodEnd: clock.Never}
+		return f.isToldToWait(id)
+	}
+}
+
+func TestEverySessionTriesTheReplicasBeforeItEnds(t *testing.T) {
+	isToldToStayAfter := newBusyOutage(t, pb.DefaultSessionLease, pb.DefaultGrace)
+	for _, d := range []time.Duration{time.Second, pb.DefaultSessionLease, pb.DefaultGrace + 3*time.Second} {
+		if !isToldToStayAfter(d) {
+			t.Errorf("after %v the whole fleet would dial", d)
+		}
+	}
+	if isToldToStayAfter(pb.DefaultSessionLease + pb.DefaultGrace - 7*time.Second) {
+		t.Error("it is told to stay, with two pings left")
+	}
+}
+
+func TestAShortLeaseKeepsItsLastChanceToMove(t *testing.T) {
+	isToldToStayAfter := newBusyOutage(t, 3*time.Second, pb.DefaultGrace)
+	if isToldToStayAfter(time.Second) {
+		t.Error("it is told to stay until its lease is over")
+	}
+	if !isToldToStayAfter(4 * time.Second) {
+		t.Error("it goes on dialling with no lease to save")
+	}
+}
+
+func TestASessionThatComesInAnOutageHasOneTurnAtOnce(t *testing.T) {
+	const id = cellScouts + 1
+	f := newOutage(t, cellScouts)
+	f.scouts = scouts{periodEnd: clock.Never}
+	f.resume(id)
+	if first, second := f.isToldToWait(id), f.isToldToWait(id); first || !second {
+		t.Errorf("told to stay: first %v, and then %v", first, second)
 	}
 }
