@@ -227,6 +227,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [packed-state](packed-state.md) | ten million names: nodes in slabs, a start on all the cores, and the caps |
 | [session-cost](session-cost.md) | what a hit, a KeepAlive and a login cost the Go client and the proxy |
 | [edge-cost](edge-cost.md) | where the cores of proxies and clients go, the floor of a frame, and why fan-out takes three |
+| [peak-and-failover](peak-and-failover.md) | what left the coordinator for peak writes, and where the milliseconds of a failover go |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [feed](feed.md) | a subscriber to a subtree holds only a revision, and proxies share its polls |
 | [sequential-names](sequential-names.md) | names that need no invalidation, an atomic add, their recipes, times and export |
