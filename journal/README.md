@@ -195,6 +195,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
 | [review-of-trees](runs/review-of-trees.md) | an independent review of sequential names, the recipes and export, and new sessions on slow links |
 | [review-of-the-feed](runs/review-of-the-feed.md) | an independent review of the ordered feed |
+| [review-of-zookeeper](runs/review-of-zookeeper.md) | an independent review of ZooKeeper's port and model |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |
 | [recorded-check-with-crowds](runs/recorded-check-with-crowds.md) | an independent check of what clients saw, with crowds of cachers, zones, listings and feeds |
