@@ -198,6 +198,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-zookeeper](runs/review-of-zookeeper.md) | an independent review of ZooKeeper's port and model |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |
+| [review-of-running-shards](runs/review-of-running-shards.md) | an independent review of the shards that run beside the coordinator, and of cheaper changes |
 | [recorded-check-with-crowds](runs/recorded-check-with-crowds.md) | an independent check of what clients saw, with crowds of cachers, zones, listings and feeds |
 | [review-of-crowds](runs/review-of-crowds.md) | an independent review of the queue of logins, scouts, moved sessions and the master's symptoms |
 | [review-of-dialling-and-overload](runs/review-of-dialling-and-overload.md) | an independent review of the one dialler, and of the loops of overload |
