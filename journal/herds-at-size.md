@@ -39,7 +39,26 @@ On four cores, 3,000 writes a second beside a herd's 70,000 for 6 s, in two alte
 
 At a master that stays saturated, sessions without locks now expire at about 60 in each round of the log, and their files stay meanwhile. A principal that needs a whole window gets less while another is heavy too.
 
-## What is still not measured
+## Once the shards had their share of time
+
+The collapses below were probably [starved shards](region-machines.md#with-shards-that-run-freely). At `29044894`, four runs on an idle machine took in most of the variants, with a warm-up of 8 s.
+Only the first had all the files. None had a violation, a lost session or an unprovoked election. The drivers lagged by 0.3 to 0.6 s at p99, and by 11 s in the last, so none counts towards a mark.
+
+| run | scale 0.25 | the worst second of changes; of reads, ms | mark |
+|---|---|---|---|
+| 1 | a follower restarts; a handover; the master is killed | 106; 178; 198. Reads 165 | 250, and **100** at the handover |
+| | a replica is wiped in the burst, and is current in 14.8 s | **839**; 1,820 | p99 of 50 |
+| 2 | a herd offers 160,000 writes a second for 15 s, and makes 13,000 | **1,489**; 734. Ten seconds later, 77 | p99 of 100; then normal |
+| | 10,000 listings a second for 10 s | 1,725; 7,818 | |
+| 3 | 15,000 creations a second for 10 s | 5,462; 294 | |
+| | 15,000 writes and swaps of one name a second | 678; 251 | |
+| | 12,500 locks a second, in the burst | 12,441; 2,315. It drained in 19 s | |
+| | 80,000 sessions expire | 317; 575 | |
+| 4 | the servers are starved for 30 s, the last 10 in the burst | 9,799; 16,509. Ten seconds later, **442**; **4,631** | normal by then |
+
+Between events a second's p99 was 50 to 110 ms. In the herd the coordinator was 89% busy, and had a core for only 49% of the time: the herd's drivers fill the machine.
+
+## Earlier runs that did not finish
 
 - `region-restarts`, `region-wipe` and the `region-all-*` herds. Two runs that combined them at scale 0.25 shared the machine with other work, and neither finished.
   The first [collapsed into elections](one-verdict.md#elections-that-fed-themselves) after the handover. The second had none, and served through the handover, the wipe and the creations, seconds late.

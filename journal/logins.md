@@ -74,3 +74,8 @@ The worst second was 6.2 s. Reads were up to 12.7 s behind, and took 20 s to cat
 - On a busy cell, a client that logs in behind a crowd of its own principal waits for all of it.
 - A client that has been told to stay notices a hung proxy up to 1.5 s later. Earlier clients ignore `stay`, and lose their places.
 - If no proxy of a large cell can reach the replicas, and fewer than one client in 16 can, those wait for their turn. That is a new exception to P10.
+
+## A cold start where the machine has room
+
+At scale 0.1 with fewer files (`ec0d4fd8`), all 96,800 workers were open again within 23 s of their start, with the master killed midway. The proxies let them in at the assured pace throughout,
+and Opens took 13 to 32 ms. The run was stopped before its check. So at 0.25 it is the full machine that slows them: calls then take over 150 ms, and the assured pace falls.
