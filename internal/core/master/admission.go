@@ -130,6 +130,9 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, to
 	if refusal != nil && a.space.Provisional {
 		return nil, errDisksBehind
 	}
+	if refusal != nil && ch.isAltered() {
+		return nil, pb.ErrAltered
+	}
 	if refusal != nil {
 		replaceWithRefusal(c, refusal)
 		touches, ch.size = nil, commandWeight(c)

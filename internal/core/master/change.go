@@ -56,8 +56,7 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 		return
 	}
 	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
-		request := pb.Request{Id: c.Request, Change: c.Change, Checksum: ch.checksum}
-		if request.IsAltered() { // since it was screened // mutant:S4-prior
+		if ch.isAltered() { // mutant:S4-prior
 			reply = &pb.Reply{Error: pb.ErrAltered}
 		}
 		from.Reply(reply)

@@ -16,3 +16,9 @@ func (m *Master) isNextEntrySound(entry []byte) bool {
 	}
 	return true
 }
+
+// isAltered reports whether a client's change has been altered since it was screened. Ask before any answer that takes its place.
+func (ch *change) isAltered() bool {
+	request := pb.Request{Id: ch.command.Request, Change: ch.command.Change, Checksum: ch.checksum}
+	return request.IsAltered()
+}

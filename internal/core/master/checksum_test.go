@@ -73,3 +73,20 @@ func TestChangeThatIsAlteredAfterItIsScreenedGetsNoPriorReply(t *testing.T) {
 		t.Errorf("the reply is %v", reply)
 	}
 }
+
+func TestChangeThatIsAlteredAfterItIsScreenedIsNotRefusedForIt(t *testing.T) {
+	r := newRig(t, version.Cell.Newest)
+	token := r.sessions("alice", 1)[0]
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", IfGeneration: new(uint64(0)), Contents: make([]byte, 64<<10)}
+	request := &pb.Request{Change: txn(op)}
+	id := r.send(token, request)
+	request.Checksum = request.ComputeChecksum()
+	screened := master.Screen(&pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+	r.unsent = nil
+	*op.IfGeneration ^= 1
+	r.master.ReceiveScreened(r.now, link, screened)
+	*op.IfGeneration ^= 1
+	if r.finish(); r.replies[id].Error != nil {
+		t.Errorf("the reply is %v", r.replies[id])
+	}
+}

@@ -191,7 +191,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 
 // ReceiveScreened is Receive for a caller that has had another goroutine do the first part.
 func (m *Master) ReceiveScreened(now clock.Instant, from LinkID, screened Screened) {
-	m.now = now
+	m.now = max(m.now, now) // a batch that was gathered may bear an earlier time than a KeepAlive that waits (L2)
 	up := screened.Uplink
 	l := m.links.Find(from)
 	if l == nil || up.Epoch != m.epoch {
