@@ -75,6 +75,29 @@ func TestARefusalLeavesAConnectionAttached(t *testing.T) {
 	}
 }
 
+// The writes are admitted before the attach is applied. A refusal that took the lane would shut out the new connection.
+func TestAnOldConnectionsRefusalIsFenced(t *testing.T) {
+	z := newZKRig(t)
+	z.must(z.admin, &pb.Change{Quota: &pb.Quota{Principal: "zoe", Writes: 1}})
+	send := func(call *pb.ZKCall) uint64 {
+		delete(z.changes, z.session) // for lane 0
+		return z.send(z.session, &pb.Request{Change: &pb.Change{Zk: call}})
+	}
+	attach := send(&pb.ZKCall{Mount: "/zk", Attach: true})
+	var writes []uint64
+	for range 20 {
+		writes = append(writes, send(z.call(zkCreate("/a", 0, nil))))
+	}
+	if err := z.await(attach).Error; err != nil {
+		t.Fatal(err)
+	}
+	for i, id := range writes {
+		if reply := z.await(id); reply.Error.GetCode() != pb.Code_STALE {
+			t.Fatalf("write %d of the old connection got %v", i, reply)
+		}
+	}
+}
+
 func TestAWaitForEventsEndsWithEveryZxid(t *testing.T) {
 	z := newZKRig(t)
 	made := zkCreate("/a", 0, nil)
