@@ -115,7 +115,7 @@ Under load a bare round trip took 4 to 7 ms, and a change with cachers needs fiv
 
 | run | scale | at | checked | violations; lost sessions; lost leaders; failed | steady p99, ms | worst second, ms | longest gap, ms | first start, s |
 |---|---|---|---|---|---|---|---|---|
-| 7 | 0.25 | `9929e9c1` | all | 0; 0; 0; 0 | 367 | 660 | 174 | 33 |
+| 7 | 0.25 | `9929e9c1` | 73 M | 0; 0; 0; 0 | 367 | 660 | 174 | 33 |
 | 8 | 1 | `6b951691` | 280 M | **39**; 0; **876**; **4.8 M** | 88,639 | 105,128 | 472 | 103 |
 
 In run 7 the first master's coordinator was 52% busy, and a change spent 22 ms there. The last master's was full at the same load, on a slower host.
@@ -136,3 +136,9 @@ Moving all of the intake to the shards would save a fifth. The next design must 
 ## Half a region
 
 Its burst is 27,000 changes a second, which is about what the coordinator can do. **With those two mends, does a full master now only slow, and answer reads?**
+
+**Yes.** Run 9 (`ec0d4fd8`) had the unchanged workload at scale 0.5, with 36 proxies and 34 drivers. Of 145 million answers none was wrong, no call failed, and no session or leader was lost.
+The first start took 61 s. Before the first fault the p99 of changes was 596 ms, and the kill's worst second 901.
+
+The burst then filled the master: one host did 24,000 changes a second, and the next 9,000 to 17,000. Both went on answering about 75,000 reads a second.
+Changes waited up to 42 s, the worst second was 36.9 s, and that of reads 10.1 s. Scale 1 was not run again.
