@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 )
@@ -103,8 +104,10 @@ func TestAHerdIsTimedApartAndLapsesAreCounted(t *testing.T) {
 	const groups = "groups: {g: {sessions: 5, ops: [{op: read, on: f, rate: 50}]}, h: {sessions: 2, herd: true, ops: [{op: write, on: f, rate: 50}]}}"
 	const events = "{at: 0s, do: stop_replica, for: 0s}, {at: 1s, do: cut_proxies, for: 2.6s}, {at: 4s, do: stop_replica, for: 0s}"
 	r := play(t, 5, events, "--set", groups, "--tls", "--replicas", "3")
-	if herd := r.Ops["herd_write"]; herd.Completed == 0 || herd.Completed == herd.Offered || herd.Failed > 0 || r.WorstSecondP99Ms != 0 {
-		t.Errorf("the herd's writes: %+v, want some given up; the others' worst second is %v, want none", herd, r.WorstSecondP99Ms)
+	// After so many timeouts a session may shed changes for a while, and those alone are failures.
+	shed := int64(r.Errors["herd_write: "+bastion.ErrOverloaded.Error()])
+	if herd := r.Ops["herd_write"]; herd.Completed == 0 || herd.Completed+herd.Failed == herd.Offered || herd.Failed != shed || r.WorstSecondP99Ms != 0 {
+		t.Errorf("the herd's writes: %+v, want some given up and %d failed; the others' worst second is %v, want none", herd, shed, r.WorstSecondP99Ms)
 	}
 	if r.CachesLapsed == 0 {
 		t.Error("no cache lapsed while every proxy was cut off")
