@@ -1,4 +1,4 @@
-.PHONY: build dist dist-test quick-test test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build dist dist-test quick-test test core-test timed-test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -26,15 +26,23 @@ quick-test:
 
 # -count=1, since Go's test cache cannot see that a test builds and runs the programs.
 # On two cores the slowest package takes about the 10 minutes that Go would allow it.
-# The public packages go first, a few at a time. Their tests run whole cells with leases of 3 s in
-# one process, which the long computations under internal/ would starve: see journal/flakes.md.
-# For the same reason the cores, whose tests use no real time, give way to the other packages, which also go a few at a time.
+GO_TEST = go test -count=1 -timeout=30m $(TESTFLAGS)
+SPREAD = "$(CURDIR)/tools/spread.sh"
 test:
-	go test -count=1 -timeout=30m -p 3 $(TESTFLAGS) $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
-	nice -n 19 go test -count=1 -timeout=30m -p 3 $(TESTFLAGS) ./internal/core/... & cores=$$!; \
-	go test -count=1 -timeout=30m -p 4 $(TESTFLAGS) $$(go list ./clients/... ./cmd/... ./internal/... | grep -v /internal/core/); \
-	others=$$?; wait $$cores && exit $$others
-	cd lab && go test -count=1 -timeout=30m -p $$(go run ./internal/packagelimit) $(TESTFLAGS) ./...
+	$(MAKE) core-test
+	$(MAKE) timed-test
+
+core-test:
+	$(GO_TEST) -exec '$(SPREAD) 6' ./internal/core/...
+
+# These use real time, so only a few packages go at once: see journal/flakes.md. The public ones go
+# by themselves, since each runs many cells with leases of 3 s in one process. Of the others the longest start first.
+timed-test:
+	$(GO_TEST) -p 3 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
+	$(GO_TEST) -exec '$(SPREAD) 2' ./internal/server/replica & replica=$$!; \
+	$(GO_TEST) -p 4 $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
+	others=$$?; wait $$replica && exit $$others
+	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) ./...
 
 # The commit of the previous release. Its newest cell version must be older than this one's.
 PREVIOUS_RELEASE = b30bd03c9a1538090916dca51250d1fbc27faad3

@@ -3,9 +3,11 @@ package mutants
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,7 +16,10 @@ import (
 const repository = "../.."
 
 // hangsAfter outlasts the catchers' own deadlines, of up to two minutes, so that one which waits in vain can fail.
-const hangsAfter = "-timeout=3m"
+const hangsAfter = "-test.timeout=3m"
+
+// quickly spares the compiler and the linker their debugging data, and most of their garbage collection.
+var quickly = []string{"-vet=off", "-gcflags=-dwarf=false", "-ldflags=-s -w", "-toolexec=env GOGC=off GOMEMLIMIT=1GiB GOMAXPROCS=4"}
 
 // A catcher is a deterministic test of a package, which is named as packageDir has it.
 type catcher struct{ pkg, test string }
@@ -47,13 +52,31 @@ const (
 	absent  outcome = "does not run"
 )
 
+// compile makes a program of a package's tests, under the given flags of go test.
+func compile(pkg, program string, flags ...string) error {
+	cmd := exec.Command("go", slices.Concat([]string{"test", "-c", "-o", program}, quickly, flags, []string{"./" + packageDir(pkg)})...)
+	cmd.Dir = repository
+	if said, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", cmd, err, said)
+	}
+	return nil
+}
+
 // run returns the outcome under the given flags of go test, and all that was printed.
 func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
+	program := path.Join(t.TempDir(), path.Base(packageDir(c.pkg))+".test")
+	if err := compile(c.pkg, program, flags...); err != nil {
+		return unbuilt, err.Error()
+	}
+	return c.runIn(t, program)
+}
+
+func (c catcher) runIn(t *testing.T, program string) (outcome, string) {
 	t.Helper()
-	only := "-run=^" + strings.ReplaceAll(c.test, "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "./" + packageDir(c.pkg), only, "-json", "-vet=off", hangsAfter}, flags...)...)
+	only := "-test.run=^" + strings.ReplaceAll(c.test, "/", "$/^") + "$"
+	cmd := exec.CommandContext(t.Context(), "go", "tool", "test2json", program, only, "-test.v=test2json", "-test.paniconexit0", hangsAfter)
 	var said strings.Builder
-	cmd.Dir, cmd.Stderr = repository, &said
+	cmd.Dir, cmd.Stderr = path.Join(repository, packageDir(c.pkg)), &said
 	events, err := cmd.Output()
 	if len(events) == 0 {
 		t.Fatalf("%v: %v\n%s", cmd, err, &said)
@@ -67,8 +90,6 @@ func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
 		}
 		said.WriteString(e.Output)
 		switch {
-		case e.Action == "build-fail":
-			result = unbuilt
 		case strings.HasPrefix(e.Output, "panic: "), strings.HasPrefix(e.Output, "fatal error: "):
 			result = crashed
 		case e.Test == c.test && e.Action == "pass":
@@ -80,12 +101,20 @@ func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
 	return result, said.String()
 }
 
-var unbrokenRuns sync.Map // by catcher, since many mutants share one
+// unbrokenRuns are those with no mutation. Each package is compiled once, and each catcher is run once.
+type unbrokenRuns struct {
+	dir               string
+	programs, results sync.Map
+}
 
-// runUnbroken is run with no mutation, which is done once for each catcher.
-func (c catcher) runUnbroken(t *testing.T) (outcome, string) {
-	once, _ := unbrokenRuns.LoadOrStore(c, sync.OnceValues(func() (outcome, string) { return c.run(t) }))
-	return once.(func() (outcome, string))()
+func (u *unbrokenRuns) run(t *testing.T, c catcher) (outcome, string) {
+	program := path.Join(u.dir, packageDir(c.pkg)+".test")
+	compiled, _ := u.programs.LoadOrStore(program, sync.OnceValue(func() error { return compile(c.pkg, program) }))
+	if err := compiled.(func() error)(); err != nil {
+		return unbuilt, err.Error()
+	}
+	result, _ := u.results.LoadOrStore(c, sync.OnceValues(func() (outcome, string) { return c.runIn(t, program) }))
+	return result.(func() (outcome, string))()
 }
 
 func TestOnlyAFailureIsACatch(t *testing.T) {

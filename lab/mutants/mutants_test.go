@@ -55,10 +55,11 @@ func TestTableIsCurrent(t *testing.T) {
 
 func TestMutantsAreCaught(t *testing.T) {
 	optIn(t)
+	unbroken := unbrokenRuns{dir: t.TempDir()}
 	for _, m := range table {
 		t.Run(m.name(), func(t *testing.T) {
 			t.Parallel()
-			if got, said := m.catcher.runUnbroken(t); got != passed {
+			if got, said := unbroken.run(t, m.catcher); got != passed {
 				t.Fatalf("with nothing broken, %s %s, and so shows nothing:\n%s", m.catcher.test, got, said)
 			}
 			switch got, said := m.catcher.run(t, overlayFlag(t, m.mutation)); got {

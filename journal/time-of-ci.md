@@ -1,0 +1,17 @@
+# CI in under twenty minutes
+
+At `fa4dfec0`, `.ci/run` took 1,673 s on 32 cores from a cold cache. No check could go, and tests that keep time could get [no busier neighbours](flakes.md).
+
+| step | took, s | why | change |
+|---|---|---|---|
+| build, lint, packages | 142 | Four compilations, one after another | They run side by side, with the models and the simulator |
+| public packages | 181 | Their tests need about 60. But `-p 3` also limits the compiler, and nothing had yet been built for the race detector | That is built beforehand |
+| the other packages | 394 | The cores' tests are serial, and `state` began last. So did `replica`, which takes 168 | The cores move to the first phase, with a process for each test. `replica` starts first, two tests at a time, in the room that they leave |
+| the lab | 268 | Bounded on purpose | Only built beforehand |
+| upgrade, power, torture, serving | 332 | They wait, and need an idle machine | None |
+| mutants, models, seeds | 352 | A mutant is mostly compiling. The models had four jobs | Below; eight jobs |
+
+To compile and link one mutant of `master` took 17 to 19 s of CPU. With almost no garbage collection in the tools it took 13 to 14, and without debugging data too, 10.5.
+Turning off inlining gains more, but changes what tests of allocation see. The unbroken tests are now linked once for each package, and not for each catcher.
+
+`t.Parallel` in the cores was not tried: it would touch 600 tests, and those of `state` measure the heap.
