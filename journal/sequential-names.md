@@ -61,3 +61,8 @@ An older node that is overwritten is not, nor is an author's name, since a full 
 An export ends with a line that says so, since a pipe can cut it at any line. An import checks all of it, and of what is there, before it writes. It refuses to replace
 anything by default, and skips what is right already, which is how it resumes. It restores ACLs by default, in the same transaction as the contents, or a secret would be
 readable for a moment. Both hold the whole subtree in memory. Times and writers are not exported: they would be the importer's word.
+
+An independent review found the order of imported queues worth mending, since any cell whose master is older has lower revisions. An import now refuses a file whose name ends with a number
+above the cell's revision and no higher than the export's. A handover skips to the time of day, which is enough unless the source was restored more often or ran ahead of its clock.
+`--rename-sequential` puts twenty zeros before each number. That depends on nothing in the target, so an import still resumes, and it keeps the order through any number of cells.
+Not built: a skip on demand cannot cross incarnations, and would let any writer push old gaps out of the history (R2); numbering by rank makes two exports collide in one directory.

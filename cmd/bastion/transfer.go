@@ -78,6 +78,9 @@ ACLs, times and versions, and the counters of their sequential names.`,
 	// readers than it had. Turn them on to update a tree, or to adopt its new place's rights. See journal/sequential-names.md.
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace contents and ACLs that differ, instead of refusing")
 	cmd.Flags().BoolVar(&options.IgnoreACLs, "ignore-acls", false, "set no ACL, so that new nodes get their directory's")
+	// It gains a queue's order in a cell whose revisions are lower. It is off because it breaks paths that have been
+	// written down. Turn it on when an import is refused, and asks for it. See journal/sequential-names.md.
+	cmd.Flags().BoolVar(&options.RenameSequential, "rename-sequential", false, "put zeros before the numbers of sequential files, so that they sort before any that this cell makes")
 	zooKeeper.addFlags(cmd)
 	return cmd
 }

@@ -93,9 +93,10 @@ func Write(to io.Writer, root string, tree bastion.Tree) (leftOut int, _ error) 
 
 // An Export has been read whole, and found sound.
 type Export struct {
-	root  string
-	nodes []line // in order of path
-	ended bool
+	root     string
+	revision uint64
+	nodes    []line // in order of path
+	ended    bool
 }
 
 // Read takes what Write wrote, perhaps after it was edited.
@@ -156,7 +157,7 @@ func (e *Export) takeHeader(text []byte) error {
 	case h.Format != format:
 		return fmt.Errorf("the export is of format %d, which needs a newer bastion", h.Format)
 	}
-	e.root = h.Path
+	e.root, e.revision = h.Path, h.Revision
 	return name.Check(h.Path)
 }
 

@@ -3,7 +3,6 @@ package transfer
 import (
 	"fmt"
 	"path"
-	"strings"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
@@ -12,8 +11,9 @@ import (
 
 // Options say how to import.
 type Options struct {
-	Overwrite  bool // contents and ACLs that differ
-	IgnoreACLs bool
+	Overwrite        bool // contents and ACLs that differ
+	IgnoreACLs       bool
+	RenameSequential bool // files, so that they sort before all that any cell makes
 }
 
 // A Batch is one transaction of an import. A node gets its ACL in the same one as its contents.
@@ -28,7 +28,11 @@ type Batch struct {
 func (e *Export) Plan(root string, there bastion.Tree, o Options) ([]Batch, error) {
 	var batches []Batch
 	for _, l := range e.nodes {
-		l.Path = path.Join(root, strings.TrimPrefix(l.Path, e.root))
+		below, err := e.keepOrder(l, there.Revision, o.RenameSequential)
+		if err != nil {
+			return nil, err
+		}
+		l.Path = path.Join(root, below)
 		ops, err := l.steps(there, o)
 		if err != nil {
 			return nil, err

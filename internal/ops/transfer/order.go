@@ -1,0 +1,34 @@
+package transfer
+
+// A sequential name ends with a revision of the cell that made it. In a cell whose revisions
+// are lower, new names would sort before it, and so a queue would give its oldest items last.
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const revisionDigits = 20
+
+// sequentialEnd matches a revision, and then any tag and any end that the name had before it was renamed.
+var sequentialEnd = regexp.MustCompile(`\d{20}(-\d{20})*(-\d{3}[0-9a-f]{8})?$`)
+
+func inName(revision uint64) string { return fmt.Sprintf("%0*d", revisionDigits, revision) }
+
+// keepOrder returns the path that a node is to have below the root, in a cell that has reached a revision.
+func (e *Export) keepOrder(l line, reached uint64, rename bool) (string, error) {
+	below := strings.TrimPrefix(l.Path, e.root)
+	end := sequentialEnd.FindString(below)
+	switch {
+	case l.Dir, end == "", end[:revisionDigits] > inName(e.revision): // the cell did not choose this name
+	case rename:
+		return strings.TrimSuffix(below, end) + inName(0) + "-" + end, nil
+	case end[:revisionDigits] > inName(reached): // mutant:import-order
+		return "", pb.Errorf(pb.Code_CONFLICT, "%s is a sequential file, and those that this cell makes next would sort before it; "+
+			"run 'bastion handover', which moves the cell's numbers up to the time of day, and if that is not enough give --rename-sequential", l.Path)
+	}
+	return below, nil
+}
