@@ -39,6 +39,7 @@ type ProxyStatus struct {
 	Clients int
 	Via     string // the follower through which it reaches the master, if it cannot do so directly
 	Zone    string // empty if it names none
+	Run     uint64 // as in ReplicaStatus
 }
 
 // ReplicaStatus is one replica's part of a Status.
@@ -48,6 +49,7 @@ type ReplicaStatus struct {
 	Applied    uint64 // the index of the last log entry that it has applied
 	Detail     string // what it is waiting for, or why it has halted
 	Zone       string // empty if it names none, or is unreachable
+	Run        uint64 // differs after each restart; zero if it is unreachable, or if it or the server that was asked is too old to say
 
 	// What it runs, and the cell versions which that supports. They are zero if it is unreachable or unverified.
 	Release                      string
@@ -138,12 +140,12 @@ func fetchStatus(ctx context.Context, conn *wire.Conn, welcome *pb.Welcome) (Sta
 	}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{
-			Name: r.Name, Addr: r.Addr, State: r.State, Applied: r.Applied, Detail: r.Detail, Zone: r.Zone, Release: r.Program.GetRelease(),
+			Name: r.Name, Addr: r.Addr, State: r.State, Applied: r.Applied, Detail: r.Detail, Zone: r.Zone, Run: r.Run, Release: r.Program.GetRelease(),
 			OldestVersion: int(r.Program.GetOldestVersion()), NewestVersion: int(r.Program.GetNewestVersion()),
 		})
 	}
 	for _, p := range s.Proxies {
-		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients), p.Via, p.Zone})
+		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients), p.Via, p.Zone, p.Run})
 	}
 	status.Zones = zonesOf(s)
 	return status, nil

@@ -81,6 +81,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [main-job-with-shards](runs/main-job-with-shards.md) | the main job, a lost zone and a short grace period, after the work for a region |
 | [region-with-phases](runs/region-with-phases.md) | a quarter of a region and its variants on one machine, with shards in phases |
 | [checks-after-bounds](runs/checks-after-bounds.md) | the simulator, torture, the outside check and the mutants, after the last change for safety and bounds |
+| [time-of-ci](time-of-ci.md) | where CI's 28 minutes went, and what cut them |
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
 | [identity-model](runs/identity-model.md) | the model of admissions and changes of membership, and the hole that it showed |
@@ -195,6 +196,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
 | [review-of-trees](runs/review-of-trees.md) | an independent review of sequential names, the recipes and export, and new sessions on slow links |
 | [review-of-the-feed](runs/review-of-the-feed.md) | an independent review of the ordered feed |
+| [review-of-installing](runs/review-of-installing.md) | an independent review of the packages, `roll`, `member replace` and asyncio |
 | [review-of-zookeeper](runs/review-of-zookeeper.md) | an independent review of ZooKeeper's port and model |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |

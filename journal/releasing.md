@@ -25,7 +25,7 @@ It runs the operator's command, and knows nothing of ssh or systemd. It goes on 
 Neither is enough alone: the master may not yet have missed a replica, and a follower does not know that it is slow. The list of proxies may be a second old, so it gathers that for 2 s, and waits as long after each.
 Without the gathering, three replicas and a proxy took 4 to 6 s, from `b30bd03c` too; 247 writes through that upgrade and its undoing all succeeded. `TestRunbook` took 82 s before and 72 to 119 s after, as the load varied. Side by side on two crowded cores, the old took 152 s and the new 132.
 
-It cannot tell that a command has restarted nothing, or has returned before its restart. Two rolls at once are not kept apart.
+At first it could not tell that a command had restarted nothing, or had returned before its restart; [a review](runs/review-of-installing.md) mended that. Two rolls at once are not kept apart.
 Restoring and salvaging are still shell, in `deploy/runbook.sh`.
 
 ## Kubernetes

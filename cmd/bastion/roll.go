@@ -19,9 +19,9 @@ func (g *globals) roll() *cobra.Command {
 		Long: `Upgrade or restart a cell's servers one at a time, by running COMMAND here for each.
 
 COMMAND finds the server in BASTION_SERVER_NAME, BASTION_SERVER_HOST and BASTION_SERVER_ROLE (replica or proxy).
-It must not return until the old process has stopped, as 'systemctl restart' does not.
-It is run only while every replica is up and has caught up. If it fails, or its server does not
-serve again within --timeout, no other server is touched.
+It is run only while every replica is up and has caught up. No other server is touched if it fails,
+if its server has not restarted and served again within --timeout, or if another replica restarts meanwhile.
+Servers of earlier releases do not show a restart, so among those COMMAND must wait for it, as 'systemctl restart' does.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
 'bastion status' lists). The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
@@ -43,19 +43,19 @@ A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or
 }
 
 func (g *globals) rollThrough(targets, command []string) error {
-	var plan []admin.Server
+	var roll admin.Roll
 	err := g.conn.operate(func(ctx context.Context, cell admin.Cell) (err error) {
-		plan, err = cell.PlanRoll(ctx, targets)
+		roll, err = cell.PlanRoll(ctx, targets)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("no server was touched: %w", err)
 	}
-	for i, server := range plan {
-		if err := g.restart(server, command); err != nil {
-			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(plan), err)
+	for i, server := range roll.Servers {
+		if err := g.restart(roll, server, command); err != nil {
+			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(roll.Servers), err)
 		}
-		done := fmt.Sprintf("%s %s serves again (%d of %d)\n", server.Role, server.Name, i+1, len(plan))
+		done := fmt.Sprintf("%s %s serves again (%d of %d)\n", server.Role, server.Name, i+1, len(roll.Servers))
 		if err := g.out.print(map[string]string{"restarted": server.Name, "role": server.Role}, done); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (g *globals) rollThrough(targets, command []string) error {
 }
 
 // restart runs the operator's command for one server, and waits until the cell could spare the next.
-func (g *globals) restart(server admin.Server, command []string) error {
+func (g *globals) restart(roll admin.Roll, server admin.Server, command []string) error {
 	host, _, err := net.SplitHostPort(server.Addr)
 	if err != nil {
 		return err
@@ -77,5 +77,5 @@ func (g *globals) restart(server admin.Server, command []string) error {
 	if err := job.Run(); err != nil {
 		return exitError{exitNo, fmt.Errorf("%s failed: %w", command[0], err)}
 	}
-	return g.conn.operate(func(ctx context.Context, cell admin.Cell) error { return cell.AwaitReturn(ctx, server) })
+	return g.conn.operate(func(ctx context.Context, cell admin.Cell) error { return cell.AwaitReturn(ctx, roll, server) })
 }

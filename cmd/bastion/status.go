@@ -68,7 +68,7 @@ func cellStatusOf(s bastion.Status) cellStatus {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Zone, r.Release, r.OldestVersion, r.NewestVersion})
 	}
 	for _, p := range s.Proxies {
-		out.Proxies = append(out.Proxies, proxyStatus(p))
+		out.Proxies = append(out.Proxies, proxyStatus{p.Addr, p.State, p.Clients, p.Via, p.Zone})
 	}
 	for _, z := range s.Zones {
 		out.Zones = append(out.Zones, zoneStatus(z))

@@ -3056,6 +3056,7 @@ type ProxyStatus struct {
 	Clients       uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
 	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"` // empty if it names none
 	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"`   // the follower through which it reaches the master, if it cannot do so directly
+	Run           uint64                 `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"` // drawn when its process started
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3125,6 +3126,13 @@ func (x *ProxyStatus) GetVia() string {
 	return ""
 }
 
+func (x *ProxyStatus) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3142,6 +3150,7 @@ type ReplicaStatus struct {
 	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                // while it is master: when and why it took over from another
 	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                            // empty if it names none
 	FitVoters     []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // while it is master: those that spare counts
+	Run           uint64                 `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"`                            // drawn when its process started
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3279,6 +3288,13 @@ func (x *ReplicaStatus) GetFitVoters() []string {
 		return x.FitVoters
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 // A Program is what a replica runs: a release, and the cell versions that it supports.
@@ -3755,13 +3771,14 @@ const file_request_proto_rawDesc = "" +
 	"succession\x182 \x01(\tR\n" +
 	"succession\x12\x1d\n" +
 	"\n" +
-	"fit_voters\x18G \x03(\tR\tfitVoters\"w\n" +
+	"fit_voters\x18G \x03(\tR\tfitVoters\"\x89\x01\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x10\n" +
-	"\x03via\x18( \x01(\tR\x03via\"\x9c\x03\n" +
+	"\x03via\x18( \x01(\tR\x03via\x12\x10\n" +
+	"\x03run\x181 \x01(\x06R\x03run\"\xae\x03\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -3780,7 +3797,8 @@ const file_request_proto_rawDesc = "" +
 	"succession\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"fit_voters\x18G \x03(\tR\tfitVoters\"q\n" +
+	"fit_voters\x18G \x03(\tR\tfitVoters\x12\x10\n" +
+	"\x03run\x181 \x01(\x06R\x03run\"q\n" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +

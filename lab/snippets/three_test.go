@@ -12,6 +12,8 @@ const fails = `fails() { local said; if said=$("${@:2}" 2>&1); then false; fi; e
 const rollStopsAtAFailure = `
 	fails 'no server "r9"' bastion roll r1 r9 --timeout 1m -- touch touched; [[ ! -e touched ]]
 	fails 'with 0 of 3 done' bastion roll replicas --timeout 1m -- sh -c 'echo >>touched; false'; [[ $(wc -l <touched) == 1 ]]; rm touched
+	until [[ -e touched ]]; do fails '' bastion roll replicas --timeout 3s -- sh -c 'echo >>touched'; done # which restarts nothing
+	[[ $(wc -l <touched) == 1 ]]; rm touched
 	until [[ -e touched ]]; do # a stall of this machine may use up so short a timeout before the first replica
 		fails '' bastion roll --timeout 3s -- bash -c 'echo $BASTION_SERVER_NAME >>touched; ssh root@$BASTION_SERVER_HOST "systemctl stop bastion-$BASTION_SERVER_ROLE"'
 	done

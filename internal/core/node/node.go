@@ -28,6 +28,7 @@ type Config struct {
 	Seeds       []*pb.Address // the replicas, until the log says who they are
 	Zone        string        // that the replica is in, or empty
 	Release     string        // names the program; see version.Release
+	Run         uint64        // lets status show that the replica has restarted
 	RaiseAfter  time.Duration // for how long it holds a newer cell version back; zero for the default
 	Budget      budget.Server // for the master's pools and the log
 	// TimeOfDay is for master.CountFrom, and for consensus. If it is nil no revisions are skipped, and no log expires.

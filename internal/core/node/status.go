@@ -17,7 +17,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	status := &pb.ReplicaStatus{
 		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
 		Sessions: uint64(n.state.Sessions.Len()), LogBytes: uint64(cs.LogBytes), Refusals: cs.Refusals,
-		Version: n.state.Version(), Program: n.audits.program, Zone: n.cfg.Zone,
+		Version: n.state.Version(), Program: n.audits.program, Zone: n.cfg.Zone, Run: n.cfg.Run,
 	}
 	if n.halted != nil {
 		status.State, status.Detail = StateHalted, n.halted.Error()

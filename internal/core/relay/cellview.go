@@ -115,7 +115,7 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 		default:
 			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
 			rs.Version, rs.Program = report.Status.Version, report.Status.Program
-			rs.Zone = report.Status.Zone
+			rs.Zone, rs.Run = report.Status.Zone, report.Status.Run
 			status.Version = max(status.Version, rs.Version)
 			status.Refusals = append(status.Refusals, report.Status.Refusals...)
 			if a.Name == master {

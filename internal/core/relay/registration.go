@@ -12,6 +12,7 @@ type Registration struct {
 	Zone       string
 	Hidden     bool // no client is to be sent to it, or away from it
 	MaxClients int
+	Run        uint64 // lets status show that it has restarted
 }
 
 // A registration is what a relay tells the replicas of itself, and when it last did.
@@ -51,7 +52,7 @@ func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaste
 	if g.isEmbedded() || now < g.announceAt && state == g.announced.GetState() {
 		return nil
 	}
-	g.announced = &pb.ProxyStatus{Addr: g.Addr, Zone: g.Zone, State: state, Clients: uint32(clients), Via: via}
+	g.announced = &pb.ProxyStatus{Addr: g.Addr, Zone: g.Zone, State: state, Clients: uint32(clients), Via: via, Run: g.Run}
 	g.announceAt = now.Add(pb.AnnounceEvery)
 	return g.announced
 }

@@ -26,6 +26,7 @@ const livingTimeout = 3 * time.Second
 type Restoration struct {
 	Incarnation uint64
 	// AsCopy makes a cell that does not replace the backup's. That may go on serving, and its id does not lead to the copy.
+	// It is off because two cells would then grant the same locks. Turn it on for a rehearsal. See journal/numbers.md.
 	AsCopy bool
 	// Credentials, which may be nil, are for asking whether the backup's members still run.
 	Credentials *trust.Credentials

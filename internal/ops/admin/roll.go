@@ -14,8 +14,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// proxyStatusAge is longer than a status takes to show that a proxy has started or stopped.
-const proxyStatusAge = 2 * time.Second
+// statusAge is longer than a status takes to show that a server has started or stopped.
+const statusAge = 2 * time.Second
 
 // The roles of a Server.
 const (
@@ -26,25 +26,33 @@ const (
 // A Server is a replica, or a proxy that stands alone. A proxy's name is its address.
 type Server struct{ Role, Name, Addr string }
 
+// A Roll is a rolling restart that is under way.
+type Roll struct {
+	Servers []Server          // in order
+	runs    map[string]uint64 // by name, as they were before the latest command
+}
+
 // PlanRoll waits until the cell is whole, and returns the servers that the targets name, in order. A target is a
 // replica's name, a proxy's address, "replicas" or "proxies". The master is the last of the replicas, so that it changes only once.
-func (c Cell) PlanRoll(ctx context.Context, targets []string) (plan []Server, err error) {
+func (c Cell) PlanRoll(ctx context.Context, targets []string) (roll Roll, err error) {
+	roll.runs = map[string]uint64{}
 	began := time.Now()
 	proxies := map[string]bool{} // one status may leave out a proxy that is new or has stalled
 	err = c.retry(ctx, func(status bastion.Status) error {
 		for _, p := range status.Proxies {
 			proxies[p.Addr] = true
 		}
+		maps.Copy(roll.runs, runsOf(status))
 		if err := checkWhole(status); err != nil {
 			return err
 		}
-		if slices.Contains(targets, "proxies") && time.Since(began) < proxyStatusAge {
-			return notYet("it takes %v to list the proxies", proxyStatusAge)
+		if slices.Contains(targets, "proxies") && time.Since(began) < statusAge {
+			return notYet("it takes %v to list the proxies", statusAge)
 		}
-		plan, err = planRoll(status, slices.Sorted(maps.Keys(proxies)), targets)
+		roll.Servers, err = planRoll(status, slices.Sorted(maps.Keys(proxies)), targets)
 		return err
 	})
-	return plan, err
+	return roll, err
 }
 
 func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Server, err error) {
@@ -76,15 +84,47 @@ func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Serve
 	return plan, nil
 }
 
-// AwaitReturn returns once a server that has just been restarted serves again, and the cell is whole.
-func (c Cell) AwaitReturn(ctx context.Context, s Server) error {
-	restarted := time.Now()
-	return c.retry(ctx, func(status bastion.Status) error {
-		if s.Role == RoleProxy && (time.Since(restarted) < proxyStatusAge || !proxyServes(status, s.Addr)) {
-			return notYet("proxy %s does not serve", s.Addr)
+// AwaitReturn returns once a server has been restarted and serves again, and the cell is whole.
+func (c Cell) AwaitReturn(ctx context.Context, roll Roll, s Server) error {
+	began := time.Now()
+	return c.retry(ctx, func(status bastion.Status) error { return roll.advance(status, s, time.Since(began)) })
+}
+
+// advance fails unless the roll may go on from a server, whose command ended so long ago.
+func (roll Roll) advance(status bastion.Status, s Server, waited time.Duration) error {
+	if s.Role == RoleProxy && !proxyServes(status, s.Addr) {
+		return notYet("proxy %s does not serve", s.Addr)
+	}
+	if err := checkWhole(status); err != nil {
+		return err
+	}
+	runs := runsOf(status)
+	isKnown := func(name string) bool { return roll.runs[name] != 0 && runs[name] != 0 }
+	isRestarted := func(name string) bool { return isKnown(name) && runs[name] != roll.runs[name] }
+	if !isRestarted(s.Name) && (isKnown(s.Name) || waited < statusAge) { // mutant:roll-restarted
+		return notYet("%s is not seen to have restarted", s.Name)
+	}
+	for _, r := range status.Replicas {
+		if r.Name != s.Name && isRestarted(r.Name) { // mutant:roll-alone
+			return pb.Errorf(pb.Code_CONFLICT, "%s has restarted too; see if it crashed, or if somebody else is rolling the cell", r.Name)
 		}
-		return checkWhole(status)
-	})
+	}
+	delete(roll.runs, s.Name)
+	maps.Copy(roll.runs, runs)
+	return nil
+}
+
+// runsOf leaves out the servers of which a status does not say.
+func runsOf(status bastion.Status) map[string]uint64 {
+	runs := map[string]uint64{}
+	for _, r := range status.Replicas {
+		runs[r.Name] = r.Run
+	}
+	for _, p := range status.Proxies {
+		runs[p.Addr] = p.Run
+	}
+	maps.DeleteFunc(runs, func(_ string, run uint64) bool { return run == 0 })
+	return runs
 }
 
 func proxyServes(status bastion.Status, addr string) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 )
@@ -67,6 +68,37 @@ func TestARollWaitsForAProxyThatIsAdriftOrGone(t *testing.T) {
 	for addr, want := range map[string]bool{"p:1": true, "p:2": false, "p:3": false} {
 		if got := proxyServes(statusWith("master", 0), addr); got != want {
 			t.Errorf("%s: got %v", addr, got)
+		}
+	}
+}
+
+func TestARollGoesOnOnlyIfItsServerAloneHasRestarted(t *testing.T) {
+	withRuns := func(r1, r2, proxy uint64) bastion.Status {
+		status := statusWith("follower follower master", 1)
+		status.Replicas[0].Run, status.Replicas[1].Run, status.Proxies[0].Run = r1, r2, proxy
+		return status
+	}
+	r1, r2, proxy := Server{RoleReplica, "r1", ""}, Server{RoleReplica, "r2", ""}, Server{RoleProxy, "p:1", "p:1"}
+	roll := Roll{runs: runsOf(withRuns(1, 1, 1))}
+	for i, step := range []struct {
+		server Server
+		status bastion.Status
+		waited time.Duration
+		want   string
+	}{
+		{r1, withRuns(1, 1, 1), time.Hour, "r1 is not seen to have restarted"},
+		{r1, withRuns(2, 2, 1), 0, "r2 has restarted too"},
+		{r1, withRuns(2, 1, 1), 0, "<nil>"},
+		{proxy, withRuns(2, 1, 1), time.Hour, "p:1 is not seen to have restarted"},
+		{proxy, withRuns(3, 1, 2), 0, "r1 has restarted too"},
+		{proxy, withRuns(2, 1, 2), 0, "<nil>"},
+		// A server of an earlier release gives the status, and then one of this.
+		{r2, withRuns(0, 0, 0), 0, "r2 is not seen to have restarted"},
+		{r2, withRuns(0, 0, 0), statusAge, "<nil>"},
+		{r1, withRuns(3, 2, 2), 0, "<nil>"},
+	} {
+		if err := roll.advance(step.status, step.server, step.waited); !strings.Contains(fmt.Sprint(err), step.want) {
+			t.Fatalf("step %d: got %v, want %s", i, err, step.want)
 		}
 	}
 }

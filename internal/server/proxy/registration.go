@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -38,7 +39,7 @@ func parseAdvertised(text string) (string, error) {
 // registration falls back on where the proxy listens. If that is every address of
 // the machine, it takes the one from which it has reached the cell.
 func (p *Proxy) registration(advertise string, from net.Addr) relay.Registration {
-	l := relay.Registration{Addr: advertise, Zone: p.zone, Hidden: advertise == Hidden, MaxClients: p.gate.MaxClients()}
+	l := relay.Registration{Addr: advertise, Zone: p.zone, Hidden: advertise == Hidden, MaxClients: p.gate.MaxClients(), Run: rand.Uint64()}
 	if l.Addr == "" || l.Hidden {
 		host, port, _ := net.SplitHostPort(p.Addr()) // both are TCP addresses
 		if net.ParseIP(host).IsUnspecified() {

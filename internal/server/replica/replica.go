@@ -140,6 +140,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Budget:      r.cfg.budget(),
 			TimeOfDay:   time.Now,
 			Release:     release(),
+			Run:         rand.Uint64(),
 			Zone:        r.cfg.Zone,
 			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,

@@ -13,6 +13,8 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
+// These gain fixtures for a new version. They are off because a test that records cannot fail.
+// 'make fixtures' and 'make refixtures' turn them on. See journal/versions.md.
 var (
 	record = flag.Bool("record", false, "write the fixtures that the newest versions lack")
 	afresh = flag.Bool("afresh", false, "with -record, replace those that they have too")
