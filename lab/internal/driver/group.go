@@ -62,7 +62,7 @@ func (d *driver) newGroups() (groups []*group) {
 		g.timeouts.Grace = cmp.Or(g.Grace.Duration, g.timeouts.Grace)
 		g.silentUntil = make([]time.Duration, g.Sessions)
 		hand := hands[name]
-		if d.System.Traits().Peer {
+		if d.System.Traits().PeerClients() {
 			// A peer's writers, all in one process, do not recover from a cold start.
 			hand = workload.ShardRange{Count: d.Shards}
 		}

@@ -140,7 +140,7 @@ func (sh *Shard) play(ctx context.Context) error {
 func (sh *Shard) readLane(reads []source, fillers *pool) *lane {
 	hits := &hitter{meter: sh.meter}
 	r := &reader{hit: hits.perform, flush: hits.flush, recount: sh.cache.recount, fillers: fillers, unlimited: history.Never}
-	if sh.System.Traits().Peer {
+	if sh.System.Traits().PeerClients() {
 		// A peer's stall is long enough for the misses of one server to take every place.
 		r.unlimited = sh.begin
 	}

@@ -93,7 +93,9 @@ func (r *run) driverRuntime() []string {
 	cores := runtime.GOMAXPROCS(0)
 	threads := fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards)))
 	if room := freeMemory() / 2 / float64(r.Shards); r.w.Sessions() > few && room >= least && !math.IsInf(room, 1) {
-		return []string{threads, "GOGC=off", fmt.Sprint("GOMEMLIMIT=", int64(min(room, most)))}
+		// A limit that the buffers nearly fill would have the driver do nothing but collect.
+		buffers := float64(r.System.Traits().SessionBuffers) * connections(r.w) / float64(r.Shards)
+		return []string{threads, "GOGC=off", fmt.Sprint("GOMEMLIMIT=", int64(max(min(room, most), 2*buffers)))}
 	}
 	return []string{threads, "GOGC=400"}
 }

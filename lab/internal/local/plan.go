@@ -73,7 +73,7 @@ func (r *run) plan() (err error) {
 	}
 	if r.Shards == Enough {
 		r.Shards = shardsFor(r.w, room)
-		if r.System.Traits().Peer {
+		if r.System.Traits().PeerClients() {
 			r.Shards = max(r.Shards, int(math.Ceil(connections(r.w)/min(room, peerSessionsPerShard))))
 		}
 	}

@@ -42,8 +42,13 @@ type Traits struct {
 	// Peer is set for another project's servers. They have no proxies, their
 	// disks are not slowed, and they do not dial from their own addresses.
 	Peer bool
+	// SessionBuffers is how many bytes another project's client library sets aside for each session, if that is much.
+	SessionBuffers int
 	check.Allowances
 }
+
+// PeerClients reports whether the clients are another project's, whoever's the servers are.
+func (t Traits) PeerClients() bool { return t.Peer || t.SessionBuffers > 0 }
 
 // ErrTryAgain is an unknown outcome from a system that cannot tell a repeated
 // change from a new one. Its users send another.

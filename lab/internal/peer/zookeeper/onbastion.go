@@ -46,5 +46,5 @@ func (OnBastion) Timeouts(lease time.Duration) system.Timeouts { return tunedDri
 
 // Traits implements system.System. The allowances are for the driver's cache and recipes.
 func (OnBastion) Traits() system.Traits {
-	return system.Traits{Allowances: tunedDriver.Traits().Allowances}
+	return system.Traits{SessionBuffers: maxPacket, Allowances: tunedDriver.Traits().Allowances}
 }

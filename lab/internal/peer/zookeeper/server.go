@@ -66,7 +66,10 @@ func (sys System) Timeouts(lease time.Duration) system.Timeouts {
 
 // Traits implements system.System.
 func (System) Traits() system.Traits {
-	return system.Traits{Peer: true, Allowances: check.Allowances{LaggingReads: true, LaggingChecks: true, QueuedLocks: true, ReusedVersions: true}}
+	return system.Traits{
+		Peer: true, SessionBuffers: maxPacket,
+		Allowances: check.Allowances{LaggingReads: true, LaggingChecks: true, QueuedLocks: true, ReusedVersions: true},
+	}
 }
 
 // Found implements cell.Commands.

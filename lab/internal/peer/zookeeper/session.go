@@ -22,6 +22,9 @@ const (
 	connectTimeout = time.Second
 	// maxPacket holds the largest file. The library would set aside 3 MiB a session.
 	maxPacket = 260 << 10
+	// firstPacket is the limit until the first answer. The library makes its buffer for reading
+	// as large as the limit is then, and lets it grow to what the limit is later.
+	firstPacket = 4 << 10
 )
 
 type session struct {
@@ -57,7 +60,7 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, 
 	s.conn, _, err = zk.Connect(addrs, s.lease,
 		zk.WithHostProvider(hosts{s.Lifetime}),
 		zk.WithDialer(func(string, string, time.Duration) (net.Conn, error) { return s.connect() }),
-		zk.WithEventCallback(s.hear), zk.WithLogger(silent{}), zk.WithMaxBufferSize(maxPacket), zk.WithMaxConnBufferSize(maxPacket))
+		zk.WithEventCallback(s.hear), zk.WithLogger(silent{}), zk.WithMaxBufferSize(firstPacket), zk.WithMaxConnBufferSize(maxPacket))
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +73,7 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, 
 		s.Abandon()
 		return nil, err
 	}
+	zk.WithMaxBufferSize(maxPacket)(s.conn)
 	return s, nil
 }
 
