@@ -20,17 +20,24 @@ const (
 	MaxPath      = 1024
 	MaxComponent = 255
 	MaxDepth     = 32
+	// MaxLongPath is the limit on the path of a ZooKeeper node, and on each of its components.
+	MaxLongPath = 8 << 10
 )
 
 // maxQuoted is how much of a bad path an error repeats.
 const maxQuoted = 60
 
 // Check says what is wrong with a path, if anything.
-func Check(path string) error {
+func Check(path string) error { return checkWithin(path, MaxPath, MaxComponent) }
+
+// CheckLong is Check for a path that may be a ZooKeeper node's.
+func CheckLong(path string) error { return checkWithin(path, MaxLongPath, MaxLongPath) }
+
+func checkWithin(path string, maxPath, maxComponent int) error {
 	if plain(path) {
 		return nil
 	}
-	err := check(path)
+	err := check(path, maxPath, maxComponent)
 	switch {
 	case err == nil:
 		return nil
@@ -60,12 +67,12 @@ func plain(path string) bool {
 	return depth <= MaxDepth
 }
 
-func check(path string) error {
+func check(path string, maxPath, maxComponent int) error {
 	switch {
 	case path == Root:
 		return nil
-	case len(path) > MaxPath:
-		return fmt.Errorf("is longer than %d bytes", MaxPath)
+	case len(path) > maxPath:
+		return fmt.Errorf("is longer than %d bytes", maxPath)
 	case !strings.HasPrefix(path, "/"):
 		return errors.New("must begin with a slash")
 	case !utf8.ValidString(path):
@@ -81,8 +88,8 @@ func check(path string) error {
 			return errors.New("must not end with a slash or hold two in a row")
 		case part == "." || part == "..":
 			return errors.New(`must not hold "." or ".."`)
-		case len(part) > MaxComponent:
-			return fmt.Errorf("has a part longer than %d bytes", MaxComponent)
+		case len(part) > maxComponent:
+			return fmt.Errorf("has a part longer than %d bytes", maxComponent)
 		}
 	}
 	return nil

@@ -28,7 +28,7 @@ func FuzzPath(f *testing.F) {
 		f.Add(p)
 	}
 	f.Fuzz(func(t *testing.T, p string) {
-		if plain(p) && check(p) != nil {
+		if plain(p) && check(p, MaxPath, MaxComponent) != nil {
 			t.Errorf("%q passes for plain", p)
 		}
 		if Check(p) != nil {

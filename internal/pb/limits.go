@@ -111,7 +111,7 @@ func (r *Request) maxSize() int {
 	case r.Await != nil:
 		return 128
 	case r.Feed != nil:
-		return 3 * MaxName
+		return 2*MaxName + max(MaxName, len(r.Feed.Scan))
 	}
 	return 2 * MaxName
 }

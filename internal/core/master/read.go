@@ -167,7 +167,10 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 			rd.deferRead(sess, r)
 			return
 		}
-		reply = rd.makeAnswer(now, sess, &r, found, key)
+		if reply = rd.makeAnswer(now, sess, &r, found, key); reply.Error != nil {
+			r.Caller.Fail(reply.Error)
+			return
+		}
 	}
 	r.Caller.Answer(key, reply)
 }
@@ -178,6 +181,9 @@ func (rd *reader) makeAnswer(now clock.Instant, sess *state.Session, r *shard.Re
 		var work int
 		a, work = rd.state.List(*found, r.Read, r.Packed)
 		rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
+		if a == nil {
+			return &pb.Reply{Error: state.ErrLongChild}
+		}
 	} else {
 		a = rd.state.Answer(*found, r.Read)
 	}

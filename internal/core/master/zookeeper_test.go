@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ type zkRig struct {
 }
 
 func newZKRig(t *testing.T) *zkRig {
-	z := &zkRig{rig: newRig(t, state.ZKVersion)}
+	z := &zkRig{rig: newRig(t, state.ZKLimitsVersion)}
 	z.admin = z.sessions("root", 1)[0]
 	z.must(z.admin, txn(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: pb.Everyone, Write: pb.Everyone}}))
 	who := &pb.Principal{Name: "zoe"}
@@ -180,5 +181,14 @@ func TestOnlyOneOfTheLargestMultisIsInTheLogAtATime(t *testing.T) {
 	}
 	if proposed != 1 {
 		t.Fatalf("%d entries are in flight", proposed)
+	}
+}
+
+func TestAnOrdinaryClientIsToldOfAChildThatItCannotList(t *testing.T) {
+	z := newZKRig(t)
+	z.change(z.call(zkCreate("/"+strings.Repeat("n", 300), 0, nil)))
+	reply := z.await(z.send(z.admin, &pb.Request{Read: &pb.Read{Name: "/zk/"}}))
+	if reply.Error.GetCode() != pb.Code_TOO_LARGE {
+		t.Fatalf("the reply is %v", reply)
 	}
 }

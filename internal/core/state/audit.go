@@ -159,7 +159,7 @@ func (h *auditor) list(l *aclList) {
 
 // session leaves out the wording of errors, which may differ between releases.
 func (h *auditor) session(sess *Session) {
-	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)), uint64(sess.role))
+	h.numbers(sess.Token, sess.ID, uint64(sess.ephemerals.len()), uint64(sess.role))
 	h.account(sess.account)
 	h.sessionClaims(sess)
 	for _, l := range sess.lanes {

@@ -180,8 +180,8 @@ func (x *childIndex) walk(from string, visit func(path string) (more bool)) (nex
 // after yields the children of a directory that sort after a string, which need not be a name.
 // A name is good only until the next.
 func (x *childIndex) after(dir, after string) iter.Seq[listing.Entry] {
-	after = after[:min(len(after), name.MaxComponent)] // no name sorts between the two
-	first := childKey{path: strings.TrimSuffix(dir, "/") + "/" + after, baseLen: uint8(len(after))}
+	after = after[:min(len(after), name.MaxLongPath)] // no name sorts between the two
+	first := childKey{path: strings.TrimSuffix(dir, "/") + "/" + after, baseLen: uint16(len(after))}
 	return func(yield func(listing.Entry) bool) {
 		x.ascend(first, func(c childKey, kind childKind) bool {
 			if c.parent() != dir {

@@ -26,12 +26,12 @@ func (n *node) childKind() (kind childKind) {
 // A childKey is a path's place in the index: by its parent, and then by its own name.
 type childKey struct {
 	path    string
-	baseLen uint8 // name.MaxComponent fits
+	baseLen uint16 // name.MaxLongPath fits
 }
 
 func childAt(path string) childKey {
 	_, base := name.Split(path)
-	return childKey{path, uint8(len(base))}
+	return childKey{path, uint16(len(base))}
 }
 
 func (k childKey) baseAt() int    { return len(k.path) - int(k.baseLen) }
@@ -55,6 +55,7 @@ func (k childKey) isBefore(other childKey) bool {
 
 // A childRun is some neighbours in the index, in order. It never changes. Each child is three bytes, which
 // have its kind, how much of its path it shares with the one before, and how much is left; and then what is left.
+// A path of over name.MaxPath shares nothing. In that place it has unshared, plus the high bits of its length.
 type childRun struct {
 	data  string
 	count int
@@ -64,22 +65,34 @@ const (
 	childHeader = 3
 	lengthBits  = 11 // name.MaxPath fits
 	lengthMask  = 1<<lengthBits - 1
+	unshared    = name.MaxPath + 1
 )
 
 func appendChild(data []byte, previous, path string, kind childKind) []byte {
+	if len(path) > name.MaxPath {
+		return append(appendChildHeader(data, unshared+len(path)>>lengthBits, len(path)&lengthMask, kind), path...)
+	}
 	shared := 0
 	for shared < min(len(previous), len(path)) && previous[shared] == path[shared] {
 		shared++
 	}
-	header := shared | (len(path)-shared)<<lengthBits | int(kind)<<(2*lengthBits)
-	return append(append(data, byte(header), byte(header>>8), byte(header>>16)), path[shared:]...)
+	return append(appendChildHeader(data, shared, len(path)-shared, kind), path[shared:]...)
+}
+
+func appendChildHeader(data []byte, shared, left int, kind childKind) []byte {
+	header := shared | left<<lengthBits | int(kind)<<(2*lengthBits)
+	return append(data, byte(header), byte(header>>8), byte(header>>16))
 }
 
 // cutChild undoes appendChild at the start of some data.
 func cutChild(data string) (shared int, suffix string, kind childKind, rest string) {
 	header := int(data[0]) | int(data[1])<<8 | int(data[2])<<16
 	end := childHeader + header>>lengthBits&lengthMask
-	return header & lengthMask, data[childHeader:end], childKind(header >> (2 * lengthBits)), data[end:]
+	if shared = header & lengthMask; shared >= unshared {
+		end += (shared - unshared) << lengthBits
+		shared = 0
+	}
+	return shared, data[childHeader:end], childKind(header >> (2 * lengthBits)), data[end:]
 }
 
 // first is for a run that is not empty.
@@ -150,6 +163,7 @@ type childCursor struct {
 	rest    string
 	kind    childKind
 	pathLen int
+	long    string // the path, if the buffer has only its start
 	buffer  [name.MaxPath]byte
 }
 
@@ -158,14 +172,22 @@ func (c *childCursor) next() bool {
 		return false
 	}
 	shared, suffix, kind, rest := cutChild(c.rest)
-	c.pathLen = shared + copy(c.buffer[shared:], suffix)
+	copy(c.buffer[shared:], suffix)
+	if c.pathLen = shared + len(suffix); c.pathLen > len(c.buffer) {
+		c.long = suffix
+	}
 	c.kind = kind
 	c.rest = rest
 	return true
 }
 
 // path is good until the cursor moves.
-func (c *childCursor) path() string { return asString(c.buffer[:c.pathLen]) }
+func (c *childCursor) path() string {
+	if c.pathLen > len(c.buffer) {
+		return c.long
+	}
+	return asString(c.buffer[:c.pathLen])
+}
 
 // A runBuilder makes runs of nodes that come in order of path. The zero runBuilder is ready.
 type runBuilder struct {

@@ -7,9 +7,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxEphemerals bounds a session's files, which must all go in one entry.
-const maxEphemerals = 1024
-
 // A draft is a change to the tree that has been worked out but not made.
 //
 // The master drafts a change to learn which names to invalidate, and every
@@ -74,7 +71,7 @@ func (t *tree) operations(c *pb.Change) []*pb.Op {
 
 func (s *State) draftEnd(sess *Session) *draft {
 	d := s.newDraft(sess)
-	for _, path := range slices.Backward(sess.ephemerals) { // so that the list need not be moved
+	for path := range sess.ephemerals.nextToGo {
 		d.unlink(path)
 	}
 	return d
@@ -82,7 +79,7 @@ func (s *State) draftEnd(sess *Session) *draft {
 
 func (s *State) newDraft(sess *Session) *draft {
 	d := &s.lastDraft
-	*d = draft{state: s, session: sess, revision: s.meta.revision + 1, ephemerals: len(sess.ephemerals)}
+	*d = draft{state: s, session: sess, revision: s.meta.revision + 1, ephemerals: sess.ephemerals.len()}
 	d.edits.all = d.edits.first[:0]
 	return d
 }

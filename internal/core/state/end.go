@@ -5,6 +5,7 @@ package state
 //
 //  1. The first command removes all its ephemeral files, and leaves it marked as ending. The files go
 //     before any of its locks, so that a lock's next holder does not find them in its way.
+//     Only ZooKeeper's nodes can be more than a step's worth, and those take several commands.
 //  2. That command and each later one release some of its claims, newest first.
 //  3. Replicas keep a session's interests in different orders, so the state cannot
 //     choose some of them. The master names them, as losses in the steps' entries.
@@ -22,7 +23,7 @@ import (
 // Ending reports whether the log has begun to end the session. Any master must finish that.
 func (sess *Session) Ending() bool { return sess.ending != pb.SessionRecord_NOT_ENDING }
 
-// end takes one step in the end of a session whose ephemeral files have already gone.
+// end takes one step in the end of a session, once that step's ephemeral files have gone.
 func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	ending := sess.ending // the first command decides whether there are lock-delays
 	switch {
@@ -33,8 +34,11 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 		ending = pb.SessionRecord_CLOSED
 	}
 	s.Sessions.mark(sess)
-	s.Locks.releaseSome(sess, ending == pb.SessionRecord_EXPIRED, out)
-	if sess.claims.len() > 0 || len(sess.interests) > s.meta.stepLimit(s.meta.steps.Interests) {
+	hasFiles := sess.ephemerals.len() > 0 // mutant:end-files
+	if !hasFiles {
+		s.Locks.releaseSome(sess, ending == pb.SessionRecord_EXPIRED, out)
+	}
+	if hasFiles || sess.claims.len() > 0 || len(sess.interests) > s.meta.stepLimit(s.meta.steps.Interests) {
 		sess.ending = ending
 		s.Sessions.reseal(sess)
 		s.Accounts.chargeSession(sess)

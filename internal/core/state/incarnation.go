@@ -31,7 +31,9 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	}
 	for _, token := range s.Sessions.tokens() {
 		sess := s.Session(token)
-		s.commit(s.draftEnd(sess))
+		for hasFiles := true; hasFiles; hasFiles = sess.ephemerals.len() > 0 {
+			s.commit(s.draftEnd(sess))
+		}
 		s.Accounts.removeSession(sess)
 	}
 	s.Accounts.clearSessionCharges()

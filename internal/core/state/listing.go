@@ -12,9 +12,11 @@ package state
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/listing"
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -29,21 +31,26 @@ const (
 func (l Lookup) IsDirListing() bool { return l.listing && l.node() != nil && l.node().hasListing() }
 
 // List answers the read of a name for which IsDirListing is true. It also returns its work, counted in plain entries.
+// The answer is nil if it would have a name that only ZooKeeper's clients can be told: see ErrLongChild.
 func (s *State) List(l Lookup, r *pb.Read, packed bool) (a *pb.Answer, work int) {
 	since := r.ListedVersion(packed)
 	changes, walked, ok := s.changesSince(l, since)
-	if !ok {
+	if !ok || slices.ContainsFunc(changes, func(c childChange) bool { return isLongName(c.name) }) {
 		since = 0
 		changes = nil
 	}
 	if packed {
 		a, work = s.packedPage(l, r.After, since, changes)
 	} else {
-		a = s.plainPage(l, r.After, since, changes)
-		work = len(a.Entries)
+		a, work = s.plainPage(l, r.After, since, changes)
 	}
 	return a, work + walked
 }
+
+// ErrLongChild refuses a listing. To leave the child out would be a wrong answer.
+var ErrLongChild = pb.Errorf(pb.Code_TOO_LARGE, "this ZooKeeper node has a child whose name is over %d bytes; list it with a ZooKeeper client", name.MaxComponent)
+
+func isLongName(child string) bool { return len(child) > name.MaxComponent }
 
 // changesSince is recentChanges.between, for a caller who may read the listing now. That caller may
 // name any version. So it fails unless the right to read has stood since that version was current (A1).
@@ -81,6 +88,9 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 	p.Page = make([]byte, 0, min(int(l.node().childCount())*usualSize, pageBytes))
 	listed := 0
 	for e := range s.tree.index.after(l.path, after) {
+		if isLongName(e.Name) {
+			return nil, listed / packedPerEntry
+		}
 		if a.More = len(p.Page)+e.Size() > pageBytes; a.More {
 			break
 		}
@@ -94,7 +104,7 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 }
 
 // plainPage gives a page as it was at a version, or as it is if that is zero.
-func (s *State) plainPage(l Lookup, after string, version uint64, changes []childChange) *pb.Answer {
+func (s *State) plainPage(l Lookup, after string, version uint64, changes []childChange) (_ *pb.Answer, work int) {
 	a, room := &pb.Answer{Version: version}, listing.PageBytes
 	if version == 0 {
 		a.Version = l.node().listing
@@ -103,6 +113,9 @@ func (s *State) plainPage(l Lookup, after string, version uint64, changes []chil
 		changes = changes[1:]
 	}
 	for e := range undone(s.tree.index.after(l.path, after), changes) {
+		if isLongName(e.Name) {
+			return nil, len(a.Entries)
+		}
 		room -= len(e.Name) + entryOverhead
 		if a.More = room < 0; a.More {
 			break
@@ -112,7 +125,7 @@ func (s *State) plainPage(l Lookup, after string, version uint64, changes []chil
 	if after == "" && !a.More {
 		s.verifyCount(l, len(a.Entries))
 	}
-	return a
+	return a, len(a.Entries)
 }
 
 func (s *State) verifyCount(l Lookup, listed int) {

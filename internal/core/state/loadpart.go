@@ -67,7 +67,7 @@ func (p *LoadPart) add(key, value []byte) error {
 		return errKey
 	}
 	switch kind, rest := key[0], asString(key[1:]); {
-	case kind == kindNode && pb.CheckPath(rest) == nil:
+	case kind == kindNode && name.CheckLong(rest) == nil:
 		return p.addNode(rest, value)
 	case kind == kindContents:
 		p.hashBalance -= contentsHash(rest, xxhash.Sum64(value))

@@ -288,11 +288,11 @@ func (p *WritePrefetcher) addParents(s *State, paths []string) {
 func (p *WritePrefetcher) forEnds(s *State, ending []*Session) {
 	for _, sess := range ending {
 		prefetch.Slice(few(sess.interests))
-		prefetch.Slice(few(sess.ephemerals))
+		prefetch.Slice(few(sess.ephemerals.few))
 		prefetch.Slice(few(sess.lanes))
 	}
 	for _, sess := range ending {
-		p.paths = append(p.paths, few(sess.ephemerals)...)
+		p.paths = append(p.paths, few(sess.ephemerals.few)...)
 		for _, in := range few(sess.interests) {
 			t := s.Interests.topics.inSlot(in.topic)
 			p.dropped = append(p.dropped, t)

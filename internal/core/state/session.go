@@ -55,7 +55,7 @@ type Session struct {
 	change    uint32          // see changeSet.markSession
 
 	lanes      []lane
-	ephemerals []string // the paths of its files, in order
+	ephemerals ephemeralSet
 	claims     sessionClaims
 }
 

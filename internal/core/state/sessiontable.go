@@ -154,18 +154,10 @@ func (st *SessionTable) trackEphemeral(path string, old, n *node) {
 		return
 	}
 	if old != nil && old.owner != 0 {
-		st.get(old.owner).removeEphemeral(path)
+		st.get(old.owner).ephemerals.remove(path)
 	}
 	if n != nil && n.owner != 0 {
-		sess := st.get(n.owner)
-		i, _ := slices.BinarySearch(sess.ephemerals, path)
-		sess.ephemerals = slices.Insert(sess.ephemerals, i, path)
-	}
-}
-
-func (sess *Session) removeEphemeral(path string) {
-	if i, ok := slices.BinarySearch(sess.ephemerals, path); ok {
-		sess.ephemerals = shrink(slices.Delete(sess.ephemerals, i, i+1))
+		st.get(n.owner).ephemerals.add(path)
 	}
 }
 

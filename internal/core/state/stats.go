@@ -2,7 +2,9 @@ package state
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -22,7 +24,7 @@ func (s *State) Size() Size {
 func (sess *Session) Summary() *pb.SessionSummary {
 	return &pb.SessionSummary{
 		Id: sess.ID, Principal: sess.Principal(), Evicted: sess.Evicted,
-		Locks: uint32(sess.claims.len()), Ephemerals: uint32(len(sess.ephemerals)), Interests: uint32(len(sess.interests)),
+		Locks: uint32(sess.claims.len()), Ephemerals: uint32(sess.ephemerals.len()), Interests: uint32(len(sess.interests)),
 	}
 }
 
@@ -37,7 +39,12 @@ func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
 		claims = append(claims, c)
 	}
 	d.Claims = listClaims(claims)
-	d.Ephemerals = slices.Clone(sess.ephemerals[:min(len(sess.ephemerals), limit)])
+	for path := range sess.ephemerals.from("") {
+		if len(d.Ephemerals) == limit {
+			break
+		}
+		d.Ephemerals = append(d.Ephemerals, strings.ToValidUTF8(path[:min(len(path), name.MaxPath)], "")) // so that they fit in a frame
+	}
 	for _, in := range sess.interests[:min(len(sess.interests), limit)] {
 		d.Interests = append(d.Interests, s.Interests.topic(in).name)
 	}

@@ -62,7 +62,7 @@ func (s *State) Work(c *pb.Command) int {
 		}
 	case ends(c):
 		if sess := s.Session(c.Session); sess != nil {
-			return len(sess.ephemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.meta.stepLimit(s.meta.steps.Claims)) + min(len(sess.interests), s.meta.stepLimit(s.meta.steps.Interests))
+			return min(sess.ephemerals.len(), maxEphemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.meta.stepLimit(s.meta.steps.Claims)) + min(len(sess.interests), s.meta.stepLimit(s.meta.steps.Interests))
 		}
 	}
 	return s.TouchWork(c)
@@ -77,7 +77,7 @@ func (s *State) TouchWork(c *pb.Command) int {
 	)
 	if ends(c) {
 		if sess := s.Session(c.Session); sess != nil {
-			return len(sess.ephemerals)
+			return min(sess.ephemerals.len(), maxEphemerals)
 		}
 	}
 	ops := s.tree.operations(c.Change)

@@ -11,6 +11,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// ZKLimitsVersion is the cell version from which ZooKeeper's nodes are not held to an ordinary file's limits on paths and ephemerals.
+const ZKLimitsVersion = 6
+
 const (
 	anyVersion = -1
 	maxTTL     = 1<<40 - 1
@@ -48,10 +51,16 @@ func unmounted(mount, path string) string {
 }
 
 // isZKPath reports whether ZooKeeper allows a path, and it is within the cell's limits.
-func isZKPath(mount, path string) bool {
+func (d *zkDraft) isZKPath(path string) bool {
+	check := name.CheckLong
+	if d.hasOrdinaryLimits() {
+		check = name.Check
+	}
 	isReserved := func(r rune) bool { return r >= 0xd800 && r <= 0xf8ff || r >= 0xfff0 }
-	return path != "" && name.Check(mounted(mount, path)) == nil && !strings.ContainsFunc(path, isReserved)
+	return path != "" && check(mounted(d.call.Mount, path)) == nil && !strings.ContainsFunc(path, isReserved)
 }
+
+func (d *zkDraft) hasOrdinaryLimits() bool { return d.state.meta.version < ZKLimitsVersion } // mutant:V1-zk-limits
 
 // zkParent also reports whether the path has one.
 func zkParent(path string) (parent string, ok bool) {
@@ -87,7 +96,7 @@ func (d *zkDraft) do(op *pb.ZKOp) (made string, n *node, code pb.ZKCode) {
 		return d.create(op)
 	case op.Kind == pb.ZKOp_DELETE:
 		code = d.delete(op)
-	case !isZKPath(d.call.Mount, op.Path):
+	case !d.isZKPath(op.Path):
 		code = pb.ZKCode_ZK_BAD_ARGUMENTS
 	case op.Kind == pb.ZKOp_SET_DATA:
 		n, code = d.setData(op)
@@ -136,13 +145,13 @@ func (d *zkDraft) create(op *pb.ZKOp) (made string, n *node, code pb.ZKCode) {
 	}
 	path, existing := d.lookUp(made)
 	switch {
-	case !isZKPath(d.call.Mount, made):
+	case !d.isZKPath(made):
 		return "", nil, pb.ZKCode_ZK_BAD_ARGUMENTS
 	case existing != nil:
 		return "", nil, pb.ZKCode_ZK_NODE_EXISTS
 	case parent.owner != 0:
 		return "", nil, pb.ZKCode_ZK_NO_CHILDREN_FOR_EPHEMERALS
-	case op.IsEphemeral() && d.ephemerals >= maxEphemerals:
+	case op.IsEphemeral() && d.ephemerals >= maxEphemerals && d.hasOrdinaryLimits():
 		return "", nil, pb.ZKCode_ZK_QUOTA_EXCEEDED
 	}
 	n = d.newZnode(znode{acl: acl, container: op.Mode == pb.ZKOp_CONTAINER, ttl: stamp(max(op.Ttl, 0)), nullData: op.Data == nil})

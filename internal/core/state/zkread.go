@@ -109,7 +109,7 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 func (rd *zkReader) read(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (hasStat bool) {
 	switch op.Kind {
 	case pb.ZKOp_GET_EPHEMERALS:
-		rd.ephemerals(op.Path, r)
+		rd.ephemerals(op.Path, op.After, r)
 		return false
 	case pb.ZKOp_COUNT_DESCENDANTS:
 		rd.countDescendants(path, n, op.After, r)
@@ -155,17 +155,22 @@ func (rd *zkReader) children(path string, n *node, after string, r *pb.ZKResult)
 	}
 }
 
-func (rd *zkReader) ephemerals(prefix string, r *pb.ZKResult) {
+func (rd *zkReader) ephemerals(prefix, from string, r *pb.ZKResult) {
 	mount := rd.call.Mount
 	if trimmed := strings.TrimSpace(prefix); trimmed == "" || trimmed == name.Root {
 		prefix = ""
 	}
-	for _, path := range rd.session.ephemerals {
+	visitedBytes := 0
+	for path := range rd.session.ephemerals.from(from) {
+		if visitedBytes += len(path); visitedBytes > zkNamesBytes {
+			r.Next = path
+			return
+		}
+		rd.work++
 		if name.IsWithin(path, mount) && strings.HasPrefix(path[len(mount):], prefix) {
 			addName(r, path[len(mount):])
 		}
 	}
-	rd.work += len(rd.session.ephemerals)
 }
 
 // countDescendants relies on all that is deeper than the children being one stretch of the index.
@@ -175,7 +180,7 @@ func (rd *zkReader) countDescendants(path string, n *node, after string, r *pb.Z
 	from := childKey{path: prefix + "/"}
 	if after == "" {
 		r.Count = n.childCount()
-	} else if name.Check(after) == nil {
+	} else if name.CheckLong(after) == nil {
 		from = childAt(after)
 	}
 	listable, visited := path, 0

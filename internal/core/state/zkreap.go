@@ -10,11 +10,15 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxReaped is how many nodes one command names.
-const maxReaped = 256
+// One command names at most so many nodes, and about so many bytes of paths.
+const (
+	maxReaped      = 256
+	maxReapedBytes = maxReaped * name.MaxPath
+)
 
 // A reapIndex has the nodes that will be reaped unless they change, in order of time. It follows from the tree. The zero reapIndex is empty.
 type reapIndex struct{ byTime *btree.BTreeG[reapable] }
@@ -60,9 +64,11 @@ func (s *State) Reap(now time.Time) *pb.Command {
 		return nil
 	}
 	var paths []string
+	bytes := 0
 	s.reapable.byTime.AscendLessThan(reapable{after: stamp(StampOf(now))}, func(r reapable) bool {
 		paths = append(paths, r.path)
-		return len(paths) < maxReaped
+		bytes += len(r.path)
+		return len(paths) < maxReaped && bytes < maxReapedBytes
 	})
 	if len(paths) == 0 {
 		return nil

@@ -21,8 +21,9 @@ const testMount = "/zk"
 // A zkCell is a state in which anybody may write, and a time of day.
 type zkCell struct {
 	*randomDriver
-	t   testing.TB
-	now time.Time
+	t       testing.TB
+	now     time.Time
+	version uint32
 }
 
 // A zkConn is one connection of a session.
@@ -33,15 +34,17 @@ type zkConn struct {
 }
 
 // newZKCell returns a connection of an administrator's.
-func newZKCell(t testing.TB) *zkConn {
-	cell := &zkCell{randomDriver: newRandomDriver(1), t: t, now: time.Unix(1000, 0)}
+func newZKCell(t testing.TB) *zkConn { return newZKCellAt(t, ZKLimitsVersion) }
+
+func newZKCellAt(t testing.TB, version uint32) *zkConn {
+	cell := &zkCell{randomDriver: newRandomDriver(1), t: t, now: time.Unix(1000, 0), version: version}
 	root := cell.open(principals[0])
 	root.native(&pb.Op{Kind: pb.Op_SET_ACL, Path: name.Root, Acl: &pb.ACL{Read: pb.Everyone, Write: pb.Everyone}})
 	return root.reconnect()
 }
 
 func (z *zkCell) log(c *pb.Command) Outcome {
-	return z.Apply(0, &pb.Batch{Version: ZKVersion, Epoch: z.Epoch(0), Time: StampOf(z.now), Commands: []*pb.Command{c}})[0]
+	return z.Apply(0, &pb.Batch{Version: z.version, Epoch: z.Epoch(0), Time: StampOf(z.now), Commands: []*pb.Command{c}})[0]
 }
 
 func (z *zkCell) open(who *pb.Principal) *zkConn {

@@ -33,7 +33,7 @@ func TestSameAnswersAsZooKeeper(t *testing.T) {
 	real, ours := &side{t: t, addr: realzk.Start(t)}, &side{t: t, addr: addr}
 	compared := 0
 	for round := range *rounds {
-		sc := script{Source: zkrandom.Source{Rand: rand.New(rand.NewPCG(uint64(round), 0)), TTL: time.Hour.Milliseconds()}, root: fmt.Sprint("/r", round)}
+		sc := script{Source: zkrandom.Source{Rand: rand.New(rand.NewPCG(uint64(round), 0)), TTL: time.Hour.Milliseconds()}, root: fmt.Sprint("/r", round, strings.Repeat("-long", round%4*200))}
 		began := time.Now()
 		for i := 0; i < stepsInRound && time.Since(began) < 10*time.Second; i++ { // later, a container may have been reaped
 			what, step := sc.next(i)

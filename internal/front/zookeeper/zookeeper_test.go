@@ -3,6 +3,7 @@ package zookeeper_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -164,5 +165,33 @@ func TestAnOrdinaryClientCannotClaimAnIdentity(t *testing.T) {
 	check(t, wire.ReadMessage(nc, &answer))
 	if !strings.Contains(answer.String(), "--zookeeper") {
 		t.Errorf("it got %v", &answer)
+	}
+}
+
+// Dubbo's providers register so: an ephemeral node for each service, which is named by a whole URL.
+func TestThousandsOfLongEphemeralNodesGoBeforeTheCloseIsAnswered(t *testing.T) {
+	addr, _ := start(t)
+	const services, ephemeral = 2100, 1
+	provider, consumer := open(t, addr), open(t, addr)
+	children := func() int {
+		consumer.send(1, jute.OpGetChildren, "/", false)
+		return consumer.expectReply(1).Int()
+	}
+	before := children()
+	provider.send(1, jute.OpExists, "/", true) // so that it has a poll out as it ends
+	provider.expectReply(1)
+	for i := range services {
+		provider.send(1, zkpacket.Create(fmt.Sprintf("/dubbo%%3A%%2F%%2F%0600d", i), "", ephemeral))
+	}
+	for range services {
+		provider.expectReply(1)
+	}
+	if got := children() - before; got != services {
+		t.Fatalf("%d are listed", got)
+	}
+	provider.send(2, jute.OpClose)
+	provider.expectReply(2)
+	if got := children() - before; got != 0 {
+		t.Errorf("%d are left", got)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/zkrandom"
 )
@@ -87,6 +88,21 @@ func (g *generator) exerciseZooKeeper() {
 	clients[1].write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/over", Data: []byte("quota"), OpenAcl: true, After: "ignored"})
 	clients[2].passLimits()
 	clients[2].do(&pb.Change{Close: true})
+	if g.version >= state.ZKLimitsVersion {
+		clients[2].do(&pb.Change{Close: true}) // for its last node
+		g.openZK(principals[0], "super", "").passPathLimits()
+	}
+}
+
+// passPathLimits makes a path that is too long, and ends with more bytes of paths than one step removes.
+func (z *zkSession) passPathLimits() {
+	const digits = 10
+	longest := "/" + strings.Repeat("n", name.MaxLongPath-len(zkMount)-1-digits)
+	op := &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: longest, Mode: pb.ZKOp_EPHEMERAL_SEQUENTIAL, OpenAcl: true}
+	z.write(&pb.ZKOp{Kind: op.Kind, Path: longest + "n", Mode: op.Mode, OpenAcl: true})
+	z.write(slices.Repeat([]*pb.ZKOp{op}, 129)...)
+	z.do(&pb.Change{Close: true})
+	z.do(&pb.Change{Close: true})
 }
 
 // passLimits makes too many ephemeral nodes, and then has a multi and a run store too many bytes of ACLs.
