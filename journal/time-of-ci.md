@@ -15,3 +15,4 @@ To compile and link one mutant of `master` took 17 to 19 s of CPU. With almost n
 Turning off inlining gains more, but changes what tests of allocation see. The unbroken tests are now linked once for each package, and not for each catcher.
 
 `t.Parallel` in the cores was not tried: it would touch 600 tests, and those of `state` measure the heap.
+With a process for each, they took 1,370 s of CPU under the race detector, compiling included, with `GOGC=400`. The simulator's seeds took 370.

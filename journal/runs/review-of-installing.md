@@ -16,6 +16,8 @@ Each server now draws a number at its start, and status passes it on. A roll wan
 
 ## What held
 
+- `make dist` built all four platforms. `make dist-test` passed in a fresh clone; no other platform's program was run, and there was no real systemd or container runtime.
+- The role `backup` took a backup, and was refused files, locks, eviction and members by the command line, files and profiles over HTTP, and a session at ZooKeeper's port.
 - Rolls of three and five replicas and a proxy, by TERM and by KILL; and of three from `b30bd03c`, back, and forward again.
 - `member replace` of the master, killed five or six times while that master was killed too, and then run again. Once the newcomer votes, it accepts any unknown name as the old one.
 - `bastion.aio`: 6,800 tasks that took locks, 6,100 of them cancelled up to three times at random, left no claim. Nor did `wait_for`. Cancelled waits lost none of a feed's 200 commits, cancelled connects left no thread, and a loop that closed under a waiter did not harm the session.
