@@ -19,7 +19,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
-	"github.com/tallowmere/bastion/internal/xp"
 )
 
 // A change is a command on its way from acceptance, through invalidation and
@@ -183,7 +182,6 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 		panic("master: the entry that was applied is not the one that was proposed")
 	}
 	m.invalidator.noteWithdrawals(&p.batch)
-	xp.N += len(outcomes)
 	m.batcher.add(p.deferred)
 	for i, ch := range p.changes {
 		m.prefetchToFinish(prefetch.NextPart(p.changes, i, state.PrefetchChanges))

@@ -4,7 +4,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
-	"github.com/tallowmere/bastion/internal/xp"
 )
 
 // A prefetcher has the buffers of Prefetch.
@@ -105,10 +104,6 @@ func (m *Master) prefetchUnbegun(all []unbegunChange, i int) {
 }
 
 func (m *Master) prefetchNoted() {
-	if xp.V&4 != 0 {
-		m.prefetch.writes.Drop(false)
-		return
-	}
 	for _, path := range m.prefetch.writes.Paths() {
 		m.invalidator.pending.Prefetch(path)
 	}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"github.com/tallowmere/bastion/internal/xp"
 	"slices"
 	"strings"
 
@@ -214,10 +213,6 @@ func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
 			p.Add(c.Session, c.Change)
 		}
 	}
-	if xp.V&4 != 0 {
-		p.Drop(true)
-		return
-	}
 	p.addParents(s, p.Paths())
 	p.prefetchContents()
 	p.find(s)
@@ -383,12 +378,4 @@ func (lt *LockTable) PrefetchChecks(all []*pb.Sequencer) {
 			lt.sessions.byToken.prefetchBucket(lt.sessions.byToken.hashToken(c.Token))
 		}
 	}
-}
-func (p *WritePrefetcher) Drop(c bool) {
-	p.paths = emptied(p.Paths())
-	if c {
-		p.prefetchContents()
-	}
-	p.changes = emptied(p.changes)
-	p.tokens = p.tokens[:0]
 }

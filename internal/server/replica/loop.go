@@ -12,7 +12,6 @@ package replica
 // bounds the node keeps to.
 
 import (
-	"github.com/tallowmere/bastion/internal/xp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -55,7 +54,6 @@ func (r *Replica) loop() {
 		}
 		r.flush(time.Since(began))
 		r.busy += time.Since(began)
-		xp.Step(r.busy)
 		var first input
 		if !more {
 			first = r.await(ticker, alarm, r.inputs.isLarge && now < at && at <= now.Add(maxGathering))
@@ -95,7 +93,7 @@ func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer, gathers bool) (i
 
 // flush writes what a pass of the loop has sent.
 func (r *Replica) flush(pass time.Duration) {
-	isLarge := r.node.IsLargeMaster() || xp.V&1 != 0 && xp.N > 0
+	isLarge := r.node.IsLargeMaster()
 	flushOutbox(&r.peers.out, isLarge)
 	r.flushLinks(isLarge, pass >= longPass && r.inputs.waiting() > 0)
 	r.peers.writesAside = isLarge
