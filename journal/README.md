@@ -80,6 +80,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [main-job-at-version-4](runs/main-job-at-version-4.md) | what checksums, polls and the other fixes since `b30bd03c` cost the main job |
 | [main-job-with-shards](runs/main-job-with-shards.md) | the main job, a lost zone and a short grace period, after the work for a region |
 | [region-with-phases](runs/region-with-phases.md) | a quarter of a region and its variants on one machine, with shards in phases |
+| [region-with-free-shards](runs/region-with-free-shards.md) | the same with shards that run freely, and a zone |
 | [checks-after-bounds](runs/checks-after-bounds.md) | the simulator, torture, the outside check and the mutants, after the last change for safety and bounds |
 | [time-of-ci](time-of-ci.md) | where CI's 28 minutes went, and what cut them |
 | [flakes](flakes.md) | tests that failed now and then, and why |
@@ -233,6 +234,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [session-cost](session-cost.md) | what a hit, a KeepAlive and a login cost the Go client and the proxy |
 | [edge-cost](edge-cost.md) | where the cores of proxies and clients go, the floor of a frame, and why fan-out takes three |
 | [peak-and-failover](peak-and-failover.md) | what left the coordinator for peak writes, and where the milliseconds of a failover go |
+| [peak-limits](peak-limits.md) | the three limits on peak writes, and small changes that did not raise them |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [feed](feed.md) | a subscriber to a subtree holds only a revision, and proxies share its polls |
 | [sequential-names](sequential-names.md) | names that need no invalidation, an atomic add, their recipes, times and export |
