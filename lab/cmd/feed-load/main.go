@@ -66,7 +66,7 @@ func main() {
 		fmt.Println(name, "at", servers.Replicas[0].Addr)
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
-		err = errors.Join(l.run(ctx, servers), servers.stop())
+		err = errors.Join(l.run(ctx, servers), servers.Close())
 		cancel()
 		stop()
 		if err != nil {
@@ -80,7 +80,7 @@ func pathOf(i int) string { return fmt.Sprintf("%s/%d/%d", root, i/1000, i%1000)
 func (l load) writes() int { return int(float64(l.rate) * l.duration.Seconds()) }
 
 func (l load) run(ctx context.Context, servers *servers) error {
-	if _, err := servers.master(ctx); err != nil {
+	if _, err := servers.Master(ctx); err != nil {
 		return err
 	}
 	clients := make([]subscriber, 1+l.subscribers)
@@ -151,7 +151,7 @@ func (l load) follow(ctx context.Context, servers *servers, writer system, subsc
 	all.SetLimit(1 + len(subscribers) + maxWrites)
 	all.Go(func() error {
 		time.Sleep(time.Until(due(l.writes() / 2)))
-		master, err := servers.master(ctx)
+		master, err := servers.Master(ctx)
 		if err == nil {
 			master.Kill()
 		}
