@@ -26,6 +26,8 @@ class _Task:
 
 async def wait(driver: Driver, signal: Signal, ready: Callable[[], object], deadline: int, poll: float = MAX_WAIT) -> None:
     """Like Driver.wait."""
+    if ready():
+        return
     task = _Task()
     try:
         signal.waiters.add(task)
@@ -41,7 +43,7 @@ async def wait(driver: Driver, signal: Signal, ready: Callable[[], object], dead
 
 
 async def settled(driver: Driver, outcome: Outcome[T], deadline: int) -> None:
-    await wait(driver, outcome.signal, lambda: outcome.result is not None, deadline)
+    await wait(driver, outcome.signal, outcome.is_set, deadline)
 
 
 async def call(driver: Driver, outcome: Outcome[T], start: Callable[[], Call | None], deadline: int) -> T:

@@ -88,6 +88,8 @@ class Connection:
                 break  # the next read will say so
             self._received += data
             size += len(data)
+            if not isinstance(self.sock, ssl.SSLSocket):
+                break  # it has given all that it had, and not just one record
         frames = []
         while len(self._received) >= 4 and len(self._received) >= (end := 4 + _size(self._received)):
             frames.append(codec.decode(messages.ServerFrame, checksums.verify_frame(bytes(self._received[4:end]))))

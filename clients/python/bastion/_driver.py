@@ -91,6 +91,16 @@ class Outcome(Generic[T]):
         self.result = result
         self.signal.notify()
 
+    def is_set(self) -> bool:
+        return self.result is not None
+
+    def get(self) -> T:
+        """Return or raise the result, which must be set."""
+        if isinstance(self.result, errors.Error):
+            raise copy.copy(self.result)  # others may raise it too, and each needs its own traceback
+        assert self.result is not None
+        return self.result
+
 
 class Status(NamedTuple):
     """The session as of its last change of state or renewal."""
@@ -116,6 +126,7 @@ class Driver:
         self._process = _this_process()
         self._steps = 0  # begun, plus those ended: so it is odd during one
         self._posted: deque[Callable[[], None]] = deque()
+        self._may_sleep = False  # while it is false, the driver will look at what is posted before it next waits
 
         self._waker = Waker()
         self._selector = selectors.DefaultSelector()
@@ -160,11 +171,13 @@ class Driver:
         if self.stopped or self.forked:
             return
         self._posted.append(action)
-        self._waker.wake()
+        if self._may_sleep:
+            self._waker.wake()
 
     def wait(self, signal: Signal, ready: Callable[[], object], deadline: int, poll: float = MAX_WAIT) -> bool:
         """Wait until something is ready, the deadline comes, or there will be no more steps. Report whether it is ready."""
         waiter = threading.Lock()
+        waiter.acquire()
         try:
             signal.waiters.add(waiter)
             self._on_stop.waiters.add(waiter)
@@ -182,13 +195,10 @@ class Driver:
 
     def result(self, outcome: Outcome[T], deadline: int) -> T:
         """Wait for an outcome, and return or raise it."""
-        ready = self.wait(outcome.signal, lambda: outcome.result is not None, deadline)
+        ready = self.wait(outcome.signal, outcome.is_set, deadline)
         if not ready:
             raise self.no_answer()
-        if isinstance(outcome.result, errors.Error):
-            raise copy.copy(outcome.result)  # others may raise it too, and each needs its own traceback
-        assert outcome.result is not None
-        return outcome.result
+        return outcome.get()
 
     def no_answer(self) -> errors.Error:
         """Return why a wait ended with nothing ready."""
@@ -214,7 +224,8 @@ class Driver:
         begin, cancel = self.cancellable(start)
         try:
             self.post(begin)
-            self.wait(outcome.signal, lambda: outcome.result is not None, deadline)
+            if self.wait(outcome.signal, outcome.is_set, deadline):
+                return outcome.get()
         finally:
             if outcome.result is None:
                 self.post(cancel)
@@ -249,8 +260,7 @@ class Driver:
         try:
             while not self.session.finished and not self.forked:
                 due = max(min(self.session.deadline(), self.connector.deadline(), self.link.deadline()), self.session.leases.now)
-                self._selector.select(min(max(due - _clock.now(), 0) / SECOND, MAX_WAIT))
-                self._step(due)
+                self._step(due, self._select(due))
         except BaseException:
             log.exception("the client has failed, and gives up its session")
             self._steps |= 1  # there are no more cache hits
@@ -266,10 +276,18 @@ class Driver:
             self.stopped = True
             self._on_stop.notify()
 
-    def _step(self, due: int) -> None:
+    def _select(self, due: int) -> bool:
+        """Wait for a reason to take a step, and report whether the waker was one."""
+        self._may_sleep = True
+        events = self._selector.select(0 if self._posted else min(max(due - _clock.now(), 0) / SECOND, MAX_WAIT))
+        self._may_sleep = False
+        return self._waker.reader in [key.fileobj for key, _ in events]
+
+    def _step(self, due: int, was_woken: bool) -> None:
         if self.forked:  # during the wait
             return
-        self._waker.drain()
+        if was_woken:  # a call in vain would give up the interpreter's lock, and then wait for it
+            self._waker.drain()
         actions = [self._posted.popleft() for _ in range(len(self._posted))]
         frames = self.link.read()
         # The clock is read after all that the step will handle has arrived. With an earlier reading a process

@@ -2,7 +2,6 @@
 
 import struct
 import zlib
-from dataclasses import replace
 
 from . import codec, messages
 
@@ -42,7 +41,7 @@ def _texts(*texts: str) -> bytes:
 
 
 def of_request(request: messages.Request) -> int:
-    data = codec.encode(replace(request, open=None, read=None, timeout=0, checksum=0))
+    data = codec.encode(request, without=("open", "read", "timeout", "checksum"))
     if read := request.read:
         data += _texts(read.name, read.after) + struct.pack("<3Q?", read.known, read.interest, read.at_version, read.stat_only)
         data += b"\1" if read.packed else b""

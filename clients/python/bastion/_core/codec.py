@@ -2,10 +2,14 @@
 
 A message is a dataclass whose fields are declared with the functions here. A field
 that is zero or empty is not sent, and one that is unknown is skipped when read.
+
+Each message gets an encoder and a decoder of its own, compiled from source at their first use, as a
+dataclass's methods are. A loop over the fields takes two or three times as long. Only declarations go into that source.
 """
 
 import dataclasses
 import functools
+from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
 M = TypeVar("M")
@@ -55,29 +59,45 @@ def fields(message_type: Any) -> dict[int, Field]:
     return dict(sorted(by_number.items()))
 
 
-def encode(message: Any) -> bytes:
-    if encoded := getattr(message, "encoded", b""):
-        return encoded
-    parts: list[bytes] = []
-    for f in fields(type(message)).values():  # type: ignore[arg-type]
-        value = getattr(message, f.name)
-        if value is None:
+def _compile(message_type: Any, lines: list[str]) -> Any:
+    """Return the function that the lines define, which they call run."""
+    scope = globals() | {"Message": message_type} | {f"kind_of_{f.name}": f.kind for f in fields(message_type).values()}
+    exec(compile("\n".join(lines), f"<codec of {message_type.__name__}>", "exec"), scope)  # noqa: S102 - see the module's comment
+    return scope["run"]
+
+
+def encode(message: Any, without: tuple[str, ...] = ()) -> bytes:
+    return _encoder(message.__class__, *without)(message)
+
+
+# The parts that follow the tag, for a value. One that is delimited is first turned into bytes.
+_PARTS = {
+    _VARINT: "_varint(value)",
+    _FIXED32: "int.to_bytes(value, 4, 'little')",
+    _FIXED64: "int.to_bytes(value, 8, 'little')",
+    _DELIMITED: "_varint(len(data := {})), data",
+}
+_AS_BYTES = {"bytes": "value", "string": "str.encode(value)"}
+
+
+@functools.cache
+def _encoder(message_type: Any, *without: str) -> Callable[[Any], bytes]:
+    lines = ["def run(message):", " parts = []"]
+    if hasattr(message_type, "encoded"):
+        lines.append(" if message.encoded: return message.encoded")
+    for f in fields(message_type).values():
+        if f.name in without:
             continue
         if f.repeated:
-            for item in value:
-                parts += f.tag, _encode_value(f, item)
-        elif value or f.optional:
-            parts += f.tag, _encode_value(f, value)
-    return b"".join(parts)
-
-
-def _encode_value(f: Field, value: Any) -> bytes:
-    if f.wire_type == _VARINT:
-        return _varint(value)
-    if f.wire_type in (_FIXED32, _FIXED64):
-        return int.to_bytes(value, 8 if f.wire_type == _FIXED64 else 4, "little")
-    data: bytes = value if f.kind == "bytes" else str.encode(value) if f.kind == "string" else encode(value)
-    return _varint(len(data)) + data
+            each = f"for value in message.{f.name}"
+        elif f.optional:
+            each = f"if (value := message.{f.name}) is not None"
+        else:
+            each = f"if value := message.{f.name}"
+        as_bytes = _AS_BYTES.get(f.kind, f"_encoder(kind_of_{f.name})(value)")
+        lines.append(f" {each}: parts += {f.tag!r}, {_PARTS[f.wire_type].format(as_bytes)}")
+    run: Callable[[Any], bytes] = _compile(message_type, [*lines, " return b''.join(parts)"])
+    return run
 
 
 def _varint(n: int) -> bytes:
@@ -95,64 +115,71 @@ def _varint(n: int) -> bytes:
 
 def decode(message_type: type[M], data: bytes) -> M:
     try:
-        message: M = _decode(message_type, data)
+        message: M = _decoder(message_type)(data)  # type: ignore[arg-type]
     except (IndexError, UnicodeDecodeError) as e:
         raise Malformed(f"not a {message_type.__name__}: {e}") from e
     return message
 
 
-def _decode(message_type: Any, data: bytes) -> Any:
-    message, by_number, at = message_type(), fields(message_type), 0
-    while at < len(data):
-        tag, at = _read_varint(data, at)
-        value, at = _read_value(data, at, tag & 7)
-        f = by_number.get(tag >> 3)
-        if f is None:
-            continue
-        if f.repeated and f.kind == "bool" and tag & 7 == _DELIMITED:  # packed, at a byte each
-            getattr(message, f.name).extend(map(bool, value))
-        elif f.repeated and f.kind == "fixed64" and tag & 7 == _DELIMITED and len(value) % 8 == 0:  # likewise, at eight
-            getattr(message, f.name).extend(_convert(f.kind, value[i : i + 8]) for i in range(0, len(value), 8))
-        elif tag & 7 != f.wire_type:
-            raise Malformed(f"{message_type.__name__}.{f.name} has wire type {tag & 7}")
-        elif f.repeated:
-            getattr(message, f.name).append(_convert(f.kind, value))
-        else:
-            setattr(message, f.name, _convert(f.kind, value))
-    return message
+# Reads each field's tag and value. The tests for a message's own tags follow it.
+_DECODER = f"""
+def run(data):
+ message, at, end = Message(), 0, len(data)
+ while at < end:
+  tag = data[at]
+  if tag < 0x80: at += 1
+  else: tag, at = _read_varint(data, at)
+  wire_type = tag & 7
+  if wire_type == {_VARINT} or wire_type == {_DELIMITED}:
+   value = data[at]
+   if value < 0x80: at += 1
+   else: value, at = _read_varint(data, at)
+  elif wire_type == {_FIXED64}: value = 8
+  elif wire_type == {_FIXED32}: value = 4
+  else: raise Malformed(f"wire type {{wire_type}} is unknown")
+  if wire_type != {_VARINT}:
+   if at + value > end: raise Malformed("a field is cut short")
+   value = data[at : (at := at + value)]"""
+_FROM_VALUE = {
+    "uint": "value",
+    "bytes": "value",
+    "bool": "value != 0",
+    "string": "value.decode()",
+    "fixed32": "int.from_bytes(value, 'little')",
+    "fixed64": "int.from_bytes(value, 'little')",
+}
 
 
-def _convert(kind: Any, value: Any) -> Any:
-    if kind == "uint" or kind == "bytes":
-        return value
-    if kind == "bool":
-        return bool(value)
-    if kind == "string":
-        return value.decode()
-    if kind in ("fixed32", "fixed64"):
-        return int.from_bytes(value, "little")
-    return _decode(kind, value)
+@functools.cache
+def _decoder(message_type: Any) -> Callable[[bytes], Any]:
+    lines = [_DECODER]
+    for number, f in fields(message_type).items():
+        value = _FROM_VALUE.get(f.kind, f"_decoder(kind_of_{f.name})(value)")
+        store = f"message.{f.name}.append({value})" if f.repeated else f"message.{f.name} = {value}"
+        lines.append(f"  if tag == {number << 3 | f.wire_type}: {store}; continue")
+    run: Callable[[bytes], Any] = _compile(message_type, [*lines, "  _take_other(message, tag, value)", " return message"])
+    return run
 
 
-def _read_value(data: bytes, at: int, wire_type: int) -> tuple[Any, int]:
-    if wire_type == _VARINT:
-        return _read_varint(data, at)
-    if wire_type == _DELIMITED:
-        size, at = _read_varint(data, at)
-    elif wire_type in (_FIXED64, _FIXED32):
-        size = 8 if wire_type == _FIXED64 else 4
+def _take_other(message: Any, tag: int, value: Any) -> None:
+    """Take a field that is unknown, packed, or of the wrong wire type."""
+    f = fields(message.__class__).get(tag >> 3)
+    if f is None:
+        return
+    is_packed = f.repeated and tag & 7 == _DELIMITED
+    if is_packed and f.kind == "bool":  # at a byte each
+        getattr(message, f.name).extend(map(bool, value))
+    elif is_packed and f.kind == "fixed64" and len(value) % 8 == 0:
+        getattr(message, f.name).extend(int.from_bytes(value[i : i + 8], "little") for i in range(0, len(value), 8))
     else:
-        raise Malformed(f"wire type {wire_type} is unknown")
-    if at + size > len(data):
-        raise Malformed("a field is cut short")
-    return data[at : at + size], at + size
+        raise Malformed(f"{type(message).__name__}.{f.name} has wire type {tag & 7}")
 
 
 def _read_varint(data: bytes, at: int) -> tuple[int, int]:
     n = shift = 0
-    while data[at] & 0x80:
-        n |= (data[at] & 0x7F) << shift
-        at, shift = at + 1, shift + 7
-        if shift > 63:
-            raise Malformed("a number has more than 64 bits")
-    return n | data[at] << shift, at + 1
+    for byte in data[at : at + 10]:
+        if byte < 0x80:
+            return n | byte << shift, at + shift // 7 + 1
+        n |= (byte & 0x7F) << shift
+        shift += 7
+    raise Malformed("a number is cut short, or has more than 64 bits")

@@ -34,18 +34,23 @@ class Children:
     size: int = 0
 
 
-def _unpack(packed: bytes) -> Iterator[tuple[Entry, bool]]:
-    """Yield each entry, and whether it is present. Raise ValueError if they are malformed."""
-    at, last = 0, ""
-    while at + 1 < len(packed):
+def _unpack(packed: bytes) -> tuple[list[Entry], set[str]]:
+    """Return the entries, and the names of those that have gone. Raise ValueError if they are malformed."""
+    entries, gone = [], set()
+    at, last, stop = 0, "", len(packed) - 1
+    new = tuple.__new__  # Entry's own constructor would be half of the work
+    while at < stop:
         flags, end = packed[at], at + 2 + packed[at + 1]
         name = packed[at + 2 : end].decode()
         if name <= last:
             break
-        yield Entry(name, bool(flags & _DIR), bool(flags & _EPHEMERAL)), bool(flags & _PRESENT)
+        entries.append(new(Entry, (name, flags & _DIR != 0, flags & _EPHEMERAL != 0)))
+        if not flags & _PRESENT:
+            gone.add(name)
         at, last = end, name
     if at != len(packed):
         raise ValueError("malformed listing")
+    return entries, gone
 
 
 def _changed(have: Children, changes: bytes) -> Children:
@@ -53,7 +58,9 @@ def _changed(have: Children, changes: bytes) -> Children:
         return have
     old, size, copied = have.entries, have.size, 0
     entries: list[Entry] = []
-    for entry, present in _unpack(changes):
+    changed, gone = _unpack(changes)
+    for entry in changed:
+        present = entry.name not in gone
         if have.through and entry.name > have.through:
             break
         at = bisect.bisect_left(old, entry.name, copied, key=lambda e: e.name)
@@ -71,7 +78,7 @@ def _extended(have: Children | None, read: messages.Read, answer: messages.Answe
     """Return what is known of a listing after an answer. Raise ValueError if that does not fit."""
     packed = answer.listing
     if packed:
-        since, page = packed.since, tuple(entry for entry, _ in _unpack(packed.page))
+        since, page = packed.since, tuple(_unpack(packed.page)[0])
     else:  # from an older server, whose later pages go on only from their own version
         since, page = answer.version if read.after else 0, tuple(Entry(e.name, e.dir, e.ephemeral) for e in answer.entries)
     if not since or not have:

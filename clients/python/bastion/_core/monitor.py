@@ -226,6 +226,8 @@ class Monitor:
         conn = self._conn
         if conn.cannot_open:
             return 0
+        if not conn.first_keep_alive and not conn.pinged_at:
+            return NEVER
         timeout = conn.renewal_timeout * (1 if conn.no_master else WITH_MASTER_FACTOR)
         unrenewed = max(_after(conn.first_keep_alive, 0), conn.blocked_at) + (timeout << self._moves) + self._slack()
         # However long its timeouts have become, a client tries another proxy once with a sixth
