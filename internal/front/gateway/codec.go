@@ -94,7 +94,12 @@ type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }
 
-func (strictJSON) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
+func (strictJSON) Marshal(m any) ([]byte, error) {
+	if n, ok := m.(*api.Node); ok && n.GetVersion() != 0 && len(n.Contents) > 0 {
+		return marshalNode(n)
+	}
+	return protojson.Marshal(m.(proto.Message))
+}
 
 func (strictJSON) Unmarshal(data []byte, m any) error {
 	if limit := maxParts(m); countObjects(data)-1 > limit {
@@ -105,23 +110,7 @@ func (strictJSON) Unmarshal(data []byte, m any) error {
 	}
 	switch m.(type) {
 	case changeRequest, *api.FromClient:
-		return checkGivenValues(data)
+		return checkGivenValues(withEmptyContents(data))
 	}
 	return nil
-}
-
-// countObjects counts the opening braces in JSON that are outside its strings.
-func countObjects(text []byte) (objects int) {
-	quoted := false
-	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
-		case c == '"':
-			quoted = !quoted
-		case c == '\\' && quoted:
-			i++
-		case c == '{' && !quoted:
-			objects++
-		}
-	}
-	return objects
 }
