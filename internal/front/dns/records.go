@@ -17,14 +17,18 @@ func sample(from iter.Seq[endpoint], record func(endpoint) dns.RR) (records []dn
 	if from == nil {
 		return nil
 	}
-	seen := map[string]bool{} // members may share a machine
+	seen := map[endpoint]bool{} // members may share a machine
 	for e := range from {
 		r := record(e)
 		if r == nil {
 			continue
 		}
-		if text := strings.ToLower(r.String()); !seen[text] {
-			seen[text] = true
+		e.host = strings.ToLower(e.host)
+		if r.Header().Rrtype != dns.TypeSRV {
+			e.port = 0
+		}
+		if !seen[e] {
+			seen[e] = true
 			records = append(records, r)
 		}
 		if len(records) == maxRecords {
