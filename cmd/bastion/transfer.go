@@ -110,12 +110,19 @@ func (g *globals) importTree(root string, export *transfer.Export, options trans
 		if err != nil {
 			return 0, fmt.Errorf("nothing was imported: %w", err)
 		}
-		for i, batch := range batches {
+		commit := func(ops []bastion.Op) error {
+			_, err := c.Commit(ctx, ops...)
+			return err
+		}
+		for i := 0; i < len(batches); {
 			progress("wrote %d nodes, %d%%", written, 100*i/len(batches))
-			if _, err := c.Commit(ctx, batch.Ops...); err != nil {
+			round := batches[i : i+transfer.NextRound(batches[i:])]
+			nodes, err := transfer.CommitRound(round, commit)
+			written += nodes
+			if err != nil {
 				return 0, fmt.Errorf("after importing %d nodes: %w", written, err)
 			}
-			written += batch.Nodes
+			i += len(round)
 		}
 		return written, nil
 	})

@@ -21,6 +21,8 @@ type Batch struct {
 	Ops   []bastion.Op
 	Nodes int
 	bytes int
+
+	affectsOthers bool // see NextRound
 }
 
 // Plan returns the transactions that put the export at a root, given the tree that is there.
@@ -47,6 +49,7 @@ func (e *Export) Plan(root string, there bastion.Tree, o Options) ([]Batch, erro
 		last.Ops = append(last.Ops, ops...)
 		last.Nodes++
 		last.bytes += l.weight()
+		last.affectsOthers = last.affectsOthers || l.Dir || name.IsWithin(l.Path, bastion.ListDir)
 	}
 	return batches, nil
 }
