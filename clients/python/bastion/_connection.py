@@ -91,9 +91,12 @@ class Connection:
             if not isinstance(self.sock, ssl.SSLSocket):
                 break  # it has given all that it had, and not just one record
         frames = []
-        while len(self._received) >= 4 and len(self._received) >= (end := 4 + _size(self._received)):
-            frames.append(codec.decode(messages.ServerFrame, checksums.verify_frame(bytes(self._received[4:end]))))
-            del self._received[:end]
+        if _end_of_frame(self._received):
+            rest = memoryview(self._received)  # or each level of a message would copy a file's contents
+            while end := _end_of_frame(rest):
+                frames.append(codec.decode(messages.ServerFrame, checksums.verify_frame(rest[4:end])))
+                rest = rest[end:]
+            self._received = bytearray(rest)
         checksums.verify_length(self._received)
         return frames or ([messages.ServerFrame(receiving=True)] if size else [])
 
@@ -165,7 +168,12 @@ def _framed(message: messages.Hello | messages.ClientFrame) -> bytes:
     return len(data).to_bytes(4, "big") + data
 
 
-def _size(header: bytes | bytearray) -> int:
+def _end_of_frame(data: bytearray | memoryview) -> int:
+    """Return where the first frame ends, or 0 if it has not all come."""
+    return end if len(data) >= 4 and len(data) >= (end := 4 + _size(data)) else 0
+
+
+def _size(header: bytes | bytearray | memoryview) -> int:
     size = int.from_bytes(header[:4], "big")
     if size > MAX_FRAME:
         raise codec.Malformed("this port does not speak Bastion's frames; give the address for clients, not the one for HTTP")

@@ -3,8 +3,9 @@
 import contextlib
 import socket
 import unittest
+from unittest import mock
 
-from bastion._connection import Connection
+from bastion._connection import Connection, _framed
 from bastion._core import checksums, codec
 from bastion._core import messages as m
 
@@ -28,6 +29,15 @@ class FrameTest(unittest.TestCase):
             with server.accept()[0] as far:
                 far.sendall((len(body) + 0x10000).to_bytes(4, "big") + body)
             self.assertRaisesRegex(codec.Malformed, "altered", connection.read)
+
+    def test_frames_are_read_whole_wherever_they_are_cut(self):
+        frames = [m.ServerFrame([m.Reply(id=i, answer=m.Answer(contents=b"file"), results=["é"])]) for i in (1, 300)]
+        sent = b"".join(map(_framed, frames))
+        for at in range(1, len(sent)):
+            connection = Connection(mock.Mock(**{"recv.side_effect": [sent[:at], sent[at:]]}), "here")
+            got = [frame for frame in connection.read() + connection.read() if not frame.receiving]
+            self.assertEqual(got, frames)
+            self.assertIs(type(got[0].replies[0].answer.contents), bytes)
 
 
 class CallTest(unittest.TestCase):

@@ -289,6 +289,19 @@ class DriverTest(unittest.TestCase):
         self.freeze_driver()
         self.assertFalse(self.hit())
 
+    def test_what_is_posted_during_a_step_runs_without_a_waking(self):
+        driver, ran = self.client._driver, threading.Event()
+        wake, waits, select = mock.Mock(), [], driver._selector.select
+
+        def post_another():
+            with mock.patch.object(driver._waker, "wake", wake):
+                driver.post(ran.set)
+            self.patch(driver._selector, "select", lambda timeout: (waits.append(timeout), select(timeout))[-1])
+
+        driver.post(post_another)
+        self.assertTrue(ran.wait(PATIENCE))
+        self.assertEqual((wake.call_count, waits[0]), (0, 0))
+
     def test_a_hit_that_a_step_overlaps_does_not_count(self):
         during = queue.Queue()
         self.client._driver.post(lambda: during.put(self.hit()))

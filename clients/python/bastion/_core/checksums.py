@@ -15,8 +15,8 @@ def add_to_frame(message: bytes) -> bytes:
     return _MARK + struct.pack(">I", _PREFIX + len(message)) + struct.pack("<I", zlib.crc32(message)) + message
 
 
-def _has_checksum(body: bytes) -> bool:
-    return len(body) >= _PREFIX and (body.startswith(_MARK) or sum(a != b for a, b in zip(body, _MARK, strict=False)) <= 1)
+def _has_checksum(body: bytes | memoryview) -> bool:
+    return len(body) >= _PREFIX and (body[: len(_MARK)] == _MARK or sum(a != b for a, b in zip(body, _MARK, strict=False)) <= 1)
 
 
 def verify_length(frame: bytearray) -> None:
@@ -26,7 +26,7 @@ def verify_length(frame: bytearray) -> None:
         raise codec.Malformed(_ALTERED)
 
 
-def verify_frame(body: bytes) -> bytes:
+def verify_frame(body: bytes | memoryview) -> bytes | memoryview:
     """Return the message in a frame's body, which need not have a checksum. Raise Malformed if it is altered."""
     if not _has_checksum(body):
         return body

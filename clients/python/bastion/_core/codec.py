@@ -4,7 +4,7 @@ A message is a dataclass whose fields are declared with the functions here. A fi
 that is zero or empty is not sent, and one that is unknown is skipped when read.
 
 Each message gets an encoder and a decoder of its own, compiled from source at their first use, as a
-dataclass's methods are. A loop over the fields takes two or three times as long. Only declarations go into that source.
+dataclass's methods are. A loop over the fields takes about twice as long. Only declarations go into that source.
 """
 
 import dataclasses
@@ -113,7 +113,7 @@ def _varint(n: int) -> bytes:
     return bytes(out)
 
 
-def decode(message_type: type[M], data: bytes) -> M:
+def decode(message_type: type[M], data: bytes | memoryview) -> M:
     try:
         message: M = _decoder(message_type)(data)  # type: ignore[arg-type]
     except (IndexError, UnicodeDecodeError) as e:
@@ -142,22 +142,22 @@ def run(data):
    value = data[at : (at := at + value)]"""
 _FROM_VALUE = {
     "uint": "value",
-    "bytes": "value",
+    "bytes": "bytes(value)",
     "bool": "value != 0",
-    "string": "value.decode()",
+    "string": "str(value, 'utf-8')",
     "fixed32": "int.from_bytes(value, 'little')",
     "fixed64": "int.from_bytes(value, 'little')",
 }
 
 
 @functools.cache
-def _decoder(message_type: Any) -> Callable[[bytes], Any]:
+def _decoder(message_type: Any) -> Callable[[bytes | memoryview], Any]:
     lines = [_DECODER]
     for number, f in fields(message_type).items():
         value = _FROM_VALUE.get(f.kind, f"_decoder(kind_of_{f.name})(value)")
         store = f"message.{f.name}.append({value})" if f.repeated else f"message.{f.name} = {value}"
         lines.append(f"  if tag == {number << 3 | f.wire_type}: {store}; continue")
-    run: Callable[[bytes], Any] = _compile(message_type, [*lines, "  _take_other(message, tag, value)", " return message"])
+    run: Callable[[bytes | memoryview], Any] = _compile(message_type, [*lines, "  _take_other(message, tag, value)", " return message"])
     return run
 
 
