@@ -10,3 +10,6 @@ plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-connect-go]
     out: internal/front/gateway/api
     opt: paths=source_relative,package_suffix=,simple
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
+    out: internal/front/gateway/api
+    opt: paths=source_relative,features=marshal+size

@@ -49,7 +49,7 @@ func (c scheduledCodec) compute(bytes int, work func() error) error {
 }
 
 func (c scheduledCodec) Marshal(m any) (data []byte, err error) {
-	size, body := proto.Size(m.(proto.Message)), caller.BodyOf(c.call)
+	size, body := sizeOf(m), caller.BodyOf(c.call)
 	if listing, ok := m.(*api.Listing); ok {
 		size += (len(listing.Entries) + len(listing.Gone)) * entryBytes
 	}
@@ -78,7 +78,25 @@ type binaryCodec struct{}
 
 func (binaryCodec) Name() string { return "proto" }
 
-func (binaryCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
+func (binaryCodec) Marshal(m any) ([]byte, error) {
+	if m, ok := m.(ownMessage); ok {
+		return m.MarshalVT()
+	}
+	return proto.Marshal(m.(proto.Message))
+}
+
+// An ownMessage is one of our schema, with generated code that is several times quicker. Connect also sends gRPC's Status.
+type ownMessage interface {
+	SizeVT() int
+	MarshalVT() ([]byte, error)
+}
+
+func sizeOf(m any) int {
+	if m, ok := m.(ownMessage); ok {
+		return m.SizeVT()
+	}
+	return proto.Size(m.(proto.Message))
+}
 
 func (binaryCodec) Unmarshal(data []byte, m any) error {
 	if err := pb.CheckParts(data, m.(proto.Message), maxParts(m)); err != nil {
@@ -94,12 +112,7 @@ type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }
 
-func (strictJSON) Marshal(m any) ([]byte, error) {
-	if n, ok := m.(*api.Node); ok && n.GetVersion() != 0 && len(n.Contents) > 0 {
-		return marshalNode(n)
-	}
-	return protojson.Marshal(m.(proto.Message))
-}
+func (strictJSON) Marshal(m any) ([]byte, error) { return printJSON(m.(proto.Message)) }
 
 func (strictJSON) Unmarshal(data []byte, m any) error {
 	if limit := maxParts(m); countObjects(data)-1 > limit {

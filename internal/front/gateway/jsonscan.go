@@ -1,15 +1,8 @@
 package gateway
 
-// Nearly all of a large message in JSON is files' contents. These keep the slower parsers and printers away from them.
+// Nearly all of a large request in JSON is files' contents. These keep the slower parsers away from them.
 
-import (
-	"bytes"
-	"encoding/base64"
-
-	"google.golang.org/protobuf/encoding/protojson"
-
-	"github.com/tallowmere/bastion/internal/front/gateway/api"
-)
+import "bytes"
 
 // cutString returns what comes before the first string of some JSON, the string with its quotes, and the rest.
 // A string that is never closed runs to the end.
@@ -53,14 +46,4 @@ func withEmptyContents(text []byte) (rest []byte) {
 		text = after
 	}
 	return rest
-}
-
-// marshalNode is protojson.Marshal for a node that has a version and contents, which that would search for characters to escape.
-func marshalNode(n *api.Node) ([]byte, error) {
-	contents := n.Contents
-	n.Contents = nil
-	text, err := protojson.Marshal(n)
-	n.Contents = contents
-	text = append(bytes.TrimSuffix(text, []byte("}")), `,"contents":"`...)
-	return append(base64.StdEncoding.AppendEncode(text, contents), `"}`...), err
 }

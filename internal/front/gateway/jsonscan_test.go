@@ -5,10 +5,8 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func TestOnlyContentsAreSkipped(t *testing.T) {
@@ -29,32 +27,12 @@ func TestOnlyContentsAreSkipped(t *testing.T) {
 	}
 }
 
-func TestANodeInJSONReadsBackTheSame(t *testing.T) {
-	odd := []byte("\xff\xfe\"}")
-	for _, node := range []*api.Node{{}, {Contents: odd}, {Version: 1}, {Version: 1, Stat: &pb.Stat{Size: 4}, Contents: odd}} {
-		want, got := proto.Clone(node), &api.Node{}
-		text, err := strictJSON("json").Marshal(node)
-		if err != nil || protojson.Unmarshal(text, got) != nil || !proto.Equal(got, want) || !proto.Equal(node, want) {
-			t.Errorf("%v gave %s, %v", want, text, err)
-		}
-	}
-}
-
-func BenchmarkLargeJSON(b *testing.B) {
+func BenchmarkLargeWriteInJSON(b *testing.B) {
 	codec, contents := strictJSON("json"), bytes.Repeat([]byte("file"), 64<<10)
 	write, _ := protojson.Marshal(&api.WriteRequest{Path: "/file", Contents: contents})
-	b.Run("read", func(b *testing.B) {
-		for b.Loop() {
-			if _, err := codec.Marshal(&api.Node{Version: 1, Contents: contents}); err != nil {
-				b.Fatal(err)
-			}
+	for b.Loop() {
+		if err := codec.Unmarshal(write, &api.WriteRequest{}); err != nil {
+			b.Fatal(err)
 		}
-	})
-	b.Run("write", func(b *testing.B) {
-		for b.Loop() {
-			if err := codec.Unmarshal(write, &api.WriteRequest{}); err != nil {
-				b.Fatal(err)
-			}
-		}
-	})
+	}
 }
