@@ -49,7 +49,7 @@ const (
 func (s *State) Work(c *pb.Command) int {
 	switch {
 	case c.Change.GetZk() != nil:
-		return zkOpWork * c.Change.Zk.Parts()
+		return zkWork(c.Change.Zk)
 	case len(c.Reap) > 0:
 		return zkOpWork * len(c.Reap)
 	case c.Promote != "":

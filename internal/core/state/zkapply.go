@@ -256,6 +256,21 @@ func ZKResultBytes(call *pb.ZKCall) (bytes int) {
 	return bytes
 }
 
+// zkWork is Work for a call. A setData on its own is a small write, unless many identities are tried against its ACL.
+func zkWork(call *pb.ZKCall) int {
+	const usualIdentities = 3 // an address, a certificate and a password
+	if len(call.Identities) > usualIdentities {
+		return zkOpWork * call.Parts()
+	}
+	work := zkOpWork * (call.Parts() - len(call.Identities))
+	for multi := range call.Multis() {
+		if len(multi) == 1 && multi[0].Kind == pb.ZKOp_SET_DATA {
+			work -= zkOpWork - 1
+		}
+	}
+	return max(work-1, 0)
+}
+
 // zkNeedsSpace is NeedsSpace for a call.
 func zkNeedsSpace(call *pb.ZKCall) bool {
 	size := 0

@@ -122,3 +122,15 @@ func TestAnOlderCellKeepsTheOrdinaryLimits(t *testing.T) {
 	c.makeEphemerals(maxEphemerals, 1)
 	c.want("QUOTA_EXCEEDED BAD_ARGUMENTS", c.write(zkMake("/e", pb.ZKOp_EPHEMERAL), zkMake("/"+strings.Repeat("a", name.MaxComponent+1), 0))...)
 }
+
+// If it were more, few would fit in the entries in flight.
+func TestASetDataOnItsOwnIsTheWorkOfASmallWrite(t *testing.T) {
+	c := newZKCell(t)
+	c.identities = []*pb.ZKIdentity{{Scheme: "ip", Id: "192.0.2.1"}}
+	set := func() *pb.ZKOp { return zkSet(name.Root, nil) }
+	for want, ops := range map[int][]*pb.ZKOp{0: {set()}, 1: {set(), set()}, zkOpWork - 1: {zkMake("/a", 0)}, 2*zkOpWork - 1: zkMulti(set(), set())} {
+		if got := c.Work(c.command(&pb.Change{Zk: c.call(ops...)})); got != want {
+			t.Errorf("%v is %d more than a small write, and not %d", ops, got, want)
+		}
+	}
+}
