@@ -245,4 +245,5 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [region-on-one-machine](region-on-one-machine.md) | a quarter of a region on 32 cores, and what would break at ten million sessions |
 | [zookeeper-model](zookeeper-model.md) | ZooKeeper's nodes as files with children, invalidation without prediction, and the comparison with a real one |
 | [zookeeper-front](zookeeper-front.md) | ZooKeeper's port: one call at a time, events merged by zxid, and a lease that the server counts |
+| [zookeeper-marks](zookeeper-marks.md) | ZooKeeper's port beside ZooKeeper and at full size; long names, and many ephemeral nodes |
 | [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups |

@@ -36,6 +36,7 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 	}
 	must(old.Multi(&zk.DeleteRequest{Path: "/q/n-0000000002"}, &zk.SetDataRequest{Path: "/q/n-0000000001", Data: large}))
 	must(old.Create("/secret", []byte("s"), 0, zk.AuthACL(zk.PermAll)))
+	long := must(old.Create("/"+strings.Repeat("n", 2000), []byte("l"), 0, open))
 	must(old.Create("/leader", nil, zk.FlagEphemeral, open))
 
 	c := startCell(t, "--zookeeper", "--replicas=1")
@@ -60,11 +61,13 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 		stat.Czxid, stat.Mzxid, stat.Pzxid = 0, 0, 0
 		return []any{stat, acl, err, data}
 	}
-	for _, path := range []string{"/q", "/q/n-0000000000", "/q/n-0000000001", "/secret"} {
+	for _, path := range []string{"/q", "/q/n-0000000000", "/q/n-0000000001", "/secret", long} {
 		if got, want := describe(moved, path), describe(old, path); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s is %+v, and was %+v", path, got[0], want[0])
 		}
 	}
+	must(0, old.Delete(long, -1))
+	must(0, moved.Delete(long, -1))
 	for _, want := range []string{"/q/n-0000000003", "/q/n-0000000004"} {
 		if got := must(moved.Create("/q/n-", nil, zk.FlagSequence, open)); got != want {
 			t.Errorf("the next name is %s, not %s", got, want)

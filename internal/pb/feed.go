@@ -23,10 +23,7 @@ func (f *Feed) validate() *Error {
 	if f.Wait || !name.IsWithin(f.Scan, f.Path) {
 		return Errorf(Code_INVALID, "a scan of %s must be within that subtree, and cannot wait", f.Path)
 	}
-	if err := name.CheckLong(f.Scan); err != nil {
-		return Errorf(Code_INVALID, "%v", err)
-	}
-	return nil
+	return checkLongPath(f.Scan)
 }
 
 // FeedReply returns the reply that has the given pages.

@@ -68,6 +68,8 @@ func (op *Op) validateTarget() *Error {
 		return Errorf(Code_INVALID, "only an ADD has a delta")
 	case op.Kind == Op_ADD && name.IsWithin(op.Path, ListDir):
 		return Errorf(Code_INVALID, "%s is for lists of principals, and cannot hold a counter", ListDir)
+	case op.Kind == Op_IMPORT_ZK && !op.Sequential:
+		return checkLongPath(op.Path)
 	case !op.Sequential:
 		return CheckPath(op.Path)
 	case op.Kind != Op_CREATE:

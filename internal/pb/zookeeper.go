@@ -113,6 +113,14 @@ func CheckMount(mount string) *Error {
 	return CheckPath(mount + deepest)
 }
 
+// checkLongPath is name.CheckLong with a code.
+func checkLongPath(path string) *Error {
+	if err := name.CheckLong(path); err != nil {
+		return Errorf(Code_INVALID, "%v", err)
+	}
+	return nil
+}
+
 // validate leaves to the state whatever ZooKeeper has an error code for.
 func (c *ZKCall) validate(isChange bool) *Error {
 	identityBytes := 0

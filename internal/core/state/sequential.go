@@ -9,6 +9,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -22,6 +23,10 @@ func (s *State) RefuseTooNew(c *pb.Change) *pb.Error {
 	if s.meta.version < ResultsVersion && c.Txn.CountResults() > 0 { // mutant:V1-RefuseTooNew
 		return pb.Errorf(pb.Code_INVALID, "sequential names and atomic adds need cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
 			ResultsVersion, s.meta.version)
+	}
+	if s.meta.version < ZKLimitsVersion && slices.ContainsFunc(c.Txn.GetOps(), importsLongPath) { // mutant:V1-long-import
+		return pb.Errorf(pb.Code_INVALID, "a ZooKeeper node with so long a path needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
+			ZKLimitsVersion, s.meta.version)
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+func importsLongPath(op *pb.Op) bool { return op.Kind == pb.Op_IMPORT_ZK && name.Check(op.Path) != nil }
+
 // importZK drafts an IMPORT_ZK. It is an ordinary operation, but for an administrator alone, since it passes ZooKeeper's ACLs.
 func (d *draft) importZK(op *pb.Op) *pb.Error {
 	if !d.session.Admin() { // mutant:mount-import

@@ -61,5 +61,5 @@ func (n *node) operation(mount, at string, o transfer.Options) (*pb.Op, error) {
 	if _, err := op.Imported(); err != nil {
 		return nil, err
 	}
-	return op, name.Check(at)
+	return op, name.CheckLong(at)
 }
