@@ -103,7 +103,10 @@ func (c *Client) cached(name string, statOnly bool) *session.Answer {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
 	now := clock.NowAgainst(c.driver.session.CacheUntil())
-	return c.driver.session.Cached(now, name, statOnly)
+	if a := c.driver.session.CachedUnderLease(now, name, statOnly); a != nil {
+		return a
+	}
+	return c.driver.session.Cached(clock.Now(), name, statOnly)
 }
 
 func (c *Client) fill(ctx context.Context, name string, statOnly bool) (*session.Answer, error) {

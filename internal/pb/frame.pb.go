@@ -626,16 +626,18 @@ type ServerFrame struct {
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Renewal       *Renewal               `protobuf:"bytes,2,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	Invalidations []*Invalidation        `protobuf:"bytes,3,rep,name=invalidations,proto3" json:"invalidations,omitempty"`
-	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"` // the session is over
-	Pong          bool                   `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
-	NoMaster      bool                   `protobuf:"varint,7,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"` // with pong: the proxy is in touch with no master
-	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`                // all of them, when they have changed since the Welcome
-	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
-	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                               // with no_master: nor are the other proxies that it has asked, so moving will not help
-	AwaitsVouch   bool                   `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // with no_master: a replica says that the cell waits for missing ones, or for an operator
-	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                                  // many of the proxy's clients find it slow, so give it longer to answer a ping
-	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the proxy has lost touch with the replicas: move, if a server that has a master can be found
-	Receiving     bool                   `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`                        // a frame from the client is slowly arriving, and what was sent after it must wait
+	// With invalidations, in nanoseconds: a client that says so in its Ack may use its copy for this much longer. It is free to ignore this.
+	Notice      int64      `protobuf:"varint,100,opt,name=notice,proto3" json:"notice,omitempty"`
+	Ended       bool       `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"` // the session is over
+	Pong        bool       `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
+	NoMaster    bool       `protobuf:"varint,7,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"` // with pong: the proxy is in touch with no master
+	Replicas    []*Address `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`                // all of them, when they have changed since the Welcome
+	Move        *Move      `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
+	Outage      bool       `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                               // with no_master: nor are the other proxies that it has asked, so moving will not help
+	AwaitsVouch bool       `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // with no_master: a replica says that the cell waits for missing ones, or for an operator
+	Busy        bool       `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                                  // many of the proxy's clients find it slow, so give it longer to answer a ping
+	CutOff      bool       `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the proxy has lost touch with the replicas: move, if a server that has a master can be found
+	Receiving   bool       `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`                        // a frame from the client is slowly arriving, and what was sent after it must wait
 	// With pong and cut_off, unless another proxy is known to have a master: the addresses of the
 	// replicas that this one cannot reach. If the cell has a master, it is among them.
 	Unreachable   []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
@@ -706,6 +708,13 @@ func (x *ServerFrame) GetInvalidations() []*Invalidation {
 		return x.Invalidations
 	}
 	return nil
+}
+
+func (x *ServerFrame) GetNotice() int64 {
+	if x != nil {
+		return x.Notice
+	}
+	return 0
 }
 
 func (x *ServerFrame) GetEnded() bool {
@@ -978,6 +987,7 @@ type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,json=round,proto3" json:"id,omitempty"`
+	Notice        int64                  `protobuf:"varint,3,opt,name=notice,proto3" json:"notice,omitempty"` // the ServerFrame's, if the copy is still in use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1032,13 @@ func (x *Ack) GetEpoch() uint64 {
 func (x *Ack) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Ack) GetNotice() int64 {
+	if x != nil {
+		return x.Notice
 	}
 	return 0
 }
@@ -1092,11 +1109,12 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xbc\x05\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xd4\x05\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
-	"\rinvalidations\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\rinvalidations\x12\x14\n" +
+	"\rinvalidations\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\rinvalidations\x12\x16\n" +
+	"\x06notice\x18d \x01(\x03R\x06notice\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x12\n" +
 	"\x04pong\x18\x05 \x01(\bR\x04pong\x12\x19\n" +
 	"\tno_master\x18\a \x01(\bR\x06adrift\x12/\n" +
@@ -1126,10 +1144,11 @@ const file_frame_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
 	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\".\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\"F\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
-	"\x02id\x18\x02 \x01(\x04R\x05roundB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06notice\x18\x03 \x01(\x03R\x06noticeB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_frame_proto_rawDescOnce sync.Once

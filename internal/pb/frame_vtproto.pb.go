@@ -598,6 +598,13 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Notice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Notice))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Stay {
 		i--
 		if m.Stay {
@@ -983,6 +990,11 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Notice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Notice))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -1298,6 +1310,9 @@ func (m *ServerFrame) SizeVT() (n int) {
 	if m.Stay {
 		n += 3
 	}
+	if m.Notice != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Notice))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1362,6 +1377,9 @@ func (m *Ack) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	if m.Notice != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Notice))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3323,6 +3341,25 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stay = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)
+			}
+			m.Notice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Notice |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3708,6 +3745,25 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)
+			}
+			m.Notice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Notice |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

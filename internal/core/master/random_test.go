@@ -101,6 +101,7 @@ func (g *game) playOut() {
 func newGame(t *testing.T, seed uint64, wideFrom int) *game {
 	g := &game{cell: newCell(t), rand: rand.New(rand.NewPCG(seed, 0))}
 	g.wideFrom = wideFrom
+	g.relay.FixNotice(time.Duration(seed%3) * 100 * time.Millisecond)
 	g.cacheBytes = pick(g, 700, 1<<20) // two entries, or all
 	// Sessions come into jeopardy, and after a handover a shorter cache lease is soon committed.
 	g.leases = &pb.Leases{Session: int64(2 * time.Second), Cache: int64(400 * time.Millisecond), Grace: int64(pb.DefaultGrace)}

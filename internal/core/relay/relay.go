@@ -40,6 +40,7 @@ type Relay struct {
 	lists     clientLists
 	interests interestIndex
 	wide      wideInvalidations
+	notice    noticePolicy
 	fanouts   fanoutQueue
 	latest    clock.Instant // the highest that now has been, so no frame that has come was sent later
 	lastEvent event

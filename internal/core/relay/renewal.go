@@ -7,6 +7,7 @@ package relay
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -100,24 +101,28 @@ func (r *Relay) takeWideAck(c *client, ack *pb.Ack) bool {
 	cache.inherited = slices.DeleteFunc(cache.inherited, func(inv *pb.Invalidation) bool { return inv.Epoch == ack.Epoch && inv.Id == ack.Id })
 	if ack.Epoch == 0 && event(ack.Id) == cache.summaryAt {
 		for len(cache.owed) > 0 && cache.owed[0].of.cameAt < cache.summaryAt {
-			r.noteAcknowledged(cache, 0)
+			r.noteAcknowledged(cache, 0, 0)
 		}
 		cache.summaryAt = 0
 		return true
 	}
 	for i, cacher := range cache.owed[:min(len(cache.owed), maxOwed)] { // clients acknowledge in about the order that they are told
 		if cacher.of.is(ack.Epoch, ack.Id) {
-			r.noteAcknowledged(cache, i)
+			r.noteAcknowledged(cache, i, time.Duration(ack.Notice))
 			return true
 		}
 	}
 	return false
 }
 
-func (r *Relay) noteAcknowledged(cache *clientCache, i int) {
+func (r *Relay) noteAcknowledged(cache *clientCache, i int, notice time.Duration) {
 	cacher := cache.owed[i]
 	cache.dropOwed(i)
 	cacher.told = true
-	r.settle(cacher)
+	if notice > 0 {
+		r.awaitNotice(cacher, notice)
+	} else {
+		r.settle(cacher)
+	}
 	r.advanceWide(cacher.of)
 }

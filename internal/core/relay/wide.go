@@ -24,7 +24,7 @@ func (r *Relay) nextEvent() event {
 
 // wideInvalidations is what a relay keeps of them. It outlasts links and masters.
 type wideInvalidations struct {
-	open []*wideInvalidation // or ended since the last Tick
+	open []*wideInvalidation // or ended since the last tickWide
 
 	epoch, lastID uint64 // of the newest; all of that epoch with lower ids have come too, or a summary of them
 
@@ -40,7 +40,7 @@ type wideInvalidation struct {
 	key     uint64
 	cameAt  event
 	cachers []*wideCacher // cut short as those at its end are settled
-	until   clock.Instant // the end of the leases of untracked connections
+	until   clock.Instant // the end of the leases of untracked connections, and of the notice that cachers have taken
 	ended   bool
 
 	began  clock.Instant
@@ -111,10 +111,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	r.findCachers(w, scope)
 	ws.open = append(ws.open, w)
 	cachers := w.cachers
-	r.fanouts.start(len(cachers), func(i int) {
-		prefetchCachers(cachers, i)
-		r.tell(cachers[i])
-	})
+	r.fanouts.start(len(cachers), func(i int) { r.tellInTurn(w, cachers, i) })
 	r.advanceWide(w)
 }
 
@@ -209,7 +206,7 @@ func (r *Relay) advanceWide(w *wideInvalidation) {
 	}
 }
 
-// tickWide stops waiting for the cachers whose leases have lapsed.
+// tickWide stops waiting for the cachers whose leases have lapsed, or whose notice has ended.
 func (r *Relay) tickWide() {
 	r.wide.open = slices.DeleteFunc(r.wide.open, func(w *wideInvalidation) bool {
 		r.advanceWide(w)

@@ -28,6 +28,8 @@ type entry struct {
 	invalidations, answerGeneration uint64
 	maybeChanged                    bool // there is word that the answer may be out of date, beyond a lapse
 
+	noticeUntil clock.Instant // the answer is invalid, but may be read until then (notice.go)
+
 	interest uint64
 	index    int // in cache.all
 	size     int
@@ -125,6 +127,7 @@ func (c *cache) remember(e *entry, a *Answer, lastID uint64) {
 }
 
 func (c *cache) store(e *entry, a *Answer, lastID uint64) {
+	e.noticeUntil = 0 // mutant:C12-store
 	if e.answer != a {
 		e.answer = a
 		c.resize(e, a.SizeVT()+a.Children.size())
@@ -144,6 +147,7 @@ func (c *cache) invalidate(e *entry) {
 		c.validEntries--
 	}
 	e.invalidations++
+	e.noticeUntil = 0 // mutant:C12-invalidate
 	e.maybeChanged = true
 }
 

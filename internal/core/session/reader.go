@@ -29,7 +29,11 @@ func newReader(l *lease, calls *callTable, c cache) reader {
 // cached returns the answer under a name if that is a hit, or nil.
 func (r *reader) cached(now clock.Instant, name string, statOnly bool) *Answer {
 	e := r.cache.byName.get(name)
-	a := r.current(now, e, statOnly)
+	return r.hit(now, e, r.current(now, e, statOnly))
+}
+
+// hit counts the use of an entry's answer and returns it, unless that is nil or only a part of a listing.
+func (r *reader) hit(now clock.Instant, e *entry, a *Answer) *Answer {
 	if a == nil || a.isPartial() { // mutant:changes-cached
 		return nil
 	}
@@ -163,6 +167,7 @@ func (r *reader) invalidate(inv *pb.Invalidation) {
 func (r *reader) invalidateAll() {
 	r.cache.invalidateAll()
 	for _, e := range r.cache.all {
+		e.noticeUntil = 0 // mutant:C12-invalidateAll
 		if !e.watchers.empty() && e.answer != nil {
 			r.revalidations.add(e) // F4 // mutant:F4-invalidateAll
 		}

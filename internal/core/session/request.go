@@ -36,10 +36,18 @@ func (s *Session) Cancel(c *Call, cause error) { s.calls.cancel(c, cause) }
 // Cached returns the answer under a name if it is sure to be current, or nil.
 // It needs no Flush.
 func (s *Session) Cached(now clock.Instant, name string, statOnly bool) *Answer {
+	if a := s.reader.cached(now, name, statOnly); a != nil {
+		return a
+	}
+	return s.reader.onNotice(now, name, statOnly)
+}
+
+// CachedUnderLease is Cached for a caller that knows only on which side of CacheUntil the time is. It misses answers that are on notice.
+func (s *Session) CachedUnderLease(now clock.Instant, name string, statOnly bool) *Answer {
 	return s.reader.cached(now, name, statOnly)
 }
 
-// CacheUntil returns the end of the cache lease. It is all that Cached compares the time with.
+// CacheUntil returns the end of the cache lease.
 func (s *Session) CacheUntil() clock.Instant { return s.lease.cacheUntil }
 
 // Read asks the master for a name that Cached did not have, and keeps the

@@ -44,7 +44,7 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 		return
 	}
 	for _, inv := range f.Invalidations {
-		s.invalidate(inv)
+		s.invalidateWithNotice(inv, time.Duration(f.Notice))
 	}
 	if f.Renewal != nil {
 		s.renew(f.Renewal)
@@ -74,10 +74,12 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 }
 
 // invalidate stops trusting a name, or all of them, then acknowledges.
-func (s *Session) invalidate(inv *pb.Invalidation) {
+func (s *Session) invalidate(inv *pb.Invalidation) *pb.Ack {
 	s.reader.invalidate(inv)
+	ack := &pb.Ack{Epoch: inv.Epoch, Id: inv.Id}
 	f := s.frame()
-	f.Acks = append(f.Acks, &pb.Ack{Epoch: inv.Epoch, Id: inv.Id})
+	f.Acks = append(f.Acks, ack)
+	return ack
 }
 
 // renew applies the master's answer to a KeepAlive.

@@ -60,6 +60,7 @@ func (p *proxy) start() {
 	p.launch()
 	p.relay, p.links, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
 	p.relay.ShareReadsFrom(2 * p.settings.alwaysWideFrom)
+	p.relay.FixNotice(time.Duration(p.settings.alwaysWideFrom*(p.settings.clients%3)) * 100 * time.Millisecond)
 	if p.settings.alwaysWideFrom > 0 && p.settings.clients%2 == 0 {
 		p.relay.LimitInterests(2 * p.settings.clients) // so that sessions keep becoming untracked
 	}
