@@ -1,7 +1,7 @@
 package relay
 
-// When a popular file changes, all its watchers ask the same question. The relay has one such read at the master at a
-// time, and gives its answer to the others (C11). That is right for a read that
+// When a popular file changes, all its watchers ask the same question. The relay takes one such read to the master,
+// and gives its answer to the others (C11). That is right for a read that
 //
 //   - came here before the one that was sent, so the answer is not from before it began (P4);
 //   - is the same principal's, since rights belong to principals (A1);
@@ -37,8 +37,12 @@ type question struct {
 // A sharedRead is a question that one call has taken to the master, and the other calls that wait for it.
 type sharedRead struct {
 	question question
+	uplink   uint64 // its number
+	asked    *call
 	waiting  []waitingRead
 	pruneAt  int // the length at which to drop those whose clients have left
+
+	hasLatecomers bool // and so it is among the uplink's unasked
 }
 
 type waitingRead struct {
@@ -81,9 +85,10 @@ func (r *Relay) forward(c *client, k *call) {
 		q := question{read.Name, c.principal.GetName(), c.principal.GetRole(), read.Known, read.Wait, read.StatOnly} // mutant:C11-question
 		if s := r.uplink.sharedReads[q]; s != nil {
 			s.add(c, k)
+			r.uplink.noteLatecomer(s)
 			return
 		}
-		k.shared = &sharedRead{question: q}
+		k.shared = &sharedRead{question: q, uplink: r.uplink.number, asked: k}
 		r.uplink.sharedReads[q] = k.shared
 	}
 	r.uplink.queueCall(r.now, c, k)
@@ -123,16 +128,11 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 		r.finishFeed(sent, reply)
 	}
 	s := sent.shared
-	if s == nil || r.uplink.sharedReads[s.question] != s {
+	if s == nil || s.uplink != r.uplink.number {
 		return
 	}
-	var earlier []waitingRead
-	s.waiting = slices.DeleteFunc(s.waiting, func(w waitingRead) bool {
-		isEarlier := reply != nil && w.arrivedAt < sent.arrivedAt // mutant:C11-finishShared
-		if isEarlier {
-			earlier = append(earlier, w)
-		}
-		return isEarlier
+	earlier := s.take(func(w waitingRead) bool {
+		return reply != nil && w.arrivedAt < sent.arrivedAt // mutant:C11-finishShared
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
@@ -176,6 +176,7 @@ func (r *Relay) sendNewest(s *sharedRead) {
 		s.waiting = slices.DeleteFunc(s.waiting, func(w waitingRead) bool { return w == newest })
 		if k := newest.call(); k != nil {
 			k.shared = s
+			s.asked = k
 			k.others = uint32(len(s.waiting))
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, newest.client, k)
@@ -183,7 +184,47 @@ func (r *Relay) sendNewest(s *sharedRead) {
 		}
 		s.prune()
 	}
-	delete(r.uplink.sharedReads, s.question)
+	if r.uplink.sharedReads[s.question] == s {
+		delete(r.uplink.sharedReads, s.question)
+	}
+}
+
+// noteLatecomer notes that a read has come too late for the answer that is on its way.
+// Watchers are left to wait for that, since the master would only hold a second question beside the first.
+func (u *uplink) noteLatecomer(s *sharedRead) {
+	if !s.hasLatecomers && !s.question.wait {
+		s.hasLatecomers = true
+		u.unasked = append(u.unasked, s)
+	}
+}
+
+// askForLatecomers has the reads that came after one was sent share a question of their own, so that they
+// take one round trip and not two. While the first is still queued here the master is behind, and they go on gathering.
+func (r *Relay) askForLatecomers() {
+	u := &r.uplink
+	for _, s := range u.unasked {
+		s.hasLatecomers = false
+		if u.sharedReads[s.question] != s || !s.asked.sent {
+			continue
+		}
+		next := &sharedRead{question: s.question, uplink: s.uplink}
+		next.waiting = s.take(func(w waitingRead) bool { return w.arrivedAt > s.asked.arrivedAt })
+		u.sharedReads[s.question] = next
+		r.sendNewest(next)
+	}
+	u.unasked = nil
+}
+
+// take removes some of the waiting reads, and returns them.
+func (s *sharedRead) take(wanted func(waitingRead) bool) (taken []waitingRead) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(w waitingRead) bool {
+		isWanted := wanted(w)
+		if isWanted {
+			taken = append(taken, w)
+		}
+		return isWanted
+	})
+	return taken
 }
 
 // sharedCalls returns, in order, the client's calls for which others may wait.

@@ -41,6 +41,28 @@ func TestSharedAnswerGoesOnlyToEarlierReads(t *testing.T) {
 	f.wantAsked(4)
 }
 
+func TestLateReadsDoNotWaitForAnAnswerThatTheyCannotUse(t *testing.T) {
+	f := newFleet(t, 3)
+	f.ShareReadsFrom(2)
+	readInOneTurn := func(ids ...ClientID) {
+		for _, id := range ids {
+			f.FromClient(f.time, id, &pb.ClientFrame{Requests: []*pb.Request{{Id: 99, Read: &pb.Read{Name: "/f", Interest: 5, Known: 10}}}})
+		}
+		f.Flush()
+	}
+	readInOneTurn(1)
+	readInOneTurn(2, 3)
+	f.wantAsked(1, 3)
+	f.reply(fileAt(10, 11))
+	f.wantHeard(2, "")
+	f.reply(fileAt(10, 12))
+	f.wantHeard(2, "cache 12")
+	f.wantAsked()
+	if n := len(f.uplink.sharedReads); n > 0 {
+		t.Errorf("%d questions are left", n)
+	}
+}
+
 func TestReadIsSharedOnlyWithinAPrincipalAndAConfirmedInterest(t *testing.T) {
 	f := newSharingFleet(t)
 	f.poll(5)

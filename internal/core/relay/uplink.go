@@ -41,6 +41,7 @@ type uplink struct {
 	awaitsPerTick int
 
 	sharedReads map[question]*sharedRead
+	unasked     []*sharedRead // see askForLatecomers
 	feeds       sharedFeeds
 	scans       sharedFeeds
 
