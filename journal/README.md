@@ -235,6 +235,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [edge-cost](edge-cost.md) | where the cores of proxies and clients go, the floor of a frame, and why fan-out takes three |
 | [peak-and-failover](peak-and-failover.md) | what left the coordinator for peak writes, and where the milliseconds of a failover go |
 | [peak-limits](peak-limits.md) | the three limits on peak writes, and small changes that did not raise them |
+| [calls](calls.md) | each call through each interface, beside the peers' clients; the floor of a contended lock |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [feed](feed.md) | a subscriber to a subtree holds only a revision, and proxies share its polls |
 | [sequential-names](sequential-names.md) | names that need no invalidation, an atomic add, their recipes, times and export |
