@@ -85,5 +85,5 @@ func (m *Master) Fetched(now clock.Instant, f *state.Fetch) {
 		reads[i].Fetched = true
 	}
 	m.resume(reads)
-	m.runShardsIfSmall()
+	m.runShardsIfLight()
 }

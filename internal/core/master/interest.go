@@ -76,5 +76,5 @@ func (m *Master) resumeInterests(groups []*interestGroup) {
 		g.charge.Release()
 		m.shards.Resume(g.reads)
 	}
-	m.runShardsIfSmall()
+	m.runShardsIfLight()
 }

@@ -133,7 +133,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 		readers = append(readers, rd)
 	}
 	renewer := shard.Renewer{Epoch: epoch, Sessions: m.sessions, Ledger: m.invalidator.ledger, CompleteUntracked: m.invalidator.completeUntracked}
-	m.shards = shard.NewSet(cfg.Shards.Runner, st, renewer, readers)
+	m.shards = shard.NewSet(cfg.Shards, st, renewer, readers)
 
 	m.commitLeases(m.sessions.InitialLengths())
 	m.delays.inherit(now, st)
@@ -294,6 +294,7 @@ func (m *Master) sessionCall(from link.Caller, call *pb.Call, ch *clientChange) 
 // Tick does what has fallen due. Call it every few milliseconds.
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
+	m.shards.Tick()
 	m.meet()
 	m.proceed(m.invalidator.tick(now))
 	m.delays.inherit(now, m.state)
@@ -345,14 +346,14 @@ func (m *Master) endTurn() (more bool) {
 	for _, reads := range watchers {
 		m.resume(reads)
 	}
-	m.runShardsIfSmall()
+	m.runShardsIfLight()
 	m.admission.cpu.endTurn()
 	for i, rd := range m.readers {
 		if rd.isWaiting(m.now) {
 			m.shards.BeginTurn(i)
 		}
 	}
-	m.runShardsIfSmall()
+	m.runShardsIfLight()
 	for _, rd := range m.readers {
 		more = more || rd.hadDeferred
 		rd.hadDeferred = false

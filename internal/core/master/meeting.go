@@ -25,7 +25,7 @@ import (
 const (
 	// Below so many sessions the coordinator runs the shards itself, at once, since to wake a thread costs as much as a hundred KeepAlives.
 	largeFromSessions = 50_000
-	// From then on a request waits for a meeting for at most meetingGap, and so does its answer. A KeepAlive may wait for a Tick.
+	// From then on, unless the load is light, a request waits for a meeting for at most meetingGap, and so does its answer. A KeepAlive may wait for a Tick.
 	meetingGap = maxGap / 2
 	// maxArrivals bounds the batches that wait for a meeting.
 	maxArrivals = 1024
@@ -101,7 +101,7 @@ func (m *Master) meet() {
 	m.agenda.isUrgent = false
 	m.agenda.isUnflushed = true
 	m.takeResults() // of a shard that was full
-	m.runShardsIfSmall()
+	m.runShardsIfLight()
 }
 
 // StopShards holds a meeting, unless they stand still already. Call it before anything writes to the state.
@@ -126,8 +126,9 @@ func (m *Master) StartShards() {
 	}
 }
 
-func (m *Master) runShardsIfSmall() {
-	if !m.IsLarge() {
+// runShardsIfLight spares their work the wait for two more meetings, if there is little of it.
+func (m *Master) runShardsIfLight() {
+	if !m.IsLarge() || m.shards.IsLight() {
 		m.runShards()
 	}
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 )
@@ -26,9 +28,11 @@ type Config struct {
 	Runner Runner
 	// RunFrom is from how many sessions the Runner is used. It is zero, unless a test has too few for the default.
 	RunFrom int
+	// LightLoad is below what load such a test does without the Runner even so: see load.go.
+	LightLoad int
 }
 
-// A Set has the shards. Only the coordinator calls its methods. While they are running, it may call only IsRunning and Stop.
+// A Set has the shards. Only the coordinator calls its methods. While they are running, it may call only IsRunning, Tick and Stop.
 type Set struct {
 	all     []*shard
 	renewer Renewer
@@ -36,13 +40,15 @@ type Set struct {
 
 	now       clock.Instant // for every step; no request that has been added came after it
 	isRunning bool
+	isBehind  bool // the Runner has left work undone
+	load      loadMeter
 	first     int   // the shard that goes first. Each does in turn, for they share budgets
 	busy      []int // kept only for its memory
 }
 
 // NewSet returns a shard for each reader.
-func NewSet(runner Runner, st *state.State, rn Renewer, readers []Reader) *Set {
-	set := &Set{runner: runner, renewer: rn}
+func NewSet(cfg Config, st *state.State, rn Renewer, readers []Reader) *Set {
+	set := &Set{runner: cfg.Runner, renewer: rn, load: newLoadMeter(cfg)}
 	for _, reader := range readers {
 		set.all = append(set.all, &shard{state: st, renewer: rn, reader: reader})
 	}
@@ -52,6 +58,7 @@ func NewSet(runner Runner, st *state.State, rn Renewer, readers []Reader) *Set {
 // Add gives a batch to the shard of its link. If too much is then waiting there, the caller's goroutine does some of it.
 func (set *Set) Add(now clock.Instant, b Batch) {
 	s := set.all[b.From.Shard]
+	set.load.add(len(b.Acks)+len(b.Tokens), len(b.Calls))
 	if n := len(b.Acks) + len(b.Tokens); n > 0 {
 		s.leaseBatches.push(b, n)
 	}
@@ -68,10 +75,14 @@ func (set *Set) Add(now clock.Instant, b Batch) {
 func (set *Set) Resume(reads []Read) {
 	s := set.all[reads[0].Caller.Link.Shard]
 	s.resumed.push(reads)
+	set.load.add(0, len(reads))
 }
 
 // BeginTurn has a shard call its reader's BeginTurn.
-func (set *Set) BeginTurn(shard int) { set.all[shard].isTurnDue = true }
+func (set *Set) BeginTurn(shard int) {
+	set.all[shard].isTurnDue = true
+	set.load.add(0, queriesPerStep)
+}
 
 // prepare returns the shards that have work.
 func (set *Set) prepare(now clock.Instant) []int {
@@ -102,6 +113,7 @@ func (set *Set) Run(now clock.Instant) bool {
 		for set.step(shard) {
 		}
 	}
+	set.isBehind = false
 	return len(busy) > 0
 }
 
@@ -121,6 +133,7 @@ func (set *Set) Stop() {
 	if set.isRunning {
 		set.runner.Stop()
 		set.isRunning = false
+		set.isBehind = slices.ContainsFunc(set.all, (*shard).hasWork)
 	}
 }
 
