@@ -115,6 +115,9 @@ func (n *Node) stopShards() {
 // IsLargeMaster reports whether this is a master that gains by passing work to other threads.
 func (n *Node) IsLargeMaster() bool { return n.master != nil && n.master.IsLarge() }
 
+// IsQuietFollower reports whether this is a follower whose next Process will probably be short.
+func (n *Node) IsQuietFollower() bool { return n.halted == nil && n.consensus.IsQuietFollower() }
+
 // resignIfUnfit passes the mastership on if this replica is sick (P10), or its state has been
 // in doubt for long. If no other can take over, it goes on serving what it can, and auditing.
 func (n *Node) resignIfUnfit(now clock.Instant) {

@@ -38,7 +38,11 @@ func (r *Replica) writeLog() {
 			return
 		}
 		took := clock.Now().Sub(began)
-		r.inputs.postUrgent(func(now clock.Instant) {
+		report := r.inputs.runUrgently
+		if len(r.writer.writes) > 0 {
+			report = r.inputs.postUrgent
+		}
+		report(func(now clock.Instant) {
 			r.logWrites.Observe(took)
 			for _, w := range group {
 				r.node.Written(now, w)

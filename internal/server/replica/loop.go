@@ -9,7 +9,7 @@ package replica
 //	clients' reads ─────────────────────────────────────────── reads ─┘
 //
 // The loop never waits for I/O: what the node asks for goes to queues whose
-// bounds the node keeps to.
+// bounds the node keeps to. While it sleeps, another goroutine may run a pass: see inline.go.
 
 import (
 	"time"
@@ -38,57 +38,80 @@ func (r *Replica) loop() {
 	defer r.aside.Close()
 	defer r.flush(0) // closing a connection waits for its writer
 	defer close(r.writer.saves)
-	alarm, alarmAt := time.NewTimer(tick), clock.Never
-	defer alarm.Stop()
-	for began := time.Now(); r.ctx.Err() == nil; {
-		now := clock.Now()
-		more := r.node.Process(now)
-		r.publishCell() // before any report says that this replica has joined
-		at := r.node.Deadline()
-		if at != alarmAt && now < at && at < now.Add(tick) {
-			alarmAt = at
-			alarm.Reset(at.Sub(now))
-		} else if at > alarmAt { // most polls are answered before theirs
-			alarmAt = clock.Never
-			alarm.Stop()
+	alarm := &alarm{timer: time.NewTimer(tick), at: clock.Never}
+	defer alarm.timer.Stop()
+	r.inputs.owner.Lock() // it still has that when it ends, so no pass follows
+	r.inputs.pass = func() bool { return r.ctx.Err() == nil && r.pass(alarm, false) }
+	for ticked := false; r.ctx.Err() == nil; {
+		if !r.pass(alarm, ticked) && !r.inputs.isDue() {
+			ticked = r.await(ticker, alarm)
+			continue
 		}
-		r.flush(time.Since(began))
-		r.busy += time.Since(began)
-		var first input
-		if !more {
-			first = r.await(ticker, alarm, r.inputs.isLarge && now < at && at <= now.Add(maxGathering))
-		}
-		if began = time.Now(); first != nil {
-			first(clock.Now())
-		}
-		r.inputs.runUrgent()
-		r.inputs.takeTurns()
-		r.takeCalls()
 		select {
 		case <-ticker.C:
-			r.tick(clock.Now())
+			ticked = true
 		default:
+			ticked = false
 		}
 	}
 }
 
-// await returns the next input, or nil if there is only something to process. If it gathers, proxies' batches do not end the wait.
-func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer, gathers bool) (in input) {
-	var leases, calls, reads chan input
-	if !gathers {
-		leases, calls, reads = r.inputs.leases, r.inputs.calls, r.inputs.reads
-	}
+// pass gives the node what is waiting, and carries out what follows. It reports whether the node has more to do.
+func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
+	began := time.Now()
 	select {
-	case in = <-r.inputs.urgent:
-	case in = <-leases:
-	case in = <-calls:
-	case in = <-reads:
+	case <-r.inputs.wake: // this pass serves it
+	default:
+	}
+	r.inputs.runUrgent()
+	r.inputs.takeTurns()
+	r.takeCalls()
+	if ticked {
+		r.tick(clock.Now())
+	}
+	if r.ctx.Err() != nil { // as after a Save that has failed
+		return false
+	}
+	now := clock.Now()
+	more = r.node.Process(now)
+	r.publishCell() // before any report says that this replica has joined
+	at := r.node.Deadline()
+	alarm.set(now, at)
+	r.inputs.gathers.Store(r.inputs.isLarge && now < at && at <= now.Add(maxGathering))
+	r.inputs.passIsShort.Store(r.node.IsQuietFollower())
+	r.flush(time.Since(began))
+	r.busy += time.Since(began)
+	return more
+}
+
+// await gives up the node until there is something to do, and reports whether that is a tick.
+func (r *Replica) await(ticker *time.Ticker, alarm *alarm) (ticked bool) {
+	r.inputs.release(false)
+	defer r.inputs.owner.Lock()
+	select {
 	case <-ticker.C:
-		in = r.tick
-	case <-alarm.C:
+		return true
+	case <-r.inputs.wake:
+	case <-alarm.timer.C:
 	case <-r.ctx.Done():
 	}
-	return in
+	return false
+}
+
+// An alarm wakes the loop at the node's deadline, if that is before the next tick.
+type alarm struct {
+	timer *time.Timer
+	at    clock.Instant
+}
+
+func (a *alarm) set(now, at clock.Instant) {
+	if at != a.at && now < at && at < now.Add(tick) {
+		a.at = at
+		a.timer.Reset(at.Sub(now))
+	} else if at > a.at { // most polls are answered before theirs
+		a.at = clock.Never
+		a.timer.Stop()
+	}
 }
 
 // flush writes what a pass of the loop has sent.

@@ -70,7 +70,11 @@ func (r *Replica) fromPeer(name string, conn *wire.Conn, m *pb.PeerMessage) bool
 		r.refusals.Log("who", name, "error", "it sent a message in another replica's name")
 		return false
 	}
-	return r.inputs.postUrgent(func(now clock.Instant) { r.node.FromPeer(now, m) })
+	take := func(now clock.Instant) { r.node.FromPeer(now, m) }
+	if m.SizeVT() >= consensus.QuietBytes { // the next is better read meanwhile
+		return r.inputs.postUrgent(take)
+	}
+	return r.inputs.runUrgently(take)
 }
 
 // readReplies takes what comes back on our own connection: empty messages,

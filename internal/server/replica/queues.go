@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -32,6 +34,14 @@ type inputQueues struct {
 	stopping <-chan struct{} // closed when the replica begins to stop
 	ended    chan struct{}   // closed when the loop has ended
 
+	wake    chan struct{} // says that an input is due
+	gathers atomic.Bool   // only urgent ones are, since the loop will soon wake anyway
+
+	// See inline.go.
+	owner       sync.Mutex
+	passIsShort atomic.Bool // the next probably will be
+	pass        func() (more bool)
+
 	now        func() clock.Instant
 	leaseTurns int // since the others had theirs; only the loop uses it
 
@@ -42,7 +52,7 @@ func newInputQueues(stopping <-chan struct{}) *inputQueues {
 	return &inputQueues{
 		urgent: make(chan input, queueLen), leases: make(chan input, queueLen),
 		calls: make(chan input, queueLen), reads: make(chan input, queueLen),
-		stopping: stopping, ended: make(chan struct{}), now: clock.Now,
+		stopping: stopping, ended: make(chan struct{}), wake: make(chan struct{}, 1), now: clock.Now,
 	}
 }
 
@@ -99,6 +109,16 @@ func (q *inputQueues) runWaiting(queue chan input, n int, limit time.Duration) (
 
 // post queues an input for the loop, and reports false if that has ended.
 func (q *inputQueues) post(queue chan input, in input) bool {
+	if !q.enqueue(queue, in) {
+		return false
+	}
+	if q.isDue() {
+		q.wakeLoop()
+	}
+	return true
+}
+
+func (q *inputQueues) enqueue(queue chan input, in input) bool {
 	select {
 	case queue <- in:
 		return true

@@ -1,0 +1,52 @@
+package replica
+
+// To hand an input to the loop wakes a second thread, which costs a follower more than most of its passes do.
+// So while passes are short, the goroutine that has read a peer's message or synced the log runs the pass itself.
+// Whoever runs one holds inputQueues.owner, and is "the loop" wherever this package says so.
+// Inputs still go through their queues, so their order is as it was. journal/write-path.md has the measurements.
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// runUrgently is postUrgent, but may run a pass before it returns. The caller must hold no lock.
+func (q *inputQueues) runUrgently(in input) bool {
+	if !q.enqueue(q.urgent, in) {
+		return false
+	}
+	switch {
+	case !q.passIsShort.Load():
+		q.wakeLoop()
+	case q.owner.TryLock():
+		defer crashOnPanic()
+		q.release(q.pass())
+	}
+	return true
+}
+
+// crashOnPanic, deferred, ends the process without its caller's deferred calls. Those may wait for the pass, as closing a connection does.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
+	}
+}
+
+// release gives up the node. An input that was queued by a goroutine that then failed to take it is noticed here.
+func (q *inputQueues) release(more bool) {
+	q.owner.Unlock()
+	if more || q.isDue() {
+		q.wakeLoop()
+	}
+}
+
+// isDue reports whether some input should have a pass now.
+func (q *inputQueues) isDue() bool { return len(q.urgent) > 0 || !q.gathers.Load() && q.waiting() > 0 }
+
+func (q *inputQueues) wakeLoop() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
