@@ -162,3 +162,31 @@ func TestGatheredRevalidationSeesALaterChange(t *testing.T) {
 		t.Errorf("these entries are good: %v", good)
 	}
 }
+
+func TestLightLoadNeedsNoThreadAndHeavyLoadDoes(t *testing.T) {
+	r := newRig(t, 4)
+	r.shards = master.Shards{Count: 2, RunFrom: 1, LightLoad: 100, Runner: &r.runner}
+	r.takeOver()
+	sess := r.sessions("p", 1)[0]
+	unanswered := func(reads int) int {
+		r.runner.stalled = true
+		for range reads {
+			r.send(sess, &pb.Request{Read: &pb.Read{Name: "/f"}})
+		}
+		r.now = r.now.Add(time.Millisecond)
+		r.turn()
+		r.runner.stalled = false
+		return r.open
+	}
+	for range 2 {
+		if n := unanswered(2); n != 0 {
+			t.Fatalf("%d of a few reads wait for a thread", n)
+		}
+		if n := unanswered(20); n != 20 {
+			t.Fatalf("the coordinator answered %d of many reads", 20-n)
+		}
+		for range 4 {
+			r.tick(tick)
+		}
+	}
+}

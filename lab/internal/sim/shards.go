@@ -17,7 +17,10 @@ func shardsFor(seed uint64) sharding {
 		return func() master.Shards { return master.Shards{} }
 	}
 	count := 2 + dice.IntN(4)
-	return func() master.Shards { return master.Shards{Count: count, Runner: &shardRunner{dice: dice}, RunFrom: 1} }
+	light := int(seed % 2 * 12) // so that half of them often pass between the runner and the coordinator
+	return func() master.Shards {
+		return master.Shards{Count: count, Runner: &shardRunner{dice: dice}, RunFrom: 1, LightLoad: light}
+	}
 }
 
 // A shardRunner steps shards in a random order, both before and after what the coordinator does meanwhile. It may leave work undone.
