@@ -30,6 +30,11 @@ const (
 	shrinkTime      = 10 * time.Minute
 	maxSlackPercent = 25
 
+	// A proxy's heap is some fifty small objects for each connection. To mark them takes every thread that
+	// it has, for tens of milliseconds. So it spends up to an eighth of its memory on collecting so many times less often.
+	spareFactor  = 4
+	spareDivisor = 8
+
 	tuneEvery = 250 * time.Millisecond
 )
 
@@ -38,13 +43,20 @@ type Heap struct {
 	huge       uint64 // so much of it gets huge pages
 	percent    int    // of what is live may always be garbage besides
 	maxGarbage uint64 // and up to this much for being busy
+	maxSpare   uint64 // or this much, if there is memory to spare
 }
 
 // The heaps of the two kinds of server. Both are too large for Go's usual 100%.
 var (
 	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 4 << 30}
-	Proxy   = Heap{huge: 1 << 30, percent: 75, maxGarbage: 64 << 20}
+	Proxy   = Heap{huge: 1 << 30, percent: 75, maxGarbage: 64 << 20, maxSpare: 512 << 20}
 )
+
+// within returns the heap for a process that has so much memory.
+func (h Heap) within(memory int) Heap {
+	h.maxSpare = min(h.maxSpare, uint64(memory/spareDivisor))
+	return h
+}
 
 // Start tunes the process until ctx ends, in whatever GOMAXPROCS, GOGC and GOMEMLIMIT
 // have left unsaid. Call it once, before the heap has grown.
@@ -56,7 +68,7 @@ func Start(ctx context.Context, kind Heap) {
 	}
 	go slowSysmon(ctx)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, kind)
+		go paceCollector(ctx, kind.within(Memory()))
 	}
 }
 
@@ -97,7 +109,8 @@ func (h *heapSizer) update(live, scannable, allocated uint64) (percent int) {
 	h.allocated = allocated
 	// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
 	forLoad := min(h.lately, live*3/2, max(min(live, garbagePerScanned*h.scanned), usualGarbage), h.kind.maxGarbage)
-	wanted := live + max(forLoad, live*uint64(h.kind.percent)/100, minGarbage)
+	spare := min(spareFactor*min(h.lately, h.scanned, live), h.kind.maxSpare)
+	wanted := live + max(forLoad, spare, live*uint64(h.kind.percent)/100, minGarbage)
 	h.size = max(wanted, h.size-h.size/uint64(shrinkTime/tuneEvery))
 	h.size = min(h.size, wanted+max(wanted*maxSlackPercent/100, usualGarbage))
 	return int(100 * (h.size - live) / live)

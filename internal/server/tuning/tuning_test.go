@@ -20,7 +20,10 @@ func TestGarbageFollowsTheHeapAndTheLoad(t *testing.T) {
 		{"a large heap under a heavy load", Replica, 900, 200, 900},
 		{"a million sessions", Replica, 2000, 400, 2000},
 		{"a large heap that is idle", Replica, 2000, 0, 500},
-		{"a busy proxy", Proxy, 60, 50, 64},
+		{"a busy proxy with little memory", Proxy.within(512 * mib), 60, 50, 64},
+		{"one with more", Proxy.within(1024 * mib), 100, 50, 128},
+		{"one with plenty", Proxy.within(2000 * mib), 100, 50, 200},
+		{"the same, when it is idle", Proxy.within(2000 * mib), 100, 0, 75},
 	} {
 		sizer, percent := heapSizer{kind: c.kind}, 0
 		for i := range uint64(2 * time.Minute / tuneEvery) {
