@@ -12,8 +12,8 @@ import (
 //
 // A goroutine for each costs a thread's waking for every frame, which is
 // several times the cost of the frame. The Poller instead visits all that are
-// ready, calls afterBatch once for all of them, and sleeps, so that its cost follows its
-// turns and what it sends on comes in batches. It shares out a burst,
+// ready, and calls afterBatch once for all of them. In a large cell it then sleeps,
+// so that what it sends on comes in batches. It shares out a burst,
 // and leaves a client that has much to say to its own goroutine.
 //
 // That is on Linux, for TCP. Any other connection is read by its own goroutine.

@@ -17,13 +17,18 @@ import (
 )
 
 const (
-	// Clients are read once in a turn. That lasts usualTurn, or turnPerPeer for each peer if that is
-	// longer, up to maxTurn. With under manyConns it is shorter in proportion, so that a small cell pays nothing.
-	usualTurn   = 500 * time.Microsecond
-	turnPerPeer = usualTurn / 8
-	maxTurn     = 5 * usualTurn
+	// With up to fewPeers, a client is read as soon as it has spoken. With more, clients are read once in a turn, which
+	// lasts turnPerPeer for each, up to maxTurn. With under manyConns it is shorter in proportion.
+	fewPeers    = 8
+	turnPerPeer = time.Second / 16_000
+	maxTurn     = 40 * turnPerPeer
 	manyConns   = 5000
-	minSleep    = usualTurn / 10
+	minSleep    = 50 * time.Microsecond
+
+	// With lingerConns or more, the next frame is near. So the loop keeps its thread for up to linger, if Go has lingerThreads.
+	lingerConns   = manyConns / 5
+	linger        = 2 * time.Millisecond
+	lingerThreads = 4
 
 	maxReady     = 1024 // connections visited in one turn
 	perGoroutine = 32   // of those, so many are worth another goroutine
@@ -84,25 +89,28 @@ func (l *loop) run() {
 	defer close(l.stopped)
 	events := make([]unix.EpollEvent, maxReady)
 	var ready []*polled
+	var wait time.Duration
 	for {
-		began := time.Now()
-		n := readyIn(l.set, events)
+		n := readyIn(l.set, events, wait)
 		if n == 0 {
+			wait = 0
 			if l.idle() != nil {
 				return
 			}
 			continue
 		}
-		var turn time.Duration
-		ready, turn = l.find(ready[:0], events[:n])
+		began := time.Now()
+		var conns int
+		ready, conns = l.find(ready[:0], events[:n])
 		visit(ready)
 		l.afterBatch()
-		l.finishTurn(began.Add(turn))
+		l.finishTurn(began.Add(turnLength(conns, len(ready), int(l.peers.Load()))))
+		wait = lingerTime(conns, runtime.GOMAXPROCS(0))
 	}
 }
 
-// find returns the sockets to read, and how long the turn should last.
-func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.Duration) {
+// find returns the sockets to read, and how many the loop has in all.
+func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(events) == maxReady {
@@ -124,7 +132,7 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.
 			ready = append(ready, p)
 		}
 	}
-	return ready, turnLength(l.count, len(ready), int(l.peers.Load()))
+	return ready, l.count
 }
 
 func (l *loop) setPeers(n int) { l.peers.Store(int64(n)) }
@@ -134,8 +142,19 @@ func turnLength(conns, ready, peers int) time.Duration {
 	if ready > perGoroutine {
 		return 0 // that is batch enough
 	}
-	longest := min(max(time.Duration(peers)*turnPerPeer, usualTurn), maxTurn)
+	if peers <= fewPeers {
+		return 0
+	}
+	longest := min(time.Duration(peers)*turnPerPeer, maxTurn)
 	return longest * time.Duration(min(conns, manyConns)) / manyConns
+}
+
+// lingerTime returns how long to wait for a frame in the kernel, before waiting in Go's poller. To wake from that takes several more system calls.
+func lingerTime(conns, threads int) time.Duration {
+	if conns < lingerConns || threads < lingerThreads {
+		return 0
+	}
+	return linger
 }
 
 // visit reads some sockets. If they are many, other goroutines help. It waits
@@ -188,12 +207,13 @@ func (l *loop) idle() error {
 	var event [1]unix.EpollEvent
 	return wakeup.Read(func(fd uintptr) bool {
 		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, l.set, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) // both are open
-		return readyIn(int(fd), event[:]) > 0
+		return readyIn(int(fd), event[:], 0) > 0
 	})
 }
 
-func readyIn(set int, events []unix.EpollEvent) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+// readyIn keeps its thread while it waits. A signal from Go ends that early, whenever Go needs the thread.
+func readyIn(set int, events []unix.EpollEvent, wait time.Duration) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
 	if errno != 0 {
 		return 0
 	}

@@ -6,15 +6,24 @@ import (
 )
 
 func TestTurnsAreLongOnlyInALargeCell(t *testing.T) {
-	for _, proxies := range []int{1, 7, 15, 80} {
+	for _, proxies := range []int{9, 15, 80} {
 		if perSecond := time.Duration(proxies) * time.Second / turnLength(12_500, 10, proxies); perSecond > 32_000 {
 			t.Errorf("%d full proxies may write to the master %d times a second", proxies, perSecond)
 		}
+	}
+	if turn := turnLength(12_500, 1, 7); turn >= minSleep {
+		t.Errorf("one of a few proxies makes each call wait for up to %v", turn)
 	}
 	if turn := turnLength(50, 1, 80); turn >= minSleep {
 		t.Errorf("a proxy with few clients makes each call wait for up to %v", turn)
 	}
 	if turn := turnLength(12_500, maxReady, 80); turn >= minSleep {
 		t.Errorf("a proxy that is behind sleeps for up to %v", turn)
+	}
+}
+
+func TestOnlyABusyPollerWithThreadsToSpareLingers(t *testing.T) {
+	if busy, small, short := lingerTime(12_500, 8), lingerTime(50, 8), lingerTime(12_500, 2); busy == 0 || small != 0 || short != 0 {
+		t.Errorf("a full proxy lingers for %v, one with few clients for %v, and one with two threads for %v", busy, small, short)
 	}
 }
