@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
@@ -147,7 +148,10 @@ var digits = regexp.MustCompile(`\d+`)
 
 // problem notes an error that a live session should not have met.
 func (m *meter) problem(doing string, err error) {
-	kind := digits.ReplaceAllString(fmt.Sprintf("%s: %v", doing, err), "N")
+	kind := fmt.Sprintf("%s: %v", doing, err)
+	if strings.ContainsAny(kind, "0123456789") { // a herd's errors would otherwise take a core
+		kind = digits.ReplaceAllString(kind, "N")
+	}
 	m.update(func(p *figures.Part) {
 		if p.Errors[kind] == 0 && len(p.Errors) >= maxErrorKinds {
 			kind = "other errors"
