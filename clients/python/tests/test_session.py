@@ -91,6 +91,20 @@ class SessionTest(unittest.TestCase):
 
 
 class Leases(SessionTest):
+    def test_the_first_lease_counts_from_the_first_connection(self):
+        self.frames = []
+        self.session = Session(self.now, random.Random(1), lambda: None, cache_bytes=0)
+        self.wait(9)
+        self.step(self.session.connected)
+        self.sent()
+        self.wait(1)
+        self.step(self.session.connected)
+        self.reply(self.sent(), opened=m.Opened(secret=9, id=1, leases=LEASES))
+        self.wait(10)
+        self.assertIs(self.session.leases.state, State.SAFE)
+        self.wait(1)
+        self.assertIs(self.session.leases.state, State.JEOPARDY)
+
     def test_a_new_session_is_not_safe_only_to_lapse(self):
         self.setUp(open_takes=9 * SECOND)
         self.assertIs(self.session.leases.state, State.JEOPARDY)

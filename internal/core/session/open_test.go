@@ -9,10 +9,29 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+func TestFirstLeaseCountsFromTheFirstConnection(t *testing.T) {
+	const dialling = 9 * time.Second
+	cfg := session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}}
+	c := &client{session.New(askedAt, cfg), askedAt.Add(dialling)}
+	c.Connected(c.now)
+	c.sent() // the cell may act on this Open, and only repeat its answer to the next
+	c.Disconnected()
+	c.now = c.now.Add(time.Second)
+	c.Connected(c.now)
+	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease), Grace: int64(time.Minute)}
+	c.answer(&pb.Reply{Opened: &pb.Opened{Epoch: 1, Secret: 1, Leases: leases}})
+	if err := c.Err(earliestEnd(sessionLease)); err != nil {
+		t.Errorf("dialling has used up the lease: %v", err)
+	}
+	if c.Err(earliestEnd(sessionLease).Add(dialling)) == nil {
+		t.Error("the session is safe when its lease may be over")
+	}
+}
+
 func TestANewSessionIsNotSafeOnlyToLapse(t *testing.T) {
 	cfg := session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}}
 	c := &client{session.New(askedAt, cfg), askedAt.Add(9 * time.Second)}
-	c.Connected(c.now)
+	c.Connected(askedAt)
 	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease), Grace: int64(time.Minute)}
 	c.answer(&pb.Reply{Opened: &pb.Opened{Epoch: 1, Secret: 1, Leases: leases}})
 	if c.Err(c.now) == nil {

@@ -70,6 +70,8 @@ type Session struct {
 	seen       uint64 // the highest revision that a reply has rested on
 	refusal    error  // why the cell would not open it
 
+	firstConnected clock.Instant // Never until then
+
 	closing  bool     // Closed here, and still asking the cell to end it
 	leftOpen bool     // Closed here, and the cell has not confirmed the end
 	onClosed []func() // the callers of Close, while closing
@@ -95,6 +97,8 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 		notify:  cfg.Notify,
 		lease:   lease{now: now, renewAt: clock.Never},
 		monitor: connMonitor{idlePing: cfg.IdlePing, unread: cfg.Unread},
+
+		firstConnected: clock.Never,
 	}
 	s.calls = newCallTable(&s.lease, cfg.Rand)
 	s.reader = newReader(&s.lease, &s.calls, newCache(cfg.CacheBytes, cfg.Rand))
@@ -102,7 +106,7 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64(), Lease: int64(cfg.Lease), Grace: int64(cfg.Grace)}},
 		done: func(r *pb.Reply, err error) {
 			if r.GetOpened() != nil {
-				s.opened(now, r.Opened)
+				s.opened(r.Opened)
 			} else if r.GetError() != nil {
 				s.refusal = err
 				s.stop(Closed)
@@ -111,7 +115,8 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 	})
 }
 
-func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
+func (s *Session) opened(o *pb.Opened) {
+	askedAt := s.firstConnected // no Open can have left sooner (L2)
 	s.secret, s.id = o.Secret, o.Id
 	s.lease.opened(askedAt, time.Duration(o.Leases.GetGrace()))
 	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases, Epoch: o.Epoch})

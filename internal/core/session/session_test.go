@@ -251,7 +251,7 @@ func TestCellsWordEndsASessionAtOnce(t *testing.T) {
 func TestSessionThatOpensLateRenewsRatherThanExpires(t *testing.T) {
 	cfg := session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}}
 	c := &client{session.New(askedAt, cfg), askedAt.Add(time.Hour)}
-	c.Connected(c.now)
+	c.Connected(askedAt)
 	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease), Grace: int64(time.Minute)}
 	c.answer(&pb.Reply{Opened: &pb.Opened{Secret: 1, Leases: leases}})
 	if state, _ := c.Lease(c.now); state != session.Jeopardy {

@@ -21,6 +21,7 @@ const (
 // hello with its Secret.
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
+	s.firstConnected = min(s.firstConnected, s.lease.now) // mutant:L2-Connected
 	s.monitor.connected(s.lease.now, jitter(s.rand, maxRenewalTimeout), s.lease.state == Opening)
 	s.fragments, s.replies = fragmenter{}, replyAssembler{}
 	s.calls.resend()

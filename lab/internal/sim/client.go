@@ -35,8 +35,8 @@ func newClient(w *world, m *machine, place int) *client {
 	c.mute = !w.settings.replicaFaultsOnly && !w.settings.liveness && w.chance(0.1)
 	c.dialling = w.newDialling(m.zone)
 	c.launch()
-	c.leaseView.openedAt = c.clockAt(c.now)
-	c.session = session.New(c.leaseView.openedAt, session.Config{
+	c.leaseView.openedAt = clock.Never
+	c.session = session.New(c.clockAt(c.now), session.Config{
 		CacheBytes: pick(w.rng, 0, 600, 1200, 1<<20, 1<<20, 1<<20),
 		Lease:      pick(w.rng, 0, 0, 0, 100*ms, time.Second, time.Hour),
 		Grace:      w.drawGrace(),
@@ -99,6 +99,9 @@ func (c *client) send(f *pb.ClientFrame, urgent bool) {
 	for _, r := range f.Requests {
 		if len(r.Forgets) > 0 {
 			c.reach(InterestDropped)
+		}
+		if r.Open != nil {
+			c.leaseView.openedAt = min(c.leaseView.openedAt, c.reading.now)
 		}
 		c.sending(r)
 	}

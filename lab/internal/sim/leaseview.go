@@ -19,7 +19,7 @@ const rounding = time.Microsecond
 
 // A leaseView is what a client thinks, and has reason to think, in true time.
 type leaseView struct {
-	openedAt  clock.Instant // when it first asked for its session
+	openedAt  clock.Instant // when it first sent its Open
 	safeUntil time.Duration // it says that it is Safe until then
 
 	// Each is when the renewals that it has received may end, if the master

@@ -50,6 +50,7 @@ class Session:
         self._calls = CallTable(self.leases, rand)
         self.reader = Reader(self.leases, self._calls, cache_bytes, rand)
         self._rand, self._notify = rand, notify
+        self._first_connected = NEVER
         self._closing = False  # it is closed here, and still asking the cell to end it
         self._forgetting = False  # a batch of removals of interest is in flight
         self._lock_delays: dict[Claim, int] = {}  # of the claims that are granted, and not released
@@ -57,10 +58,11 @@ class Session:
         self._fragments: Fragmenter | None = None  # None unless the present server takes them
         self._replies: ReplyAssembler | None = None  # likewise
         request = messages.Request(open=messages.Open(rand.getrandbits(64), lease, grace))
-        self._calls.enqueue(Call(request, lambda result: self._opened(now, result)))
+        self._calls.enqueue(Call(request, self._opened))
 
-    def _opened(self, asked_at: int, result: Result) -> None:
+    def _opened(self, result: Result) -> None:
         if isinstance(result, messages.Reply) and result.opened and result.opened.leases:
+            asked_at = self._first_connected  # no Open can have left sooner (L2)
             self.secret, self.id = result.opened.secret, result.opened.id
             self.leases.opened(asked_at, result.opened.leases.grace)
             self._renew(messages.Renewal(asked_at, result.opened.leases, epoch=result.opened.epoch))
@@ -108,6 +110,7 @@ class Session:
 
     def connected(self, takes_fragments: bool = False) -> None:
         """Start afresh on a new connection, on which the session has said hello with its secret."""
+        self._first_connected = min(self._first_connected, self.leases.now)
         self.monitor.connected(self.leases.now, jitter(self._rand, MAX_RENEWAL_TIMEOUT))
         self._fragments = Fragmenter() if takes_fragments else None
         self._replies = ReplyAssembler() if takes_fragments else None
