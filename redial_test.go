@@ -172,14 +172,15 @@ func TestRedialTriesTheProxiesThatTheClientKnew(t *testing.T) {
 	is(t, expect.That(old.Redial(ctx)).OK(t).Close(), nil)
 }
 
-// A mutedConn carries a hello and a request to open a session, and then breaks.
+// A mutedConn carries so many frames, and then breaks. The first is a hello, and the second asks to open a session.
 type mutedConn struct {
 	net.Conn
+	frames int32
 	writes atomic.Int32
 }
 
 func (c *mutedConn) Write(p []byte) (int, error) {
-	if c.writes.Add(1) > 2 {
+	if c.writes.Add(1) > c.frames {
 		c.Close()
 	}
 	return c.Conn.Write(p)
@@ -190,7 +191,9 @@ func TestDialOutlastsASessionThatDiesBeforeItsFirstRenewal(t *testing.T) {
 	t.Parallel()
 	const lease, grace = 3 * time.Second, time.Second
 	cell := bastiontest.Start(t, bastiontest.Leases(lease, grace))
-	downUntil, first := time.Now().Add(lease), true
+	outages := []time.Duration{lease, lease + grace} // after a connection that loses the Open, and one that carries it
+	var downUntil time.Time
+	var made int32
 	var dialing sync.Mutex
 	dialer := bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		dialing.Lock()
@@ -199,9 +202,10 @@ func TestDialOutlastsASessionThatDiesBeforeItsFirstRenewal(t *testing.T) {
 			return nil, net.ErrClosed
 		}
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		if err == nil && first {
-			downUntil, first = time.Now().Add(lease+grace), false
-			conn = &mutedConn{Conn: conn}
+		if err == nil && int(made) < len(outages) {
+			downUntil = time.Now().Add(outages[made])
+			made++
+			conn = &mutedConn{Conn: conn, frames: made}
 		}
 		return conn, err
 	})
