@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/figures"
@@ -68,11 +69,10 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 		locks := d.layout.locks[name]
 		report("creating %d locks of %s", locks.count, name)
 		err := inParallelUpTo(ctx, d.creationWidth(0), locks.count, func(ctx context.Context, i int) error {
-			err := system.ErrTryAgain
-			for errors.Is(err, system.ErrTryAgain) {
-				_, err = helperSessions.member(i).conn.Write(ctx, locks.at(i), nil, system.Write{})
-			}
-			return err
+			return untilAdmitted(ctx, func() error {
+				_, err := helperSessions.member(i).conn.Write(ctx, locks.at(i), nil, system.Write{})
+				return err
+			})
 		})
 		if err != nil {
 			return nil, while("creating locks", err)
@@ -107,12 +107,28 @@ func (d *driver) makeDirs(ctx context.Context, helperSessions helperSessions) er
 
 func (d *driver) makeFiles(ctx context.Context, helperSessions helperSessions, fileset string) error {
 	paths := d.layout.files[fileset]
-	return inParallelUpTo(ctx, d.creationWidth(d.w.Filesets[fileset].Size.Median), paths.count, func(ctx context.Context, i int) (err error) {
-		if size, exists := d.w.File(fileset, i); exists {
-			_, err = helperSessions.member(i).write(ctx, history.Change{Path: paths.at(i)}, size, "")
+	return inParallelUpTo(ctx, d.creationWidth(d.w.Filesets[fileset].Size.Median), paths.count, func(ctx context.Context, i int) error {
+		size, exists := d.w.File(fileset, i)
+		if !exists {
+			return nil
 		}
-		return err
+		return untilAdmitted(ctx, func() error {
+			_, err := helperSessions.member(i).write(ctx, history.Change{Path: paths.at(i)}, size, "")
+			return err
+		})
 	})
+}
+
+// untilAdmitted makes a change again while it is turned away with no effect. The set-up offers all that a cell can take.
+func untilAdmitted(ctx context.Context, change func() error) error {
+	const pause = 100 * time.Millisecond
+	for {
+		err := change()
+		turnedAway := errors.Is(err, bastion.ErrOverloaded) || errors.Is(err, system.ErrTryAgain)
+		if !turnedAway || !sleep(ctx, pause) {
+			return err
+		}
+	}
 }
 
 // creationWidth is how many files of some size are created at once. Small ones are bound by the wait for a commit.
