@@ -8,7 +8,8 @@ package master
 // alone is never put off for this, and one with few watchers waits only for as many of each other's (P11).
 //
 // The slower the master, the less often any one listing changes. So while it has no time to spare, every listing
-// that changes takes turns. Their watchers then cost a fixed number of answers a second, whatever the rate of joins.
+// that changes takes turns. Their watchers then cost a bounded number of answers a second, whatever the rate of joins,
+// and the longer the overload lasts the fewer they are allowed.
 
 import (
 	"time"
@@ -92,7 +93,8 @@ func (t *churnTable) count(h *changeHistory, cachers int) {
 func (t *churnTable) round(h *changeHistory) time.Duration {
 	own := h.churn.cachers
 	ahead := min(t.cachers-own, (t.listings-1)*own)
-	return min(time.Duration(ahead)*churnAnswerTime, max(maxWatchersLag, t.overload))
+	answerTime := churnAnswerTime * max(t.overload, overloadedAfter) / overloadedAfter
+	return min(time.Duration(ahead)*answerTime, max(maxWatchersLag, t.overload))
 }
 
 // lag returns how long after its last change a name has its turn.

@@ -132,3 +132,17 @@ func TestEveryListingThatChangesTakesTurnsWhileTheMasterIsSaturated(t *testing.T
 		t.Errorf("with time to spare again, they made %d", events)
 	}
 }
+
+func TestWatchersOfListingsGiveWayToAnOverloadThatLasts(t *testing.T) {
+	c := newChurningCell(t)
+	c.master.NoteLoad(time.Minute, true)
+	c.events = 0
+	for range 12 {
+		c.join(0, churningGroups)
+		c.advance(500 * time.Millisecond)
+	}
+	c.advance(4 * time.Second)
+	if events := c.events / churningGroups / watchersOfEach; events > 4 || !c.isCurrent(0) {
+		t.Errorf("12 changes in 6 s made %d events for each watcher; current: %v", events, c.isCurrent(0))
+	}
+}
