@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // loginQueues has the principals that have lately had Opens unanswered.
@@ -25,11 +26,13 @@ type loginQueues struct {
 type loginQueue struct {
 	clients []*client // oldest first; some have left
 	pruneAt int       // the length at which to drop those
+	tickets uint32    // given out, one to each in order
 
 	window   loginWindow
 	atMaster int           // Opens that have had their turn, and no answer
 	movedAt  clock.Instant // when the queue was made, or an Open was last answered
 	crowd    int           // the most that have waited since none did
+	waited   time.Duration // by the last that had its turn
 }
 
 // add queues a client's Open, unless the window has room for it. It reports whether it did.
@@ -42,6 +45,7 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 	if len(q.clients) == 0 && q.hasRoom() {
 		q.atMaster++
 		q.crowd = 0
+		q.waited = 0
 		return false
 	}
 	if len(q.clients) >= q.pruneAt {
@@ -51,6 +55,8 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 	q.clients = append(q.clients, c)
 	q.crowd = max(q.crowd, len(q.clients))
 	c.awaitsLogin = true
+	c.loginTicket = q.tickets
+	q.tickets++
 	l.waiting++
 	return true
 }
@@ -58,7 +64,7 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 func (q *loginQueue) hasRoom() bool { return float64(q.atMaster) < q.window.size }
 
 // next returns a client of a principal whose turn has come, or nil.
-func (l *loginQueues) next(principal string) *client {
+func (l *loginQueues) next(now clock.Instant, principal string) *client {
 	for q := l.byPrincipal[principal]; len(q.clients) > 0 && q.hasRoom(); {
 		c := q.clients[0]
 		q.clients[0] = nil
@@ -67,6 +73,7 @@ func (l *loginQueues) next(principal string) *client {
 			c.awaitsLogin = false
 			l.waiting--
 			q.atMaster++
+			q.waited = now.Sub(c.opening.queuedAt)
 			return c
 		}
 	}
@@ -94,13 +101,18 @@ func (r *Relay) paceLogins(c *client, k *call) {
 		q.movedAt = r.now
 		q.window.opens.add(r.now, took)
 		if len(q.clients) > 0 { // otherwise the window is not what holds anybody back
-			q.window.adjust(r.now, took, l.quickest+r.loginDelay(), assuredLoginRate(q.crowd, len(r.cell.proxies)))
+			q.window.adjust(r.now, took, l.quickest+r.loginDelay(), assuredLoginRate(q.crowd, len(r.cell.proxies)), toleratedDelay(q.waited))
 		}
 	case k.Read.GetFirst():
 		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
 			q.window.firstReads.add(r.now, took)
 		}
-	case k.Change != nil && k.kind() != kindJoin:
+	case k.Change == nil:
+	case k.kind() == kindJoin:
+		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
+			q.window.joins.add(r.now, took)
+		}
+	default:
 		l.otherChanges += (1 - l.otherChanges) / recentAnswers
 	}
 }
@@ -120,6 +132,15 @@ func (l *loginQueues) isWorthWaiting(now clock.Instant, c *client) bool {
 	return c.awaitsLogin && now.Sub(l.byPrincipal[c.principal.GetName()].movedAt) < stuckAfter
 }
 
+// turnAfter returns how long a queued client would still wait, even if logins went far faster than they do.
+// Until then it loses nothing by a proxy that hangs, and its pings would only take time from those ahead of it.
+func (l *loginQueues) turnAfter(now clock.Instant, c *client, proxies int) time.Duration {
+	q := l.byPrincipal[c.principal.GetName()]
+	ahead := min(int(c.loginTicket-q.clients[0].loginTicket), l.waiting)
+	rate := max(2*q.window.rate(now), fastLoginRate/float64(max(proxies, 1)))
+	return min(time.Duration(float64(ahead)/rate*float64(time.Second)), pb.MaxTurnAfter).Truncate(time.Second)
+}
+
 func (l *loginQueues) forgetIdle(now clock.Instant) {
 	maps.DeleteFunc(l.byPrincipal, func(_ string, q *loginQueue) bool { return q.atMaster == 0 && now.Sub(q.movedAt) >= stuckAfter })
 }
@@ -137,7 +158,7 @@ func (r *Relay) startLogin(c *client) {
 func (r *Relay) endLogin(c *client) {
 	r.logins.remove(c)
 	principal := c.principal.GetName()
-	for next := r.logins.next(principal); next != nil; next = r.logins.next(principal) {
+	for next := r.logins.next(r.now, principal); next != nil; next = r.logins.next(r.now, principal) {
 		next.opening.queuedAt = r.now
 		if !next.sawLostPast { // which is about to be hung up on (R2)
 			r.forward(next, next.opening)

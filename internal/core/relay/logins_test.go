@@ -117,6 +117,19 @@ func TestSlowFirstReadsHoldLoginsBack(t *testing.T) {
 	}
 }
 
+func TestSlowJoinsHoldLoginsBack(t *testing.T) {
+	f := newFleet(t, 1)
+	f.arrive(2, 100, "fleet")
+	join := &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_CREATE, Ephemeral: true}}}}}
+	for range 20 {
+		f.paceLogins(f.clients.byID[1], &call{Request: join, queuedAt: f.time.Add(-time.Second)})
+		f.openOldest()
+	}
+	if q := f.logins.byPrincipal["fleet"]; q.atMaster >= firstLoginWindow {
+		t.Errorf("%d Opens are at the master", q.atMaster)
+	}
+}
+
 func TestACrowdKeepsNoOtherPrincipalFromLoggingIn(t *testing.T) {
 	f := newFleet(t, 0)
 	f.arrive(1, 1000, "fleet")
@@ -164,5 +177,36 @@ func TestAClientIsToldToWaitOnlyWhileTheQueueMoves(t *testing.T) {
 	}
 	if f.LinkDown("master"); f.isToldToWait(last) {
 		t.Error("it is told to wait at a proxy with no master")
+	}
+}
+
+// Others keep the master's queue full, so no backing off would shorten it.
+func TestACellThatStaysOverloadedDoesNotStarveACrowd(t *testing.T) {
+	f := newReturningZone(t)
+	f.logins.quickest = time.Millisecond
+	if took, _ := f.logIn(8000, 0, 700*time.Millisecond); took > crowdTime+6*time.Second {
+		t.Errorf("they took %v", took)
+	}
+}
+
+func TestAQueuedClientIsToldOfNoLongerAWaitThanItHas(t *testing.T) {
+	const clients, proxies = 4000, 25
+	for _, cost := range []time.Duration{100 * time.Microsecond, 5 * time.Millisecond} {
+		f := newFleet(t, 0)
+		f.cell.proxies = slices.Repeat([]*pb.ProxyStatus{{}}, proxies)
+		f.arrive(1, clients, "fleet")
+		var toldAt clock.Instant
+		var told time.Duration
+		for n := 0; len(f.calls) > 0; n++ {
+			f.wait(cost)
+			f.openOldest()
+			if n == clients/4 && f.isToldToWait(clients) {
+				toldAt = f.time
+				told = time.Duration(f.heard[clients][len(f.heard[clients])-1].TurnAfter)
+			}
+		}
+		if waited := f.time.Sub(toldAt); told > waited || told < waited/4-time.Second {
+			t.Errorf("at %v each, the last was told of %v, and waited %v", cost, told, waited)
+		}
 	}
 }

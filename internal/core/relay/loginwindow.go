@@ -24,6 +24,12 @@ const (
 	proxyLoginRate = 50
 	// If calls take longer than this, that pace falls in proportion.
 	crowdDelay = 150 * time.Millisecond
+	// But the delay may be others' doing, and then never ends. So they bear a part of the crowd's own wait, up to a bound.
+	waitPerDelay  = 8
+	maxCrowdDelay = 5 * crowdDelay
+
+	// fastLoginRate, in a second, is about the most that a cell with nothing else to do can reach.
+	fastLoginRate = 12_500
 
 	// A cell is doing little but logins if so small a part of so many answers were to other changes.
 	fewOtherChanges = 0.1
@@ -35,24 +41,39 @@ func assuredLoginRate(crowd, proxies int) float64 {
 	return max(float64(crowd)/crowdTime.Seconds(), cellLoginRate/float64(max(proxies, 1)), proxyLoginRate)
 }
 
+// toleratedDelay returns how long calls may take before the assured pace falls, if the crowd has waited so long.
+func toleratedDelay(waited time.Duration) time.Duration {
+	return min(max(waited/waitPerDelay, crowdDelay), maxCrowdDelay)
+}
+
+// assuredPart returns how much of the assured pace is left when calls take so long. None is by the time that the master would seem stuck.
+func assuredPart(delay, tolerated time.Duration) float64 {
+	untilStuck := float64(stuckAfter-delay) / float64(stuckAfter-maxCrowdDelay)
+	return min(float64(tolerated)/float64(max(delay, tolerated)), untilStuck)
+}
+
 // A loginWindow says how many of a principal's Opens may be at the master.
 type loginWindow struct {
 	size float64
-	// Reads have their own queues, which an Open does not meet.
-	opens, firstReads smoothedLatency
+	// Joins have their own turns and reads their own queues, which an Open does not meet.
+	opens, joins, firstReads smoothedLatency
 }
 
 // adjust takes the answer to an Open.
-func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assuredRate float64) {
-	opens, reads := w.opens.at(now), w.firstReads.at(now)
-	if max(took, reads) > target {
+func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assuredRate float64, tolerated time.Duration) {
+	opens := w.opens.at(now)
+	rest := max(w.joins.at(now), w.firstReads.at(now))
+	if max(took, rest) > target {
 		w.size -= loginBackoff
 	} else {
 		w.size += 1 / w.size
 	}
-	assuredRate *= float64(crowdDelay) / float64(max(opens, reads, crowdDelay))
+	assuredRate *= assuredPart(max(opens, rest), tolerated)
 	w.size = min(max(w.size, assuredRate*opens.Seconds(), minLoginWindow), maxLoginWindow)
 }
+
+// rate returns how many Opens are answered in a second. It is infinite until one has been.
+func (w *loginWindow) rate(now clock.Instant) float64 { return w.size / w.opens.at(now).Seconds() }
 
 // A smoothedLatency is a moving average, as TCP keeps of its round trips.
 type smoothedLatency struct {
