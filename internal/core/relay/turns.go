@@ -128,6 +128,7 @@ func (t turn) call() *call {
 type callQueue struct {
 	batchWindow
 	turns share.Queue[kind, turn]
+	size  batchSize // always whole for reads, which do not wait for the master's loop
 }
 
 // push gives a client a turn, if it has a call for one.
@@ -161,6 +162,9 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 	if d.Bulk {
 		u.reads.taken(now, int(d.Taken))
 	} else {
+		if q := &u.priority; d.Taken > 0 && q.inflight > 0 {
+			q.size.noteTrip(now.Sub(q.inflightAt[0]) - max(q.quickest, u.pingDelay))
+		}
 		u.priority.taken(now, int(d.Taken))
 	}
 	if d.Shared {
@@ -254,7 +258,7 @@ func (u *uplink) seal(now clock.Instant, batch *pb.Uplink, q *callQueue) *pb.Upl
 // takeCalls takes a batch's worth from a queue. Only reads need the contents.
 func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCache, proxies int) (calls []*pb.Call, shed []callRef) {
 	shared := u.shared(now)
-	most := min(max(cellCalls/maxInflight/max(proxies, 1), minBatchCalls), maxBatchCalls)
+	most := q.size.calls(proxies)
 	limit := q.limit(now, shared, q.turns.Principals(), u.pingDelay)
 	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
 		q.turns.Pop(func(t turn) (cost int) {
