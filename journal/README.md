@@ -196,6 +196,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-membership](runs/review-of-membership.md) | an independent review of former members' disks and of suspension |
 | [review-of-sums-and-polls](runs/review-of-sums-and-polls.md) | an independent review of checksums, confirmed sums and polls |
 | [review-of-trees](runs/review-of-trees.md) | an independent review of sequential names, the recipes and export, and new sessions on slow links |
+| [before-the-last-check](runs/before-the-last-check.md) | an independent review: the first lease on slow links, and earlier reproductions run again |
 | [review-of-the-feed](runs/review-of-the-feed.md) | an independent review of the ordered feed |
 | [review-of-installing](runs/review-of-installing.md) | an independent review of the packages, `roll`, `member replace` and asyncio |
 | [review-of-zookeeper](runs/review-of-zookeeper.md) | an independent review of ZooKeeper's port and model |
