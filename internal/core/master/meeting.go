@@ -62,6 +62,9 @@ func (m *Master) IsLarge() bool {
 	return m.shardConfig.Count > 1 && m.state.Sessions.Len() >= cmp.Or(m.shardConfig.RunFrom, largeFromSessions)
 }
 
+// HasLightLoad reports whether its reads and KeepAlives have lately been few.
+func (m *Master) HasLightLoad() bool { return m.shards.IsLight() }
+
 // meetingAt returns when the next meeting is due, unless an entry or a Tick brings one first.
 func (m *Master) meetingAt() clock.Instant {
 	if !m.agenda.isUrgent && !m.shards.IsRunning() {

@@ -22,6 +22,8 @@ type outbox struct {
 
 	measured, bytes int // so many of held, from the first, have a size; and its sum
 
+	pollForReplies uint64 // that the newest batch with a reply needs
+
 	mayHaveFanouts bool // only batches from below cell version 4 do
 }
 
@@ -56,6 +58,9 @@ func isEmpty(batch *pb.Downlink) bool {
 func (o *outbox) put(needs evidence, to master.LinkID, batch *pb.Downlink) {
 	o.held = append(o.held, heldBatch{needs: needs, to: to, batch: batch})
 	o.mayHaveFanouts = o.mayHaveFanouts || len(batch.Fanouts) > 0
+	if len(batch.Replies)+len(batch.Versions.GetIds()) > 0 {
+		o.pollForReplies = needs.poll
+	}
 }
 
 // sendFanouts takes the invalidations out of a batch, and sends them without evidence.

@@ -70,7 +70,7 @@ func (n *Node) pollIfDue(now clock.Instant) {
 	p := &n.polls
 	begun, answered := n.consensus.Polls()
 	p.wakeAt = 0
-	switch readsAt := p.begunAt.Add(n.master.EntryGap()); {
+	switch readsAt := p.begunAt.Add(n.pollGap()); {
 	case n.sums.latest().index > p.askedFor: // as in a new master
 		n.beginPoll(now, false)
 	case max(n.outbox.needs().poll, p.operator.poll) <= begun:
@@ -81,6 +81,16 @@ func (n *Node) pollIfDue(now clock.Instant) {
 		p.wakeAt = readsAt // in a large cell most reads can then share the poll of the next commit
 	}
 	n.repeatPollIfSlow(now)
+}
+
+// pollGap returns how long after the last poll one may begin that follows no commit. A caller waits for
+// a reply, so a master with time to spare polls for that as soon as its last poll is answered. Renewals can wait.
+func (n *Node) pollGap() time.Duration {
+	begun, answered := n.consensus.Polls()
+	if n.outbox.pollForReplies > begun && begun == answered && n.master.HasLightLoad() {
+		return 0
+	}
+	return n.master.EntryGap()
 }
 
 // repeatPollIfSlow polls everyone if those who were asked are slow, are behind, or differ.

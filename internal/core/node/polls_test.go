@@ -151,3 +151,44 @@ func TestInvalidationsKeepTheirOrderAsTheVersionRises(t *testing.T) {
 		t.Errorf("only %d invalidations have left", last)
 	}
 }
+
+func TestOnlyRepliesUnderLightLoadHaveAPollAtOnce(t *testing.T) {
+	c, rs := cellWithFile(t, 3)
+	m := rs[0]
+	for i := range uint64(1200) { // so that entries and polls keep a gap
+		open := &pb.Request{Id: 1, Open: &pb.Open{Nonce: i + 1, Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}}
+		m.node.FromProxy(c.now, link, &pb.Uplink{Epoch: m.epoch(), Calls: []*pb.Call{{Client: i + 2, Request: open}}})
+	}
+	m.keepAlive() // the first brings an entry, and so a poll
+	c.run(50 * time.Millisecond)
+
+	answersInNoTime := func() int {
+		before := m.answers
+		for range 10 {
+			for _, r := range rs {
+				inbox := r.inbox
+				r.inbox = nil
+				for _, input := range inbox {
+					input()
+				}
+				r.node.Process(c.now)
+			}
+		}
+		return m.answers - before
+	}
+	read := func() { m.call(&pb.Request{Read: &pb.Read{Name: "/absent"}}) }
+	for range 2 {
+		if read(); answersInNoTime() == 0 {
+			t.Fatal("a read waits for the gap")
+		}
+	}
+	if m.keepAlive(); answersInNoTime() != 0 {
+		t.Error("a renewal has a poll of its own")
+	}
+	for range 1000 {
+		read()
+	}
+	if answersInNoTime() != 0 {
+		t.Error("a flood of reads does not wait for the gap")
+	}
+}

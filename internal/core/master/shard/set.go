@@ -32,7 +32,7 @@ type Config struct {
 	LightLoad int
 }
 
-// A Set has the shards. Only the coordinator calls its methods. While they are running, it may call only IsRunning, Tick and Stop.
+// A Set has the shards. Only the coordinator calls its methods. While they are running, it may call only IsRunning, IsLight, Tick and Stop.
 type Set struct {
 	all     []*shard
 	renewer Renewer
