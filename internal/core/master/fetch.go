@@ -18,13 +18,10 @@ import (
 // fetchCost makes principals take turns, whatever the sizes of their files.
 const fetchCost = 4 << 10
 
-// While so many paths wait to be asked for, the store is taken to have no time for early fetches.
-const maxWantedForEarly = 16
-
 // A fetchQueue is the reads that wait for contents.
 type fetchQueue struct {
 	mu      sync.Mutex                     // for readers, which add to it side by side
-	waiting flat.Map[string, []shard.Read] // by path; empty, but not nil, for an early fetch
+	waiting flat.Map[string, []shard.Read] // by path
 	wanted  share.Queue[uint64, string]    // paths that have yet to be asked for, by session
 }
 
@@ -44,21 +41,6 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
 		f.wanted.Push(sess.Principal(), sess.Token, r.Name)
 	}
 	f.waiting.Set(r.Name, append(others, r))
-}
-
-// fetchEarly has contents fetched while their read waits for its interest.
-// Its answer then leaves with the poll of that commit, and need not wait for another.
-func (rd *reader) fetchEarly(sess *state.Session, r *shard.Read) {
-	if !r.NeedsAnyBytes() || !rd.state.Contents.IsSpilled(r.Name) {
-		return
-	}
-	f := rd.fetches
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.wanted.Len() < maxWantedForEarly && f.waiting.Get(r.Name) == nil {
-		f.wanted.Push(sess.Principal(), sess.Token, r.Name)
-		f.waiting.Set(r.Name, []shard.Read{})
-	}
 }
 
 // NextFetches returns up to limit of those that reads are waiting for, or none while the shards run.

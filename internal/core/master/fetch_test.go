@@ -41,33 +41,3 @@ func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) 
 		}
 	}
 }
-
-func TestContentsAreFetchedWhileAnInterestCommits(t *testing.T) {
-	for _, storeIsSlow := range []bool{false, true} {
-		r := newRig(t, 4)
-		r.state = state.NewWith(state.ContentsLimits{})
-		r.takeOver()
-		sess, contents := r.sessions("p", 1)[0], []byte("contents")
-		r.must(sess, txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/a", Contents: contents}))
-		r.state.TakeChanges()
-		r.state.Saved()
-		r.send(sess, &pb.Request{Read: &pb.Read{Name: "/a", Interest: 1}})
-		r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
-		r.unsent = nil
-		fetches := r.master.NextFetches(2)
-		if len(fetches) != 1 {
-			t.Fatalf("%d fetches began before the interest was proposed", len(fetches))
-		}
-		if storeIsSlow {
-			for range 10 {
-				r.turn()
-			}
-			if again := r.master.NextFetches(2); r.open != 1 || len(again) != 0 {
-				t.Fatalf("%d reads wait, and %d more fetches began", r.open, len(again))
-			}
-		}
-		fetches[0].Found = contents
-		r.master.Fetched(r.now, fetches[0])
-		r.until("the answer", func() bool { return r.open == 0 })
-	}
-}

@@ -32,7 +32,6 @@ func (rd *reader) awaitInterest(sess *state.Session, r shard.Read) bool {
 		return false
 	}
 	r.Proposed = true
-	rd.fetchEarly(sess, &r)
 	g := rd.groupFor(sess)
 	g.reads = append(g.reads, r)
 	g.interests = append(g.interests, &pb.Interest{Session: r.Session, Name: r.Name, Number: r.Interest})

@@ -38,9 +38,6 @@ func (r *Read) NeedsBytes(version uint64) bool {
 	return version != 0 && version != r.Known && version != r.atProxy
 }
 
-// NeedsAnyBytes reports whether the answer will need them, whatever the version.
-func (r *Read) NeedsAnyBytes() bool { return !r.StatOnly && r.Known == 0 && r.atProxy == 0 }
-
 // AnswerKey says which answer it gets.
 func (r *Read) AnswerKey(f *Finding) link.AnswerKey {
 	key := link.AnswerKey{Name: r.Name, Version: f.Found.Version(), StatOnly: r.StatOnly, Cacheable: f.Cacheable}
