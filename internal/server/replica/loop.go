@@ -37,7 +37,6 @@ func (r *Replica) loop() {
 	defer r.shards.Close()
 	defer r.aside.Close()
 	defer r.flush(0) // closing a connection waits for its writer
-	defer r.peers.untilTick.Flush()
 	defer close(r.writer.saves)
 	alarm := &alarm{timer: time.NewTimer(tick), at: clock.Never}
 	defer alarm.timer.Stop()
@@ -138,7 +137,6 @@ func (r *Replica) tick(now clock.Instant) {
 		r.node.Paused(gap)
 	}
 	r.node.Tick(now)
-	flushOutbox(&r.peers.untilTick, r.inputs.isLarge)
 	r.inputs.isLarge = r.node.IsLargeMaster()
 	if now >= r.refreshAt {
 		r.refresh(now)

@@ -20,8 +20,6 @@ type peerNetwork struct {
 	callers map[uint64][]*wire.Conn // peers' connections to us, by the run that speaks on each
 	out     wire.Outbox
 
-	untilTick wire.Outbox
-
 	writesAside bool // see flushOutbox
 }
 
@@ -89,11 +87,6 @@ func (p *peerNetwork) sendBy(conn *wire.Conn, m *pb.PeerMessage, toMember bool) 
 		conn = callers[len(callers)-1]
 	}
 	if conn == nil {
-		return
-	}
-	turn := (m.To[len(m.To)-1] + 5 - m.From[len(m.From)-1]) % 5 // only for the lab's r1 to r5
-	if m.Kind == pb.PeerMessage_APPEND && turn > 2 {
-		p.untilTick.Send(conn, m, false)
 		return
 	}
 	p.out.Send(conn, m, false)
