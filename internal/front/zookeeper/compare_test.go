@@ -30,7 +30,7 @@ const (
 
 func TestSameAnswersAsZooKeeper(t *testing.T) {
 	addr, _ := start(t)
-	real, ours := &side{t: t, addr: realzk.Start(t)}, &side{t: t, addr: addr}
+	real, ours := &side{t: t, addr: realzk.Start(t), pausesAtACL: true}, &side{t: t, addr: addr}
 	compared := 0
 	for round := range *rounds {
 		sc := script{Source: zkrandom.Source{Rand: rand.New(rand.NewPCG(uint64(round), 0)), TTL: time.Hour.Milliseconds()}, root: fmt.Sprint("/r", round, strings.Repeat("-long", round%4*200))}
@@ -160,6 +160,8 @@ type side struct {
 	numbers map[uint64]int // zxids and sessions differ, so each goes by when it was first seen
 	written []uint64       // the zxids of the round's lone writes
 	heard   []string       // in this step
+	// ZooKeeper may judge a write by the old ACL if it closely follows a setACL. Bastion must not, so it gets no pause.
+	pausesAtACL bool
 }
 
 type user struct {
@@ -226,10 +228,13 @@ func (s *side) connect(who int) {
 func (s *side) ask(who int, requests ...fields) {
 	u := s.users[who]
 	check(s.t, u.SetDeadline(time.Now().Add(testcell.Timeout)))
-	for i, request := range requests {
-		u.send(i+1, request)
-	}
-	for answered := 0; answered < len(requests); {
+	for sent, answered := 0, 0; answered < len(requests); {
+		for ; sent < len(requests); sent++ {
+			if s.pausesAtACL && sent > answered && requests[sent-1][0] == jute.OpSetACL {
+				break
+			}
+			u.send(sent+1, requests[sent])
+		}
 		r := u.receive()
 		xid, zxid, code := r.Header()
 		line := fmt.Sprintf("%d: #%d code %d", who, xid, code)
