@@ -54,4 +54,4 @@ The first ping of an outage is answered from the old lease, so a failover has be
 
 Two more runs of ZooKeeper were starved by other work, and are void. In a profile of a shorter run, most of Bastion's CPU was the cell's own messages and syncs.
 Peak writes could not be compared there: three cores are full at 8,000 a second with Bastion's own client too. Searches that were cut short had passed 1,000 for Bastion and 2,828 for ZooKeeper.
-**Scale 0.15, full size and the peak are yet to be measured on an idle machine.**
+Scale 0.15, full size and the peak were [measured later](zookeeper-marks.md).
