@@ -235,6 +235,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [session-cost](session-cost.md) | what a hit, a KeepAlive and a login cost the Go client and the proxy |
 | [edge-cost](edge-cost.md) | where the cores of proxies and clients go, the floor of a frame, and why fan-out takes three |
 | [peak-and-failover](peak-and-failover.md) | what left the coordinator for peak writes, and where the milliseconds of a failover go |
+| [write-path](write-path.md) | the stages of a write in the replicas, three small gains, seven designs that lost, and a narrow link traced |
 | [peak-limits](peak-limits.md) | the three limits on peak writes, and small changes that did not raise them |
 | [calls](calls.md) | each call through each interface, beside the peers' clients; the floor of a contended lock |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
