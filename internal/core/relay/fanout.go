@@ -44,7 +44,7 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 			continue
 		}
 		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
-		r.fanouts.start(len(f.Sessions), func(i int) {
+		r.fanouts.startInvalidations(len(f.Sessions), func(i int) {
 			r.clients.prefetchSessions(f.Sessions, i)
 			r.toSession(f.Sessions[i], frame, nil)
 		})

@@ -13,7 +13,9 @@ package relay
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
@@ -48,6 +50,7 @@ type sharedRead struct {
 type waitingRead struct {
 	callRef
 	arrivedAt event
+	queuedAt  clock.Instant
 }
 
 // call returns the call, or nil if it has been answered or its client has left.
@@ -62,7 +65,7 @@ func (s *sharedRead) add(c *client, k *call) {
 	if len(s.waiting) >= s.pruneAt {
 		s.prune()
 	}
-	s.waiting = append(s.waiting, waitingRead{callRef{c, k.Id}, k.arrivedAt})
+	s.waiting = append(s.waiting, waitingRead{callRef{c, k.Id}, k.arrivedAt, k.queuedAt})
 }
 
 func (s *sharedRead) prune() {
@@ -136,7 +139,7 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
-	r.fanouts.start(len(earlier), func(i int) {
+	r.fanouts.startAnswers(r.now, len(earlier), askedWithin(earlier), func(i int) {
 		for _, next := range prefetch.Next(earlier, i) {
 			prefetch.Object(next.client)
 		}
@@ -154,6 +157,14 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 			r.uplink.queueCall(r.now, c, k)
 		}
 	})
+}
+
+// askedWithin returns the time in which the middle half of some reads came, which stragglers do not affect.
+func askedWithin(reads []waitingRead) time.Duration {
+	if len(reads) == 0 {
+		return 0
+	}
+	return reads[len(reads)*3/4].queuedAt.Sub(reads[len(reads)/4].queuedAt)
 }
 
 // suitsAnother reports whether an answer, which may be nil, will do for a session whose interest was confirmed at a version.
