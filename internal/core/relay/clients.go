@@ -29,6 +29,7 @@ type clientTable struct {
 
 // A client is one connection.
 type client struct {
+	spreadAnswer spreadAnswer
 	id        ClientID
 	principal *pb.Principal
 	addr      netip.AddrPort

@@ -75,6 +75,9 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame, interests *pb.Interes
 		r.noteSessionEnded(c)
 	}
 	r.sendLeaseFrame(c, f)
+	if f.Renewal != nil {
+		c.spreadAnswer.sendNow()
+	}
 }
 
 func (r *Relay) sendLeaseFrame(c *client, f *pb.ServerFrame) {

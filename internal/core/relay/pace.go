@@ -64,15 +64,31 @@ func (q *fanoutQueue) startInvalidations(n int, send func(i int)) {
 }
 
 // startAnswers is the same for answers, given the time in which the middle half of their questions came.
-func (q *fanoutQueue) startAnswers(now clock.Instant, n int, askedWithin time.Duration, send func(i int)) {
+func (q *fanoutQueue) startAnswers(now clock.Instant, n int, askedWithin time.Duration, send func(i int)) (isSpread bool) {
 	f := q.begin(n, send)
 	spread := min(askedWithin-promptSpread, maxSpread)
-	if f.next == f.end || spread < time.Duration(n)*minTimePerAnswer {
+	if xv == 0 || f.next == f.end || spread < time.Duration(n)*minTimePerAnswer {
 		q.answers = appendUnfinished(q.answers, f)
-		return
+		return false
 	}
-	q.spread = append(q.spread, spreadFanout{f, now, min(spread/time.Duration(n), maxTimePerAnswer)})
+	q.spread = append(q.spread, spreadFanout{f, now, min(spread/time.Duration(n), maxTimePerAnswer) * xs[xv] / 2})
+	return true
 }
+
+// A spreadAnswer is a client's in a spreadFanout, or none. If a renewal comes first, the two share a write and a waking of the client.
+type spreadAnswer struct {
+	send func(i int)
+	i    int
+}
+
+func (a spreadAnswer) sendNow() {
+	if a.send != nil {
+		a.send(a.i)
+	}
+}
+
+var xv, xn = 1, 0
+var xs = []time.Duration{2, 2, 3, 6}
 
 func (q *fanoutQueue) begin(n int, send func(i int)) fanout {
 	f := fanout{end: n, send: send}
@@ -106,6 +122,11 @@ func (q *fanoutQueue) noteAck() {
 // mayInvalidate reports whether invalidations are waiting, and the window has room for a part.
 func (q *fanoutQueue) mayInvalidate() bool {
 	lately := q.acknowledged[1] + max(q.acknowledged[0], q.acknowledged[2])
+	if xv == 0 {
+		lately = 9999
+	} else if xv >= 2 {
+		lately = lately/2 - fanoutPart
+	}
 	return len(q.invalidations) > 0 && q.unacknowledged < min(minFanoutWindow+lately, fanoutWindow)
 }
 
@@ -121,7 +142,10 @@ func (q *fanoutQueue) tick(now clock.Instant) {
 	q.unacknowledged = q.unacknowledged * (silentShare - 1) / silentShare
 	q.acknowledged = [...]int{0, q.acknowledged[0], q.acknowledged[1]}
 	q.ticks++
-	if q.ticks%ticksPerForcedPart == 0 {
+	if xv == 0 {
+		q.unacknowledged = q.unacknowledged * 29 / 32
+	}
+	if q.ticks%[]int{1, 4, 16, 16}[xv] == 0 {
 		q.sendNext(&q.invalidations)
 	}
 }

@@ -139,7 +139,7 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
-	r.fanouts.startAnswers(r.now, len(earlier), askedWithin(earlier), func(i int) {
+	send := func(i int) {
 		for _, next := range prefetch.Next(earlier, i) {
 			prefetch.Object(next.client)
 		}
@@ -147,6 +147,8 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 			prefetch.Object(next.client.findCall(next.id))
 		}
 		c, k := earlier[i].client, earlier[i].call()
+		earlier[i].arrivedAt = 0 // it may be sent with a renewal, and again in its turn
+		c.spreadAnswer = spreadAnswer{}
 		switch {
 		case k == nil, r.uplink.number != link: // then it has been sent again, and must have only one reply
 		case suitsAnother(reply.Answer, r.confirmedAt(c, key, k.Read)):
@@ -156,7 +158,11 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, c, k)
 		}
-	})
+	}
+	isSpread := r.fanouts.startAnswers(r.now, len(earlier), askedWithin(earlier), send)
+	for i := fanoutPart; isSpread && xv >= 2 && i < len(earlier); i++ {
+		earlier[i].client.spreadAnswer = spreadAnswer{send, i}
+	}
 }
 
 // askedWithin returns the time in which the middle half of some reads came, which stragglers do not affect.
