@@ -29,7 +29,6 @@ type clientTable struct {
 
 // A client is one connection.
 type client struct {
-	spreadAnswer spreadAnswer
 	id        ClientID
 	principal *pb.Principal
 	addr      netip.AddrPort

@@ -44,7 +44,7 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 			continue
 		}
 		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
-		r.fanouts.startInvalidations(len(f.Sessions), func(i int) {
+		r.fanouts.start(len(f.Sessions), func(i int) {
 			r.clients.prefetchSessions(f.Sessions, i)
 			r.toSession(f.Sessions[i], frame, nil)
 		})
@@ -75,9 +75,6 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame, interests *pb.Interes
 		r.noteSessionEnded(c)
 	}
 	r.sendLeaseFrame(c, f)
-	if f.Renewal != nil {
-		c.spreadAnswer.sendNow()
-	}
 }
 
 func (r *Relay) sendLeaseFrame(c *client, f *pb.ServerFrame) {

@@ -91,7 +91,7 @@ func (r *Relay) HoldReads(of func(principal string) bool) { r.holdsReads = of }
 func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
 	r.sendKeepAlives()
-	r.fanouts.tick(now)
+	r.fanouts.tick()
 	r.tickWide()
 	r.logins.forgetIdle(now)
 	r.uplink.feeds.trim(now)

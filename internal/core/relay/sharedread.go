@@ -13,9 +13,7 @@ package relay
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
@@ -50,7 +48,6 @@ type sharedRead struct {
 type waitingRead struct {
 	callRef
 	arrivedAt event
-	queuedAt  clock.Instant
 }
 
 // call returns the call, or nil if it has been answered or its client has left.
@@ -65,7 +62,7 @@ func (s *sharedRead) add(c *client, k *call) {
 	if len(s.waiting) >= s.pruneAt {
 		s.prune()
 	}
-	s.waiting = append(s.waiting, waitingRead{callRef{c, k.Id}, k.arrivedAt, k.queuedAt})
+	s.waiting = append(s.waiting, waitingRead{callRef{c, k.Id}, k.arrivedAt})
 }
 
 func (s *sharedRead) prune() {
@@ -139,7 +136,7 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
-	send := func(i int) {
+	r.fanouts.start(len(earlier), func(i int) {
 		for _, next := range prefetch.Next(earlier, i) {
 			prefetch.Object(next.client)
 		}
@@ -147,8 +144,6 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 			prefetch.Object(next.client.findCall(next.id))
 		}
 		c, k := earlier[i].client, earlier[i].call()
-		earlier[i].arrivedAt = 0 // it may be sent with a renewal, and again in its turn
-		c.spreadAnswer = spreadAnswer{}
 		switch {
 		case k == nil, r.uplink.number != link: // then it has been sent again, and must have only one reply
 		case suitsAnother(reply.Answer, r.confirmedAt(c, key, k.Read)):
@@ -158,19 +153,7 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, c, k)
 		}
-	}
-	isSpread := r.fanouts.startAnswers(r.now, len(earlier), askedWithin(earlier), send)
-	for i := fanoutPart; isSpread && xv >= 2 && i < len(earlier); i++ {
-		earlier[i].client.spreadAnswer = spreadAnswer{send, i}
-	}
-}
-
-// askedWithin returns the time in which the middle half of some reads came, which stragglers do not affect.
-func askedWithin(reads []waitingRead) time.Duration {
-	if len(reads) == 0 {
-		return 0
-	}
-	return reads[len(reads)*3/4].queuedAt.Sub(reads[len(reads)/4].queuedAt)
+	})
 }
 
 // suitsAnother reports whether an answer, which may be nil, will do for a session whose interest was confirmed at a version.

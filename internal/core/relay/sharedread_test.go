@@ -63,29 +63,6 @@ func TestLateReadsDoNotWaitForAnAnswerThatTheyCannotUse(t *testing.T) {
 	}
 }
 
-func TestAnswersAreSpreadOnlyIfWatchersWereSlowToAsk(t *testing.T) {
-	const clients = 1000
-	for between, want := range map[time.Duration][2]int{10 * time.Microsecond: {clients, clients}, time.Millisecond: {fanoutPart + 2, clients/2 + 2}} {
-		f := newFleet(t, clients)
-		for c := range ClientID(clients) {
-			f.time = f.time.Add(between)
-			f.poll(c + 1)
-		}
-		for len(f.calls) > 0 {
-			f.reply(fileAt(10, 11))
-		}
-		for _, want := range []int{want[0], want[1], clients} {
-			for f.FanningOut() {
-				f.FanOut()
-			}
-			if len(f.heard) != want {
-				t.Errorf("of watchers %v apart, %d have been answered, want %d", between, len(f.heard), want)
-			}
-			f.wait(clients / 2 * maxTimePerAnswer)
-		}
-	}
-}
-
 func TestReadIsSharedOnlyWithinAPrincipalAndAConfirmedInterest(t *testing.T) {
 	f := newSharingFleet(t)
 	f.poll(5)

@@ -7,7 +7,6 @@ package relay
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -100,10 +99,6 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 		frame: &pb.ServerFrame{Invalidations: []*pb.Invalidation{message}},
 		key:   pb.InterestKey(r.id, message.Name), cameAt: r.nextEvent(), began: r.now,
 	}
-	if strings.Contains(message.Name, "flag") {
-		xv = []int{3, 2, 0, 1, 0, 0, 0, 0}[xn%8]
-		xn++
-	}
 	ws.lastAt = w.cameAt
 	*ws.lastOf(w.key) = w.cameAt
 	if message.All {
@@ -116,7 +111,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	r.findCachers(w, scope)
 	ws.open = append(ws.open, w)
 	cachers := w.cachers
-	r.fanouts.startInvalidations(len(cachers), func(i int) { r.tellInTurn(w, cachers, i) })
+	r.fanouts.start(len(cachers), func(i int) { r.tellInTurn(w, cachers, i) })
 	r.advanceWide(w)
 }
 

@@ -232,7 +232,7 @@ func TestDepartedCacherIsWaitedForUnlessItsSessionEnded(t *testing.T) {
 }
 
 func TestLargeFanoutIsPacedButNoRenewalOvertakesIt(t *testing.T) {
-	const last = minFanoutWindow
+	const last = 4 * fanoutPart
 	f := newFleet(t, last)
 	f.keepAlive(last)
 	f.invalidate(1, "/f")
@@ -260,16 +260,10 @@ func TestFanoutGoesNoFasterThanItIsAcknowledged(t *testing.T) {
 		}
 	}
 	f.invalidate(1, "/f")
-	wantTold(minFanoutWindow)
-	for c := range ClientID(fanoutPart) {
-		f.acknowledge(c+1, 1)
-	}
-	wantTold(minFanoutWindow + 2*fanoutPart) // each acknowledgement has widened the window too
-	for range 10 {
-		f.wait(10 * time.Millisecond)
-	}
-	wantTold(minFanoutWindow + 4*fanoutPart) // those who are slow are sent little more
-	for range ticksPerForcedPart * clients / fanoutPart {
+	wantTold(fanoutWindow)
+	f.acknowledge(1, 1)
+	wantTold(fanoutWindow + fanoutPart)
+	for range clients / fanoutPart {
 		f.wait(10 * time.Millisecond)
 	}
 	wantTold(clients)
