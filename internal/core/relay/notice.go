@@ -8,6 +8,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -62,4 +63,15 @@ func (r *Relay) awaitNotice(cacher *wideCacher, notice time.Duration) {
 	w := cacher.of
 	w.until = max(w.until, min(cacher.until, r.latest.Add(min(notice, maxNotice)))) // mutant:C12-awaitNotice
 	cacher.settled = true                                                           // mutant:C12-keepLeave
+	if !slices.Contains(r.wide.onNotice, w) {
+		r.wide.onNotice = append(r.wide.onNotice, w)
+	}
+}
+
+// endNotices acknowledges the invalidations whose notice is over, so that their writes need not wait for a Tick.
+func (r *Relay) endNotices() {
+	r.wide.onNotice = slices.DeleteFunc(r.wide.onNotice, func(w *wideInvalidation) bool {
+		r.advanceWide(w)
+		return r.now >= w.until
+	})
 }

@@ -29,6 +29,34 @@ func TestNoticeIsWaitedOutFromItsAcknowledgement(t *testing.T) {
 	}
 }
 
+// A silent cacher can keep thousands open, and Flush ends every step of a proxy.
+func TestFlushLooksOnlyAtInvalidationsWithNotice(t *testing.T) {
+	f := newFleet(t, 1)
+	f.invalidate(1, "/f")
+	f.invalidate(2, "/f")
+	f.takeNotice(1, 1, maxNotice)
+	f.time = f.time.Add(cacheLease)
+	f.send(1, &pb.ClientFrame{})
+	f.wantAcks(1)
+	f.wait(0)
+	f.wantAcks(2)
+}
+
+func TestCacherOnNoticeIsWaitedForAfterItHasLeft(t *testing.T) {
+	f := newFleet(t, 1)
+	f.invalidate(1, "/f")
+	f.takeNotice(1, 1, maxNotice)
+	f.Disconnect(1)
+	f.wait(maxNotice / 2)
+	f.wantAcks()
+	f.failover()
+	f.invalidate(1, "/f")
+	f.wait(maxNotice/2 - 1)
+	f.wantAcks()
+	f.wait(cacheLease)
+	f.wantAcks(1)
+}
+
 func TestCacherOnNoticeIsToldByTheNextMaster(t *testing.T) {
 	f := newFleet(t, 1)
 	f.invalidate(1, "/f")

@@ -134,7 +134,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 
 // Flush sends what somebody is waiting for. KeepAlives wait for Tick.
 func (r *Relay) Flush() {
-	r.tickWide() // a write should not wait for the next Tick
+	r.endNotices()
 	r.askForLatecomers()
 	for _, batch := range r.uplink.takeAcks() {
 		r.toMaster(batch)

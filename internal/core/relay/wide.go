@@ -24,7 +24,8 @@ func (r *Relay) nextEvent() event {
 
 // wideInvalidations is what a relay keeps of them. It outlasts links and masters.
 type wideInvalidations struct {
-	open []*wideInvalidation // or ended since the last tickWide
+	open     []*wideInvalidation // or ended since the last Tick
+	onNotice []*wideInvalidation // those of them for which a cacher has taken notice
 
 	epoch, lastID uint64 // of the newest; all of that epoch with lower ids have come too, or a summary of them
 
@@ -206,7 +207,7 @@ func (r *Relay) advanceWide(w *wideInvalidation) {
 	}
 }
 
-// tickWide stops waiting for the cachers whose leases have lapsed, or whose notice has ended.
+// tickWide stops waiting for the cachers whose leases have lapsed.
 func (r *Relay) tickWide() {
 	r.wide.open = slices.DeleteFunc(r.wide.open, func(w *wideInvalidation) bool {
 		r.advanceWide(w)
