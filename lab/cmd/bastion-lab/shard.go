@@ -114,7 +114,6 @@ func shardCommand() *cobra.Command {
 	flags.IntVar(&f.Shards, "shards", 1, "how many there are")
 	flags.StringVar(&f.Board, "board", "", "the `address` at which shard 0 listens for the others")
 	flags.StringVar(&f.Zone, "zone", "", "the `name` of the zone that this machine is in, so that its sessions use that zone's proxies")
-	flags.BoolVar(&f.Crowded, "crowded", false, "keep to one thread when that is enough, for a machine whose cores are nearly full")
 	flags.StringVar(&f.profile, "profile", "", "save a CPU profile of the 10 s after the warm-up in this `file`")
 	flags.StringVar(&start, "start", "", "the `time` at which the warm-up begins, in Unix seconds or RFC 3339; - reads it from stdin once the sessions are open")
 	return cmd

@@ -42,9 +42,6 @@ type Config struct {
 	Board string
 	// Zone is where this machine is. If it is empty, the workload gives each session its zone.
 	Zone string
-	// Crowded has a shard keep to one thread when it can. That saves CPU but lengthens its sessions' waits,
-	// so it is only for a machine whose cores are nearly full. See journal/edge-at-size.md.
-	Crowded bool
 }
 
 // A driver is what the set-up and a shard have in common.

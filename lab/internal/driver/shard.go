@@ -112,17 +112,6 @@ func (sh *Shard) Run(ctx context.Context, start history.Time) (*figures.Part, er
 
 // play returns when every operation has ended, and every session is live or over.
 func (sh *Shard) play(ctx context.Context) error {
-	reads, others := sh.sources()
-	pause, endPauses := rawSleep, func() {}
-	if len(reads) == 0 {
-		pause = shortSleep // with no hits to do, it has no use for a thread of its own
-	} else if sh.Crowded {
-		one, err := startOneThread(ctx)
-		if err != nil {
-			return err
-		}
-		pause, endPauses = one.sleep, one.close
-	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var players sync.WaitGroup
@@ -133,8 +122,12 @@ func (sh *Shard) play(ctx context.Context) error {
 		players.Go(func() { sh.churn(running, g) })
 	}
 	fillers, workers := newPool(sh.perform), newPool(sh.perform)
+	reads, others := sh.sources()
+	pause := rawSleep
+	if len(reads) == 0 {
+		pause = shortSleep // with no hits to do, it has no use for a thread of its own
+	}
 	dispatch(ctx, pause, &lane{sources: others, sink: workers, room: maxHeld}, sh.readLane(reads, fillers))
-	endPauses()
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()

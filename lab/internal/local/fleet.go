@@ -71,9 +71,6 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 			file, "--scale", fmt.Sprint(r.Scale), "--cell", strings.Join(r.cell.ClientAddrs(), ","), "--root", Root,
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
-		if r.crowded() && !r.System.Traits().Peer { // a peer's client needs its threads
-			s.cmd.Args = append(s.cmd.Args, "--crowded")
-		}
 		if r.Profiles != "" {
 			s.cmd.Args = append(s.cmd.Args, "--profile", r.profileFile(fmt.Sprint("driver", i)))
 		}

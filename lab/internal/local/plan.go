@@ -87,14 +87,11 @@ func (r *run) plan() (err error) {
 // replicas have machines of their own. Here, once the sessions can fill every
 // core, a master that merely took its turn would be deposed for its silence.
 func (r *run) clientPriority() cell.Priority {
-	if r.crowded() {
+	if r.w.Sessions() > sessionsPerCore*runtime.NumCPU() {
 		return cell.Second
 	}
 	return cell.First
 }
-
-// crowded reports whether the sessions can fill every core.
-func (r *run) crowded() bool { return r.w.Sessions() > sessionsPerCore*runtime.NumCPU() }
 
 // connections returns the most that the drivers may have open. That of a
 // crashed session is never closed.
