@@ -653,9 +653,7 @@ type ServerFrame struct {
 	NoRoom bool `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// With pong, which may come unasked: the wait is expected, so keep this connection, and ping seldom. Either the
 	// Open has a place in a queue that is moving, or there is an outage, and other clients are trying the replicas.
-	Stay bool `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
-	// With stay, in nanoseconds: the Open's turn is not expected sooner, so the next ping can wait this much longer.
-	TurnAfter     int64  `protobuf:"varint,91,opt,name=turn_after,json=turnAfter,proto3" json:"turn_after,omitempty"`
+	Stay          bool   `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
 	Revision      uint64 `protobuf:"varint,15,opt,name=revision,proto3" json:"revision,omitempty"` // with replies: they rest on none that is higher. Give the highest as Hello.seen.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -836,13 +834,6 @@ func (x *ServerFrame) GetStay() bool {
 		return x.Stay
 	}
 	return false
-}
-
-func (x *ServerFrame) GetTurnAfter() int64 {
-	if x != nil {
-		return x.TurnAfter
-	}
-	return 0
 }
 
 func (x *ServerFrame) GetRevision() uint64 {
@@ -1118,7 +1109,7 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xf3\x05\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xd4\x05\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1141,9 +1132,7 @@ const file_frame_proto_rawDesc = "" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
 	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x12\n" +
-	"\x04stay\x18Z \x01(\bR\x04stay\x12\x1d\n" +
-	"\n" +
-	"turn_after\x18[ \x01(\x03R\tturnAfter\x12\x1a\n" +
+	"\x04stay\x18Z \x01(\bR\x04stay\x12\x1a\n" +
 	"\brevision\x18\x0f \x01(\x04R\brevision\"\xa2\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +

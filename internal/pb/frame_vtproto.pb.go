@@ -605,13 +605,6 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.TurnAfter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnAfter))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.Stay {
 		i--
 		if m.Stay {
@@ -1316,9 +1309,6 @@ func (m *ServerFrame) SizeVT() (n int) {
 	}
 	if m.Stay {
 		n += 3
-	}
-	if m.TurnAfter != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnAfter))
 	}
 	if m.Notice != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Notice))
@@ -3351,25 +3341,6 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stay = bool(v != 0)
-		case 91:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnAfter", wireType)
-			}
-			m.TurnAfter = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TurnAfter |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)

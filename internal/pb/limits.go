@@ -220,6 +220,3 @@ func exactlyOne(set ...bool) bool {
 	}
 	return n == 1
 }
-
-// MaxTurnAfter bounds ServerFrame.TurnAfter.
-const MaxTurnAfter = 20 * time.Second

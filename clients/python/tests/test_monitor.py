@@ -36,13 +36,6 @@ class Monitor(SessionTest):
         left, searched = self.run_until_it_leaves(lambda: self.now < hangs_at and self.receive(pong=True, no_master=True, outage=True, stay=True))
         self.assertTrue(30 < left <= 35 and searched is None, (left, searched))
 
-    def test_a_proxy_is_not_pinged_before_the_turn_that_it_has_named(self):
-        self.session.monitor.sent_keep_alive(self.now)
-        self.receive(pong=True, stay=True, turn_after=2 * SECOND)
-        began, pinged = self.now, []
-        self.run_until_it_leaves(lambda: pinged.append((self.now - began) / SECOND))
-        self.assertEqual(pinged[0], 5.5)
-
     def test_a_busy_proxy_is_pinged_later_and_left_no_later(self):
         self.receive(pong=True, busy=True)
         began, pinged = self.now, []

@@ -56,7 +56,6 @@ type client struct {
 	cache                    clientCache
 	hasLeft, listedAsWaiting bool          // the clientLists'
 	awaitsLogin              bool          // the loginQueues'
-	loginTicket              uint32        // likewise
 	scoutedAt                clock.Instant // the scouts'
 	patience                 patience      // likewise
 	unsent                   unsent        // the uplink's

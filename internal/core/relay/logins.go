@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // loginQueues has the principals that have lately had Opens unanswered.
@@ -26,7 +25,6 @@ type loginQueues struct {
 type loginQueue struct {
 	clients []*client // oldest first; some have left
 	pruneAt int       // the length at which to drop those
-	tickets uint32    // given out, one to each in order
 
 	window   loginWindow
 	atMaster int           // Opens that have had their turn, and no answer
@@ -55,8 +53,6 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 	q.clients = append(q.clients, c)
 	q.crowd = max(q.crowd, len(q.clients))
 	c.awaitsLogin = true
-	c.loginTicket = q.tickets
-	q.tickets++
 	l.waiting++
 	return true
 }
@@ -130,15 +126,6 @@ func (r *Relay) loginDelay() time.Duration {
 // isWorthWaiting reports whether a client is in a queue that moves.
 func (l *loginQueues) isWorthWaiting(now clock.Instant, c *client) bool {
 	return c.awaitsLogin && now.Sub(l.byPrincipal[c.principal.GetName()].movedAt) < stuckAfter
-}
-
-// turnAfter returns how long a queued client would still wait, even if logins went far faster than they do.
-// Until then it loses nothing by a proxy that hangs, and its pings would only take time from those ahead of it.
-func (l *loginQueues) turnAfter(now clock.Instant, c *client, proxies int) time.Duration {
-	q := l.byPrincipal[c.principal.GetName()]
-	ahead := min(int(c.loginTicket-q.clients[0].loginTicket), l.waiting)
-	rate := max(2*q.window.rate(now), fastLoginRate/float64(max(proxies, 1)))
-	return min(time.Duration(float64(ahead)/rate*float64(time.Second)), pb.MaxTurnAfter).Truncate(time.Second)
 }
 
 func (l *loginQueues) forgetIdle(now clock.Instant) {

@@ -188,25 +188,3 @@ func TestACellThatStaysOverloadedDoesNotStarveACrowd(t *testing.T) {
 		t.Errorf("they took %v", took)
 	}
 }
-
-func TestAQueuedClientIsToldOfNoLongerAWaitThanItHas(t *testing.T) {
-	const clients, proxies = 4000, 25
-	for _, cost := range []time.Duration{100 * time.Microsecond, 5 * time.Millisecond} {
-		f := newFleet(t, 0)
-		f.cell.proxies = slices.Repeat([]*pb.ProxyStatus{{}}, proxies)
-		f.arrive(1, clients, "fleet")
-		var toldAt clock.Instant
-		var told time.Duration
-		for n := 0; len(f.calls) > 0; n++ {
-			f.wait(cost)
-			f.openOldest()
-			if n == clients/4 && f.isToldToWait(clients) {
-				toldAt = f.time
-				told = time.Duration(f.heard[clients][len(f.heard[clients])-1].TurnAfter)
-			}
-		}
-		if waited := f.time.Sub(toldAt); told > waited || told < waited/4-time.Second {
-			t.Errorf("at %v each, the last was told of %v, and waited %v", cost, told, waited)
-		}
-	}
-}

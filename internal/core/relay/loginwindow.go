@@ -28,9 +28,6 @@ const (
 	waitPerDelay  = 8
 	maxCrowdDelay = 5 * crowdDelay
 
-	// fastLoginRate, in a second, is about the most that a cell with nothing else to do can reach.
-	fastLoginRate = 12_500
-
 	// A cell is doing little but logins if so small a part of so many answers were to other changes.
 	fewOtherChanges = 0.1
 	recentAnswers   = 64
@@ -71,9 +68,6 @@ func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assu
 	assuredRate *= assuredPart(max(opens, rest), tolerated)
 	w.size = min(max(w.size, assuredRate*opens.Seconds(), minLoginWindow), maxLoginWindow)
 }
-
-// rate returns how many Opens are answered in a second. It is infinite until one has been.
-func (w *loginWindow) rate(now clock.Instant) float64 { return w.size / w.opens.at(now).Seconds() }
 
 // A smoothedLatency is a moving average, as TCP keeps of its round trips.
 type smoothedLatency struct {

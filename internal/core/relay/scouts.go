@@ -80,10 +80,7 @@ func (r *Relay) pongFor(c *client) *pb.ServerFrame {
 	pong, quota := r.pong(), cellScouts/max(len(r.cell.proxies), 1)
 	switch {
 	case !pong.NoMaster:
-		if r.logins.isWorthWaiting(r.now, c) {
-			pong.Stay = true
-			pong.TurnAfter = int64(r.logins.turnAfter(r.now, c, len(r.cell.proxies)))
-		}
+		pong.Stay = r.logins.isWorthWaiting(r.now, c)
 	case !pong.Outage || r.clients.len() <= quota || c.patience.excludes(r.now):
 	case pong.CutOff && r.scouts.enlist(r.now, c, quota):
 	default:

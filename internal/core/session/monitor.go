@@ -263,7 +263,7 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	case f.Stay && m.awaitsRenewal():
 		m.wasToldToStay = true
 		m.noMaster = false
-		m.quietUntil = now.Add(pingStaying + min(max(time.Duration(f.TurnAfter), 0), pb.MaxTurnAfter))
+		m.quietUntil = now.Add(pingStaying)
 		m.firstKeepAlive = m.quietUntil // no answer is overdue before then
 	case f.Pong:
 		m.noMaster = f.NoMaster && !f.Outage

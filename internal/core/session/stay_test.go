@@ -60,16 +60,3 @@ func TestASessionThatIsToldToStaySitsOutAnOutage(t *testing.T) {
 		}
 	}
 }
-
-func TestAQueuedClientDoesNotPingBeforeItsTurn(t *testing.T) {
-	for told, want := range map[time.Duration]time.Duration{-time.Hour: 0, 7 * time.Second: 7 * time.Second, time.Hour: pb.MaxTurnAfter} {
-		const began = clock.Instant(time.Second)
-		s := New(began, Config{Rand: rand.New(rand.NewPCG(1, 1))})
-		s.Connected(began)
-		s.Flush(func(*pb.ClientFrame, bool) {})
-		s.Receive(began, &pb.ServerFrame{Pong: true, Stay: true, TurnAfter: int64(told)})
-		if quiet := s.Deadline().Sub(began); quiet != pingStaying+want {
-			t.Errorf("told of %v, it is quiet for %v", told, quiet)
-		}
-	}
-}

@@ -378,4 +378,3 @@ class ServerFrame:
     awaits_vouch: bool = scalar(80, "bool")
     no_room: bool = scalar(47, "bool")
     stay: bool = scalar(90, "bool")
-    turn_after: int = scalar(91, "uint")

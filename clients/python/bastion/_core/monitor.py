@@ -24,7 +24,6 @@ PING_AFTER = 400 * MILLISECOND
 EARLY_PING_AFTER = 100 * MILLISECOND  # in a hurry
 PING_AGAIN = 2 * SECOND  # after a pong
 PING_STAYING = 3500 * MILLISECOND  # after one that says to stay; a fault is still passed within P10's 5 s
-MAX_TURN_AFTER = 20_000 * MILLISECOND  # the most that a place far back in the queue adds to that
 PONG_TIMEOUT = 800 * MILLISECOND
 SEARCH_AFTER = 200 * MILLISECOND  # from the ping
 SEARCH_AGAIN = SECOND  # while the proxy goes on saying that it is cut off
@@ -148,7 +147,7 @@ class Monitor:
         if frame.stay and self.awaits_renewal:
             conn.was_told_to_stay = True
             conn.no_master = False
-            conn.quiet_until = now + PING_STAYING + min(frame.turn_after, MAX_TURN_AFTER)
+            conn.quiet_until = now + PING_STAYING
             conn.first_keep_alive = conn.quiet_until  # no answer is overdue before then
         elif reply_due or self.awaits_renewal:
             renewed = frame.renewal is not None and not self.awaits_renewal  # which says as much as a pong
