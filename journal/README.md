@@ -16,6 +16,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [addresses](addresses.md) | which cell an address means, and why silence counts for none |
 | [dialling](dialling.md) | one dialler for every caller, hung servers against storms, and zones |
+| [cold-fleet](cold-fleet.md) | why a cold fleet did not get in at a full master; what holds back a herd, a wipe and the end of starvation |
 | [logins](logins.md) | crowds that log in or reconnect: a queue at the proxy, scouts in an outage, and a bound on dials |
 | [settings](settings.md) | config files, empty values and published addresses |
 | [old-disks](old-disks.md) | former members' disks: expiry, announcement and overlap |
