@@ -32,6 +32,7 @@ var zkModelMutants = []mutant{
 	{"B3", "a follower applies many large multis in one step", catcher{"consensus", "TestFollowerThatCatchesUpAppliesDenseEntriesOneAtATime"}, edit("B3-nextToApply", "l.mayBeDense", "false")},
 	{"Z4", "a revision is passed over for its first event", catcher{"state", "TestOnePagePassesAllOfAnotherTenantsMultis"}, never("Z4-mixedReaders")},
 	{"P6", "a session ends before all its nodes have gone", catcher{"state", "TestASessionWithManyNodesEndsInSteps"}, edit("end-files", "sess.ephemerals.len() > 0", "false")},
+	{"B3", "long names slow every change beside them", catcher{"state", "TestLongNamesMakeNoLargeLeaves"}, never("B3-leaf")},
 	{"V1", "an older cell takes long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, edit("V1-zk-limits", "< ZKLimitsVersion", "< ZKVersion")},
 	{"V1", "an older cell imports long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, never("V1-long-import")},
 	{"Q1", "quotas and the cap do not hold in a mount", zkCellRule, never("Q1-multi")},

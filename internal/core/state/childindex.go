@@ -63,6 +63,10 @@ func (x *childIndex) addLeaf(run childRun, previous uint32) uint32 {
 	if run.count == 0 {
 		return previous
 	}
+	if run.count > 1 && len(run.data) > maxLeafBytes { // mutant:B3-leaf
+		left, right := run.split()
+		return x.addLeaf(right, x.addLeaf(left, previous))
+	}
 	l := leaf{key: run.first(), run: run, previous: previous}
 	l.sum = l.computeSum()
 	x.leaves.ReplaceOrInsert(l)
@@ -124,7 +128,7 @@ func (x *childIndex) change(path string, n *node) (had bool) {
 		near = near[1:]
 	}
 	run, had := old.run.with(path, n)
-	if run.count < minRunChildren && len(near) > 0 {
+	if run.count < minRunChildren && len(run.data) < maxRunBytes && len(near) > 0 {
 		run = run.join(near[0].run)
 		x.leaves.Delete(near[0])
 		near = near[1:]

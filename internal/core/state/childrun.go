@@ -30,8 +30,22 @@ type childKey struct {
 }
 
 func childAt(path string) childKey {
+	if len(path) > name.MaxComponent {
+		return longChildAt(path)
+	}
 	_, base := name.Split(path)
 	return childKey{path, uint16(len(base))}
+}
+
+// longChildAt seeks the last slash forwards, which Go does many bytes at a time.
+func longChildAt(path string) childKey {
+	for base := path; ; {
+		_, rest, found := strings.Cut(base, "/")
+		if !found {
+			return childKey{path, uint16(len(base))}
+		}
+		base = rest
+	}
 }
 
 func (k childKey) baseAt() int    { return len(k.path) - int(k.baseLen) }
@@ -106,6 +120,8 @@ const (
 	minRunChildren = 8
 	maxRunChildren = 64
 	maxRunBytes    = 2 << 10
+	// maxLeafBytes holds however few the children are, or long names would slow every change beside them (P11).
+	maxLeafBytes = name.MaxLongPath + maxRunBytes
 )
 
 func isLongRun(children, bytes int) bool {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -50,6 +51,25 @@ func TestNamesOfEveryLengthAreKeptAndListed(t *testing.T) {
 	if scanned != len(want) {
 		t.Errorf("a scan has %d nodes of %d", scanned, len(want))
 	}
+}
+
+// A change copies its leaf of the index, and hashes the next ones. The master weighs it by its own path alone (P11).
+func TestLongNamesMakeNoLargeLeaves(t *testing.T) {
+	c := newZKCell(t)
+	check := func(when string) {
+		c.tree.index.leaves.Ascend(func(l leaf) bool {
+			if len(l.run.data) > 2*name.MaxLongPath {
+				t.Fatalf("%s a leaf has %d bytes", when, len(l.run.data))
+			}
+			return true
+		})
+	}
+	for i := range 40 {
+		c.want("OK", c.write(zkMake(fmt.Sprint("/", i, strings.Repeat("x", 8000)), 0))...)
+		check("after a change")
+	}
+	c.reloadZK(t)
+	check("after a restart")
 }
 
 func TestAnOrdinaryListingNeverHasALongName(t *testing.T) {

@@ -198,7 +198,7 @@ func (rd *zkReader) countDescendants(path string, n *node, after string, r *pb.Z
 				return false
 			}
 		}
-		if visited++; visited > zkCountedPage {
+		if visited += 1 + len(k.path)/feedBytesPerWork; visited > zkCountedPage {
 			r.Next = strings.Clone(k.path)
 			return false
 		}
