@@ -33,6 +33,7 @@ var zkModelMutants = []mutant{
 	{"Z4", "a revision is passed over for its first event", catcher{"state", "TestOnePagePassesAllOfAnotherTenantsMultis"}, never("Z4-mixedReaders")},
 	{"P6", "a session ends before all its nodes have gone", catcher{"state", "TestASessionWithManyNodesEndsInSteps"}, edit("end-files", "sess.ephemerals.len() > 0", "false")},
 	{"B3", "long names slow every change beside them", catcher{"state", "TestLongNamesMakeNoLargeLeaves"}, never("B3-leaf")},
+	{"B3", "a session's end gathers the names of every step", catcher{"master", "TestTwoEndsOfOneSessionMakeNoLargerEntries"}, never("B3-redo")},
 	{"V1", "an older cell takes long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, edit("V1-zk-limits", "< ZKLimitsVersion", "< ZKVersion")},
 	{"V1", "an older cell imports long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, never("V1-long-import")},
 	{"Q1", "quotas and the cap do not hold in a mount", zkCellRule, never("Q1-multi")},

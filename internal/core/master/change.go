@@ -187,7 +187,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 		m.prefetchToFinish(prefetch.NextPart(p.changes, i, state.PrefetchChanges))
 		m.scheduler.applied(now, ch)
 		if out := &outcomes[i]; out.Redo { // it would have touched a name that was not invalidated for it (C2)
-			m.invalidate(ch, out.Touches)
+			m.redo(ch, out.Touches)
 		} else {
 			m.finish(ch, out)
 		}
@@ -195,6 +195,19 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	m.resumeRemovals(p.removals)
 	m.resumeInterests(p.reads)
 	m.rosterCommitted(p.batch.Roster)
+}
+
+// redo invalidates more names for a change. But the step of a large end may have been taken by another, as when
+// a Close meets an expiry. So that begins afresh, or its entry would gather the names of every step (P11).
+func (m *Master) redo(ch *change, touches []string) {
+	const largeEnd = 64 << 10 // bytes
+	c := ch.command
+	sess := m.state.Session(c.Session)
+	if sess != nil && (c.Expire || c.Change.GetClose()) && c.SizeVT() > largeEnd { // mutant:B3-redo
+		m.finish(ch, &state.Outcome{Ending: sess})
+		return
+	}
+	m.invalidate(ch, touches)
 }
 
 // finish gives back all that a change holds, and acts on its outcome.

@@ -192,3 +192,37 @@ func TestAnOrdinaryClientIsToldOfAChildThatItCannotList(t *testing.T) {
 		t.Fatalf("the reply is %v", reply)
 	}
 }
+
+// A new master expires a session that is ending, and its Close is sent again. Each takes steps that the other was about to.
+func TestTwoEndsOfOneSessionMakeNoLargerEntries(t *testing.T) {
+	z := newZKRig(t)
+	op := zkCreate("/"+strings.Repeat("n", 8000), pb.ZKOp_EPHEMERAL_SEQUENTIAL, nil)
+	for range 10 {
+		z.change(z.call(slices.Repeat([]*pb.ZKOp{op}, 128)...))
+	}
+	z.living = []uint64{z.admin}
+	z.send(z.session, &pb.Request{Change: &pb.Change{Close: true}})
+	z.turn()
+	step := z.most.entryBytes
+	z.failover()
+	again := z.send(z.session, &pb.Request{Change: &pb.Change{Close: true}})
+	z.master.Receive(z.now, link, &pb.Uplink{Epoch: z.master.Epoch(), Calls: z.unsent})
+	z.unsent = nil
+	var log [][]byte // each entry takes a tick to commit
+	for range 100 {
+		z.now = z.now.Add(tick)
+		z.master.Tick(z.now)
+		z.master.Propose(z.now, func(data []byte) bool {
+			log = append(log, slices.Clone(data))
+			return true
+		})
+		if len(log) > 0 {
+			z.apply(log[0])
+			log = log[1:]
+		}
+	}
+	z.await(again)
+	if z.state.Session(z.session) != nil || z.most.entryBytes > step*3/2 {
+		t.Fatalf("%+v is left, and an entry had %d bytes, where a step has %d", z.state.Size(), z.most.entryBytes, step)
+	}
+}
