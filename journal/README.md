@@ -208,6 +208,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [recorded-check-version-5](runs/recorded-check-version-5.md) | the recorded check with cell version 5, upgrades and ZooKeeper's port: no wrong answer, and long waits on a starved machine |
 | [review-of-crowds](runs/review-of-crowds.md) | an independent review of the queue of logins, scouts, moved sessions and the master's symptoms |
 | [review-of-dialling-and-overload](runs/review-of-dialling-and-overload.md) | an independent review of the one dialler, and of the loops of overload |
+| [review-of-notice](runs/review-of-notice.md) | an independent review of notice, the first lease, and work without a hand-off |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |
