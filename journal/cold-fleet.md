@@ -4,7 +4,7 @@
 
 In `region-cold-start` at scale 0.25, 144,000 of 250,000 sessions were open after 93 s. The first start of the same fleet takes 30 s.
 
-**In short.** Logins now keep a steady pace, about twice what it was, and the living's writes pay for it. The mark of 30 s is still missed about threefold.
+**In short.** We doubled the pace of logins, but the living's writes paid for it, so we [took part of that back](#what-we-took-back). The mark of 30 s is missed at least threefold.
 
 Each figure is of one run with fewer files, on 32 cores of which other work took 3 to 6. No run at 0.25 was checked to its end.
 
@@ -36,9 +36,13 @@ In the last run 172,000 were open after 68 s, and the slowest change had reached
 | Slow joins hold Opens back, as slow first reads do (the same commit). | Not measured by itself. |
 | A proxy's batches of calls shrink, down to 32, while they wait over 300 ms at the master (`6ffe5f8f`). The backlog is then where kinds of call take turns. | In a test of the core, 128 calls are at a slow master, and not 1,024. |
 
-A zone's return was not run again. On a full master it will now be quicker, and cost the others more.
-
 A further run lost its priority to other work by our mistake. Its first start stalled at 144,000 sessions, with seven elections.
+
+## What we took back
+
+Others no longer bear a part of the crowd's wait. In the table's second row that rule seems to have bought 400 logins a second with 6,400 changes, and those who are already there must be served.
+It would also have let a returning zone delay the others by 750 ms, against a mark of 250. The smaller batches stay, since they shorten the delay from which logins back off.
+**What is left was not measured together when we chose it.**
 
 ## A herd, a wipe and starvation
 

@@ -30,7 +30,6 @@ type loginQueue struct {
 	atMaster int           // Opens that have had their turn, and no answer
 	movedAt  clock.Instant // when the queue was made, or an Open was last answered
 	crowd    int           // the most that have waited since none did
-	waited   time.Duration // by the last that had its turn
 }
 
 // add queues a client's Open, unless the window has room for it. It reports whether it did.
@@ -43,7 +42,6 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 	if len(q.clients) == 0 && q.hasRoom() {
 		q.atMaster++
 		q.crowd = 0
-		q.waited = 0
 		return false
 	}
 	if len(q.clients) >= q.pruneAt {
@@ -60,7 +58,7 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 func (q *loginQueue) hasRoom() bool { return float64(q.atMaster) < q.window.size }
 
 // next returns a client of a principal whose turn has come, or nil.
-func (l *loginQueues) next(now clock.Instant, principal string) *client {
+func (l *loginQueues) next(principal string) *client {
 	for q := l.byPrincipal[principal]; len(q.clients) > 0 && q.hasRoom(); {
 		c := q.clients[0]
 		q.clients[0] = nil
@@ -69,7 +67,6 @@ func (l *loginQueues) next(now clock.Instant, principal string) *client {
 			c.awaitsLogin = false
 			l.waiting--
 			q.atMaster++
-			q.waited = now.Sub(c.opening.queuedAt)
 			return c
 		}
 	}
@@ -97,7 +94,7 @@ func (r *Relay) paceLogins(c *client, k *call) {
 		q.movedAt = r.now
 		q.window.opens.add(r.now, took)
 		if len(q.clients) > 0 { // otherwise the window is not what holds anybody back
-			q.window.adjust(r.now, took, l.quickest+r.loginDelay(), assuredLoginRate(q.crowd, len(r.cell.proxies)), toleratedDelay(q.waited))
+			q.window.adjust(r.now, took, l.quickest+r.loginDelay(), assuredLoginRate(q.crowd, len(r.cell.proxies)))
 		}
 	case k.Read.GetFirst():
 		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
@@ -145,7 +142,7 @@ func (r *Relay) startLogin(c *client) {
 func (r *Relay) endLogin(c *client) {
 	r.logins.remove(c)
 	principal := c.principal.GetName()
-	for next := r.logins.next(r.now, principal); next != nil; next = r.logins.next(r.now, principal) {
+	for next := r.logins.next(principal); next != nil; next = r.logins.next(principal) {
 		next.opening.queuedAt = r.now
 		if !next.sawLostPast { // which is about to be hung up on (R2)
 			r.forward(next, next.opening)

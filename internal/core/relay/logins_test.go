@@ -179,12 +179,3 @@ func TestAClientIsToldToWaitOnlyWhileTheQueueMoves(t *testing.T) {
 		t.Error("it is told to wait at a proxy with no master")
 	}
 }
-
-// Others keep the master's queue full, so no backing off would shorten it.
-func TestACellThatStaysOverloadedDoesNotStarveACrowd(t *testing.T) {
-	f := newReturningZone(t)
-	f.logins.quickest = time.Millisecond
-	if took, _ := f.logIn(8000, 0, 700*time.Millisecond); took > crowdTime+6*time.Second {
-		t.Errorf("they took %v", took)
-	}
-}

@@ -24,9 +24,6 @@ const (
 	proxyLoginRate = 50
 	// If calls take longer than this, that pace falls in proportion.
 	crowdDelay = 150 * time.Millisecond
-	// But the delay may be others' doing, and then never ends. So they bear a part of the crowd's own wait, up to a bound.
-	waitPerDelay  = 8
-	maxCrowdDelay = 5 * crowdDelay
 
 	// A cell is doing little but logins if so small a part of so many answers were to other changes.
 	fewOtherChanges = 0.1
@@ -38,17 +35,6 @@ func assuredLoginRate(crowd, proxies int) float64 {
 	return max(float64(crowd)/crowdTime.Seconds(), cellLoginRate/float64(max(proxies, 1)), proxyLoginRate)
 }
 
-// toleratedDelay returns how long calls may take before the assured pace falls, if the crowd has waited so long.
-func toleratedDelay(waited time.Duration) time.Duration {
-	return min(max(waited/waitPerDelay, crowdDelay), maxCrowdDelay)
-}
-
-// assuredPart returns how much of the assured pace is left when calls take so long. None is by the time that the master would seem stuck.
-func assuredPart(delay, tolerated time.Duration) float64 {
-	untilStuck := float64(stuckAfter-delay) / float64(stuckAfter-maxCrowdDelay)
-	return min(float64(tolerated)/float64(max(delay, tolerated)), untilStuck)
-}
-
 // A loginWindow says how many of a principal's Opens may be at the master.
 type loginWindow struct {
 	size float64
@@ -57,7 +43,7 @@ type loginWindow struct {
 }
 
 // adjust takes the answer to an Open.
-func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assuredRate float64, tolerated time.Duration) {
+func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assuredRate float64) {
 	opens := w.opens.at(now)
 	rest := max(w.joins.at(now), w.firstReads.at(now))
 	if max(took, rest) > target {
@@ -65,7 +51,7 @@ func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assu
 	} else {
 		w.size += 1 / w.size
 	}
-	assuredRate *= assuredPart(max(opens, rest), tolerated)
+	assuredRate *= float64(crowdDelay) / float64(max(opens, rest, crowdDelay))
 	w.size = min(max(w.size, assuredRate*opens.Seconds(), minLoginWindow), maxLoginWindow)
 }
 
