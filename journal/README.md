@@ -200,6 +200,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [before-the-last-check](runs/before-the-last-check.md) | an independent review: the first lease on slow links, and earlier reproductions run again |
 | [review-of-the-feed](runs/review-of-the-feed.md) | an independent review of the ordered feed |
 | [review-of-installing](runs/review-of-installing.md) | an independent review of the packages, `roll`, `member replace` and asyncio |
+| [review-of-long-names-and-calls](runs/review-of-long-names-and-calls.md) | an independent review of cell version 6, the quicker codecs, import and CI |
 | [review-of-zookeeper](runs/review-of-zookeeper.md) | an independent review of ZooKeeper's port and model |
 | [review-of-versions-and-addresses](runs/review-of-versions-and-addresses.md) | an independent review of old data, versions, grace periods and addresses |
 | [review-of-packed-state-and-shards](runs/review-of-packed-state-and-shards.md) | an independent review of packed state, the loader, catching up and the master's shards |
