@@ -33,4 +33,4 @@ That took 6.4 µs with 1,000 open and 73 µs with 10,000. It now looks only at t
 - Of the simulator's seeds 31000 to 33000, at `9543b745` with the change above, 31673 fails to recover. The cell serves, and r1 is a proven follower. The check waits instead
   for a copy of r1 that was started among another cell's machines, and to which the address no longer leads. That looks like the simulator's own fault.
 - The allowance for drift is 2% of the notice, so 5 ms at most. A Go client whose clock moves in coarser steps, as on Windows, could read for up to one step too long.
-  No release is built for such a system, and this was not reproduced.
+  The client does not compile for Windows, and this was not reproduced.

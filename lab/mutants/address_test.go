@@ -22,6 +22,6 @@ func init() {
 			edit("identity-finding", " && !w.NoMaster", "")},
 		{"identity", "an HTTP request for another cell is served", catcher{"../cmd/bastion", "TestEveryCallerKeepsToTheCellThatItNames"},
 			edit("identity-cellGuard", "err != nil", "false")},
-		{"identity", "the environment silently overrules a config file's cell", catcher{"../cmd/bastion", "TestScripts"}, never("identity-fillFlag")},
+		{"identity", "the environment silently overrules a config file's cell", catcher{"../cmd/bastion", "TestScripts/settings"}, never("identity-fillFlag")},
 	}...)
 }
