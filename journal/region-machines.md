@@ -142,3 +142,10 @@ The first start took 61 s. Before the first fault the p99 of changes was 596 ms,
 
 The burst then filled the master: one host did 24,000 changes a second, and the next 9,000 to 17,000. Both went on answering about 75,000 reads a second.
 Changes waited up to 42 s, the worst second was 36.9 s, and that of reads 10.1 s. Scale 1 was not run again.
+
+# A million sessions again
+
+## The question
+
+Scale 1 has not run since reads stopped starving, and it does not fit one machine. The manual must say what to provide for it.
+**What can one cell do at a million sessions, if changes are cut to a third? And at `region`'s own rates, does it now only slow?**
