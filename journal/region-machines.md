@@ -149,3 +149,5 @@ Changes waited up to 42 s, the worst second was 36.9 s, and that of reads 10.1 s
 
 Scale 1 has not run since reads stopped starving, and it does not fit one machine. The manual must say what to provide for it.
 **What can one cell do at a million sessions, if changes are cut to a third? And at `region`'s own rates, does it now only slow?**
+
+The first of those runs raised a third question, since each failover voided most caches. **Does `--cache-lease 4s`, which leaves 2 s of slack and not 0.3, carry such a fleet through a failover?**
