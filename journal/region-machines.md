@@ -121,7 +121,7 @@ Under load a bare round trip took 4 to 7 ms, and a change with cachers needs fiv
 In run 7 the first master's coordinator was 52% busy, and a change spent 22 ms there. The last master's was full at the same load, on a slower host.
 
 Run 8 had the smaller `state` files, which took 80% of the cap. Its backlog outlasted the 90 s after which the lab cancels every call, and all the failures are those cancellations.
-All 39 violations are watchers that lacked the latest version 7 s later, while the backlog was still draining. We take them and the lost leaders for effects of the cancellation, and **did not prove that**. No read was stale.
+All 39 violations are watchers that lacked the latest version 7 s later, while the backlog was still draining. We take them and the lost leaders for effects of the cancellation, and [looked into that later](#run-8s-leaders-and-watchers). No read was stale.
 
 - **The coordinator is full at 24,000 changes a second** on a good host, which is 30 µs each, and at 12,000 to 15,000 on one that withholds CPU. The workload has 24,000, and 54,000 in its burst.
   Percent of a core: applying 24, taking calls in 17, invalidating 16, replying 6, proposing 4, saving 3. For a fifth of the time it did not run.
@@ -151,3 +151,47 @@ Scale 1 has not run since reads stopped starving, and it does not fit one machin
 **What can one cell do at a million sessions, if changes are cut to a third? And at `region`'s own rates, does it now only slow?**
 
 The first of those runs raised a third question, since each failover voided most caches. **Does `--cache-lease 4s`, which leaves 2 s of slack and not 0.3, carry such a fleet through a failover?**
+
+## The answer
+
+**With a third of the changes, one cell carries a million sessions and ten million names through all three faults, with nothing wrong, lost or failed. But it is full, and calls wait for tens of seconds.
+At `region`'s own rates it still falls so far behind that the run fails.** The drivers lagged in all three runs, by 24 to 126 s at p99, so none counts toward a mark.
+
+All were at `6ffe5f8f`, in TLS, with 72 proxies, 66 drivers and the smaller `state` files, and were merged with a clock error of 20 ms. A bare round trip took 2 to 8 ms under load, and we added none.
+"A third" divides the rate of every write, swap, lock and churn by three: 8,000 changes a second, and 18,000 in the burst. Reads are unchanged. Run 11 had replicas of its own. They took 329 core-hours in all. Times are in s.
+
+| run | changes | cache lease | checked | violations; lost sessions; lost leaders; failed | first start | p99 before the first fault | steady p99 | worst second; of reads | `watch_ms` p99 | longest gap |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 10 | a third | 2.3 | 278 M | 0; 0; 0; 0 | 92.5 | 1.6 | 24.9 | 31.1; 58.8 | 39.3 | 0.5 |
+| 11 | all | 2.3 | 287 M | 0; 0; **8,335**; **2.4 M** | 132 | failed | failed | failed | 113 | 1.5 |
+| 12 | a third | 4 | 278 M | 0; 0; 0; 0 | 116 | 1.0 | 3.6 | 7.5; 31.4 | 4.5 | 1.0 |
+
+- **Without faults,** run 10's coordinator was 66 to 96% busy, with 8,000 changes, 85,000 reads and 500,000 KeepAlives a second. Each second's p99 of changes was 166 to 461 ms, but for the last before the kill, which makes the table's 1.6 s.
+- **A failover voids caches, and that costs more than the burst.** A client renews with 0.3 s of its cache lease left, and a new master needs longer to renew so many. Run 10 had 2.1 million lapses, and revalidation took 41% of
+  the shards' time. The master answered about 30,000 reads a second from the first fault until after the last. **We had guessed that changes were the only limit, and that was wrong.**
+- **A cache lease of 4 s removed revalidation from the profile,** and the master answered 55,000 to 75,000 reads in most of those seconds. KeepAlives are no rarer, since the session lease sets them. It costs a longer hold by a dead cacher: at most 4.4 s here.
+  Misses still fell 31 s behind. It is one run, and its first master was slower than run 10's. The lab counts lapses by the default lease, so its count for run 12 means nothing. The default stays, since a publication must be acknowledged within 3 s.
+- **Reads and changes share one budget,** because the shards stand still while entries are applied. Before any fault run 11 did 15,000 changes and 88,000 reads a second, where run 8 did 24,000 and 44,000 on another host.
+  So the mend for starved reads moved the backlog: **27% of the writes were still waiting when the lab gave up, and almost none in run 8.** The master used under four of its eight cores.
+- **The login** of run 10 opened a million sessions in 47 s, and then served their first reads at 220,000 a second. The coordinator was full throughout. Run 8's 103 s lies among these three, so we see no gain.
+- A master had up to 7 GiB, and sent 50 to 76 MiB a second. A proxy with 14,000 clients had 0.85 GiB, and used half a core; its machine used 1.6, with the tunnel.
+- Loaded masters resigned as slow: three times around the set-ups, and once as run 11 read its files back. No timed part had an election but those of its faults.
+
+Next we would have a new master tell a late client what it missed, so that a failover voids nothing, and let shards read while entries are applied.
+
+## Run 8's leaders and watchers
+
+**The cell took no leader's lock.** The lab counts a leader as lost if its check or the write of its address fails for any reason, the lab's own cancellation included.
+Run 8 had 874 cancelled checks and 2 cancelled writes, which are its 876. Run 11 had 8,088 and 247, which are its 8,335. Neither has another error for those calls. Such leaders did wait long for an answer.
+
+**The watchers were very likely late, and not stuck.** The lab gives all watchers the same 15 s. Once those have passed it reads a name and judges the last event at once, though the watch's own read may be next in the queue.
+Run 8's histories are gone, so its 39 cannot be examined. We made a lab that gives up as the timed part ends and grants no 15 s, and that then looks on without reading. The servers were stopped for nine tenths of the time, and the master was killed.
+
+| scale | watchers behind; judged violations | caught up by themselves | the slowest, s | lost sessions |
+|---|---|---|---|---|
+| 0.01 | 46; 9 | all | 1.4 | 0 |
+| 0.02 | 1; 1 | all | 0.01 | **10,327** |
+| 0.02 | 6; 0 | all | 0.3 | **17,423** |
+
+The first also had 100 lost leaders, and 100 such cancelled calls. In the other two, eight servers and the drivers had under one core in all, on a machine with a load of 170 to 330, and masters kept changing after the fault had ended.
+We take their lost sessions for that, and **did not repeat them on an idle machine**. In runs 10 to 12 the lab looked on likewise, with its usual limits. No watcher was behind, and none ended with an error.

@@ -78,11 +78,13 @@ A run of `region-zone` before that commit never recovered. The lab had dealt the
 
 ## What would break at ten million sessions
 
-This is arithmetic on today's costs, for ten times scale 1.
+This is arithmetic on today's costs, for ten times scale 1. [Scale 1 itself](region-machines.md#a-million-sessions-again) fills the master with a third of its changes.
 
-1. **The coordinator.** Even if reads and renewals leave it, 220,000 changes a second at 10 to 40 µs are two to nine cores of serial work, and every follower applies them on one goroutine too. That takes several raft groups, divided by subtree, behind the same proxies.
+1. **The coordinator.** At the 30 µs that we measured at best, 220,000 changes a second are seven cores of serial work. Reads stand still for part of it, and every follower applies them on one goroutine too. That takes several raft groups, divided by subtree, behind the same proxies.
 2. **Interests.** Half a million misses a second would each be logged and applied by five replicas. Proxies already index them, and would have to be their only record.
 3. **Memory and starts.** The state would be over 30 GB, and take about a minute to load on eight cores, against a grace period of 45 s. The log would hold 10 s of a burst.
 4. **Links.** With 800 proxies, a write to each in every turn is several cores, and a popular write waits for the slowest of them. Proxies would need a second tier.
 5. **KeepAlives.** Five million a second are about two cores at the master. Proxies would have to renew within leases of their own.
 6. **A lost zone.** Expiry is paced at 11,000 sessions a second, so its 3.3 million would take five minutes.
+7. **A failover.** At a million, revalidating the lapsed caches already takes longer than the 20 s between faults. Ten million would need minutes, unless a new master could say what each client missed.
+8. **A login.** A million take 93 to 132 s with the coordinator full, so ten million would take about twenty minutes.
