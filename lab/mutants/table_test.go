@@ -352,6 +352,8 @@ var table = []mutant{
 		edit("handover-inherit", "range note.Sessions {", "range note.Sessions[:0] {")},
 	{"handover", "it starts every lock-delay again", script("handover_dead_holder"),
 		skip("handover-HandoverState")},
+	{"handover", "it forgets the KeepAlives that wait for a roster", catcher{"master", "TestHandoverRemembersAProxyWhoseKeepAliveWasHeld"},
+		skip("handover-held")},
 	{"handover", "it starts again a lock-delay whose end was not committed", script("handover_dead_holder"),
 		skip("handover-queueEnded")},
 	{"handover", "a proxy repeats the KeepAlives of connections that were left", script("handover_dead_holder"),

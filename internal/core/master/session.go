@@ -117,6 +117,7 @@ func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
 	m.now = now
 	m.meet()
 	m.runShards()
+	m.noteHeldContacts() // mutant:handover-held
 	note := m.sessions.HandOver(now)
 	note.Delays = m.delays.handOver(now) // mutant:handover-HandoverState
 	return note

@@ -178,6 +178,21 @@ func (m *Master) hearHeldKeepAlives(closing LinkID) {
 	}
 }
 
+// noteHeldContacts comes before a handover, whose note must know of the proxies whose KeepAlives wait for a roster (P6).
+func (m *Master) noteHeldContacts() {
+	for _, h := range m.held {
+		l := m.links.Find(h.from)
+		if l == nil {
+			continue
+		}
+		for _, token := range h.batch.KeepAlives.GetSessions() {
+			if sess := m.state.Session(token); sess != nil && (!l.Standalone || !sess.Admin()) {
+				m.sessions.Hear(m.now, sess, l)
+			}
+		}
+	}
+}
+
 // keepRoster declares the roster when that is due, in a cell that is large enough to gain by one.
 func (m *Master) keepRoster() {
 	if len(m.held) > 0 {

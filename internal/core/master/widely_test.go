@@ -2,6 +2,7 @@ package master_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,27 @@ func TestNewProxyIsServedOnceItIsInTheLog(t *testing.T) {
 	c.script("resume-log")
 	if early != 0 || renewals != 1 {
 		t.Errorf("it had %d renewals before the roster was committed, and %d after", early, renewals)
+	}
+}
+
+func TestHandoverRemembersAProxyWhoseKeepAliveWasHeld(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		c := newPopularCell(t)
+		const other = master.LinkID(9)
+		token := pb.Token(c.clients[0].session.Secret(), administrator)
+		c.master.LinkUp(c.now, other)
+		c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), ProxyId: 9, Echo: answers})
+		keepAlive := &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}}
+		c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), ProxyId: 9, Tracker: 9, KeepAlives: keepAlive})
+
+		note := c.master.HandoverState(c.now)
+		isAwaited := slices.ContainsFunc(note.Proxies, func(p *pb.HandoverState_Proxy) bool { return p.Id == 9 })
+		isCutOff := slices.ContainsFunc(note.Sessions, func(s *pb.HandoverState_Session) bool {
+			return s.Id == c.state.Session(token).ID && s.CutOff
+		})
+		if isAwaited != answers || isCutOff == answers {
+			t.Errorf("the proxy answers: %v; it is awaited: %v; the session is cut off: %v", answers, isAwaited, isCutOff)
+		}
 	}
 }
 

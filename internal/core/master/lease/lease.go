@@ -256,6 +256,14 @@ func (t *Table) Renew(now clock.Instant, sess *state.Session, lease *Record, via
 	return t.extend(now, sess, lease, via)
 }
 
+// Hear takes a KeepAlive that may never be answered. It grants nothing, but the session is now behind that link's proxy too (P6).
+func (t *Table) Hear(now clock.Instant, sess *state.Session, from *link.Link) {
+	lease, via := t.Of(sess), t.expiry.streaks.with(now, from.Proxy())
+	t.expiry.noteContact(now, sess, lease, via)
+	lease.streak = via
+	via.noteLease(t.expiry.leaseEnd(sess, lease))
+}
+
 // extend renews a session through a proxy, and returns the leases that it has granted.
 // It counts them from now, which is after the client asked (L2).
 func (t *Table) extend(now clock.Instant, sess *state.Session, lease *Record, via *Streak) *pb.Leases {
