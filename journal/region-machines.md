@@ -194,4 +194,4 @@ Run 8's histories are gone, so its 39 cannot be examined. We made a lab that giv
 | 0.02 | 6; 0 | all | 0.3 | **17,423** |
 
 The first also had 100 lost leaders, and 100 such cancelled calls. In the other two, eight servers and the drivers had under one core in all, on a machine with a load of 170 to 330, and masters kept changing after the fault had ended.
-We take their lost sessions for that, and **did not repeat them on an idle machine**. In runs 10 to 12 the lab looked on likewise, with its usual limits. No watcher was behind, and none ended with an error.
+We take their lost sessions for that. One like run at `f2efb034`, on four cores of its own, lost none and had no violation, though changes waited 37 s. In runs 10 to 12 the lab looked on likewise, with its usual limits. No watcher was behind, and none ended with an error.
