@@ -34,12 +34,17 @@ func TestAPublishedAddressThatLeadsNowhereIsNotNeeded(t *testing.T) {
 func TestAnOperatorPinnedToAFollowerReachesTheMaster(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--replicas=3", "--tls")
+	follower := c.Processes[0].Addr
 	pinned := func(args ...string) *process {
-		return c.bastion(append(args, "--certs", c.Certs, "--cell", c.Processes[0].Addr, "--pin", "--timeout=20s")...)
+		return c.bastion(append(args, "--certs", c.Certs, "--cell", follower, "--pin", "--timeout=20s")...)
 	}
 	pinned("handover", "r2").wantExit(0)
 	pinned("backup", filepath.Join(t.TempDir(), "b")).wantExit(0)
 	pinned("handover", "r3").wantExit(0)
+
+	_, port, _ := strings.Cut(follower, ":")
+	follower = "localhost:" + port // which is not how it is published
+	pinned("handover", "r2").wantExit(0)
 }
 
 func TestCommonMistakesAreToldTheirCure(t *testing.T) {

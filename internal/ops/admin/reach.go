@@ -82,14 +82,27 @@ func (c Cell) routes(status bastion.Status, to bastion.ReplicaStatus) (routes []
 	if !c.forbids(to.Addr) {
 		return append(routes, route{direct, to.Addr})
 	}
-	for _, via := range status.Replicas {
-		if to.Name == status.Master && !c.forbids(via.Addr) {
-			carried := direct
-			carried.Dial = c.Credentials.ServerDialer(direct.Tunnel(&pb.Address{Name: via.Name, Addr: via.Addr}, to.Name))
-			routes = append(routes, route{carried, to.Addr})
-		}
+	if to.Name != status.Master {
+		return routes
+	}
+	for _, via := range c.carriers(status) {
+		carried := direct
+		carried.Dial = c.Credentials.ServerDialer(direct.Tunnel(via, to.Name))
+		routes = append(routes, route{carried, to.Addr})
 	}
 	return routes
+}
+
+// carriers returns the given addresses at which a follower may be. A detour may lead to any, so it comes under each name.
+func (c Cell) carriers(status bastion.Status) (carriers []*pb.Address) {
+	for _, r := range status.Replicas {
+		for _, addr := range append(c.detours(status), r.Addr) {
+			if r.Name != status.Master && !c.forbids(addr) {
+				carriers = append(carriers, &pb.Address{Name: r.Name, Addr: addr})
+			}
+		}
+	}
+	return carriers
 }
 
 func (c Cell) forbids(addr string) bool { return c.Pinned && !slices.Contains(c.given(), addr) }
