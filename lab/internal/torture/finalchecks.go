@@ -14,12 +14,30 @@ const readBackWithin = 5 * time.Minute
 
 // finalChecks is the last phase, in a cell that has recovered from its faults.
 func (r *run) finalChecks(ctx context.Context, cell string) {
-	var auditor *load.Auditor
-	if !r.step(ctx, "recovery", nemesis.RecoverWithin, func(ctx context.Context) (err error) {
+	// No session is open while the histories are collected. Copying those of a long
+	// run cannot be preempted, and can stop this process for longer than a lease.
+	if r.auditResting(ctx, cell) && r.step(ctx, "exit", 2*nemesis.RecoverWithin, r.collectHistories) {
+		r.collected = true
+		r.auditRemains(ctx, cell)
+	}
+}
+
+func (r *run) openAuditor(ctx context.Context, cell string) (auditor *load.Auditor, ok bool) {
+	ok = r.step(ctx, "recovery", nemesis.RecoverWithin, func(ctx context.Context) (err error) {
 		auditor, err = load.NewAuditor(ctx, cell, r.layout)
 		return err
-	}) {
-		return
+	})
+	return auditor, ok
+}
+
+// expiryWithin allows for what a dead client is owed: a lease and the grace period from the last failover.
+func (r *run) expiryWithin() time.Duration { return r.Session + r.Grace + nemesis.RecoverWithin }
+
+// auditResting stops the clients' work, and reports whether the cell could be audited.
+func (r *run) auditResting(ctx context.Context, cell string) bool {
+	auditor, ok := r.openAuditor(ctx, cell)
+	if !ok {
+		return false
 	}
 	defer auditor.Close()
 	for _, p := range r.clients {
@@ -31,15 +49,23 @@ func (r *run) finalChecks(ctx context.Context, cell string) {
 		r.history.ZooKeeper = r.zkUsers.Stop()
 		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadZKLog(ctx, &r.history.ZooKeeper) })
 	}
-	// A dead client is owed a lease and the grace period from the last failover.
-	expiry := r.Session + r.Grace + nemesis.RecoverWithin
 	r.Report("waiting for dead clients' locks and files to go, and for watchers")
-	r.step(ctx, "P6", expiry, auditor.AwaitFreeLocks)
-	if r.step(ctx, "exit", 2*nemesis.RecoverWithin, r.collectHistories) && r.step(ctx, "P6", expiry, auditor.AwaitNoSessions) {
-		r.Report("reading everything back")
-		if !r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadBack(ctx, &r.history) }) {
-			r.history.Receipts = nil
-		}
+	r.step(ctx, "P6", r.expiryWithin(), auditor.AwaitFreeLocks)
+	return true
+}
+
+// auditRemains looks at what the clients have left behind.
+func (r *run) auditRemains(ctx context.Context, cell string) {
+	deadline := time.Now().Add(r.expiryWithin())
+	auditor, ok := r.openAuditor(ctx, cell)
+	if !ok {
+		return
+	}
+	defer auditor.Close()
+	r.step(ctx, "P6", time.Until(deadline).Truncate(time.Second), auditor.AwaitNoSessions)
+	r.Report("reading everything back")
+	if !r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadBack(ctx, &r.history) }) {
+		r.history.Receipts = nil
 	}
 }
 

@@ -83,7 +83,9 @@ func (r *Result) countOps(h *record.History, v judge.Verdict) {
 	for _, n := range v.Checked {
 		r.CheckedOps += n
 	}
-	if len(h.Receipts) == 0 {
+	if h.Receipts == nil {
+		r.violate(record.Violation{Promise: "unfinished", What: "the receipts were not read, so rooms with a change of unknown outcome were not judged"})
+	} else if len(h.Receipts) == 0 {
 		r.violate(record.Violation{Promise: "unfinished", What: "no change was ever made, so nothing has been shown"})
 	}
 	r.Outcomes = map[string]int{}

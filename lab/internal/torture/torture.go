@@ -65,6 +65,8 @@ type run struct {
 	zkUsers load.ZKUsers
 	history record.History
 	result  Result
+
+	collected bool // history has all that the clients did
 }
 
 func newRun(cfg Config, dir string) *run {
@@ -178,9 +180,9 @@ func (r *run) killClients() {
 	}
 }
 
-// judge needs the receipts, without which there has been a violation already.
+// judge needs every client's history, without which there has been a violation already.
 func (r *run) judge() {
-	if r.history.Receipts == nil {
+	if !r.collected {
 		return
 	}
 	r.Report("checking %d operations", len(r.history.Ops))

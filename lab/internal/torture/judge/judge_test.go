@@ -392,3 +392,17 @@ func TestWritesThatWaitLongAreCheap(t *testing.T) {
 		t.Errorf("found %v", found)
 	}
 }
+
+func TestWithoutReceiptsTheRoomsThatNeedNoneAreJudged(t *testing.T) {
+	for _, bad := range []bool{false, true} {
+		s := newHistoryBuilder(bad)
+		stories[0].tell(s)
+		s.refuse(s.write(7, 8, 12), record.Unknown).Room = "in doubt"
+		s.read(9, 10, 12, 12).Room = "in doubt"
+		s.Receipts = nil
+		found := s.judge(t, time.Minute).Violations
+		if len(found) != either(s, 0, 1) || bad && found[0].Promise != "P4" {
+			t.Errorf("bad %v: found %v", bad, found)
+		}
+	}
+}

@@ -13,12 +13,33 @@ import (
 // operation: it took effect, at any time after its call. One that has none did
 // nothing, and whoever saw it do something has a wrong answer.
 func (t *checker) applyReceipts() []*record.Op {
+	if t.Receipts == nil {
+		return t.opsNeedingNoReceipts()
+	}
 	var ops []*record.Op
 	for _, op := range t.Ops {
 		if op.Kind == record.Change {
 			t.applyReceipt(&op)
 		}
 		ops = append(ops, &op)
+	}
+	return ops
+}
+
+// opsNeedingNoReceipts returns the operations of the rooms in which every change was answered.
+func (t *checker) opsNeedingNoReceipts() []*record.Op {
+	inDoubt := map[string]bool{}
+	for i := range t.Ops {
+		if op := &t.Ops[i]; op.Kind == record.Change && op.Outcome == record.Unknown {
+			t.Unknown++
+			inDoubt[op.Room] = true
+		}
+	}
+	var ops []*record.Op
+	for _, op := range t.Ops {
+		if !inDoubt[op.Room] {
+			ops = append(ops, &op)
+		}
 	}
 	return ops
 }

@@ -29,7 +29,7 @@ type History struct {
 	ZooKeeper ZKHistory
 	// LocksBarredUntil, if not zero, is a time before which a restored cell must grant no lock.
 	LocksBarredUntil history.Time
-	// Receipts are those found once every session had ended, by path.
+	// Receipts are those found once every session had ended, by path. It is nil if they could not be read.
 	Receipts map[string]Receipt
 }
 
