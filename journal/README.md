@@ -190,6 +190,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |
+| [release-figures](runs/release-figures.md) | the main job alternately with `b30bd03c`, the baseline and the peers, and a quarter of a region |
 | [earlier-figures](runs/earlier-figures.md) | the figures up to `b30bd03c`: one machine, separate machines, the baseline, and each failure of the master |
 | [capacity](runs/capacity.md) | fleets of up to a million sessions, and where a replica's memory goes |
 | [review-of-disks-and-jobs](runs/review-of-disks-and-jobs.md) | an independent review of failed syncs, numbers, jobs and front ends |

@@ -104,7 +104,7 @@ An earlier run, at `1ac7475`, did worse. Its disks kept growing, which [is mende
 One run each at `c15d743`, on a 32-core AMD EPYC virtual machine, at scale 0.15: the largest at which we got all five to run.
 [The whole table](comparison/comparison.md) has the command and the caveats, and [the journal](../peers.md) says how each is driven.
 
-![Each second's p99 of changes, for five systems](../../docs/over-time.svg)
+![Each second's p99 of changes, for five systems](comparison/over-time.svg)
 
 | | Bastion | etcd | ZooKeeper | etcd, tuned | ZooKeeper, tuned | target, against the better untuned |
 |---|---|---|---|---|---|---|

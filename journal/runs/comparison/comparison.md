@@ -66,6 +66,6 @@ Each figure is the median of the runs, with the worst in brackets if it differs.
 | `writes_per_s`, 1 KiB, with p99 under 100 ms | 140738 | 29517 | 45648 |
 | `violations` | 0 | 0 | 0 |
 
-![Latency over time](../../../docs/over-time.svg)
+![Latency over time](over-time.svg)
 
 ![Latency by percentile](percentiles.svg)

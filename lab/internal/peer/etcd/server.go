@@ -41,7 +41,7 @@ type System struct {
 	Server []string
 	// Tuned gives etcd Bastion's election timeout, which took its worst second's p99 from 1,627 ms to 429. It is off because
 	// etcd does not ship so. Turn it on to compare designs and not defaults. See journal/peers.md,
-	// and docs/performance.md for those figures.
+	// and journal/runs/comparison for those figures.
 	Tuned bool
 }
 

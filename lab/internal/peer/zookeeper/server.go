@@ -52,7 +52,7 @@ type System struct {
 	peer.Base
 	// Tuned shortens ZooKeeper's timeouts, which took its worst second's p99 from 13,796 ms to 1,931. It is off because
 	// ZooKeeper does not ship so. Turn it on to compare designs and not defaults. See journal/peers.md,
-	// and docs/performance.md for those figures.
+	// and journal/runs/comparison for those figures.
 	Tuned bool
 }
 
