@@ -154,3 +154,8 @@ It now waits on plain channels there (`clock.After`). No test was changed.
 To find the other places, we ran every test that uses `testing/synctest` with a copy of Go's runtime (`go test -overlay`) that printed the caller whenever a goroutine ran a timer itself.
 That happens in `maybeRunChan`, and in `modify` for an `AfterFunc` or a `Reset` that is already due. It showed a new proxy's rounds of greetings, the pacing of a snapshot, the sleep of the lab's drivers, and two timers of the client's scripted replica.
 None of those now makes a timer that is already due, and nor does `clock.Sleep`. Their timing is as it was.
+
+## A zone that led nothing
+
+`TestALostZoneReturns` failed once, with no handover from a silent leader. It assumed that a third of the leaders were in the lost zone, but a zone's candidates share a proxy, and so win or lose together.
+In twelve runs that zone's handovers numbered from 0 to 29 of 30, and all took 8.4 s. Nine sessions now lead with no rival, and the test requires the three handovers that their zone must have.
