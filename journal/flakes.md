@@ -158,4 +158,5 @@ None of those now makes a timer that is already due, and nor does `clock.Sleep`.
 ## A zone that led nothing
 
 `TestALostZoneReturns` failed once, with no handover from a silent leader. It assumed that a third of the leaders were in the lost zone, but a zone's candidates share a proxy, and so win or lose together.
-In twelve runs that zone's handovers numbered from 0 to 29 of 30, and all took 8.4 s. Nine sessions now lead with no rival, and the test requires the three handovers that their zone must have.
+In twelve runs that zone's handovers numbered from 0 to 29 of 30, and all took 8.4 s. We first added leaders with no rival (`8420abb9`). An independent review found that weaker, since it passed with no handover to a waiting survivor.
+Leaders now take turns of about a second, and the assertions are the original ones.

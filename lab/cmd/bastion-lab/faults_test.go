@@ -79,15 +79,15 @@ func TestFaultsOfLinksStrikeAPeer(t *testing.T) {
 	}
 }
 
-// Some leaders die with the master. With the default grace period none would be replaced within the run.
-// One zone may lose every contested election, so the sessions of "sole" have no rivals.
+// A third of the leaders die with the master. With the default grace period none would be replaced within the run.
+// Leaders take turns, since one zone may lose all of the first elections.
 func TestALostZoneReturns(t *testing.T) {
 	t.Parallel()
-	const groups = "groups: {g: {sessions: 90, lease: 3s, grace: 5s, elect: {on: l}}, sole: {sessions: 9, lease: 3s, grace: 5s, elect: {on: m}}, " +
+	const groups = "groups: {g: {sessions: 90, lease: 3s, grace: 5s, elect: {on: l, hold: 1s}}, " +
 		"w: {sessions: 9, ops: [{op: read, on: f, rate: 50, working_set: 20, watch: true}, {op: write, on: f, rate: 50}]}}"
-	r := play(t, 15, "{at: 0.5s, do: lose_zone, for: 3s}", "--set", groups, "--set", "locksets: {l: {count: 30}, m: {count: 9}}")
-	if len(r.Starts) != 2 || r.Starts[0].Sessions != 108 || r.Starts[1].Sessions != 36 || r.Starts[1].CurrentS > 12 {
-		t.Errorf("starts %+v, want 108 sessions and then 36", r.Starts)
+	r := play(t, 15, "{at: 0.5s, do: lose_zone, for: 3s}", "--set", groups, "--set", "locksets: {l: {count: 30}}")
+	if len(r.Starts) != 2 || r.Starts[0].Sessions != 99 || r.Starts[1].Sessions != 33 || r.Starts[1].CurrentS > 12 {
+		t.Errorf("starts %+v, want 99 sessions and then 33", r.Starts)
 	}
 	if len(r.Rejoins) != 2 || r.Rejoins[0].CurrentS > 60 || r.Rejoins[1].CurrentS > 60 {
 		t.Errorf("%d replicas were restarted, or they did not catch up", len(r.Rejoins))
@@ -95,7 +95,7 @@ func TestALostZoneReturns(t *testing.T) {
 	if len(r.MasterChanges) == 0 || !r.MasterChanges[0].Provoked {
 		t.Errorf("changes of master: %+v", r.MasterChanges)
 	}
-	if r.HandoverMs.Silent.Count < 3 || r.Held.Count == 0 || r.Held.Share > 0.6 || r.WatchMs.Count == 0 {
+	if r.HandoverMs.Silent.Count == 0 || r.Held.Count == 0 || r.Held.Share > 0.6 || r.WatchMs.Count == 0 {
 		t.Errorf("handovers %+v, held %+v, watches %+v", r.HandoverMs, r.Held, r.WatchMs)
 	}
 }
