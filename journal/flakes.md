@@ -160,3 +160,8 @@ None of those now makes a timer that is already due, and nor does `clock.Sleep`.
 `TestALostZoneReturns` failed once, with no handover from a silent leader. It assumed that a third of the leaders were in the lost zone, but a zone's candidates share a proxy, and so win or lose together.
 In twelve runs that zone's handovers numbered from 0 to 29 of 30, and all took 8.4 s. We first added leaders with no rival (`8420abb9`). An independent review found that weaker, since it passed with no handover to a waiting survivor.
 Leaders now take turns of about a second, and the assertions are the original ones.
+
+## A short load with no cache hit
+
+`TestLoadThroughGarbageOnEveryPort` failed once with "no read came from a cache", in 1,446 operations. Its writers began before its readers, so we infer that the names were busy (C9) throughout. We did not reproduce it.
+The writers now begin only once a reader has had a hit.

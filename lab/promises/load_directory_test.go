@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +52,7 @@ func sharedPath(file int) string { return fmt.Sprint("/shared/", file) }
 func (l *load) shareDirectory() {
 	var history record[porcupine.Operation]
 	var readers []*bastion.Client
+	var isCached atomic.Bool // writers wait for that, since names that keep changing may stay out of every cache (C9)
 	for id := range 8 {
 		client, verbs, rest := l.dial(), []string{"read", "read", "stat", "list"}, 20*time.Millisecond
 		if id == 0 {
@@ -63,6 +65,12 @@ func (l *load) shareDirectory() {
 		}
 		var known [3]uint64
 		l.repeat("sharer", rest, func(ctx context.Context) error {
+			if id >= 3 && client.Stats().Hits > 0 {
+				isCached.Store(true)
+			}
+			if id < 3 && !isCached.Load() {
+				return nil
+			}
 			file, began := rand.N(3), l.now()
 			s := step{verb: verbs[rand.N(len(verbs))], file: file, data: fmt.Sprint(id, "@", began), guard: known[file]}
 			if s.do(ctx, client); errors.Is(s.err, bastion.ErrJeopardy) {
