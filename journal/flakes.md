@@ -164,4 +164,4 @@ Leaders now take turns of about a second, and the assertions are the original on
 ## A short load with no cache hit
 
 `TestLoadThroughGarbageOnEveryPort` failed once with "no read came from a cache", in 1,446 operations. Its writers began before its readers, so we infer that the names were busy (C9) throughout. We did not reproduce it.
-The writers now begin only once a reader has had a hit.
+Having the writers wait for a hit (`71633a2f`) was weaker, by an independent review. As that proposed, a load with no hit now reads on after the writers stop, and must then get one.

@@ -12,7 +12,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +51,6 @@ func sharedPath(file int) string { return fmt.Sprint("/shared/", file) }
 func (l *load) shareDirectory() {
 	var history record[porcupine.Operation]
 	var readers []*bastion.Client
-	var isCached atomic.Bool // writers wait for that, since names that keep changing may stay out of every cache (C9)
 	for id := range 8 {
 		client, verbs, rest := l.dial(), []string{"read", "read", "stat", "list"}, 20*time.Millisecond
 		if id == 0 {
@@ -65,12 +63,6 @@ func (l *load) shareDirectory() {
 		}
 		var known [3]uint64
 		l.repeat("sharer", rest, func(ctx context.Context) error {
-			if id >= 3 && client.Stats().Hits > 0 {
-				isCached.Store(true)
-			}
-			if id < 3 && !isCached.Load() {
-				return nil
-			}
 			file, began := rand.N(3), l.now()
 			s := step{verb: verbs[rand.N(len(verbs))], file: file, data: fmt.Sprint(id, "@", began), guard: known[file]}
 			if s.do(ctx, client); errors.Is(s.err, bastion.ErrJeopardy) {
@@ -84,10 +76,19 @@ func (l *load) shareDirectory() {
 			return nil
 		})
 	}
-	l.judge("P4 fresh", func(_ context.Context, t *testing.T, _ *bastion.Client) {
+	l.judge("P4 fresh", func(ctx context.Context, t *testing.T, _ *bastion.Client) {
 		var hits uint64
 		for _, r := range readers {
 			hits += r.Stats().Hits
+		}
+		// Names that keep changing may stay out of every cache (C9), but must return once they are quiet.
+		for deadline := time.Now().Add(waitLimit); hits == 0 && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			s, began := step{verb: "read"}, l.now()
+			if s.do(ctx, readers[0]); !isAny(s.err, nil, bastion.ErrNotFound) {
+				t.Fatal(s.err)
+			}
+			history.add(porcupine.Operation{ClientId: 3, Input: s, Call: int64(began), Return: int64(l.now())})
+			hits = readers[0].Stats().Hits
 		}
 		if hits == 0 {
 			t.Error("no read came from a cache")
