@@ -165,3 +165,4 @@ Leaders now take turns of about a second, and the assertions are the original on
 
 `TestLoadThroughGarbageOnEveryPort` failed once with "no read came from a cache", in 1,446 operations. Its writers began before its readers, so we infer that the names were busy (C9) throughout. We did not reproduce it.
 Having the writers wait for a hit (`71633a2f`) was weaker, by an independent review. As that proposed, a load with no hit now reads on after the writers stop, and must then get one.
+A second review found that too lenient for long loads, so it applies only under 3,000 operations.

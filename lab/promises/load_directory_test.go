@@ -81,8 +81,9 @@ func (l *load) shareDirectory() {
 		for _, r := range readers {
 			hits += r.Stats().Hits
 		}
-		// Names that keep changing may stay out of every cache (C9), but must return once they are quiet.
-		for deadline := time.Now().Add(waitLimit); hits == 0 && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		// Changing names may stay out of every cache for all of a short load (C9), but must return once they are quiet.
+		isShort := len(history.entries) < 3000
+		for deadline := time.Now().Add(waitLimit); isShort && hits == 0 && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 			s, began := step{verb: "read"}, l.now()
 			if s.do(ctx, readers[0]); !isAny(s.err, nil, bastion.ErrNotFound) {
 				t.Fatal(s.err)
