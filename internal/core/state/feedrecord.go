@@ -176,6 +176,14 @@ func (d *draft) appendGuards(b []byte, e edit) []byte {
 	return endField(appendGuard(beginField(b), e.path, e.next, d.state.tree.rememberReadersOf), len(b))
 }
 
+// zkParentNode marks, in the record alone, a ZooKeeper node that has children. Its Stat is a file's.
+const zkParentNode childKind = 1 << 7
+
+// guardsOthers reports whether the entry leaves a node whose ACL decides who sees nodes below it.
+func (e feedEntry) guardsOthers() bool {
+	return len(e.node) > 0 && childKind(e.node[0])&(dirChild|zkParentNode) != 0
+}
+
 // appendNode takes a node that may be nil. It leaves out contents that are neither new nor sure to be in memory.
 func appendNode(b []byte, n *node, kind pb.FeedChange_Kind) []byte {
 	if n == nil {
@@ -184,6 +192,9 @@ func appendNode(b []byte, n *node, kind pb.FeedChange_Kind) []byte {
 	own := n.childKind()
 	if !n.dir {
 		own &^= dirChild
+	}
+	if n.isZK() && n.childCount() > 0 {
+		own |= zkParentNode
 	}
 	b = appendNumbers(append(b, byte(own)), n.instance, n.generation, n.aclGeneration, n.checksum, uint64(n.size()))
 	b = appendText(appendNumbers(b, uint64(n.created), uint64(n.modified)), n.lastWriter())
