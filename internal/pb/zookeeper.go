@@ -47,9 +47,10 @@ func (e *ZKEvent) AppendTo(events []byte) []byte {
 	return events
 }
 
-// IsZK reports whether a request, which may be nil, is one of ZooKeeper's. The cell believes the identities that those list.
+// IsZK reports whether a request, which may be nil, is one of ZooKeeper's. The cell believes the identities that those list,
+// and trusts their sender to judge events by the ACLs that come with them.
 func (r *Request) IsZK() bool {
-	return r.GetZkRead() != nil || r.GetChange().GetZk() != nil || r.GetOpen().GetZookeeper()
+	return r.GetZkRead() != nil || r.GetChange().GetZk() != nil || r.GetOpen().GetZookeeper() || r.GetFeed().GetZkEvents()
 }
 
 // IsWrite reports whether the operation is one that a change may have.

@@ -153,14 +153,22 @@ func TestAClientThatDoesNotReadIsHeldBackAndLosesNothing(t *testing.T) {
 }
 
 func TestAnOrdinaryClientCannotClaimAnIdentity(t *testing.T) {
+	call := &pb.ZKCall{Mount: zk.DefaultMount, Identities: []*pb.ZKIdentity{{Scheme: "super"}}}
+	expectOnlyForThePort(t, &pb.Request{Id: 1, ZkRead: call})
+}
+
+func TestAnOrdinaryClientCannotAskForEvents(t *testing.T) {
+	expectOnlyForThePort(t, &pb.Request{Id: 1, Feed: &pb.Feed{Path: zk.DefaultMount, ZkEvents: true}})
+}
+
+func expectOnlyForThePort(t *testing.T, request *pb.Request) {
 	_, own := start(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
 	nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), own, &pb.Hello{})
 	check(t, err)
 	defer nc.Close()
-	call := &pb.ZKCall{Mount: zk.DefaultMount, Identities: []*pb.ZKIdentity{{Scheme: "super"}}}
-	check(t, wire.WriteMessage(nc, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, ZkRead: call}}}))
+	check(t, wire.WriteMessage(nc, &pb.ClientFrame{Requests: []*pb.Request{request}}))
 	var answer pb.ServerFrame
 	check(t, wire.ReadMessage(nc, &answer))
 	if !strings.Contains(answer.String(), "--zookeeper") {
