@@ -44,9 +44,11 @@ timed-test:
 	others=$$?; wait $$replica && exit $$others
 	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) ./...
 
-# The commit of the previous release. Its newest cell version must be older than this one's.
-PREVIOUS_RELEASE = b30bd03c9a1538090916dca51250d1fbc27faad3
+# The commits of the last two releases. Their newest cell versions must be older than this one's.
+PREVIOUS_RELEASE = 10c139ecf7d57202ac9140291982c8da1df7b7ed
+RELEASE_BEFORE = b30bd03c9a1538090916dca51250d1fbc27faad3
 upgrade-test:
+	lab/promises/upgrade-from.sh $(RELEASE_BEFORE)
 	lab/promises/upgrade-from.sh $(PREVIOUS_RELEASE)
 
 # Power cuts need root and loop devices. The private mount namespace takes the mounts with it, however the test ends.
