@@ -81,7 +81,7 @@ func (s *State) hasIssued(revision uint64) bool {
 // A path is good only until the next Apply. It reports whether the record reaches back so far.
 func (s *State) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64], ok bool) {
 	return func(yield func(string, uint64) bool) {
-		for r := range s.feed.after(revision, &s.corruption) {
+		for r := range s.feed.after(revision, wholeTree, &s.corruption) {
 			for e := range r.entries {
 				if !yield(e.path, r.number()) {
 					return
@@ -97,7 +97,7 @@ func (s *State) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64]
 // addChanges takes the page as near to the present as it can, by whole revisions.
 func (p *feedPager) addChanges() *pb.Error {
 	s, page := p.state, p.page
-	for r := range s.feed.after(page.Through, &s.corruption) {
+	for r := range s.feed.after(page.Through, s.tree.subtreeID(p.root), &s.corruption) {
 		whole := len(page.Changes)
 		p.work += len(r) / feedBytesPerWork
 		for e := range r.entries {

@@ -34,9 +34,14 @@ type feedRecord struct {
 
 // A feedBlock is whole revisions, end to end.
 type feedBlock struct {
-	data []byte
-	ends []uint32
+	data  []byte
+	ends  []uint32
+	index subtreeIndex // empty in the record of ZooKeeper's events
 }
+
+// weight is what a block counts toward the record's limit. A usual index is within a quarter of the data,
+// and comes on top. A larger one, of very deep paths, takes the place of older changes.
+func (b *feedBlock) weight() int { return cap(b.data) + max(b.index.bytes()-cap(b.data)/4, 0) }
 
 // A sealedRevision is a header, and then each feedEntry of the revision.
 type sealedRevision []byte
@@ -88,35 +93,62 @@ func (q *feedRecord) blockFor(size int) *feedBlock {
 		q.blocks[0] = feedBlock{}
 		q.blocks = q.blocks[1:]
 		q.floor = next.latest()
-		q.bytes -= cap(next.data)
+		q.bytes -= next.weight()
 	}
 	if cap(next.data) != size {
 		next.data = make([]byte, 0, size)
 	}
+	if next.weight() > size {
+		next.index = subtreeIndex{}
+	}
 	q.bytes += size
-	q.blocks = append(q.blocks, feedBlock{next.data[:0], next.ends[:0]})
+	q.blocks = append(q.blocks, feedBlock{next.data[:0], next.ends[:0], next.index.emptied()})
 	return &q.blocks[len(q.blocks)-1]
 }
 
-// after yields the revisions after one that is not below the floor. If the record is broken it reports that, and stops.
-func (q *feedRecord) after(since uint64, found *corruption) iter.Seq[sealedRevision] {
+// after yields the revisions that may have changed a subtree, after one that is not below the floor.
+// If the record is broken it reports that, and stops.
+func (q *feedRecord) after(since uint64, subtree subtreeID, found *corruption) iter.Seq[sealedRevision] {
 	return func(yield func(sealedRevision) bool) {
-		first := sort.Search(len(q.blocks), func(i int) bool { return q.blocks[i].latest() > since })
-		for _, b := range q.blocks[first:] {
-			for i := sort.Search(len(b.ends), func(i int) bool { return b.at(i).number() > since }); i < len(b.ends); i++ {
-				r := b.at(i)
-				if !r.isSound() || r.previous() > since || r.number() <= since { // mutant:S5-feed
-					found.report("the change after revision %d is altered", since)
+		for i := sort.Search(len(q.blocks), func(i int) bool { return q.blocks[i].latest() > since }); i < len(q.blocks); i++ {
+			b := &q.blocks[i]
+			first := sort.Search(len(b.ends), func(i int) bool { return b.at(i).number() > since })
+			if first == len(b.ends) || b.at(first).previous() > since {
+				found.report("the change after revision %d is missing", since)
+				return
+			}
+			for position := range b.positions(subtree, first, found) {
+				r := b.at(position)
+				if !r.isSound() || r.number() <= since { // mutant:S5-feed
+					found.report("a change after revision %d is altered", since)
 					return
 				}
 				if !yield(r) {
 					return
 				}
-				since = r.number()
 			}
+			since = b.latest()
 		}
 		if since < q.latest {
 			found.report("the changes after revision %d are missing", since)
+		}
+	}
+}
+
+// positions yields those of a subtree's revisions, from one on.
+func (b *feedBlock) positions(subtree subtreeID, from int, found *corruption) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if subtree == wholeTree {
+			for from < len(b.ends) && yield(from) {
+				from++
+			}
+			return
+		}
+		var few [32]int
+		for _, position := range b.index.appendPositions(few[:0], subtree, from, found) {
+			if !yield(position) {
+				return
+			}
 		}
 	}
 }
@@ -162,6 +194,7 @@ func (s *State) recordForFeeds(d *draft) {
 	}
 	if len(b) > 0 {
 		s.feed.add(d.revision, b)
+		s.feed.indexLatest(&s.tree)
 	}
 	s.feed.scratch = b
 }

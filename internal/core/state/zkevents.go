@@ -133,7 +133,7 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 	case page.Since < s.zkEvents.floor: // mutant:P14-zk-floor
 		return nil, 0, missed(f, "the subscriber is too far behind")
 	}
-	for r := range s.zkEvents.after(page.Since, &s.corruption) {
+	for r := range s.zkEvents.after(page.Since, wholeTree, &s.corruption) {
 		work += s.appendZKEvents(page, r, sess, f.Path)
 		if isFull := work >= maxWork || len(page.Changes) >= maxBytes; isFull && r.number() < s.zkEvents.latest {
 			page.Through = r.number()
