@@ -2,6 +2,7 @@ package master_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,5 +139,28 @@ func TestProxiesAreToldWhileSeveralPrincipalsAreCalling(t *testing.T) {
 		if shared != step.want {
 			t.Errorf("at call %d the proxy was told %v", i, shared)
 		}
+	}
+}
+
+// Each request has its lane's last reply checked, even one that is then refused.
+func TestStaleChangesBehindALargeReplyAreSpreadOverTurns(t *testing.T) {
+	z := newZKRig(t)
+	z.change(z.call(zkCreate("/a", 0, nil)))
+	if r := z.change(z.call(slices.Repeat([]*pb.ZKOp{{Kind: pb.ZKOp_SET_DATA, Path: "/a", Version: -1}}, 5000)...)); r.Error != nil {
+		t.Fatal(r.Error)
+	}
+	stale := z.call(zkCreate("/b", 0, nil))
+	stale.Attachment++
+	z.send(z.admin, &pb.Request{Read: &pb.Read{Name: "/"}}) // another principal is calling
+	var last uint64
+	for range 500 {
+		delete(z.changes, z.session) // for lane 0
+		last = z.send(z.session, &pb.Request{Change: &pb.Change{Zk: stale}})
+	}
+	if z.turn(); z.replies[last] != nil {
+		t.Error("all were decided in one turn")
+	}
+	if err := z.await(last).Error; err.GetCode() != pb.Code_STALE {
+		t.Errorf("the last is told %v", err)
 	}
 }

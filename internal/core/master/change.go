@@ -55,6 +55,10 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 		from.Fail(errNoZK)
 		return
 	}
+	if !m.admission.cpu.admit(m.now, sess.Principal(), sess.LaneWork(c.Change.Lane)) {
+		from.Fail(errOverloaded)
+		return
+	}
 	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
 		if ch.isAltered() { // mutant:S4-prior
 			reply = &pb.Reply{Error: pb.ErrAltered}

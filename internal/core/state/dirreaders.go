@@ -25,30 +25,51 @@ func (s *dirReadersSlot) has(dir string) bool {
 	return int(s.pathLen) == len(dir) && len(dir) <= len(s.path) && string(s.path[:len(dir)]) == dir && s.seal == s.computeSeal(dir)
 }
 
-// readersOf takes the path of a directory that exists. It writes nothing, so shards may call it.
-func (t *tree) readersOf(dir string) string {
-	if s := t.readers.slot(dir); s.has(dir) {
-		return s.readers
-	}
-	var n node
-	t.findInto(dir, &n)
-	return n.acl.GetRead()
+// zkReadersSeal lets a ZooKeeper node's readers be checked (S5) without its own ACL, which can take kilobytes.
+func zkReadersSeal(instance uint64, readers string) uint16 {
+	return uint16(derivedChecksum.number(instance).text(readers).end())
 }
 
-// rememberReadersOf is readersOf for an entry that is being applied.
+// readersOf returns the ACL name for reading a node, and whether there is one. It writes nothing, so shards may call it.
+func (t *tree) readersOf(path string) (readers string, ok bool) {
+	p := t.nodes.find(path)
+	return t.readersIn(path, p), p != nil
+}
+
+// readersIn takes the item of a path, or nil.
+func (t *tree) readersIn(path string, p packedNode) string {
+	if p == nil {
+		return ""
+	}
+	if p.extras().zkLen == 0 {
+		var n node
+		t.verify(path, t.nodes.unpack(p, &n))
+		return n.acl.GetRead()
+	}
+	acl, err := t.nodes.aclIn(p)
+	if err != nil || p.extras().readersSeal != zkReadersSeal(p.header().instance, acl.GetRead()) {
+		t.corruption.report("the readers of %q are altered", path)
+	}
+	return acl.GetRead()
+}
+
+// rememberReadersOf is readersOf for a directory, and an entry that is being applied.
 func (t *tree) rememberReadersOf(dir string) string {
+	if len(dir) > len(dirReadersSlot{}.path) {
+		return t.readersIn(dir, t.nodes.find(dir))
+	}
 	s := t.readers.slot(dir)
 	if s.has(dir) {
 		return s.readers
 	}
-	var n node
-	t.findInto(dir, &n)
-	if len(dir) <= len(s.path) && n.hasListing() {
-		s.readers = n.acl.GetRead()
+	p := t.nodes.find(dir)
+	readers := t.readersIn(dir, p)
+	if p != nil && (p.header().dir || p.extras().zkLen > 0) {
+		s.readers = readers
 		s.pathLen = uint8(copy(s.path[:], dir))
 		s.seal = s.computeSeal(dir)
 	}
-	return n.acl.GetRead()
+	return readers
 }
 
 // noteReplaced takes a change to the tree. Either node may be nil.

@@ -13,7 +13,7 @@ import (
 const (
 	// The unit of work is a look at one change, or the hashing and copying of so many bytes.
 	feedBytesPerWork = 256
-	scannedNodeWork  = 4
+	scannedNodeWork  = 6
 	leapWork         = 32
 	// maxFeedWork ends a page, however little of what was looked at is in it.
 	maxFeedWork = 1 << 14
@@ -31,7 +31,6 @@ type feedPager struct {
 	state *State
 	feed  *pb.Feed
 	page  *pb.FeedPage
-	work  int
 
 	stat pb.Stat // of the change at hand
 	acl  pb.ACL
@@ -222,9 +221,10 @@ func (p *feedPager) addNode(path string) (more bool) {
 	if !p.hasRoomFor(path) {
 		return false
 	}
-	p.work += scannedNodeWork + strings.Count(path, "/")
+	p.work += scannedNodeWork + len(path)/feedBytesPerWork
 	var found node
 	n := p.state.tree.findInto(path, &found)
+	p.work += found.zk.packedSize() / feedBytesPerWork
 	if !p.sees(path, n) { // mutant:A1-feed-scan
 		if n != nil {
 			p.page.Unreadable++

@@ -3,7 +3,9 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -79,5 +81,110 @@ func TestAnAlteredIndexHidesNoChange(t *testing.T) {
 		if got := c.told(since); got != pb.ErrAltered.Code.String() {
 			t.Fatalf("with bit %d altered, alice is told %q", bit, got)
 		}
+	}
+}
+
+const deepLevels, deepLeaves = 30, 512
+
+// deepTree makes nested nodes that have long ZooKeeper ACLs, and returns their paths and a write to each child of the last.
+func (c *zkConn) deepTree() (dirs []string, writes []*pb.ZKOp) {
+	longACL := []*pb.ZKGrant{grantAnyone(pb.ZKPermAll), {Perms: 1, Scheme: "x509", Id: strings.Repeat("y", 4000)}}
+	dir := "/" + strings.Repeat("d", 40)
+	for range deepLevels {
+		c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: dir, Acl: longACL})
+		dirs = append(dirs, dir)
+		dir += "/d"
+	}
+	for i := range deepLeaves {
+		path := fmt.Sprint(dirs[deepLevels-1], "/", i)
+		if r := c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: path, OpenAcl: true})[0]; r.Code != pb.ZKCode_ZK_OK {
+			c.t.Fatal(r)
+		}
+		writes = append(writes, zkSet(path, nil))
+	}
+	return dirs, writes
+}
+
+// bytesAllocatedBy stands in for time, which depends on the machine: a ZooKeeper ACL is copied whenever it is hashed.
+func bytesAllocatedBy(f func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestNoWalkUpATreeReadsZooKeepersACLs(t *testing.T) {
+	const most = deepLeaves * 16 << 10 // the ACLs above each take 120 KB
+	root := newZKCell(t)
+	alice := root.open(&pb.Principal{Name: "alice"}).reconnect()
+	_, writes := alice.deepTree()
+	since := root.Revision()
+	if got := bytesAllocatedBy(func() { alice.write(writes...) }); got > most {
+		t.Errorf("the writes copied %d bytes", got)
+	}
+	root.native(writing("/unrelated", 1))
+	root.native(settingReaders("/unrelated", ""))
+	got := bytesAllocatedBy(func() {
+		page, work, _ := root.Feed(root.Session(alice.token), &pb.Feed{Path: testMount, Since: since}, 0)
+		if n := len(decodeChanges(page.GetChanges())); n != deepLeaves || work < 3*n || work > 8*n {
+			t.Errorf("%d changes, and a look at each one's node, cost %d", n, work)
+		}
+	})
+	if got > most {
+		t.Errorf("their feed copied %d bytes", got)
+	}
+}
+
+func TestARevisionRecordsEachDirectorysReadersOnce(t *testing.T) {
+	c := newZKCell(t)
+	dirs, writes := c.deepTree()
+	for i, dir := range dirs {
+		if err := c.native(settingReaders(testMount+dir, fmt.Sprintf("%0250d", i))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	since := c.Revision()
+	c.write(zkMulti(writes...)...)
+	revisions := slices.Collect(c.feed.after(since, wholeTree, &c.corruption))
+	if len(revisions) != 1 {
+		t.Fatalf("the multi made %d revisions", len(revisions))
+	}
+	if size := len(revisions[0]); size > deepLeaves<<10 {
+		t.Errorf("%d changes take %d bytes", deepLeaves, size)
+	}
+}
+
+func TestADeepWriteIsNoSmallOne(t *testing.T) {
+	c := newZKCell(t)
+	for path, isSmall := range map[string]bool{"/a/b/c/d/e/f": true, strings.Repeat("/a", 30): false} {
+		for _, change := range []*pb.Change{{Zk: c.call(zkSet(path, nil))}, {Txn: &pb.Txn{Ops: []*pb.Op{deletion(path)}}}} {
+			command := &pb.Command{Session: c.token, Change: change}
+			if (c.Work(command) == 0) != isSmall || (c.TouchWork(command) == 0) != isSmall {
+				t.Errorf("%v has a work of %d, and is charged %d", change, c.Work(command), c.TouchWork(command))
+			}
+		}
+	}
+}
+
+func TestAReadPaysForTheCheckOfALargeReply(t *testing.T) {
+	c := newZKCell(t)
+	c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/a", OpenAcl: true})
+	read := c.call(&pb.ZKOp{Kind: pb.ZKOp_EXISTS, Path: "/a"})
+	before := c.ReadZK(c.Session(c.token), read).Work
+	c.write(slices.Repeat([]*pb.ZKOp{zkSet("/a", nil)}, 5000)...)
+	for _, read.Attachment = range []uint64{c.attachment, c.attachment + 1} {
+		if after := c.ReadZK(c.Session(c.token), read).Work; after < before+50 {
+			t.Errorf("a read cost %d, and %d after a large reply", before, after)
+		}
+	}
+}
+
+func TestAlteredReadersOfAZooKeeperNodeAreFound(t *testing.T) {
+	c := newZKCell(t)
+	c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/a", OpenAcl: true})
+	c.tree.nodes.find(testMount + "/a").header().acl = 0
+	if c.tree.readersOf(testMount + "/a"); c.Damage() == nil {
+		t.Error("no damage is reported")
 	}
 }

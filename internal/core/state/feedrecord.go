@@ -29,6 +29,7 @@ type feedRecord struct {
 	floor        uint64      // that revision
 	latest       uint64      // the last that it has, or else the floor
 	scratch      []byte
+	linksScratch []byte
 	rights       rightsHistory
 }
 
@@ -43,7 +44,7 @@ type feedBlock struct {
 // and comes on top. A larger one, of very deep paths, takes the place of older changes.
 func (b *feedBlock) weight() int { return cap(b.data) + max(b.index.bytes()-cap(b.data)/4, 0) }
 
-// A sealedRevision is a header, and then each feedEntry of the revision.
+// A sealedRevision is a header, a field with each feedEntry of the revision, and the links of their guards.
 type sealedRevision []byte
 
 func (r sealedRevision) number() uint64   { return binary.LittleEndian.Uint64(r[8:]) }
@@ -157,13 +158,18 @@ func (b *feedBlock) positions(subtree subtreeID, from int, found *corruption) it
 type feedEntry struct {
 	path          string
 	kind          pb.FeedChange_Kind
-	before, after readGuard // empty if there was no node, or is none
+	before, after readGuard // with no link if there was no node, or is none
 	node          []byte    // from appendNode
 }
 
 func (r sealedRevision) entries(yield func(feedEntry) bool) {
-	for rest := fields(r[revisionHeader:]); len(rest) > 0; {
-		e := feedEntry{path: asString(rest.bytes()), kind: pb.FeedChange_Kind(rest.take(1)[0]), before: rest.bytes(), after: rest.bytes(), node: rest.bytes()}
+	links := fields(r[revisionHeader:])
+	for rest := fields(links.bytes()); len(rest) > 0; {
+		e := feedEntry{path: asString(rest.bytes()), kind: pb.FeedChange_Kind(rest.take(1)[0])}
+		guards := rest.number()
+		e.before = readGuard{links, linkRef(guards >> 32)}
+		e.after = readGuard{links, linkRef(guards)}
+		e.node = rest.bytes()
 		if !yield(e) {
 			return
 		}
@@ -172,7 +178,9 @@ func (r sealedRevision) entries(yield func(feedEntry) bool) {
 
 // recordForFeeds takes a draft that has just been made.
 func (s *State) recordForFeeds(d *draft) {
-	b := s.feed.scratch[:0]
+	b := beginField(s.feed.scratch[:0])
+	emptyLen := len(b)
+	w := newGuardWriter(d, s.feed.linksScratch)
 	for e := range d.edits.made {
 		kind := pb.FeedChange_ACL_SET
 		switch {
@@ -189,24 +197,17 @@ func (s *State) recordForFeeds(d *draft) {
 			s.feed.rights.readersSet = d.revision
 		}
 		b = append(appendText(b, e.path), byte(kind))
-		b = d.appendGuards(b, e)
+		before, after := w.guards(e)
+		b = appendNumbers(b, uint64(before)<<32|uint64(after))
 		b = endField(appendNode(beginField(b), e.next, kind), len(b))
 	}
-	if len(b) > 0 {
+	if len(b) > emptyLen {
+		b = append(endField(b, 0), w.links...)
 		s.feed.add(d.revision, b)
 		s.feed.indexLatest(&s.tree)
 	}
 	s.feed.scratch = b
-}
-
-// appendGuards adds those of a path from before the draft was made, and from after.
-func (d *draft) appendGuards(b []byte, e edit) []byte {
-	start := len(b)
-	b = endField(appendGuard(beginField(b), e.path, e.old, d.readersBefore), start)
-	if e.old.sameInstance(e.next) && len(d.edits.all) == 1 && e.old.acl == e.next.acl { // a plain write
-		return append(b, b[start:]...)
-	}
-	return endField(appendGuard(beginField(b), e.path, e.next, d.state.tree.rememberReadersOf), len(b))
+	s.feed.linksScratch = w.links
 }
 
 // zkParentNode marks, in the record alone, a ZooKeeper node that has children. Its Stat is a file's.

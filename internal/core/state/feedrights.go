@@ -6,11 +6,21 @@ package state
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// To look a node up takes lookupWork, and as much again for each lookupBytes of its path.
+	lookupWork          = 2
+	lookupBytes         = 1 << 10
+	aclNameBytesPerWork = 128
+	// maxRememberedDirs bounds the memory that one page's subscriber takes.
+	maxRememberedDirs = 1 << 10
 )
 
 // A rightsHistory has the revisions at which rights to read last changed.
@@ -43,76 +53,81 @@ func (h *rightsHistory) listsChangedAfter(sess *Session, revision uint64) bool {
 	return !sess.Admin() && max(h.everyone, *h.of(sess.Principal())) > revision
 }
 
-// A readGuard is the ACL names for reading a node and the directories above it, from the node up.
-// Each follows the length of its path. One that could refuse nobody whom those before it allow is left out.
-type readGuard []byte
-
-// appendGuard takes a node that may be nil.
-func appendGuard(b []byte, path string, n *node, readersOf func(dir string) string) []byte {
-	if n == nil {
-		return b
-	}
-	last := n.acl.GetRead()
-	b = appendText(appendNumbers(b, uint64(len(path))), last)
-	for last != "" && path != name.Root { // administrators may read everything
-		path, _ = name.Split(path)
-		if readers := readersOf(path); readers != last && readers != pb.Everyone { // mutant:A1-feed-above
-			b = appendText(appendNumbers(b, uint64(len(path))), readers)
-			last = readers
-		}
-	}
-	return b
-}
-
-func (d *draft) readersBefore(path string) string {
-	if e := d.edits.find(path); e != nil && e.old != nil {
-		return e.old.acl.GetRead()
-	}
-	return d.state.tree.rememberReadersOf(path)
-}
-
-// A subscriber is a session, with the root of the subtree that it asks about. It is good until the next Apply.
+// A subscriber is a session, with the root of a subtree that it has been permitted to read. It is good until the next Apply.
 type subscriber struct {
 	access  *AccessControl
 	session *Session
 	root    string
-	guard   readGuard // its memory is used again
+
+	unlistable map[string]string // what highestUnlistable has said
+	work       int               // so far, in the unit of a feed's
+}
+
+// mayRead reports whether an ACL name allows the subscriber.
+func (sub *subscriber) mayRead(readers string) bool {
+	sub.work += len(readers) / aclNameBytesPerWork
+	return sub.access.allows(sub.session, readers)
 }
 
 // passes reports whether there is a node behind a guard, and the subscriber may see it.
 func (sub *subscriber) passes(g readGuard) bool {
-	for rest := fields(g); len(rest) > 0 && int(rest.number()) >= len(sub.root); {
-		readers := asString(rest.bytes())
-		if !sub.access.allows(sub.session, readers) { // mutant:A1-feed
+	isAbove := false // the node's own link is paid for with its change
+	for pathLen, readers := range g.all {
+		if pathLen < len(sub.root) {
+			break
+		}
+		if isAbove {
+			sub.work++
+		}
+		if !sub.mayRead(readers) { // mutant:A1-feed
 			return false
 		}
+		isAbove = true
 	}
-	return len(g) > 0
+	return g.first != noLink
 }
 
 // sees takes a node that is in the tree, or nil.
 func (sub *subscriber) sees(path string, n *node) bool {
-	if sub.session.Admin() {
-		return n != nil
-	}
-	sub.guard = appendGuard(sub.guard[:0], path, n, sub.access.tree.readersOf)
-	return sub.passes(sub.guard)
+	dir, _ := name.Split(path)
+	return n != nil && sub.mayRead(n.acl.GetRead()) && sub.highestUnlistable(dir) == ""
 }
 
 // seesNear is sees for the node at a path or, if that is absent, the nearest above it.
 func (sub *subscriber) seesNear(path string) bool {
-	for !sub.access.tree.has(path) {
-		path, _ = name.Split(path)
+	dir, _ := name.Split(path)
+	return sub.highestUnlistable(dir) == "" && !sub.isRefusedAt(path)
+}
+
+// isRefusedAt reports whether a path has a node that the subscriber may not read.
+func (sub *subscriber) isRefusedAt(path string) bool {
+	if sub.session.Admin() {
+		return false
 	}
-	return sub.sees(path, sub.access.tree.find(path))
+	sub.work += lookupWork * (1 + len(path)/lookupBytes)
+	readers, ok := sub.access.tree.readersOf(path)
+	return ok && !sub.mayRead(readers)
 }
 
 // highestUnlistable returns the first node that may not be read on the way from below the root down to a directory, or "". That need not exist.
-func (sub *subscriber) highestUnlistable(dir string) (found string) {
-	for t := sub.access.tree; !sub.session.Admin() && len(dir) > len(sub.root); dir, _ = name.Split(dir) {
-		if t.has(dir) && !sub.access.allows(sub.session, t.readersOf(dir)) {
-			found = dir
-		}
+func (sub *subscriber) highestUnlistable(dir string) string {
+	if sub.session.Admin() || len(dir) <= len(sub.root) {
+		return ""
 	}
+	found, ok := sub.unlistable[dir]
+	if ok {
+		return found
+	}
+	dir = strings.Clone(dir) // a walk of the index uses its memory again
+	parent, _ := name.Split(dir)
+	found = sub.highestUnlistable(parent)
+	if found == "" && sub.isRefusedAt(dir) {
+		found = dir
+	}
+	if sub.unlistable == nil || len(sub.unlistable) >= maxRememberedDirs {
+		sub.unlistable = map[string]string{}
+	}
+	sub.unlistable[dir] = found
+	sub.work += 1 + len(dir)/lookupBytes
 	return found
 }

@@ -93,6 +93,16 @@ func (st *SessionTable) finish(sess *Session, c *pb.Command, r *pb.Reply) {
 	st.accounts.chargeSession(sess)
 }
 
+// LaneWork is that of checking a lane's last reply (S5), as each request in it does, in the unit of a feed's work.
+// It is 0 but for the results of a large multi.
+func (sess *Session) LaneWork(lane uint32) int {
+	const freeBytes = 32 << 10
+	if int(lane) >= len(sess.lanes) {
+		return 0
+	}
+	return max(len(sess.lanes[lane].whole.GetZk().GetResults())-freeBytes, 0) / passedBytesPerWork
+}
+
 // Lanes returns the most changes that the session has had in flight.
 func (sess *Session) Lanes() int { return len(sess.lanes) }
 

@@ -68,18 +68,23 @@ func (t *nodeTable) unpack(p packedNode, n *node) *node {
 	if h.contentsLen > 0 {
 		n.contents = p.contents()
 	}
-	n.acl = t.acls.bySlot.at(h.acl).acl
 	var err error
-	if h.aclLen > 0 {
-		n.acl = &pb.ACL{}
-		err = n.acl.UnmarshalVT(p.acl())
-	}
+	n.acl, err = t.aclIn(p)
 	n.writer = t.writers.at(h.writer)
 	if n.writer == nil || err != nil {
 		t.byPath.corruption.report("the writer or the ACL of %q is altered", p.path())
 		n.writer = &account{}
 	}
 	return n
+}
+
+// aclIn returns an item's ACL, which it has not checked.
+func (t *nodeTable) aclIn(p packedNode) (*pb.ACL, error) {
+	if h := p.header(); h.aclLen == 0 {
+		return t.acls.bySlot.at(h.acl).acl, nil
+	}
+	acl := &pb.ACL{}
+	return acl, acl.UnmarshalVT(p.acl())
 }
 
 // pack writes a node over the item that it replaces, if that is of the right size, and returns 0.
@@ -92,6 +97,9 @@ func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (a
 	extras := packedExtras{owner: n.owner, aclGeneration: n.aclGeneration, listing: n.listing, lock: lock, zkLen: uint16(n.zk.packedSize())}
 	if n.author != nil {
 		extras.author = n.author.slot
+	}
+	if n.zk != nil {
+		extras.readersSeal = zkReadersSeal(n.instance, n.acl.GetRead())
 	}
 	var acl []byte
 	switch {

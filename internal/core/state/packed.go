@@ -37,6 +37,7 @@ type (
 		lock                          idleLock
 		author                        uint32 // the slot of its account, or 0
 		zkLen                         uint16
+		readersSeal                   uint16 // a ZooKeeper node's zkReadersSeal
 	}
 )
 

@@ -14,6 +14,7 @@ package state
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -49,7 +50,7 @@ const (
 func (s *State) Work(c *pb.Command) int {
 	switch {
 	case c.Change.GetZk() != nil:
-		return zkWork(c.Change.Zk)
+		return zkWork(c.Change.Zk) + zkClimbWork(c.Change.Zk)
 	case len(c.Reap) > 0:
 		return zkOpWork * len(c.Reap)
 	case c.Promote != "":
@@ -81,8 +82,9 @@ func (s *State) TouchWork(c *pb.Command) int {
 		}
 	}
 	ops := s.tree.operations(c.Change)
-	work := max(len(ops)+len(c.Change.GetZk().GetOps())-fewOps, 0)
+	work := max(len(ops)+len(c.Change.GetZk().GetOps())-fewOps, 0) + zkClimbWork(c.Change.GetZk())
 	for _, op := range ops {
+		work += climbWork("", op.Path)
 		for dir, _ := name.Split(op.Path); op.Parents && !s.tree.has(dir); dir, _ = name.Split(dir) {
 			work++
 		}
@@ -91,6 +93,24 @@ func (s *State) TouchWork(c *pb.Command) int {
 		}
 	}
 	return min(work, maxCreated+pb.MaxOps) // that fills an entry; a change that is much more is refused, which takes little
+}
+
+// climbWork is that of looking at each directory above a path, as its change is recorded for feeds. It is 0 for a usual path.
+func climbWork(mount, path string) int {
+	const (
+		levelBytes   = 512 // a level takes as long as to hash so many more bytes of its path
+		bytesPerUnit = 8 << 10
+	)
+	depth := min(strings.Count(mount, "/")+strings.Count(path, "/"), name.MaxDepth)
+	return depth * (levelBytes + len(mount) + len(path)) / bytesPerUnit
+}
+
+// zkClimbWork takes a call that may be nil.
+func zkClimbWork(call *pb.ZKCall) (work int) {
+	for _, op := range call.GetOps() {
+		work += climbWork(call.Mount, op.Path)
+	}
+	return work
 }
 
 func writesList(op *pb.Op) bool {

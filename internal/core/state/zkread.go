@@ -38,9 +38,9 @@ type ZKReading struct {
 // ReadZK answers some of a call's reads, from the first on.
 func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 	if err := s.refuseZKRead(sess, call); err != nil {
-		return ZKReading{Reply: &pb.Reply{Error: err}}
+		return ZKReading{Reply: &pb.Reply{Error: err}, Work: sess.LaneWork(0)}
 	}
-	rd := zkReader{state: s, session: sess, call: call}
+	rd := zkReader{state: s, session: sess, call: call, work: sess.LaneWork(0)}
 	zk := &pb.ZKReply{Zxid: s.meta.zkRevision, Attachment: call.Attachment}
 	var found node
 	var stat pb.ZKStat
@@ -50,7 +50,7 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 		r := pb.ZKResult{Code: rd.refuse(op, n)}
 		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() {
 			if i == 0 {
-				return ZKReading{Spilled: path}
+				return ZKReading{Spilled: path, Work: rd.work}
 			}
 			break
 		}

@@ -1,0 +1,112 @@
+package state
+
+// Each change is recorded with the ACL names that guarded it. A revision's changes share what is above them, so a
+// transaction takes time and room once for each directory, however many of its changes are below that (P11).
+
+import (
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A readGuard is the ACL names for reading a node and the directories above it, as a chain from the node up.
+// One that could refuse nobody whom the one before it allows is left out.
+type readGuard struct {
+	links []byte // all of its revision's
+	first linkRef
+}
+
+// A linkRef is a link's offset plus one. A link has the length of a path, the next linkRef, and that path's ACL name.
+type linkRef uint32
+
+const noLink linkRef = 0
+
+// all yields each link's length of path, and ACL name.
+func (g readGuard) all(yield func(pathLen int, readers string) bool) {
+	for ref := g.first; ref != noLink; {
+		link := fields(g.links[ref-1:])
+		numbers := link.number()
+		if !yield(int(numbers>>32), asString(link.bytes())) {
+			return
+		}
+		ref = linkRef(numbers)
+	}
+}
+
+// A guardWriter makes the guards of a draft that has just been made.
+type guardWriter struct {
+	draft *draft
+	links []byte
+	known map[guardAbove]linkRef // nil for a small draft
+}
+
+// A guardAbove is all that decides the rest of a chain, from a directory up.
+type guardAbove struct {
+	dir      string
+	below    string // the ACL name in the link before
+	isBefore bool   // the draft was made
+}
+
+// newGuardWriter takes memory to use again.
+func newGuardWriter(d *draft, links []byte) guardWriter {
+	w := guardWriter{draft: d, links: links[:0]}
+	if len(d.edits.all) > fewEdits {
+		w.known = map[guardAbove]linkRef{}
+	}
+	return w
+}
+
+// guards returns those of a path from before the draft was made, and from after.
+func (w *guardWriter) guards(e edit) (before, after linkRef) {
+	if e.old != nil {
+		before = w.link(e.path, e.old.acl.GetRead(), true)
+	}
+	if e.old.sameInstance(e.next) && len(w.draft.edits.all) == 1 && e.old.acl == e.next.acl { // a plain write
+		return before, before
+	}
+	if e.next != nil {
+		after = w.link(e.path, e.next.acl.GetRead(), false)
+	}
+	return before, after
+}
+
+// link adds one for a path, and whichever are lacking above it.
+func (w *guardWriter) link(path, readers string, isBefore bool) linkRef {
+	next := noLink
+	if readers != "" { // administrators may read everything
+		next = w.above(path, readers, isBefore)
+	}
+	ref := linkRef(len(w.links) + 1)
+	w.links = appendText(appendNumbers(w.links, uint64(len(path))<<32|uint64(next)), readers)
+	return ref
+}
+
+// above returns the chain of the directories above a path, which follows a link with some ACL name.
+func (w *guardWriter) above(path, last string, isBefore bool) linkRef {
+	if path == name.Root {
+		return noLink
+	}
+	dir, _ := name.Split(path)
+	key := guardAbove{dir, last, isBefore}
+	ref, ok := w.known[key]
+	if ok {
+		return ref
+	}
+	if readers := w.readersOf(dir, isBefore); readers != last && readers != pb.Everyone { // mutant:A1-feed-above
+		ref = w.link(dir, readers, isBefore)
+	} else {
+		ref = w.above(dir, last, isBefore)
+	}
+	if w.known != nil {
+		w.known[key] = ref
+	}
+	return ref
+}
+
+func (w *guardWriter) readersOf(dir string, isBefore bool) string {
+	if isBefore {
+		if e := w.draft.edits.find(dir); e != nil && e.old != nil {
+			return e.old.acl.GetRead()
+		}
+	}
+	return w.draft.state.tree.rememberReadersOf(dir)
+}
