@@ -67,6 +67,15 @@ func TestASubtreesFeedIsPartOfTheWholeTrees(t *testing.T) {
 	}
 }
 
+func TestAFeedPassesOverABlockThatChangesOnlyTheRoot(t *testing.T) {
+	s := New()
+	since := s.Revision()
+	admin, _ := do(s, &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}, settingReaders(name.Root, pb.Everyone))
+	if _, _, err := s.Feed(admin, &pb.Feed{Path: "/d", Since: since}, 0); err != nil || len(s.feed.blocks) != 1 {
+		t.Errorf("with %d blocks, the feed gets %v", len(s.feed.blocks), err)
+	}
+}
+
 func TestAnAlteredIndexHidesNoChange(t *testing.T) {
 	for bit := range 2 * 64 {
 		c := newFollowedCell()

@@ -108,8 +108,7 @@ func (x *subtreeIndex) grow(found *corruption) {
 
 // appendPositions adds, in order, those of a subtree's revisions from one on.
 func (x *subtreeIndex) appendPositions(positions []int, id subtreeID, from int, found *corruption) []int {
-	if len(x.heads) == 0 {
-		found.report("the index of recent changes is missing")
+	if len(x.heads) == 0 { // only the root has changed
 		return positions
 	}
 	first := len(positions)
