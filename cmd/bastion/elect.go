@@ -37,7 +37,8 @@ func (g *globals) elect() *cobra.Command {
 
 With a COMMAND it leads for as long as that runs, which it guards as 'bastion lock' does.
 Without one it leads until it is interrupted or its output is closed, and prints a line for each
-state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (exit status 5).`,
+state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost". It prints "lost"
+before it resigns, too. The exit status is 5 if the lock was taken from it.`,
 		Example: `  bastion elect /storage/primary 10.0.0.7:9000 -- ./storage-master
   bastion elect --json /storage/primary 10.0.0.7:9000`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -73,16 +74,23 @@ func (g *globals) lead(ctx context.Context, c *bastion.Client, want candidacy) e
 		return err
 	}
 	for state := range term.States(ctx) {
-		result, line := map[string]string{"state": state.String()}, state.String()
-		if state == election.Leading {
-			result["sequencer"] = term.Sequencer().String()
-			line += " " + result["sequencer"]
-		}
-		if err := g.out.print(result, line+"\n"); err != nil {
+		if err := g.printState(state, term); err != nil {
 			return err
 		}
+		if state == election.Lost {
+			return fmt.Errorf("%w: %w", guard.ErrLost, c.Err())
+		}
 	}
-	return fmt.Errorf("%w: %w", guard.ErrLost, c.Err())
+	return g.printState(election.Lost, term) // before another can lead (L4)
+}
+
+func (g *globals) printState(state election.State, term *election.Term) error {
+	result, line := map[string]string{"state": state.String()}, state.String()
+	if state == election.Leading {
+		result["sequencer"] = term.Sequencer().String()
+		line += " " + result["sequencer"]
+	}
+	return g.out.print(result, line+"\n")
 }
 
 func (g *globals) leader() *cobra.Command {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,6 +32,30 @@ func TestElectFromAShell(t *testing.T) {
 	b.signal(syscall.SIGTERM)
 	b.wantExit(exitDone)
 	c.bastion("leader", "/primary").wantFailure(exitNo, "no leader")
+}
+
+func TestElectTellsItsReaderBeforeAnotherLeads(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m")
+	said := filepath.Join(t.TempDir(), "said")
+	elect := func() *process {
+		return start(t, "sh", "-c", `exec bastion --cell $0 elect /primary a:1 >>$1`, c.Cell, said)
+	}
+	awaitLeaders := func(n int) (text []byte) {
+		eventually(t, "a leader", func() bool {
+			text, _ = os.ReadFile(said) // which is absent at first
+			return strings.Count(string(text), "leading") == n
+		})
+		return text
+	}
+	first := elect()
+	awaitLeaders(1)
+	elect()
+	first.signal(syscall.SIGTERM)
+	if text := awaitLeaders(2); !strings.Contains(string(text), "\nlost\nleading") {
+		t.Errorf("the two leaders said %q", text)
+	}
+	first.wantExit(exitDone)
 }
 
 func TestElectResignsWhenItsReaderLeaves(t *testing.T) {
