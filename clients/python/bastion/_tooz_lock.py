@@ -144,7 +144,7 @@ class BastionLock(locking.Lock):
             return slot.changed.wait_for(lambda: not slot.is_lost(), wait_for(deadline))
 
     def release(self) -> bool:
-        """Return false if the lock was not held, or was lost with its session. This never fails, so never repeat it."""
+        """Return false if the lock was not held, or may have been lost with its session. This never fails, so never repeat it."""
         return self._release(ends_block=False)
 
     def __exit__(self, *raised: object) -> None:
@@ -166,18 +166,28 @@ class BastionLock(locking.Lock):
                 return False
             grant = slot.grant
             lost = slot.is_lost()
+            was_sure = self.is_still_owner()
             gave_up = slot.remove(hold)
-        if grant and gave_up and not lost:
-            return self._await_release(*grant)
-        return not lost
+        if grant is None or lost:
+            return False
+        if gave_up:
+            return self._await_release(*grant, was_sure)
+        return was_sure or self._outlasts_jeopardy(grant[1])
 
-    def _await_release(self, client: Client, lock: Lock) -> bool:
-        """Wait a while for the cell, so that others find the lock free. Return false if it turns out to have been lost."""
+    def _outlasts_jeopardy(self, lock: Lock) -> bool:
+        try:
+            lock.wait(self._coordinator.timeout)
+        except errors.Error:
+            return False
+        return True
+
+    def _await_release(self, client: Client, lock: Lock, was_sure: bool) -> bool:
+        """Wait a while for the cell, so that others find the lock free. Report whether it was surely held until its release."""
         deadline = _clock.deadline(self._coordinator.timeout)
         try:
             lock.release(remaining(deadline))
         except errors.Error as e:
-            return not isinstance(e, errors.Expired)
+            return was_sure and not isinstance(e, errors.Expired)
         # Services make a lock for each object that they manage, and the files would pile
         # up. A lock goes by its path, so one that another has taken outlasts its file.
         with contextlib.suppress(errors.Error):

@@ -193,6 +193,7 @@ def campaign(
     try:
         if address is not None:
             term.publish(address, timeout=_clock.remaining(deadline))
+            lock.wait(_clock.remaining(deadline))  # the answer may have been long on its way, and the lease have run out since
     except BaseException:
         with contextlib.suppress(errors.Error):
             term.resign(timeout=0)

@@ -378,7 +378,10 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
                     continue
                 self._terms[client, _key(group_id)] = term
             began = _clock.now()
-            hooks.run(coordination.LeaderElected(group_id, self._member_id))
+            if not _announce(term, hooks, coordination.LeaderElected(group_id, self._member_id)):
+                self._terms.pop((client, _key(group_id)), None)
+                with contextlib.suppress(errors.Error):  # it goes on
+                    term.resign(timeout=0)
             deadline += _clock.now() - began  # the application's time is its own
 
     def stand_down_group_leader(self, group_id: Name) -> bool:
@@ -387,7 +390,8 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         if term:
             with tooz_errors(), contextlib.suppress(errors.Expired, errors.Closed):
                 term.resign(timeout=self.timeout)
-        return term is not None
+                return True
+        return False
 
     @_as_result
     def get_leader(self, group_id: Name) -> Name | None:
@@ -398,3 +402,12 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def get_lock(self, name: Name) -> BastionLock:
         with tooz_errors():
             return BastionLock(name, f"{self._prefix}/locks/{quote(name)}", self)
+
+
+def _announce(term: election.Term, hooks: list[Callable[[Any], object]], event: object) -> bool:
+    """Run each hook only while the term is sure, since any before it may take long. Report whether all ran."""
+    for hook in list(hooks):
+        if not term.leading:
+            return False
+        hook(event)
+    return True

@@ -36,6 +36,12 @@ class ToozCase(unittest.TestCase):
         """End the session at once. To the driver that is the same as an expiry."""
         driver.client().close()
 
+    def jeopardy(self, driver):
+        """Return a patch under which the session's lease has run out by its own clock."""
+        session = driver.client()._driver
+        state = session.state
+        return mock.patch.object(session, "state", lambda *status: state() if state().final else bastion.State.JEOPARDY)
+
 
 class ToozTest(ToozCase):
     def test_the_url_names_its_cell(self):
@@ -100,6 +106,35 @@ class ToozTest(ToozCase):
         driver.run_elect_coordinator()
         self.assertEqual(driver.get_leader(b"group").get(), b"a")
         self.assertTrue(driver.stand_down_group_leader(b"group"))
+
+    def test_a_campaign_is_not_won_if_the_lease_has_run_out_by_the_time_the_address_is_published(self):
+        driver, publish = self.start(b"a"), election.Term.publish
+        with contextlib.ExitStack() as stack:
+
+            def publish_late(*args, **kwargs):
+                publish(*args, **kwargs)
+                stack.enter_context(self.jeopardy(driver))
+                threading.Timer(0.1, self.lose_session, [driver]).start()
+
+            stack.enter_context(mock.patch.object(election.Term, "publish", publish_late))
+            self.assertRaises(bastion.Error, election.campaign, driver.client(), "/" + self.id(), "a")
+
+    def test_no_hook_is_told_of_a_term_that_has_been_lost(self):
+        driver, told = self.start(b"a"), []
+        driver.watch_elected_as_leader(b"group", lambda event: told or self.lose_session(driver))
+        driver.watch_elected_as_leader(b"group", told.append)
+        driver.run_watchers()
+        self.assertEqual(told, [])
+        told.append("next term")
+        driver.run_watchers()
+        self.assertEqual(len(told), 2)
+
+    def test_a_leader_that_has_lost_its_session_has_nothing_to_stand_down_from(self):
+        driver = self.start(b"a")
+        driver.watch_elected_as_leader(b"group", lambda event: None)
+        driver.run_watchers()
+        self.lose_session(driver)
+        self.assertFalse(driver.stand_down_group_leader(b"group"))
 
     def test_a_group_whose_join_timed_out_but_took_effect_is_joined_again(self):
         from tooz import coordination

@@ -115,6 +115,16 @@ class ToozLockTest(ToozCase):
         self.assertFalse(repeat)
         self.assertTrue(lock.acquire(PATIENCE) and lock.is_still_owner())  # for another task of a pool
 
+    def test_a_release_in_jeopardy_is_true_only_if_the_cell_confirms_it(self):
+        driver = self.start(b"a")
+        lock = driver.get_lock(b"lock")
+        self.assertTrue(lock.acquire())
+        with self.jeopardy(driver):
+            self.assertTrue(lock.release())
+        self.assertTrue(lock.acquire(shared=True) and lock.acquire(shared=True))
+        with self.jeopardy(driver), self.release_timing_out(), mock.patch.object(driver, "timeout", 0.05):
+            self.assertEqual((lock.release(), lock.release()), (False, False))
+
     def test_the_release_after_one_that_was_not_confirmed_frees_the_other_hold(self):
         driver = self.start(b"a")
         lock = driver.get_lock(b"lock")
