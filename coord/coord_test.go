@@ -2,6 +2,7 @@ package coord_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -190,4 +191,40 @@ func TestAGateFromAnotherCellLetsNobodyPass(t *testing.T) {
 	expect.Is(t, b.Wait(briefly(t), "a"), bastion.ErrUnavailable)
 	b.Parties = 1
 	expect.Is(t, b.Wait(cell.Context(), "a"), nil)
+}
+
+func TestDonePutsBackAnItemThatWasRewritten(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, q := cell.Context(), coord.Queue{Client: cell.Dial(), Dir: dir}
+	path := expect.That(q.Put(ctx, []byte("a"))).OK(t)
+	item := expect.That(q.Take(ctx)).OK(t)
+	expect.Is(t, item.Done(ctx, bastion.OpCheck(path, bastion.IfGeneration(1))), bastion.ErrConflict)
+	expect.Is(t, item.Err(), nil) // the conflict was the caller's own
+
+	expect.That(q.Client.Write(ctx, path, []byte("a and b"))).OK(t)
+	expect.Is(t, item.Done(ctx), bastion.ErrConflict)
+	expect.Is(t, item.Err(), bastion.ErrReleased)
+	expect.Equal(t, string(expect.That(q.Take(ctx)).OK(t).Data), "a and b")
+}
+
+func TestAHoldIsNotSureAfterADoneThatMayYetTakeEffect(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, q, cacher := cell.Context(), coord.Queue{Client: cell.Dial(), Dir: dir}, cell.Dial()
+	for {
+		path := expect.That(q.Put(ctx, nil)).OK(t)
+		item := expect.That(q.Take(ctx)).OK(t)
+		expect.That(cacher.Read(ctx, path)).OK(t)
+		cell.Disconnect(cacher) // so the removal waits for its cache to lapse
+		err := item.Done(briefly(t))
+		cell.Reconnect(cacher)
+		if errors.Is(err, bastion.ErrUnknownOutcome) {
+			expect.Is(t, item.Err(), bastion.ErrReleased)
+			return
+		}
+		if err != nil { // a stall of the machine kept it from being sent
+			expect.Is(t, item.Done(ctx), nil)
+		}
+	}
 }

@@ -14,7 +14,7 @@ type Hold struct {
 	client     *bastion.Client
 	path       string // of its ephemeral file
 	generation uint64
-	released   atomic.Bool
+	endings    atomic.Int64 // changes that may have ended it, or may yet
 }
 
 // newHold commits steps that make an ephemeral file: a sequential one, or else that at the path.
@@ -51,7 +51,7 @@ func newHold(ctx context.Context, c *bastion.Client, path string, steps ...basti
 // Err returns nil if the hold is sure to stand at this moment. Otherwise it
 // returns ErrJeopardy, which may pass, or ErrExpired, ErrClosed or ErrReleased.
 func (h *Hold) Err() error {
-	if h.released.Load() {
+	if h.endings.Load() > 0 {
 		return bastion.ErrReleased
 	}
 	if h.client.State() == bastion.Jeopardy {
@@ -83,7 +83,7 @@ func (h *Hold) OpCheck() bastion.Op {
 
 // Release ends the hold. If ctx ends first, the release still goes on. It may be called more than once.
 func (h *Hold) Release(ctx context.Context) error {
-	h.released.Store(true)
+	h.endings.Add(1)
 	outcome := make(chan error, 1)
 	go func() {
 		_, err := h.client.Delete(context.WithoutCancel(ctx), h.path, bastion.IfGeneration(h.generation))

@@ -20,6 +20,8 @@ class Hold:
     Leaving a with block releases it, and raises Expired, Closed or Jeopardy if it may have been lost during the block.
     """
 
+    _keeps_others_out = True  # so an exit treats it as a lock
+
     def __init__(self, client: Client) -> None:
         self._client = client
         self._driver = client._driver
@@ -35,6 +37,8 @@ class Hold:
         self._prefix = steps[-1]._message.path
 
         def made(result: messages.Reply | errors.Error) -> None:
+            if isinstance(result, messages.Reply) and self._keeps_others_out:
+                driver.session.holds.add(self)
             self._made.set(result)
             if self._released:
                 driver.post(self._delete)
@@ -84,6 +88,7 @@ class Hold:
         self._driver.post(self._delete)
 
     def _delete(self) -> None:
+        self._driver.session.holds.discard(self)
         if isinstance(self._made.result, messages.Reply) and not self._deleting:
             self._deleting = True
             path, generation = self._file()

@@ -56,19 +56,51 @@ class Item(Hold):
     Leaving a with block removes it, unless the block raised or released it.
     """
 
-    def __init__(self, client: Client, path: str, data: bytes) -> None:
+    def __init__(self, client: Client, path: str, data: bytes, generation: int) -> None:
         super().__init__(client)
         self.path = path
         self.data = data
+        self._generation = generation  # of data
+        self._removals: set[object] = set()  # calls of done that may have taken effect, or may yet
+
+    @property
+    def held(self) -> bool:
+        """Whether it is sure to be ours at this moment. That is false in jeopardy, and once done may have taken effect."""
+        return not self._removals and super().held
 
     def done(self, *steps: op.Op, timeout: float | None = None) -> None:
-        """Remove the item, in one change with any further steps. Of all who ever take an item, only one's steps take effect."""
-        self._client.commit(self.op_check(), op.delete(self._file()[0]), op.delete(self.path), *steps, timeout=timeout)
+        """Remove the item, in one change with any further steps. Of all who ever take an item, only one's steps take effect.
+
+        An item that has been rewritten since it was taken is put back instead, and this raises Conflict.
+        After UnknownOutcome the item may still be taken, so call this again, or release.
+        """
+        deadline, removal = _clock.deadline(timeout), object()
+        deletions = op.delete(self._file()[0]), op.delete(self.path, if_generation=self._generation)
+        self._removals.add(removal)
+        try:
+            self._client.commit(self.op_check(), *deletions, *steps, timeout=timeout)
+        except errors.Error as e:
+            if not isinstance(e, errors.UnknownOutcome):
+                self._removals.discard(removal)
+            if isinstance(e, errors.Conflict) and not self._released:
+                self._release_if_changed(deadline)
+            raise
         self._released = True
+        self._driver.post(lambda: self._driver.session.holds.discard(self))
+
+    def _release_if_changed(self, deadline: int) -> None:
+        """Release an item that can never be done. After any other conflict its consumer may try other steps."""
+        with contextlib.suppress(errors.Error):  # the conflict is what the caller must hear
+            try:
+                self._client.commit(op.check(self.path, if_generation=self._generation), timeout=_left(deadline))
+            except errors.Conflict:
+                self.release(_left(deadline))
 
     def __exit__(self, kind: type[BaseException] | None, *exception: object) -> None:
         try:
-            if kind is None and not self._released:
+            # After a done whose outcome is unknown, another could remove the item without the first one's steps.
+            is_untouched = not self._released and not self._removals
+            if kind is None and is_untouched and not self._driver.forked:
                 self.done()
         finally:
             if not self._released:
@@ -101,7 +133,7 @@ class Queue:
         path = f"{self.path}/{name}"
         try:
             file = self.client.fetch(path, timeout=_left(deadline))
-            item = Item(self.client, path, file.data)
+            item = Item(self.client, path, file.data, file.stat.generation)
             item._make(deadline, op.check(path, if_generation=file.stat.generation), op.create(path + _TAKEN, ephemeral=True))
         except errors.Conflict:
             return self._claim_first(entries, deadline)  # it may only have been rewritten
@@ -155,6 +187,12 @@ class Semaphore:
         return len(held) < self.limit
 
 
+class _Place(Hold):
+    """A party's place at a barrier."""
+
+    _keeps_others_out = False
+
+
 @dataclass(frozen=True)
 class Barrier:
     """Holds its callers until so many wait at once, and then lets those go. Later ones make up the next round."""
@@ -176,7 +214,7 @@ class Barrier:
         if not isinstance(party, str) or not party or "/" in party:
             raise errors.Invalid(f"a party's name must be text that is not empty and has no slash, not {party!r}")
         deadline = _clock.deadline(timeout)
-        place = Hold(self.client)
+        place = _Place(self.client)
         try:
             place._make(deadline, op.create_sequential(f"{self.path}/{party}{_TICKET}", parents=True, ephemeral=True))
             own = place._file()[0].rpartition(_TICKET)[2]

@@ -3,6 +3,7 @@ import signal
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import bastion
 from bastion import coord, op
@@ -45,6 +46,26 @@ class CoordTest(unittest.TestCase):
                 self.assertEqual(item.data, data)
                 self.assertRaises(bastion.Conflict, second.done)
         self.assertEqual(stays.client.list("/returns").names, [])
+
+    def test_done_puts_back_an_item_that_was_rewritten(self):
+        queue = coord.Queue(self.cell.connect(), "/rewritten")
+        path = queue.put("a")
+        item = queue.take()
+        self.assertRaises(bastion.Conflict, item.done, op.check(path, if_generation=1))
+        self.assertTrue(item.held)  # the conflict was the caller's own
+        queue.client.write(path, "a and b")
+        self.assertRaises(bastion.Conflict, item.done)
+        self.assertFalse(item.held)
+        self.assertEqual(queue.take(timeout=PATIENCE).data, b"a and b")
+
+    def test_a_done_that_may_yet_take_effect_leaves_no_sure_hold_and_is_not_repeated_without_its_steps(self):
+        queue = coord.Queue(self.cell.connect(), "/in-doubt")
+        queue.put("a")
+        with queue.take() as item:
+            with mock.patch.object(queue.client, "commit", side_effect=bastion.UnknownOutcome("no answer")):
+                self.assertRaises(bastion.UnknownOutcome, item.done, op.add("/in-doubt-done"))
+            self.assertFalse(item.held)
+        self.assertEqual(queue.take(timeout=PATIENCE).data, b"a")
 
     def test_a_hold_that_is_given_up_leaves_no_file(self):
         client = self.cell.connect()

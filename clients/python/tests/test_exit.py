@@ -56,6 +56,44 @@ class ExitTest(unittest.TestCase):
         self.run_program("threading.Thread(target=read().lock(path).guard().sleep, daemon=True).start()")
         self.assertEqual(self.holders(), 1)
 
+    def test_a_lock_is_left_to_the_lease_beside_a_thread_that_threading_did_not_start(self):
+        self.run_program(
+            """
+            import _thread, time
+            read().lock(path)
+            began = threading.Event()
+            _thread.start_new_thread(lambda: (began.set(), time.sleep(600)), ())
+            began.wait()
+            """
+        )
+        self.assertEqual(self.holders(), 1)
+
+    def test_a_lock_is_left_to_the_lease_if_a_child_may_be_working_under_it(self):
+        self.run_program("import subprocess; child = subprocess.Popen('cat', stdin=subprocess.PIPE); read().lock(path)")
+        self.assertEqual(self.holders(), 1)
+
+    def test_a_lock_is_left_to_the_lease_if_a_child_that_ended_may_have_left_another(self):
+        self.run_program("read().lock(path); os.system('sleep 1 &')")
+        self.assertEqual(self.holders(), 1)
+
+    def test_permits_and_items_are_left_to_the_lease_only_if_something_may_be_working_under_them(self):
+        daemon = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
+        permit, item = "coord.Semaphore(client, dir, 1).acquire()", "(queue.put(''), queue.take())[1]"
+        cases = (permit, daemon, 1), (item, daemon, 1), (permit, "", 0), (permit + ".release()", daemon, 0), (item + ".done()", daemon, 0)
+        for i, (take, work, is_left) in enumerate(cases):
+            with self.subTest(take=take, work=work):
+                self.run_program(
+                    f"""
+                    from bastion import coord
+                    client, dir = read(), path + "-{i}"
+                    client.write(dir + "/alive", "", ephemeral=True, parents=True)
+                    queue = coord.Queue(client, dir)
+                    {take}
+                    {work}
+                    """
+                )
+                self.assertEqual(sum(entry.ephemeral for entry in self.client.list(f"{self.path}-{i}").entries), 2 * is_left)
+
     def test_an_exit_skips_no_lock_delay(self):
         self.run_program("read().lock(path, lock_delay=1)")
         self.assertEqual(self.holders(), 1)

@@ -54,6 +54,7 @@ class Session:
         self._closing = False  # it is closed here, and still asking the cell to end it
         self._forgetting = False  # a batch of removals of interest is in flight
         self._lock_delays: dict[Claim, int] = {}  # of the claims that are granted, and not released
+        self.holds: set[object] = set()  # the ephemeral files that keep others out as a lock does
         self._control = messages.ClientFrame()  # all but requests, for the next flush
         self._fragments: Fragmenter | None = None  # None unless the present server takes them
         self._replies: ReplyAssembler | None = None  # likewise
@@ -326,10 +327,11 @@ class Session:
     def exit(self, work_goes_on: bool) -> None:
         """End the session of a program that has not closed it.
 
-        Locks that may still protect something are left to the lease and their lock-delays. Only the cache is then given up.
+        Locks and holds that may still protect something are left to the lease and their lock-delays. Only the cache is then given up.
         """
         locks_needed = any(work_goes_on or delay for delay in self._lock_delays.values())
-        if not locks_needed or not self.leases.is_open:
+        holds_needed = work_goes_on and bool(self.holds)
+        if not (locks_needed or holds_needed) or not self.leases.is_open:
             self.close()
             return
         forgets = self.reader.all_forgets()
