@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -31,6 +32,12 @@ func (r *ZKReply) Decode() ([]*ZKResult, *Error) {
 		return nil, ErrAltered
 	}
 	return decoded.Results, nil
+}
+
+// AddName adds one to the result's names.
+func (r *ZKResult) AddName(name string) {
+	r.Names = append(binary.BigEndian.AppendUint32(r.Names, uint32(len(name))), name...)
+	r.Count++
 }
 
 // AppendTo adds the result to an encoded ZKResults.
@@ -140,6 +147,9 @@ func (c *ZKCall) validate(isChange bool) *Error {
 		isRead := op.Kind >= ZKOp_EXISTS && op.Kind <= ZKOp_COUNT_DESCENDANTS
 		if isChange && !op.IsWrite() || !isChange && !isRead {
 			return Errorf(Code_INVALID, "ZooKeeper operation %d is unknown to this cell, or has no place in this request", op.Kind)
+		}
+		if isChange && op.KnownAt != 0 { // it would halt a replica of an earlier release
+			return Errorf(Code_INVALID, "only a ZooKeeper read can continue an earlier one")
 		}
 		if len(op.Data) > MaxZKData {
 			return Errorf(Code_TOO_LARGE, "%d bytes is over the limit of %d for a ZooKeeper node", len(op.Data), MaxZKData)

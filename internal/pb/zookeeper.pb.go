@@ -244,7 +244,7 @@ func (ZKOp_Mode) EnumDescriptor() ([]byte, []int) {
 type ZKEvent_Kind int32
 
 const (
-	ZKEvent_NONE         ZKEvent_Kind = 0
+	ZKEvent_NONE         ZKEvent_Kind = 0 // no change, but the cell's ACL of the node has let the caller in, or shut it out
 	ZKEvent_CREATED      ZKEvent_Kind = 1
 	ZKEvent_DELETED      ZKEvent_Kind = 2
 	ZKEvent_DATA_CHANGED ZKEvent_Kind = 3
@@ -553,9 +553,11 @@ type ZKOp struct {
 	Acl     []*ZKGrant             `protobuf:"bytes,7,rep,name=acl,proto3" json:"acl,omitempty"`                         // as the client sent it
 	OpenAcl bool                   `protobuf:"varint,8,opt,name=open_acl,json=openAcl,proto3" json:"open_acl,omitempty"` // in place of an acl of just world:anyone with every right
 	// The next write is of the same multi. Each multi, and each write on its own, succeeds
-	// or fails by itself, and has its own revision.
-	WithNext      bool   `protobuf:"varint,9,opt,name=with_next,json=withNext,proto3" json:"with_next,omitempty"`
-	After         string `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"` // for a later page: the next of the result before
+	// or fails by itself, and has its own revision. Reads that are so joined are answered together, as far as they can be.
+	WithNext bool   `protobuf:"varint,9,opt,name=with_next,json=withNext,proto3" json:"with_next,omitempty"`
+	After    string `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"` // for a later page: the next of the result before
+	// Unless it is zero, the zxid as of which the caller has the earlier pages or, without after, the whole result.
+	KnownAt       uint64 `protobuf:"varint,11,opt,name=known_at,json=knownAt,proto3" json:"known_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *ZKOp) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *ZKOp) GetKnownAt() uint64 {
+	if x != nil {
+		return x.KnownAt
+	}
+	return 0
 }
 
 type ZKReply struct {
@@ -801,12 +810,15 @@ type ZKResult struct {
 	Data  []byte                 `protobuf:"bytes,5,opt,name=data,proto3,oneof" json:"data,omitempty"` // absent for null
 	Names []byte                 `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`     // in order, each after four bytes of its length, most significant first, as ZooKeeper sends them
 	Count uint32                 `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`    // of those, or of descendants
-	// Unless it is empty, names or count are only a page, of about 1 MiB. Pages
-	// of children fit together if their stats have the same pzxid.
-	Next          string     `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`
-	Acl           []*ZKGrant `protobuf:"bytes,9,rep,name=acl,proto3" json:"acl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Next  string                 `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`       // unless it is empty, names or count are only a page, of about 1 MiB
+	Acl   []*ZKGrant             `protobuf:"bytes,9,rep,name=acl,proto3" json:"acl,omitempty"`
+	// The result leaves out the data, names or count that the caller had at known_at. Those still hold, but for the amendments.
+	Continues      bool       `protobuf:"varint,10,opt,name=continues,proto3" json:"continues,omitempty"`
+	AmendedNames   []*ZKEvent `protobuf:"bytes,11,rep,name=amended_names,json=amendedNames,proto3" json:"amended_names,omitempty"`        // in order; each has only a kind, and the name as its path
+	AmendedCount   int32      `protobuf:"zigzag32,12,opt,name=amended_count,json=amendedCount,proto3" json:"amended_count,omitempty"`     // of descendants
+	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"` // for a read: the cell's ACLs have let the caller read the same nodes since this one
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ZKResult) Reset() {
@@ -900,6 +912,34 @@ func (x *ZKResult) GetAcl() []*ZKGrant {
 		return x.Acl
 	}
 	return nil
+}
+
+func (x *ZKResult) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
+}
+
+func (x *ZKResult) GetAmendedNames() []*ZKEvent {
+	if x != nil {
+		return x.AmendedNames
+	}
+	return nil
+}
+
+func (x *ZKResult) GetAmendedCount() int32 {
+	if x != nil {
+		return x.AmendedCount
+	}
+	return 0
+}
+
+func (x *ZKResult) GetRightsRevision() uint64 {
+	if x != nil {
+		return x.RightsRevision
+	}
+	return 0
 }
 
 type ZKStat struct {
@@ -1029,7 +1069,8 @@ func (x *ZKStat) GetPzxid() uint64 {
 // ZKEvents are the changes of a FeedPage, if its Feed asked for them.
 type ZKEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*ZKEvent             `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"` // in the order of the operations
+	Events        []*ZKEvent             `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`                            // in the order of the operations
+	JoinedList    uint64                 `protobuf:"varint,2,opt,name=joined_list,json=joinedList,proto3" json:"joined_list,omitempty"` // the revision at which the caller's principal last did, if that is after the page's since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1112,13 @@ func (x *ZKEvents) GetEvents() []*ZKEvent {
 	return nil
 }
 
+func (x *ZKEvents) GetJoinedList() uint64 {
+	if x != nil {
+		return x.JoinedList
+	}
+	return 0
+}
+
 // A ZKEvent of the kind CREATED or DELETED also stands for a change to the parent's children, which follows it.
 type ZKEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1079,10 +1127,14 @@ type ZKEvent struct {
 	Path  string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // ZooKeeper's
 	// Only those who may read the node are told of its event, and likewise for the parent.
 	// Each is as in a ZKNodeRecord, or absent if it is that of the event before.
-	Acl           []byte `protobuf:"bytes,4,opt,name=acl,proto3,oneof" json:"acl,omitempty"`
-	ParentAcl     []byte `protobuf:"bytes,5,opt,name=parent_acl,json=parentAcl,proto3,oneof" json:"parent_acl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Acl       []byte `protobuf:"bytes,4,opt,name=acl,proto3,oneof" json:"acl,omitempty"`
+	ParentAcl []byte `protobuf:"bytes,5,opt,name=parent_acl,json=parentAcl,proto3,oneof" json:"parent_acl,omitempty"`
+	// What the cell's ACLs hide from the caller. A hidden node's ACL is omitted, so a server that ignores these hangs up on its watchers.
+	IsHidden       bool   `protobuf:"varint,6,opt,name=is_hidden,json=isHidden,proto3" json:"is_hidden,omitempty"`
+	IsParentHidden bool   `protobuf:"varint,7,opt,name=is_parent_hidden,json=isParentHidden,proto3" json:"is_parent_hidden,omitempty"`
+	HiddenAbove    uint32 `protobuf:"varint,8,opt,name=hidden_above,json=hiddenAbove,proto3" json:"hidden_above,omitempty"` // the length of the path of the nearest hidden node above, or zero
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ZKEvent) Reset() {
@@ -1148,6 +1200,27 @@ func (x *ZKEvent) GetParentAcl() []byte {
 		return x.ParentAcl
 	}
 	return nil
+}
+
+func (x *ZKEvent) GetIsHidden() bool {
+	if x != nil {
+		return x.IsHidden
+	}
+	return false
+}
+
+func (x *ZKEvent) GetIsParentHidden() bool {
+	if x != nil {
+		return x.IsParentHidden
+	}
+	return false
+}
+
+func (x *ZKEvent) GetHiddenAbove() uint32 {
+	if x != nil {
+		return x.HiddenAbove
+	}
+	return 0
 }
 
 // A ZKImport is a persistent node of another ZooKeeper's. It takes the place of any such node
@@ -1363,7 +1436,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\"7\n" +
 	"\bZKGrants\x12+\n" +
-	"\x06grants\x18\x01 \x03(\v2\x13.bastion.v1.ZKGrantR\x06grants\"\x87\x05\n" +
+	"\x06grants\x18\x01 \x03(\v2\x13.bastion.v1.ZKGrantR\x06grants\"\xa2\x05\n" +
 	"\x04ZKOp\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.bastion.v1.ZKOp.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x17\n" +
@@ -1375,7 +1448,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\bopen_acl\x18\b \x01(\bR\aopenAcl\x12\x1b\n" +
 	"\twith_next\x18\t \x01(\bR\bwithNext\x12\x14\n" +
 	"\x05after\x18\n" +
-	" \x01(\tR\x05after\"\xa8\x01\n" +
+	" \x01(\tR\x05after\x12\x19\n" +
+	"\bknown_at\x18\v \x01(\x04R\aknownAt\"\xa8\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\n" +
 	"\n" +
@@ -1412,7 +1486,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\";\n" +
 	"\tZKResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\"\x8b\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\"\xb1\x03\n" +
 	"\bZKResult\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.bastion.v1.ZKCodeR\x04code\x12\x12\n" +
 	"\x04zxid\x18\x02 \x01(\x04R\x04zxid\x12\x12\n" +
@@ -1422,7 +1496,12 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x05names\x18\x06 \x01(\fR\x05names\x12\x14\n" +
 	"\x05count\x18\a \x01(\rR\x05count\x12\x12\n" +
 	"\x04next\x18\b \x01(\tR\x04next\x12%\n" +
-	"\x03acl\x18\t \x03(\v2\x13.bastion.v1.ZKGrantR\x03aclB\a\n" +
+	"\x03acl\x18\t \x03(\v2\x13.bastion.v1.ZKGrantR\x03acl\x12\x1c\n" +
+	"\tcontinues\x18\n" +
+	" \x01(\bR\tcontinues\x128\n" +
+	"\ramended_names\x18\v \x03(\v2\x13.bastion.v1.ZKEventR\famendedNames\x12#\n" +
+	"\ramended_count\x18\f \x01(\x11R\famendedCount\x12'\n" +
+	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevisionB\a\n" +
 	"\x05_data\"\xb5\x02\n" +
 	"\x06ZKStat\x12\x14\n" +
 	"\x05czxid\x18\x01 \x01(\x04R\x05czxid\x12\x14\n" +
@@ -1437,16 +1516,21 @@ const file_zookeeper_proto_rawDesc = "" +
 	"dataLength\x12!\n" +
 	"\fnum_children\x18\n" +
 	" \x01(\x05R\vnumChildren\x12\x14\n" +
-	"\x05pzxid\x18\v \x01(\x04R\x05pzxid\"7\n" +
+	"\x05pzxid\x18\v \x01(\x04R\x05pzxid\"X\n" +
 	"\bZKEvents\x12+\n" +
-	"\x06events\x18\x01 \x03(\v2\x13.bastion.v1.ZKEventR\x06events\"\xef\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x13.bastion.v1.ZKEventR\x06events\x12\x1f\n" +
+	"\vjoined_list\x18\x02 \x01(\x04R\n" +
+	"joinedList\"\xd9\x02\n" +
 	"\aZKEvent\x12\x12\n" +
 	"\x04zxid\x18\x01 \x01(\x04R\x04zxid\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.bastion.v1.ZKEvent.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x15\n" +
 	"\x03acl\x18\x04 \x01(\fH\x00R\x03acl\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"parent_acl\x18\x05 \x01(\fH\x01R\tparentAcl\x88\x01\x01\"<\n" +
+	"parent_acl\x18\x05 \x01(\fH\x01R\tparentAcl\x88\x01\x01\x12\x1b\n" +
+	"\tis_hidden\x18\x06 \x01(\bR\bisHidden\x12(\n" +
+	"\x10is_parent_hidden\x18\a \x01(\bR\x0eisParentHidden\x12!\n" +
+	"\fhidden_above\x18\b \x01(\rR\vhiddenAbove\"<\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +
@@ -1533,15 +1617,16 @@ var file_zookeeper_proto_depIdxs = []int32{
 	0,  // 7: bastion.v1.ZKResult.code:type_name -> bastion.v1.ZKCode
 	12, // 8: bastion.v1.ZKResult.stat:type_name -> bastion.v1.ZKStat
 	6,  // 9: bastion.v1.ZKResult.acl:type_name -> bastion.v1.ZKGrant
-	14, // 10: bastion.v1.ZKEvents.events:type_name -> bastion.v1.ZKEvent
-	3,  // 11: bastion.v1.ZKEvent.kind:type_name -> bastion.v1.ZKEvent.Kind
-	6,  // 12: bastion.v1.ZKImport.acl:type_name -> bastion.v1.ZKGrant
-	12, // 13: bastion.v1.ZKImport.stat:type_name -> bastion.v1.ZKStat
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 10: bastion.v1.ZKResult.amended_names:type_name -> bastion.v1.ZKEvent
+	14, // 11: bastion.v1.ZKEvents.events:type_name -> bastion.v1.ZKEvent
+	3,  // 12: bastion.v1.ZKEvent.kind:type_name -> bastion.v1.ZKEvent.Kind
+	6,  // 13: bastion.v1.ZKImport.acl:type_name -> bastion.v1.ZKGrant
+	12, // 14: bastion.v1.ZKImport.stat:type_name -> bastion.v1.ZKStat
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zookeeper_proto_init() }

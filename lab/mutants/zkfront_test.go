@@ -9,6 +9,7 @@ var (
 	zkEventFirst = catcher{"zk", "TestAnEventComesBeforeTheReplyThatShowsItsChange"}
 	zkReplyFirst = catcher{"zk", "TestAWatchFiresForJustTheChangesAfterItsRead"}
 	zkPersistent = catcher{"zk", "TestPersistentWatchesGetEachEventOnce"}
+	zkRights     = catcher{"zk", "TestFeedsAndWatchesUnderRandomChangesOfRights"}
 	zkGreedy     = catcher{"zk", "TestAGreedyPrincipalLeavesRoomForAnother"}
 )
 
@@ -22,7 +23,7 @@ var zkFrontMutants = []mutant{
 	{"Z3", "a connection has several calls at once", catcher{"zk", "TestASlowWriteDelaysNoPong"}, edit("Z3-dispatch", "c.call.request == nil", "c.call.run < len(c.queue)")},
 	{"Z4", "each write of a run has the last one's zxid", zkPipeline, skip("Z4-takeResults")},
 	{"Z4", "a reply does not wait for the stream", zkEventFirst, never("Z4-wait")},
-	{"Z4", "a reply overtakes an earlier event", zkEventFirst, skip("Z4-before")},
+	{"Z4", "a reply overtakes an earlier event", zkEventFirst, never("Z4-before")},
 	{"Z4", "a reply overtakes events that await their turn", catcher{"zk", "TestManyEventsGoInTurnsAndStillBeforeTheirReply"}, edit("Z4-backlog", " - 1", "")},
 	{"Z4", "a watch fires twice", zkEventFirst, never("Z4-once")},
 	{"Z4", "an event is spent while its watch is pending", zkReplyFirst, always("Z4-after")},
@@ -31,7 +32,14 @@ var zkFrontMutants = []mutant{
 	{"Z4", "an event in two pages is given twice", zkPersistent, always("Z4-repeat")},
 	{"Z4", "watchers are not told of missed events", catcher{"zk", "TestTheStreamOutlivesItsCarrierButNotAGap"}, edit("Z4-missed", "c.close(errors.Join(errMissed, reply.Error))", "c.wake()")},
 	{"Z4", "a watch that is set again misses a write", catcher{"zk", "TestWatchesThatAreSetAgainFireForWhatWasMissed"}, never("Z4-rewatch")},
-	{"Z3", "a listing joins pages of different moments", catcher{"zk", "TestAListingOfSeveralPagesIsOfOneMoment"}, always("Z-pages")},
+	{"Z5", "a listing joins pages of different moments", catcher{"zk", "TestAListingOfSeveralPagesIsOfOneMoment"}, edit("Z-pages", "earlier.Zxid == later.Zxid", "true")},
+	{"Z5", "a multiRead joins results of different moments", catcher{"zk", "TestAMultiReadIsOfOneMomentThoughItsNodesKeepChanging"}, never("Z5-torn")},
+	{"Z6", "a watch sleeps through a change of its node's ACL", zkRights, never("Z6-readers")},
+	{"Z6", "a watch sleeps while its principal is out of a list", zkRights, never("Z6-left")},
+	{"Z6", "a blind watch stays so when its principal joins a list", zkRights, edit("Z6-joined", "joined > page.Since", "false")},
+	{"Z6", "a hidden node is said to be deleted", zkRights, edit("Z6-exists", " || now.Code == pb.ZKCode_ZK_NO_AUTH", "")},
+	{"Z6", "a watch that is set again without its right is dropped", zkRights, never("Z6-blind")},
+	{"A1", "a recursive watch names the children of a closed node", zkRights, edit("A1-hiddenAbove", "length >= len(mount)", "false")},
 	{"A1", "everybody in the clear passes ZooKeeper's ACLs", catcher{"zk", "TestAnAuthCountsOnlyForLaterRequests"}, edit("Z-super", "who.Certified && ", "")},
 	{"A1", "an ordinary client can claim ZooKeeper's identities", catcher{"zookeeper", "TestAnOrdinaryClientCannotClaimAnIdentity"}, never("Z-onlyForLocals")},
 	{"P11", "ZooKeeper's requests take any memory", zkGreedy, never("Z-hold")},

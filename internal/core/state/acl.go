@@ -149,6 +149,7 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 		n.acl = nil
 	}
 	d.set(op.Path, &n)
+	d.noteZKReaders(op.Path, old, &n)
 	return nil
 }
 

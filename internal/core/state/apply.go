@@ -158,9 +158,7 @@ func (s *State) commit(d *draft) {
 		s.Contents.markEdit(e)
 	}
 	s.recordForFeeds(d)
-	if d.changesZK {
-		s.recordZK(d)
-	}
+	s.recordZK(d)
 }
 
 // replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.

@@ -38,11 +38,11 @@ type feedPager struct {
 
 // Feed answers one, and returns its work. The caller may know that the subtree had no change from the Feed's revision through a later one.
 func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.FeedPage, work int, err *pb.Error) {
+	if f.ZkEvents { // each is judged by itself, so a tenant needs no right to the mount
+		return s.zkEventPage(sess, f, maxFeedWork, pb.FeedPageBytes)
+	}
 	if _, err := s.Access.PermitRead(sess, s.Lookup(f.Path)); err != nil {
 		return nil, 0, err
-	}
-	if f.ZkEvents {
-		return s.zkEventPage(sess, f, maxFeedWork, pb.FeedPageBytes)
 	}
 	page = &pb.FeedPage{Since: f.Since, Next: f.Scan}
 	if f.Since == 0 {
@@ -87,8 +87,8 @@ func (s *State) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64]
 				}
 			}
 		}
-		if s.meta.zkRevision > revision { // last, when every subtree that has changed is known
-			yield(anyZKNode, s.meta.zkRevision)
+		if news := s.zkNewsRevision(); news > revision { // last, when every subtree that has changed is known
+			yield(anyZKNode, news)
 		}
 	}, revision >= s.feed.floor
 }

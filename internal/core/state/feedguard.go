@@ -37,6 +37,8 @@ type guardWriter struct {
 	draft *draft
 	links []byte
 	known map[guardAbove]linkRef // nil for a small draft
+
+	isUnmade bool // the draft is still being worked out, as it is for ZooKeeper's events
 }
 
 // A guardAbove is all that decides the rest of a chain, from a directory up.
@@ -102,7 +104,23 @@ func (w *guardWriter) above(path, last string, isBefore bool) linkRef {
 	return ref
 }
 
+// aboveSoFar returns the whole chain above a path, as an unmade draft now has it.
+func (w *guardWriter) aboveSoFar(path string) linkRef {
+	const fewEventBytes = 256
+	if w.known == nil && len(w.draft.state.draftEvents.entries) > fewEventBytes {
+		w.known = map[guardAbove]linkRef{}
+	}
+	return w.above(path, pb.Everyone, false)
+}
+
 func (w *guardWriter) readersOf(dir string, isBefore bool) string {
+	if w.isUnmade {
+		if e := w.draft.edits.find(dir); e != nil && e.next != nil {
+			return e.next.acl.GetRead()
+		}
+		readers, _ := w.draft.state.tree.readersOf(dir)
+		return readers
+	}
 	if isBefore {
 		if e := w.draft.edits.find(dir); e != nil && e.old != nil {
 			return e.old.acl.GetRead()

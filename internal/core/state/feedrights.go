@@ -25,32 +25,47 @@ const (
 
 // A rightsHistory has the revisions at which rights to read last changed.
 type rightsHistory struct {
-	readersSet uint64          // on any node
-	everyone   uint64          // joined or left a list, or too many did to name
-	byHash     [1 << 12]uint64 // a principal did; a collision costs another a needless reading
+	readersSet   uint64 // on any node
+	zkReadersSet uint64 // on any of ZooKeeper's
+	anyList      uint64 // gained or lost a principal
+	joined, left listMoves
 }
 
-func (h *rightsHistory) of(principal string) *uint64 {
+// listMoves has the revisions at which principals last joined any list, or last left one.
+type listMoves struct {
+	everyone uint64          // did, or too many to name
+	byHash   [1 << 12]uint64 // a principal did; a collision costs another a needless reading
+}
+
+func (m *listMoves) of(principal string) *uint64 {
 	if principal == pb.Everyone {
-		return &h.everyone
+		return &m.everyone
 	}
-	return &h.byHash[xxhash.Sum64String(principal)%uint64(len(h.byHash))]
+	return &m.byHash[xxhash.Sum64String(principal)%uint64(len(m.byHash))]
+}
+
+func (m *listMoves) last(sess *Session) uint64 {
+	if sess.Admin() {
+		return 0
+	}
+	return max(m.everyone, *m.of(sess.Principal()))
 }
 
 // noteList takes a list that has changed. Either may be nil.
 func (h *rightsHistory) noteList(before, after *aclList, revision uint64) {
-	note := func(from, to *aclList) {
+	note := func(moves *listMoves, from, to *aclList) {
 		for _, principal := range cmp.Or(from, &aclList{}).dropped(to, maxRevocations) {
-			*h.of(principal) = revision
+			*moves.of(principal) = revision
+			h.anyList = revision
 		}
 	}
-	note(before, after) // mutant:A1-feed-left
-	note(after, before) // mutant:A1-feed-joined
+	note(&h.left, before, after)   // mutant:A1-feed-left
+	note(&h.joined, after, before) // mutant:A1-feed-joined
 }
 
 // listsChangedAfter reports whether a session's rights may differ from those at a revision, for a change to some list.
 func (h *rightsHistory) listsChangedAfter(sess *Session, revision uint64) bool {
-	return !sess.Admin() && max(h.everyone, *h.of(sess.Principal())) > revision
+	return max(h.joined.last(sess), h.left.last(sess)) > revision
 }
 
 // A subscriber is a session, with the root of a subtree that it has been permitted to read. It is good until the next Apply.

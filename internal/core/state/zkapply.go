@@ -221,14 +221,14 @@ func (s *State) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
 	return slices.Compact(names)
 }
 
-// mayWriteZK reports whether the cell's ACLs let a session write a ZooKeeper node or, if that is absent, its parent.
+// mayWriteZK reports whether a session owns, or the cell's ACLs let it write, a ZooKeeper node or, if that is absent, its parent.
 func (s *State) mayWriteZK(sess *Session, path string) bool {
 	n := s.tree.get(path)
 	if n == nil && path != "" {
 		dir, _ := name.Split(path)
 		n = s.tree.get(dir)
 	}
-	return n.isZK() && s.Access.allows(sess, n.acl.GetWrite())
+	return n.isZK() && (n.owner == sess.Token || s.Access.allows(sess, n.acl.GetWrite()))
 }
 
 // MayWriteZK reports whether a call, which may be nil, is of a principal that may write where it begins, or at its mount.

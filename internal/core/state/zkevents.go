@@ -5,6 +5,7 @@ package state
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -31,18 +32,34 @@ func (s *State) AwaitedPath(f *pb.Feed) string {
 	switch {
 	case !f.ZkEvents:
 		return f.Path
-	case f.Since != 0 && f.Since < s.meta.zkRevision:
+	case f.Since != 0 && f.Since < s.zkNewsRevision():
 		return ""
 	}
 	return anyZKNode
 }
 
+// zkNewsRevision returns the last revision that a reply to any ZooKeeper client may wait for.
+func (s *State) zkNewsRevision() uint64 {
+	return max(s.meta.zkRevision, s.feed.rights.zkReadersSet, s.feed.rights.anyList)
+}
+
+// zkRightsRevision returns the last revision that may have changed which ZooKeeper nodes the cell's ACLs let a session read.
+func (s *State) zkRightsRevision(sess *Session) uint64 {
+	if sess.Admin() {
+		return 0
+	}
+	return max(s.feed.rights.zkReadersSet, s.feed.rights.joined.last(sess), s.feed.rights.left.last(sess))
+}
+
 // A zkEventDraft is the events of the present draft. Its memory is used again.
 type zkEventDraft struct {
-	entries  []byte   // sameReaders or mixedReaders, then the readers, then the events
+	entries  []byte   // sameReaders or mixedReaders, then the readers, then the events; once it is made, their links and where those begin
 	readers  string   // the cell's ACL name for the first one's node
 	acls     [2]zkACL // of the last one's node and parent
 	aclBytes int      // in the entries
+	guards   guardWriter
+
+	setsReaders bool // one is of the kind NONE
 }
 
 // These say whether the cell's ACLs let the same principals see all of a revision's events.
@@ -55,13 +72,16 @@ const (
 const sameZKACL = "="
 
 // noteZKEvent adds an event, for those who may read either of two nodes.
+// For one of the kind NONE they are the same node, after and before its readers were set.
 func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) {
 	e := &d.state.draftEvents
 	if !d.hasZKEvents {
-		*e = zkEventDraft{entries: appendText(append(e.entries[:0], sameReaders), n.acl.GetRead()), readers: n.acl.GetRead()}
+		guards := guardWriter{draft: d, links: e.guards.links[:0], isUnmade: true}
+		*e = zkEventDraft{entries: appendText(append(e.entries[:0], sameReaders), n.acl.GetRead()), readers: n.acl.GetRead(), guards: guards}
 		d.hasZKEvents = true
 	}
 	e.entries = append(appendText(e.entries, path), byte(kind))
+	e.entries = appendNumbers(e.entries, uint64(e.guards.aboveSoFar(path)))
 	for i, of := range [...]*node{n, parent} {
 		if of.acl.GetRead() != e.readers { // mutant:Z4-mixedReaders
 			e.entries[0] = mixedReaders
@@ -81,44 +101,111 @@ func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) 
 	}
 }
 
-// recordZK takes a draft that has just been made, and has changed some ZooKeeper node.
+// noteZKReaders takes any node whose ACL of the cell's has been set.
+func (d *draft) noteZKReaders(path string, old, n *node) {
+	if n.isZK() && old.acl.GetRead() != n.acl.GetRead() { // mutant:Z6-readers
+		d.noteZKEvent(pb.ZKEvent_NONE, path, n, old)
+		d.state.draftEvents.setsReaders = true
+		clear(d.state.draftEvents.guards.known)
+	}
+}
+
+// recordZK takes a draft that has just been made.
 func (s *State) recordZK(d *draft) {
-	s.meta.zkRevision = d.revision
-	if d.hasZKEvents {
-		s.zkEvents.add(d.revision, s.draftEvents.entries)
+	if d.changesZK {
+		s.meta.zkRevision = d.revision
+	}
+	if !d.hasZKEvents {
+		return
+	}
+	e := &s.draftEvents
+	e.entries = appendNumbers(append(e.entries, e.guards.links...), uint64(len(e.entries)))
+	s.zkEvents.add(d.revision, e.entries)
+	if e.setsReaders {
+		s.feed.rights.zkReadersSet = d.revision
+	}
+}
+
+// A zkEvent is one as the record has it. It is good only until the next Apply.
+type zkEvent struct {
+	path    string
+	kind    pb.ZKEvent_Kind
+	above   readGuard
+	readers [2]string // of noteZKEvent's two nodes
+	acls    [2][]byte // likewise
+}
+
+func (s *State) zkEventsAfter(since uint64) iter.Seq[sealedRevision] {
+	return s.zkEvents.after(since, wholeTree, &s.corruption)
+}
+
+func (r sealedRevision) zkEvents(yield func(zkEvent) bool) {
+	body, tail := r[revisionHeader:len(r)-8], fields(r[len(r)-8:])
+	linksAt := tail.number()
+	rest := fields(body[1:linksAt])
+	rest.bytes()
+	for e := (zkEvent{}); len(rest) > 0; {
+		e.path = asString(rest.bytes())
+		e.kind = pb.ZKEvent_Kind(rest.take(1)[0])
+		e.above = readGuard{body[linksAt:], linkRef(rest.number())}
+		for i := range e.acls {
+			e.readers[i] = asString(rest.bytes())
+			if acl := rest.bytes(); string(acl) != sameZKACL {
+				e.acls[i] = acl
+			}
+		}
+		if !yield(e) {
+			return
+		}
 	}
 }
 
 // appendZKEvents encodes those of a revision that are in a mount, and that the cell's ACLs let a session see. It returns its work.
 func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Session, mount string) (work int) {
-	rest := fields(r[revisionHeader:])
-	hasSameReaders := rest.take(1)[0] == sameReaders
-	if readers := asString(rest.bytes()); hasSameReaders && !s.Access.allows(sess, readers) { // another tenant's (P11)
+	head := fields(r[revisionHeader:])
+	hasSameReaders := head.take(1)[0] == sameReaders
+	if readers := asString(head.bytes()); hasSameReaders && !s.Access.allows(sess, readers) { // another tenant's (P11)
 		return 1 + len(r)/passedBytesPerWork
 	}
-	var acls, sent [2][]byte
-	for work = len(r) / feedBytesPerWork; len(rest) > 0; work++ {
-		path, kind := asString(rest.bytes()), pb.ZKEvent_Kind(rest.take(1)[0])
-		maySee := false
-		for i := range acls {
-			maySee = s.Access.allows(sess, asString(rest.bytes())) || maySee
-			if acl := rest.bytes(); string(acl) != sameZKACL {
-				acls[i] = acl
-			}
+	var sent [2][]byte
+	work = len(r) / feedBytesPerWork
+	for e := range r.zkEvents {
+		work++
+		hidden := [2]bool{!s.Access.allows(sess, e.readers[0]), !s.Access.allows(sess, e.readers[1])}
+		maySee := !hidden[0] || !hidden[1]
+		if e.kind == pb.ZKEvent_NONE {
+			maySee = hidden[0] != hidden[1]
 		}
-		if !maySee || !name.IsWithin(path, mount) { // mutant:A1-zkEvents
+		if !maySee || !name.IsWithin(e.path, mount) { // mutant:A1-zkEvents
 			continue
 		}
-		event := pb.ZKEvent{Zxid: r.number(), Kind: kind, Path: unmounted(mount, path)}
+		event := pb.ZKEvent{
+			Zxid: r.number(), Kind: e.kind, Path: unmounted(mount, e.path),
+			IsHidden: hidden[0], IsParentHidden: hidden[1], HiddenAbove: s.hiddenAbove(sess, e, mount),
+		}
 		for i, field := range [...]*[]byte{&event.Acl, &event.ParentAcl} {
-			if sent[i] == nil || !bytes.Equal(sent[i], acls[i]) {
-				sent[i] = append([]byte{}, acls[i]...)
+			acl := e.acls[i]
+			if hidden[i] || e.kind == pb.ZKEvent_NONE {
+				acl = []byte(pb.OmittedZKACL)
+			}
+			if sent[i] == nil || !bytes.Equal(sent[i], acl) {
+				sent[i] = append([]byte{}, acl...)
 				*field = sent[i]
 			}
 		}
 		page.Changes = event.AppendTo(page.Changes)
 	}
 	return work
+}
+
+// hiddenAbove returns that field of an event within a mount.
+func (s *State) hiddenAbove(sess *Session, e zkEvent, mount string) uint32 {
+	for length, readers := range e.above.all {
+		if length >= len(mount) && !s.Access.allows(sess, readers) { // mutant:A1-hiddenAbove
+			return uint32(max(length-len(mount), len(name.Root)))
+		}
+	}
+	return 0
 }
 
 // zkEventPage is Feed for one that asks for events. The page ends with the revision that takes it past either limit.
@@ -132,8 +219,13 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 		return nil, 0, missed(f, "that revision is not in this cell's history")
 	case page.Since < s.zkEvents.floor: // mutant:P14-zk-floor
 		return nil, 0, missed(f, "the subscriber is too far behind")
+	case s.feed.rights.left.last(sess) > page.Since: // today's lists would hide events that it had a right to // mutant:Z6-left
+		return nil, 0, missed(f, rightsChanged)
 	}
-	for r := range s.zkEvents.after(page.Since, wholeTree, &s.corruption) {
+	if joined := s.feed.rights.joined.last(sess); joined > page.Since { // mutant:Z6-joined
+		page.Changes = pb.Encode(&pb.ZKEvents{JoinedList: joined})
+	}
+	for r := range s.zkEventsAfter(page.Since) {
 		work += s.appendZKEvents(page, r, sess, f.Path)
 		if isFull := work >= maxWork || len(page.Changes) >= maxBytes; isFull && r.number() < s.zkEvents.latest {
 			page.Through = r.number()

@@ -14,6 +14,9 @@ import (
 // ZKLimitsVersion is the cell version from which ZooKeeper's nodes are not held to an ordinary file's limits on paths and ephemerals.
 const ZKLimitsVersion = 6
 
+// zkOwnerVersion is the cell version from which the cell's ACLs do not keep a session from deleting its own ephemeral node.
+const zkOwnerVersion = 7
+
 const (
 	anyVersion = -1
 	maxTTL     = 1<<40 - 1
@@ -169,14 +172,19 @@ func (d *zkDraft) delete(op *pb.ZKOp) pb.ZKCode {
 	if !ok || slices.Contains(zkSystemPaths, op.Path) {
 		return pb.ZKCode_ZK_BAD_ARGUMENTS
 	}
-	if _, parent, code := d.find(zkDir, pb.ZKPermDelete); parent == nil {
-		return code
+	_, parent := d.lookUp(zkDir)
+	if parent == nil {
+		return pb.ZKCode_ZK_NO_NODE
+	}
+	mayWrite := func(n *node) bool { return d.state.Access.allows(d.session, n.acl.GetWrite()) || d.mayLetGo(op.Path) }
+	if !mayWrite(parent) || !parent.zk.acl.allows(d.call.Identities, pb.ZKPermDelete) {
+		return pb.ZKCode_ZK_NO_AUTH
 	}
 	path, n := d.lookUp(op.Path)
 	switch {
 	case n == nil:
 		return pb.ZKCode_ZK_NO_NODE
-	case !d.state.Access.allows(d.session, n.acl.GetWrite()):
+	case !mayWrite(n):
 		return pb.ZKCode_ZK_NO_AUTH
 	case !isVersion(op.Version, n.zk.version):
 		return pb.ZKCode_ZK_BAD_VERSION
@@ -188,6 +196,15 @@ func (d *zkDraft) delete(op *pb.ZKOp) pb.ZKCode {
 	}
 	d.unlinkZnode(path)
 	return pb.ZKCode_ZK_OK
+}
+
+// mayLetGo reports whether a node is the session's own ephemeral one, which it needs no right of the cell's to delete.
+func (d *zkDraft) mayLetGo(zkPath string) bool {
+	if d.state.meta.version < zkOwnerVersion {
+		return false
+	}
+	n := d.at(mounted(d.call.Mount, zkPath))
+	return n.isZK() && n.owner == d.session.Token
 }
 
 func (d *zkDraft) setData(op *pb.ZKOp) (*node, pb.ZKCode) {

@@ -3,7 +3,6 @@ package state
 // The answers to ZooKeeper's reads. Nothing here writes to the state.
 
 import (
-	"encoding/binary"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -13,6 +12,9 @@ import (
 const (
 	// No further read of a call is begun once its results have so many bytes, or have taken maxFeedWork.
 	zkReadBytes = 128 << 10
+	// But a multiRead goes on up to so much work, and so many bytes of data and names. With its Stats those still fit in a frame.
+	maxZKReadWork    = 16 * maxFeedWork
+	zkMultiReadBytes = pb.MaxZKData + zkReadBytes
 	// A page of children ends at so many bytes, and one of descendants at so many nodes.
 	zkNamesBytes  = pb.MaxZKData
 	zkCountedPage = 1 << 16
@@ -26,6 +28,14 @@ type zkReader struct {
 	session *Session
 	call    *pb.ZKCall
 	work    int
+
+	verdicts map[zkVerdictKey]bool // so that many nodes with one long ACL cost little
+}
+
+type zkVerdictKey struct {
+	acl     zkACL
+	readers string
+	rights  int32
 }
 
 // A ZKReading is what came of a call's reads. It has a Reply, unless the first needs contents that are not in memory.
@@ -44,10 +54,12 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 	zk := &pb.ZKReply{Zxid: s.meta.zkRevision, Attachment: call.Attachment}
 	var found node
 	var stat pb.ZKStat
+	rights := s.zkRightsRevision(sess)
+	payload := 0
 	for i, op := range call.Ops {
 		path := mounted(call.Mount, op.Path)
 		n := s.tree.findInto(path, &found)
-		r := pb.ZKResult{Code: rd.refuse(op, n)}
+		r := pb.ZKResult{Code: rd.refuse(op, n), RightsRevision: rights}
 		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() {
 			if i == 0 {
 				return ZKReading{Spilled: path, Work: rd.work}
@@ -58,9 +70,13 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 			s.fillZKStat(&stat, n)
 			r.Stat = &stat
 		}
+		if payload += len(r.Data) + len(r.Names); i > 0 && payload > zkMultiReadBytes {
+			break
+		}
 		zk.Results = r.AppendTo(zk.Results)
 		rd.work += zkReadWork
-		if len(zk.Results) >= zkReadBytes || rd.work >= maxFeedWork {
+		isFull := len(zk.Results) >= zkReadBytes || rd.work >= maxFeedWork
+		if isFull && !op.WithNext || rd.work >= maxZKReadWork {
 			break
 		}
 	}
@@ -94,19 +110,40 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 	case op.Kind == pb.ZKOp_EXISTS:
 		isAllowed = access.allows(rd.session, n.acl.GetRead())
 	case op.Kind == pb.ZKOp_GET_ACL:
-		isAllowed = access.allowsZK(rd.session, rd.call, n, pb.ZKPermRead|pb.ZKPermAdmin)
+		isAllowed = rd.allows(n, pb.ZKPermRead|pb.ZKPermAdmin)
 	default:
-		isAllowed = access.allowsZK(rd.session, rd.call, n, pb.ZKPermRead)
+		isAllowed = rd.allows(n, pb.ZKPermRead)
 	}
-	rd.work += len(n.zk.acl) / zkReadWork
+	rd.work += len(n.zk.acl) / feedBytesPerWork
 	if !isAllowed {
 		return pb.ZKCode_ZK_NO_AUTH
 	}
 	return pb.ZKCode_ZK_OK
 }
 
+func (rd *zkReader) allows(n *node, rights int32) bool {
+	key := zkVerdictKey{n.zk.acl, n.acl.GetRead(), rights}
+	verdict, isKnown := rd.verdicts[key]
+	if isKnown {
+		return verdict
+	}
+	verdict = rd.state.Access.allowsZK(rd.session, rd.call, n, rights)
+	rd.work += len(key.acl) / zkReadWork
+	if key.acl != "" && len(rd.call.Ops) > 1 {
+		if rd.verdicts == nil {
+			rd.verdicts = map[zkVerdictKey]bool{}
+		}
+		rd.verdicts[key] = verdict
+	}
+	return verdict
+}
+
 // read fills in all of a result but its Stat, and reports whether it has one.
 func (rd *zkReader) read(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (hasStat bool) {
+	rd.continueKnown(op, path, n, r)
+	if r.Continues && op.After == "" {
+		return true
+	}
 	switch op.Kind {
 	case pb.ZKOp_GET_EPHEMERALS:
 		rd.ephemerals(op.Path, op.After, r)
@@ -133,17 +170,12 @@ func (rd *zkReader) read(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (has
 	return true
 }
 
-func addName(r *pb.ZKResult, name string) {
-	r.Names = append(binary.BigEndian.AppendUint32(r.Names, uint32(len(name))), name...)
-	r.Count++
-}
-
 func (rd *zkReader) children(path string, n *node, after string, r *pb.ZKResult) {
 	if n.zk.children == 0 {
 		return
 	}
 	for child := range rd.state.tree.index.after(path, after) {
-		addName(r, child.Name)
+		r.AddName(child.Name)
 		if len(r.Names) >= zkNamesBytes {
 			r.Next = strings.Clone(child.Name)
 			break
@@ -168,7 +200,7 @@ func (rd *zkReader) ephemerals(prefix, from string, r *pb.ZKResult) {
 		}
 		rd.work++
 		if name.IsWithin(path, mount) && strings.HasPrefix(path[len(mount):], prefix) {
-			addName(r, path[len(mount):])
+			r.AddName(path[len(mount):])
 		}
 	}
 }

@@ -1,9 +1,12 @@
 package state
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestAFeedSaysWhenAZooKeeperNodesChildrenComeOrGo(t *testing.T) {
@@ -20,4 +23,34 @@ func TestAFeedSaysWhenAZooKeeperNodesChildrenComeOrGo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAHolderThatHasLostItsRightCanDeleteOnlyItsOwnNode(t *testing.T) {
+	for version, own := range map[uint32]string{zkOwnerVersion - 1: "NO_AUTH", zkOwnerVersion: "OK"} {
+		root := newZKCellAt(t, version)
+		alice := root.open(principals[1])
+		alice.write(zkMake("/own", pb.ZKOp_EPHEMERAL), zkMake("/kept", 0))
+		root.open(principals[1]).write(zkMake("/other", pb.ZKOp_EPHEMERAL))
+		for _, path := range []string{"", "/own", "/kept", "/other"} {
+			root.native(settingReaders(testMount+path, ""))
+		}
+		alice.want("NO_AUTH NO_AUTH NO_AUTH "+own, alice.write(zkRemove("/kept"), zkRemove("/other"), zkSet("/own", nil), zkRemove("/own"))...)
+	}
+}
+
+func TestKnownIssueZooKeepersACLKeepsNothingFromOtherPorts(t *testing.T) {
+	root := newZKCell(t)
+	onlyBob := []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "bob:hash"}}
+	root.want("OK", root.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/secret", Data: []byte("the plan"), Acl: onlyBob})...)
+	alice := root.open(principals[1])
+	alice.want("NO_AUTH", alice.read(pb.ZKOp_GET_DATA, "/secret"))
+	knownbug.Expect(t, func() error {
+		sess := root.Session(alice.token)
+		_, refusal := root.Access.PermitRead(sess, root.Lookup("/zk/secret"))
+		page, _, _ := root.Feed(sess, &pb.Feed{Path: testMount, Scan: testMount}, 0)
+		if refusal == nil || bytes.Contains(page.GetNodes(), []byte("the plan")) {
+			return errors.New("an ordinary client may read the node, or is given it with its subtree")
+		}
+		return nil
+	})
 }

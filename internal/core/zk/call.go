@@ -80,7 +80,7 @@ func (q *request) class() class {
 	switch q.Opcode {
 	case jute.OpClose:
 		return closing
-	case jute.OpSync, jute.OpAddWatch: // they need only the present zxid
+	case jute.OpSync: // it needs only the present zxid
 		return read
 	default:
 	}
@@ -152,6 +152,8 @@ func (c *conn) takeReply(reply *pb.Reply) {
 	switch {
 	case c.stream != nil && c.stream.carrier == c && c.stream.poll.isAnsweredBy(reply):
 		c.stream.takeReply(reply)
+	case c.recheck.call.isAnsweredBy(reply):
+		c.takeRecheck(reply)
 	case !c.call.isAnsweredBy(reply):
 	case reply.Error != nil:
 		c.takeError(reply.Error)
@@ -189,13 +191,16 @@ func (c *conn) takeResults(run []*request, results []*pb.ZKResult, zxid uint64) 
 	for _, q := range run {
 		q.zxid = zxid
 		for len(q.results) < len(q.Ops) {
-			if len(results) == 0 || !c.takeResult(q, results[0]) {
+			if len(results) == 0 || !c.takeResult(q, results[0], zxid) {
 				return
 			}
 			results = results[1:]
 		}
 		if q.class() == write {
 			q.zxid = q.results[0].Zxid // mutant:Z4-takeResults
+		}
+		if q.class() == read && q.isTorn() && q.reread() { // mutant:Z5-torn
+			return
 		}
 		c.answered++
 	}

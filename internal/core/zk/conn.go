@@ -51,11 +51,13 @@ type conn struct {
 	owesPong bool
 	zxid     uint64 // of the last reply; the client has had every event up to it
 
-	stream      *stream // nil unless it has watches, set or pending
-	memberIndex int     // its place in that
-	isWaiting   bool    // for that to move on
-	watches     map[watchKey]*watch
-	hits        []hit // the events that may fire those, in order
+	stream       *stream // nil unless it has watches, set or pending
+	memberIndex  int     // its place in that
+	isWaiting    bool    // for that to move on
+	watches      map[watchKey]*watch
+	hits         []hit // the events that may fire those, in order
+	hasBeenBlind bool  // one of its watches
+	recheck      recheck
 
 	held share.Charge // for queue and hits
 }
@@ -67,6 +69,10 @@ type request struct {
 	results []*pb.ZKResult // so far
 	pages   pages          // of the next
 	zxid    uint64         // as of the last
+
+	rightsRevision uint64         // as in the last result
+	earlier        []*pb.ZKResult // of a multiRead that is being asked again
+	rereads        int
 
 	watch   *watch // that it may set; pending since it was first sent
 	rewatch *rewatch
@@ -111,7 +117,7 @@ func (c *conn) wakeAtTick() {
 
 // waited returns for how long the master has owed the connection an answer.
 func (c *conn) waited() time.Duration {
-	since := min(c.lease.unansweredSince(), c.call.unansweredSince(), c.front.now)
+	since := min(c.lease.unansweredSince(), c.call.unansweredSince(), c.recheck.call.unansweredSince(), c.front.now)
 	return c.front.now.Sub(since)
 }
 
@@ -135,6 +141,9 @@ func (c *conn) enqueue(q *jute.Request) {
 		c.owesPong = true
 		c.front.out.Finished(c.id, q.Cost)
 	case c.hold(q.Cost):
+		if q.Opcode == jute.OpAddWatch { // it needs the cell's right to read the node
+			q.Ops = []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: q.Path}}
+		}
 		c.queue = append(c.queue, rewatches(q.Watches)...)
 		c.queue = append(c.queue, &request{Request: q, cost: q.Cost})
 	}

@@ -22,11 +22,14 @@ func (c *conn) deliver() {
 	}
 	for c.answered > 0 {
 		q := c.queue[0]
-		if len(c.watches) > 0 && c.stream.through < q.zxid { // mutant:Z4-wait
+		moment := max(q.zxid, q.rightsRevision)              // a change of rights has no zxid, but decides what the reply shows
+		if len(c.watches) > 0 && c.stream.through < moment { // mutant:Z4-wait
 			c.awaitStream()
 			return
 		}
-		c.fireThrough(q.zxid) // mutant:Z4-before
+		if !c.fireThrough(moment) { // mutant:Z4-before
+			return
+		}
 		c.queue[0] = nil
 		c.queue = c.queue[1:]
 		c.answered--
@@ -61,16 +64,30 @@ func (c *conn) reply(q *request) {
 }
 
 // fireThrough tells the client of the events up to a zxid: once for each, however many of its watches that fires.
-func (c *conn) fireThrough(zxid uint64) {
-	var told *event
+// It reports whether it has, or must first finish with a change of rights (Z6).
+func (c *conn) fireThrough(zxid uint64) (ok bool) {
+	var told, last *event
 	for len(c.hits) > 0 && c.hits[0].event.zxid <= zxid {
 		h := c.hits[0]
+		if h.event != last && !c.advanceRecheck() {
+			return false
+		}
+		last = h.event
 		c.hits[0] = hit{}
 		c.hits = c.hits[1:]
 		c.held.Grow(-h.event.cost())
 		if !h.watch.isSet {
 			continue
 		}
+		if h.event.right != rightKept {
+			c.takeRight(h.watch, h.event.right, h.event.zxid)
+			continue
+		}
+		if h.watch.isBlind { // its node has gone unseen, and another has come
+			c.takeRight(h.watch, rightGained, math.MaxUint64)
+			continue
+		}
+		h.watch.notePresence(h.event)
 		if h.event != told && h.event.acl.Allow(c.identities, pb.ZKPermRead) { // mutant:A1-fireThrough
 			told = h.event
 			c.front.out.ToClient(c.id, told.packet)
@@ -82,4 +99,5 @@ func (c *conn) fireThrough(zxid uint64) {
 	if len(c.hits) == 0 {
 		c.hits = nil
 	}
+	return c.advanceRecheck()
 }

@@ -31,15 +31,16 @@ type streamKey struct {
 // Each event up to through has been offered to the watches that there were. A read that is
 // sent now will see at least those, so a watch that is pending from now misses nothing after its read.
 type stream struct {
-	front   *Front
-	key     streamKey
-	through uint64        // zero until the first poll is answered
-	fetched uint64        // as far as pages have come
-	backlog []*pb.ZKEvent // of those, yet to be offered
-	isDense bool
-	members []*conn
-	waiting []*conn                         // for through to rise
-	watches [watchKinds]map[string][]*watch // by path
+	front    *Front
+	key      streamKey
+	through  uint64        // zero until the first poll is answered
+	fetched  uint64        // as far as pages have come
+	backlog  []*pb.ZKEvent // of those, yet to be offered
+	isDense  bool
+	gainedAt uint64 // the last revision that has been offered as a gain of rights
+	members  []*conn
+	waiting  []*conn                         // for through to rise
+	watches  [watchKinds]map[string][]*watch // by path
 
 	poll    call
 	carrier *conn // the member whose session that uses; nil while there is no poll
@@ -47,10 +48,12 @@ type stream struct {
 
 // An event is a change, as the watches of one path are told of it.
 type event struct {
-	zxid    uint64
-	packet  []byte
-	acl     *pb.ZKGrants // of the path
-	aclCost int
+	zxid       uint64
+	packet     []byte
+	acl        *pb.ZKGrants // of the path
+	aclCost    int
+	isDeletion bool
+	right      rightChange // if there is one, it has no packet
 }
 
 func (e *event) cost() int { return 64 + len(e.packet) + e.aclCost }
@@ -151,6 +154,9 @@ func (s *stream) takePages(pages ...*pb.FeedPage) {
 		if s.through == s.fetched {
 			s.front.behind = append(s.front.behind, s)
 		}
+		if list.JoinedList > s.fetched { // first, for all of the page was judged by the new lists
+			s.backlog = append(s.backlog, &pb.ZKEvent{Zxid: s.fetched + 1, Path: anyPath})
+		}
 		for _, e := range list.Events {
 			if e.Zxid > s.fetched { // mutant:Z4-repeat
 				s.backlog = append(s.backlog, e)
@@ -182,22 +188,36 @@ func (s *stream) offerSome() (caughtUp bool) {
 
 // offer finds the watches that a change may fire, and counts them. ZooKeeper tells of the node before its parent.
 func (s *stream) offer(e *pb.ZKEvent) (hits int) {
-	lists := append(make([][]*watch, 0, 8), s.watches[data][e.Path], s.watches[persistent][e.Path])
-	if e.Kind == pb.ZKEvent_DELETED {
-		lists = append(lists, s.watches[children][e.Path])
+	if e.Kind == pb.ZKEvent_NONE {
+		return s.offerRight(e)
 	}
-	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
-		lists = append(lists, s.watches[recursive][above])
+	if !e.IsHidden {
+		hits = offerChange(s.appendWatchesOf(make([][]*watch, 0, 8), e), e.Zxid, e.Kind, e.Path, e.Acl)
+	} else { // that a name is absent is no secret
+		hits = offerRightTo([][]*watch{s.watches[data][e.Path], s.watches[children][e.Path]}, e.Zxid, rightGained)
 	}
-	hits = offerTo(lists, e.Zxid, e.Kind, e.Path, e.Acl)
-	if e.Kind != pb.ZKEvent_DATA_CHANGED {
+	if e.Kind != pb.ZKEvent_DATA_CHANGED && !e.IsParentHidden {
 		parent := path.Dir(e.Path)
-		hits += offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)
+		hits += offerChange([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)
 	}
 	return hits
 }
 
-func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) (hits int) {
+// appendWatchesOf adds those of an event's own node. Like a feed, a recursive one sees nothing below a node that it may not read (A1).
+func (s *stream) appendWatchesOf(lists [][]*watch, e *pb.ZKEvent) [][]*watch {
+	lists = append(lists, s.watches[data][e.Path], s.watches[persistent][e.Path])
+	if e.Kind == pb.ZKEvent_DELETED || e.Kind == pb.ZKEvent_NONE {
+		lists = append(lists, s.watches[children][e.Path])
+	}
+	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
+		if len(above) > int(e.HiddenAbove) {
+			lists = append(lists, s.watches[recursive][above])
+		}
+	}
+	return lists
+}
+
+func offerChange(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) (hits int) {
 	if string(acl) == pb.OmittedZKACL { // nobody can tell who may hear of it // mutant:Z4-omitted
 		for _, w := range slices.Concat(lists...) {
 			w.conn.close(errMissed)
@@ -205,13 +225,20 @@ func offerTo(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, a
 		}
 		return hits
 	}
+	return offerTo(lists, func() *event {
+		return &event{zxid: zxid, packet: jute.Event(kind, path), acl: pb.DecodeZKACL(acl), aclCost: decodedACLGrowth * len(acl), isDeletion: kind == pb.ZKEvent_DELETED}
+	})
+}
+
+// offerTo makes the event only if there is a watch.
+func offerTo(lists [][]*watch, makeEvent func() *event) (hits int) {
 	var e *event
 	var full []*conn // to close them at once would change the lists
 	for _, list := range lists {
 		hits += len(list)
 		for _, w := range list {
 			if e == nil {
-				e = &event{zxid, jute.Event(kind, path), pb.DecodeZKACL(acl), decodedACLGrowth * len(acl)}
+				e = makeEvent()
 			}
 			c := w.conn
 			c.hits = append(c.hits, hit{e, w})

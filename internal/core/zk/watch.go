@@ -40,6 +40,10 @@ type watch struct {
 	pending int
 	index   int // in its stream's list for the path
 	charge  share.Charge
+
+	unsure  *rewatch // what the client knows of the node, if that can change unseen: see rights.go
+	isBlind bool     // it was set again without the right to its node
+	readAt  uint64   // no change of rights up to this revision is news to it
 }
 
 // A rewatch is one watch of a setWatches. It fires at once if the client has missed its change.
@@ -71,7 +75,7 @@ func rewatches(all *jute.Watches) (list []*request) {
 
 // missed returns the event that the client would have had, given what the node is now, or NONE.
 func (w *rewatch) missed(now *pb.ZKResult) pb.ZKEvent_Kind {
-	exists := now.Code == pb.ZKCode_ZK_OK
+	exists := now.Code == pb.ZKCode_ZK_OK || now.Code == pb.ZKCode_ZK_NO_AUTH // mutant:Z6-exists
 	switch {
 	case !w.kind.firesOnce():
 	case w.wasAbsent && exists:
@@ -132,23 +136,40 @@ func (c *conn) pendWatch(q *request) {
 // mayAsk reports whether a request may be sent. One with a watch must wait until the stream has begun.
 func (c *conn) mayAsk(q *request) bool { return q.watch == nil || c.stream.through != 0 } // mutant:Z4-mayAsk
 
-// settleWatch sets a request's watch, if its result calls for that. Only exists leaves one on an absent node.
+// settleWatch sets a request's watch, if its result calls for that. Only exists and addWatch leave one on an absent node.
 func (c *conn) settleWatch(q *request) {
 	w := q.watch
 	if w == nil || c.watches[w.watchKey] != w {
 		return
 	}
 	w.pending--
-	switch {
-	case q.Refusal != pb.ZKCode_ZK_OK:
-	case q.rewatch != nil && q.rewatch.missed(q.results[0]) != pb.ZKEvent_NONE:
-		c.front.out.ToClient(c.id, jute.Event(q.rewatch.missed(q.results[0]), w.path))
-	case len(q.results) == 0, q.results[0].Code == pb.ZKCode_ZK_OK:
-		w.isSet = true
-	case q.Opcode == jute.OpExists && q.results[0].Code == pb.ZKCode_ZK_NO_NODE:
-		w.isSet = true
+	defer w.dropIfUnused()
+	if q.Refusal != pb.ZKCode_ZK_OK {
+		return
 	}
-	w.dropIfUnused()
+	if !w.isSet {
+		w.readAt = q.rightsRevision
+	}
+	isAdded := q.Opcode == jute.OpAddWatch
+	switch now := q.results[0]; {
+	case q.rewatch != nil && q.rewatch.missed(now) != pb.ZKEvent_NONE:
+		c.front.out.ToClient(c.id, jute.Event(q.rewatch.missed(now), w.path))
+	case now.Code == pb.ZKCode_ZK_OK:
+		w.isSet = true
+	case now.Code == pb.ZKCode_ZK_NO_NODE && (q.Opcode == jute.OpExists || isAdded):
+		w.isSet = true
+		w.unsure = cmp.Or(w.unsure, &rewatch{kind: w.kind, wasAbsent: true})
+	case now.Code == pb.ZKCode_ZK_NO_AUTH && q.rewatch != nil: // mutant:Z6-blind
+		w.isSet = true
+		w.isBlind = true
+		c.hasBeenBlind = true
+		w.unsure = q.rewatch
+	case isAdded:
+		q.Refusal = now.Code
+	}
+	if isAdded {
+		q.results = nil
+	}
 }
 
 func (c *conn) checkOrRemoveWatches(q *request) {
@@ -168,6 +189,8 @@ func (c *conn) checkOrRemoveWatches(q *request) {
 
 func (w *watch) unset() {
 	w.isSet = false
+	w.isBlind = false
+	w.unsure = nil
 	w.dropIfUnused()
 }
 
@@ -191,6 +214,7 @@ func (w *watch) dropIfUnused() {
 
 // dropWatches may take them in any order, since no two are in one list.
 func (c *conn) dropWatches() {
+	c.recheck = recheck{}
 	for _, w := range c.watches {
 		w.pending = 0
 		w.unset()

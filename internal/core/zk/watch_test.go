@@ -102,7 +102,7 @@ func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {
 func TestAWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
 	c := newRig(t).watching(get("/other", true))
 	c.send(fields{jute.OpAddWatch, "/", 1})
-	c.results(10)
+	c.results(10, &pb.ZKResult{})
 	closed, open := event(11, created, "/a"), event(11, created, "/c")
 	closed.Acl = pb.Encode(&pb.ZKGrants{Grants: []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "b:c"}}})
 	open.Acl = []byte{}

@@ -1,12 +1,14 @@
 // Package zk translates between ZooKeeper's clients and a relay. The nodes themselves, with their versions
 // and ACLs, are in the replicated state. A Front has only what belongs to a connection, so it may die at any moment.
 //
-// Each connection is one client of the relay, with a session that caches nothing. Four rules give ZooKeeper's guarantees:
+// Each connection is one client of the relay, with a session that caches nothing. Six rules give ZooKeeper's guarantees:
 //
 //   - Z1, lease.go: a client is sent nothing unless its session is sure to outlast its belief that it is connected.
 //   - Z2, session.go: a connection first attaches to its session, which fences the earlier ones.
 //   - Z3, call.go: it has one call at the master at a time: a run of its writes, or a run of its reads.
 //   - Z4, deliver.go: a reply goes out after the events up to its zxid, and before any later one.
+//   - Z5, pages.go: an answer is of one moment, however many calls it takes.
+//   - Z6, rights.go: a watch that may have missed an event for want of a right fires late, or its connection is closed.
 //
 // events.go follows the cell's changes, and watch.go finds whom they concern.
 package zk

@@ -92,6 +92,16 @@ func (g *generator) exerciseZooKeeper() {
 		clients[2].do(&pb.Change{Close: true}) // for its last node
 		g.openZK(principals[0], "super", "").passPathLimits()
 	}
+	if g.version > state.ZKLimitsVersion {
+		g.openZK(&pb.Principal{Name: "yan"}, "super", "").unlockWithoutTheRight(super)
+	}
+}
+
+// unlockWithoutTheRight deletes the session's own ephemeral node, once an administrator has closed that.
+func (z *zkSession) unlockWithoutTheRight(admin *zkSession) {
+	z.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/held", Mode: pb.ZKOp_EPHEMERAL, OpenAcl: true, KnownAt: 1})
+	admin.do(&pb.Change{Lane: 1, Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_SET_ACL, Path: zkMount + "/held"}}}})
+	z.write(&pb.ZKOp{Kind: pb.ZKOp_DELETE, Path: "/held", Version: -1})
 }
 
 // passPathLimits makes a path that is too long, and ends with more bytes of paths than one step removes.

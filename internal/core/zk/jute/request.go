@@ -150,7 +150,7 @@ func (q *Request) readMulti(r *reader) {
 			r.fail()
 			return
 		}
-		if len(q.Ops) > 0 && q.Opcode == OpMulti {
+		if len(q.Ops) > 0 {
 			q.Ops[len(q.Ops)-1].WithNext = true
 		}
 		q.Opcodes = append(q.Opcodes, opcode)

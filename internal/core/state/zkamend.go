@@ -1,0 +1,77 @@
+package state
+
+// An answer that takes several calls must be of one moment, which is that of the last. To begin again at every change would
+// starve it. So each call says as of when it has the earlier parts, and is told how those have changed since.
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxAmendedBytes keeps a page of names within a frame.
+const maxAmendedBytes = 512 << 10
+
+// continueKnown brings what the caller has of a result up to the present, if it can.
+func (rd *zkReader) continueKnown(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) {
+	switch {
+	case op.KnownAt == 0:
+	case op.Kind == pb.ZKOp_GET_DATA:
+		r.Continues = n.generation <= op.KnownAt
+	case op.Kind == pb.ZKOp_GET_CHILDREN && n.zk.pzxid <= op.KnownAt:
+		r.Continues = true
+	case op.After != "":
+		r.Continues = rd.amend(op, path, r)
+	}
+}
+
+// amend adds the nodes that have come to the earlier pages, or gone from them. It reports whether those are all.
+func (rd *zkReader) amend(op *pb.ZKOp, path string, r *pb.ZKResult) (ok bool) {
+	s := rd.state
+	if op.KnownAt < s.zkEvents.floor || op.Kind == pb.ZKOp_COUNT_DESCENDANTS && name.CheckLong(op.After) != nil {
+		return false
+	}
+	size := 0
+	for revision := range s.zkEventsAfter(op.KnownAt) {
+		rd.work += len(revision) / feedBytesPerWork
+		for e := range revision.zkEvents {
+			rd.work++
+			listed, ok := rd.inEarlierPages(op, path, e)
+			switch {
+			case !ok:
+			case op.Kind != pb.ZKOp_COUNT_DESCENDANTS:
+				const overhead = 8
+				r.AmendedNames = append(r.AmendedNames, &pb.ZKEvent{Kind: e.kind, Path: listed})
+				size += overhead + len(listed)
+			case e.kind == pb.ZKEvent_CREATED:
+				r.AmendedCount++
+			default:
+				r.AmendedCount--
+			}
+		}
+		if size > maxAmendedBytes || rd.work > maxZKReadWork {
+			r.AmendedNames = nil
+			return false
+		}
+	}
+	return true
+}
+
+// inEarlierPages reports whether an event makes or deletes a node that those may have, and how they would list it.
+func (rd *zkReader) inEarlierPages(op *pb.ZKOp, path string, e zkEvent) (listed string, ok bool) {
+	if e.kind != pb.ZKEvent_CREATED && e.kind != pb.ZKEvent_DELETED || !name.IsWithin(e.path, rd.call.Mount) {
+		return "", false
+	}
+	dir, base := name.Split(e.path)
+	switch op.Kind {
+	case pb.ZKOp_GET_CHILDREN:
+		return base, dir == path && base <= op.After
+	case pb.ZKOp_GET_EPHEMERALS: // a session makes none while it reads (Z3)
+		return unmounted(rd.call.Mount, e.path), e.kind == pb.ZKEvent_DELETED && e.path < op.After
+	default:
+		nextDir, nextBase := name.Split(op.After)
+		return "", name.IsWithin(dir, path) && cmp.Or(strings.Compare(dir, nextDir), strings.Compare(base, nextBase)) < 0
+	}
+}

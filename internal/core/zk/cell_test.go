@@ -1,0 +1,113 @@
+package zk_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// A cell is a rig whose calls a real state answers. An administrator writes, and the front's clients are of one session of alice's.
+type cell struct {
+	*rig
+	state        *state.State
+	request      uint64
+	admin, alice attachedSession
+}
+
+type attachedSession struct{ token, attachment uint64 }
+
+func newCell(t testing.TB) *cell {
+	z := &cell{rig: newRig(t), state: state.New()}
+	z.front = zk.New(z.rig, zk.DefaultMount, budget.Proxy(4<<30), func() uint64 { return 7 })
+	z.admin = z.openSession(&pb.Principal{Name: "root", Role: pb.Principal_ADMIN})
+	z.setReaders(pb.Everyone, "")
+	z.alice = z.openSession(&pb.Principal{Name: "alice"})
+	return z
+}
+
+func (z *cell) log(c *pb.Command) state.Outcome {
+	return z.state.Apply(0, &pb.Batch{Version: version.Cell.Newest, Epoch: z.state.Epoch(0), Time: 1, Commands: []*pb.Command{c}})[0]
+}
+
+func (z *cell) change(token uint64, change *pb.Change) *pb.Reply {
+	z.request++
+	command := &pb.Command{Session: token, Request: z.request, Change: change}
+	command.Invalidated = slices.Clone(z.state.Touches(command))
+	return z.log(command).Reply
+}
+
+func (z *cell) openSession(who *pb.Principal) attachedSession {
+	token := z.log(&pb.Command{Open: &pb.Open{Principal: who}}).Opened.Token
+	return attachedSession{token, z.change(token, &pb.Change{Zk: &pb.ZKCall{Mount: zk.DefaultMount, Attach: true}}).Zk.Attachment}
+}
+
+func (z *cell) commit(ops ...*pb.Op) {
+	z.t.Helper()
+	if err := z.change(z.admin.token, &pb.Change{Lane: 1, Txn: &pb.Txn{Ops: ops}}).Error; err != nil {
+		z.t.Fatal(err)
+	}
+}
+
+func (z *cell) setReaders(readers string, paths ...string) {
+	var ops []*pb.Op
+	for _, path := range paths {
+		ops = append(ops, &pb.Op{Kind: pb.Op_SET_ACL, Path: zk.DefaultMount + path, Acl: &pb.ACL{Read: readers, Write: pb.Everyone}})
+	}
+	z.commit(ops...)
+}
+
+// multi requires that it succeeds.
+func (z *cell) multi(by attachedSession, ops ...*pb.ZKOp) {
+	z.t.Helper()
+	for _, op := range ops {
+		op.WithNext = true
+	}
+	reply := z.change(by.token, &pb.Change{Zk: &pb.ZKCall{Mount: zk.DefaultMount, Attachment: by.attachment, Ops: ops}})
+	results, _ := reply.Zk.Decode()
+	equal(z.t, results[len(ops)-1].Code, pb.ZKCode_ZK_OK)
+}
+
+func making(path string) *pb.ZKOp   { return &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: path, OpenAcl: true} }
+func deleting(path string) *pb.ZKOp { return &pb.ZKOp{Kind: pb.ZKOp_DELETE, Path: path, Version: -1} }
+
+func writing(path, data string) *pb.ZKOp {
+	return &pb.ZKOp{Kind: pb.ZKOp_SET_DATA, Path: path, Data: []byte(data), Version: -1}
+}
+
+// answerRead answers the oldest of a client's calls.
+func (z *cell) answerRead(c *client) {
+	request := c.calls[0]
+	c.calls = c.calls[1:]
+	request.ZkRead.Attachment = z.alice.attachment
+	reply := z.state.ReadZK(z.state.Session(z.alice.token), request.ZkRead).Reply
+	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{reply.For(request.Id)}})
+}
+
+// answerPoll reports whether the client had one that the master would not hold.
+func (z *cell) answerPoll(c *client) bool {
+	poll := c.poll
+	if poll == nil || poll.Feed.Wait && z.state.AwaitedPath(poll.Feed) != "" {
+		return false
+	}
+	c.poll = nil
+	page, _, err := z.state.Feed(z.state.Session(z.alice.token), poll.Feed, 0)
+	reply := &pb.Reply{Error: err}
+	if err == nil {
+		reply = pb.FeedReply(page)
+	}
+	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{reply.For(poll.Id)}})
+	return true
+}
+
+func (z *cell) answerAll(c *client) {
+	for len(c.calls) > 0 || z.answerPoll(c) {
+		if len(c.calls) > 0 {
+			z.answerRead(c)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package zk_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/zkpacket"
+)
+
+// askWhile returns the reply to a request that must take several calls, with a change before each.
+func (z *cell) askWhile(request fields, change func()) *zkpacket.Reader {
+	z.t.Helper()
+	c := z.open(named("alice"))
+	c.send(request)
+	calls := 0
+	for ; len(c.calls) > 0; calls++ {
+		change()
+		z.answerRead(c)
+	}
+	equal(z.t, calls > 1, true)
+	c.expect(fmt.Sprint("#1 at ", z.state.ZKRevision()))
+	return &c.body
+}
+
+func TestAMultiReadIsOfOneMomentThoughItsNodesKeepChanging(t *testing.T) {
+	z := newCell(t)
+	var reads []fields
+	for i := range 8 {
+		path := fmt.Sprint("/", i)
+		z.multi(z.admin, making(path), writing(path, strings.Repeat("-", 500_000)))
+		reads = append(reads, get(path, false))
+	}
+	var value string
+	reply := z.askWhile(zkpacket.Multi(jute.OpMultiRead, reads...), func() {
+		value = fmt.Sprintf("%500000d", z.request)
+		z.multi(z.admin, writing("/0", value), writing("/7", value))
+	})
+	for i := range reads {
+		reply.Take(9)
+		want := strings.Repeat("-", 500_000)
+		if i%7 == 0 {
+			want = value
+		}
+		equal(t, reply.Text() == want, true)
+		reply.Stat()
+	}
+}
+
+func TestAMultiReadThatIsNeverOfOneMomentFails(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.send(zkpacket.Multi(jute.OpMultiRead, get("/a", false), get("/b", false)))
+	for zxid := uint64(1); len(c.calls) > 0; zxid++ {
+		c.results(zxid, &pb.ZKResult{})
+	}
+	c.expect("#1 error -7")
+}
+
+func TestACountIsOfOneMomentThoughANodeKeepsMoving(t *testing.T) {
+	z := newCell(t)
+	z.multi(z.admin, making("/h"))
+	for i := range 8000 {
+		host := fmt.Sprintf("/h/%04d", i)
+		z.multi(z.admin, making(host), making(host+"/state"))
+	}
+	places := []string{"/h/0000/task", "/h/7999/task", "/h/task", "/h/4000/task"}
+	z.multi(z.admin, making(places[0]))
+	for range places {
+		move := func() {
+			z.multi(z.admin, deleting(places[0]), making(places[1]))
+			places = slices.Concat(places[1:], places[:1])
+		}
+		equal(t, z.askWhile(fields{jute.OpCountChildren, "/h"}, move).Int(), 16001)
+	}
+}
+
+func TestLongListsAreOfOneMomentThoughTheyKeepChanging(t *testing.T) {
+	z := newCell(t)
+	z.multi(z.admin, making("/d"))
+	var own, others []string
+	for i := range 600 {
+		op := making(fmt.Sprintf("/d/%06000d", i))
+		op.Mode = pb.ZKOp_EPHEMERAL
+		z.multi(z.alice, op)
+		own = append(own, op.Path)
+	}
+	change := func() {
+		made := []string{fmt.Sprint("/d/-", z.request), fmt.Sprint("/d/z", z.request)}
+		z.multi(z.admin, deleting(own[0]), deleting(own[len(own)-1]), making(made[0]), making(made[1]))
+		own = own[1 : len(own)-1]
+		others = append(others, made...)
+	}
+	got := z.askWhile(fields{jute.OpGetEphemerals, "/"}, change).Texts()
+	equal(t, slices.Equal(got, own), true)
+
+	got = z.askWhile(fields{jute.OpGetChildren, "/d", false}, change).Texts()
+	slices.Sort(got)
+	want := slices.Sorted(slices.Values(slices.Concat(own, others)))
+	equal(t, slices.EqualFunc(got, want, func(name, path string) bool { return "/d/"+name == path }), true)
+}

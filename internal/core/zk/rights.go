@@ -1,0 +1,157 @@
+package zk
+
+// The cell's ACLs can hide a watched node for a while, and the protocol cannot end a watch with an error. The one thing that
+// every library passes on to its watchers is a lost connection, after which they read again or set their watches again. So (Z6):
+//
+//   - A connection is closed when one of its watches loses its right, or when nodes come into a recursive watch's view or leave it.
+//   - A watch that is set again without the right is kept, but is blind.
+//   - When the right may have come, the node of a blind watch is read again, and so is one that was absent. Meanwhile the client is sent
+//     nothing. The watch fires if that shows a change. If it does not, a blind one may still have missed some, so the connection is closed.
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// anyPath is that of an event which says that the principal has joined a list, and so may have gained the right to any node.
+const anyPath = ""
+
+// maxRechecked is how many nodes one call reads again.
+const maxRechecked = pb.MaxZKData / name.MaxLongPath
+
+var errRightChanged = errors.New("its right to read a node that it watches has changed, so the client must set its watches again")
+
+type rightChange uint8
+
+const (
+	rightKept      rightChange = iota
+	rightLost                  // to a watch's node
+	rightGained                // likewise; or that has come or gone while it was hidden
+	anyRightGained             // to some node, below which that of a blind watch may have gone
+	listJoined
+)
+
+// A recheck is a connection's reading of the nodes that it may have gained the right to. The zero recheck is none.
+type recheck struct {
+	watches       []*watch // yet to be judged
+	call          call     // for the first few
+	fired         [][]byte // events that wait for the lease to allow them (Z1)
+	mayHaveMissed bool
+}
+
+// offerRight is offer for a change of rights.
+func (s *stream) offerRight(e *pb.ZKEvent) (hits int) {
+	switch {
+	case e.Path == anyPath:
+		return offerRightTo(s.wholeConnections(), e.Zxid, listJoined)
+	case e.IsHidden:
+		return offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightLost)
+	case s.gainedAt < e.Zxid:
+		s.gainedAt = e.Zxid
+		hits = offerRightTo(s.wholeConnections(), e.Zxid, anyRightGained)
+	}
+	return hits + offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightGained)
+}
+
+func offerRightTo(lists [][]*watch, zxid uint64, change rightChange) (hits int) {
+	return offerTo(lists, func() *event { return &event{zxid: zxid, right: change} })
+}
+
+// wholeConnections returns, for each member, a watch that stands for all of its own.
+func (s *stream) wholeConnections() [][]*watch {
+	var list []*watch
+	for _, c := range s.members {
+		list = append(list, &watch{conn: c, isSet: true})
+	}
+	return [][]*watch{list}
+}
+
+// notePresence keeps a persistent watch unsure for just as long as its node is absent.
+func (w *watch) notePresence(e *event) {
+	w.unsure = nil
+	if w.kind == persistent && e.isDeletion {
+		w.unsure = &rewatch{kind: w.kind, wasAbsent: true}
+	}
+}
+
+// takeRight takes a change of rights that concerns a watch which is set.
+func (c *conn) takeRight(w *watch, change rightChange, zxid uint64) {
+	switch {
+	case change == anyRightGained && !c.hasBeenBlind:
+	case change == anyRightGained, change == listJoined:
+		for _, each := range slices.SortedFunc(maps.Values(c.watches), compareWatches) {
+			if each.isBlind || change == listJoined {
+				c.takeRight(each, rightGained, zxid)
+			}
+		}
+	case zxid <= w.readAt:
+	case change == rightLost, w.kind == recursive && !w.isBlind:
+		c.recheck.mayHaveMissed = true
+	case w.unsure != nil:
+		c.recheck.watches = append(c.recheck.watches, w)
+	}
+}
+
+func compareWatches(a, b *watch) int {
+	return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.kind, b.kind))
+}
+
+// advanceRecheck reports whether there is none, so that the client may be sent more.
+func (c *conn) advanceRecheck() (isOver bool) {
+	r := &c.recheck
+	for _, packet := range r.fired {
+		c.front.out.ToClient(c.id, packet)
+	}
+	r.fired = nil
+	switch {
+	case r.call.request != nil:
+		c.sendIfDue(&r.call)
+	case len(r.watches) > 0:
+		zk := &pb.ZKCall{Mount: c.front.mount, Attachment: c.attachment}
+		for _, w := range r.watches[:min(len(r.watches), maxRechecked)] {
+			zk.Ops = append(zk.Ops, &pb.ZKOp{Kind: pb.ZKOp_EXISTS, Path: w.path})
+		}
+		c.start(&r.call, &pb.Request{ZkRead: zk})
+	case r.mayHaveMissed:
+		c.close(errRightChanged)
+	default:
+		return true
+	}
+	return false
+}
+
+func (c *conn) takeRecheck(reply *pb.Reply) {
+	r := &c.recheck
+	if reply.Error.GetCode() == pb.Code_OVERLOADED {
+		r.call.isRefused = true
+		return
+	}
+	if reply.Zk == nil {
+		c.close(errRightChanged)
+		return
+	}
+	results, _ := reply.Zk.Decode() // if they are altered there are none, and it asks again (S4)
+	r.call = call{}
+	for _, now := range results {
+		c.judgeUnsure(r.watches[0], now)
+		r.watches = r.watches[1:]
+	}
+}
+
+func (c *conn) judgeUnsure(w *watch, now *pb.ZKResult) {
+	w.readAt = now.RightsRevision
+	switch missed := w.unsure.missed(now); {
+	case missed != pb.ZKEvent_NONE:
+		c.recheck.fired = append(c.recheck.fired, jute.Event(missed, w.path))
+		w.unset()
+	case now.Code == pb.ZKCode_ZK_NO_AUTH:
+	case w.isBlind, now.Code == pb.ZKCode_ZK_OK:
+		c.recheck.mayHaveMissed = true
+	}
+}

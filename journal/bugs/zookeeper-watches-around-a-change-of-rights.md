@@ -1,0 +1,26 @@
+# ZooKeeper's watches slept, or lied, around a change of rights
+
+## How it showed
+
+Found by three independent tests. A watch missed a change while its right was withdrawn. A reconnection called a live node deleted, or dropped a recursive watch in silence.
+
+## Cause
+
+The master left out hidden events, and said nothing of changes of rights. `setWatches` took `NoAuth` for absence.
+
+## Fix
+
+Rule Z6, in `internal/core/zk/rights.go`. Changes of rights travel with the events, and replies wait for them. A lost right closes the connection. A watch that is set again without its right is kept, and judged when the right returns.
+
+A one-time watch whose event ZooKeeper's own ACL hides is still spent in silence. To fire it was tried, and `TestSameAnswersAsZooKeeper` showed that ZooKeeper does not.
+
+A client that reconnects once more without the right gives a zxid that is past the hidden write. It then gets only a lost connection when the right returns: `TestKnownIssueBlindWatchThatMovesAgainDoesNotFire`.
+To hold back its replies' zxids would mend that, but would fire its other watches for changes that they have seen.
+
+## Test
+
+`TestFeedsAndWatchesUnderRandomChangesOfRights`, with a mutant for each part, and `TestARightThatIsGivenDisturbsNoWatchOfAnotherNode`.
+
+## Cost
+
+A principal that leaves any list loses those of its connections that have watches, as its feeds lose their places. So does one that shares its slot among 4,096, and everybody if `*` is dropped.
