@@ -13,7 +13,7 @@ const (
 	// FeedPageBytes is where a page ends, unless it is in the middle of its first revision or node.
 	FeedPageBytes = MaxFile
 	// MaxFeedPage bounds even that, so that a page fits in a frame.
-	MaxFeedPage = MaxRequest + MaxFile
+	MaxFeedPage = MaxClientFrame - 128<<10
 )
 
 func (f *Feed) validate() *Error {

@@ -31,31 +31,48 @@ type rightsHistory struct {
 	joined, left listMoves
 }
 
+// maxNotedPrincipals bounds each half of a listMoves.
+const maxNotedPrincipals = 1 << 16
+
 // listMoves has the revisions at which principals last joined any list, or last left one.
 type listMoves struct {
-	everyone uint64          // did, or too many to name
-	byHash   [1 << 12]uint64 // a principal did; a collision costs another a needless reading
+	everyone uint64 // did, or may be among those who did and are forgotten
+
+	// When each principal did, by the hash of its name. Once newer is full, it takes older's place.
+	newer, older map[uint64]uint64
+	olderThrough uint64 // no revision in older is later
 }
 
-func (m *listMoves) of(principal string) *uint64 {
+func (m *listMoves) note(principal string, revision uint64) {
 	if principal == pb.Everyone {
-		return &m.everyone
+		m.everyone = revision
+		return
 	}
-	return &m.byHash[xxhash.Sum64String(principal)%uint64(len(m.byHash))]
+	if len(m.newer) == maxNotedPrincipals {
+		m.everyone = max(m.everyone, m.olderThrough)
+		m.older = m.newer
+		m.olderThrough = revision
+		m.newer = nil
+	}
+	if m.newer == nil {
+		m.newer = map[uint64]uint64{}
+	}
+	m.newer[xxhash.Sum64String(principal)] = revision
 }
 
 func (m *listMoves) last(sess *Session) uint64 {
 	if sess.Admin() {
 		return 0
 	}
-	return max(m.everyone, *m.of(sess.Principal()))
+	hash := xxhash.Sum64String(sess.Principal())
+	return max(m.everyone, m.newer[hash], m.older[hash])
 }
 
 // noteList takes a list that has changed. Either may be nil.
 func (h *rightsHistory) noteList(before, after *aclList, revision uint64) {
 	note := func(moves *listMoves, from, to *aclList) {
-		for _, principal := range cmp.Or(from, &aclList{}).dropped(to, maxRevocations) {
-			*moves.of(principal) = revision
+		for _, principal := range cmp.Or(from, &aclList{}).dropped(to, maxListLines) {
+			moves.note(principal, revision)
 			h.anyList = revision
 		}
 	}
