@@ -118,12 +118,14 @@ salvage_copy() { # MACHINE DIRECTORY FOLDER [EARLIER_FOLDER]; a copy that can ne
   rm -f $3/$copy
   grep -qE "; try (another replica's directory|the data that it set aside)" $3/$copy.txt || { echo "$copy was not saved" >&2; false; }
 }
-salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, and each copy that it set aside
+salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, and each copy that it or the runbook set aside
   local dirs result=0
   mkdir $1 || return
   for r in $REPLICAS; do
     dirs=$(on $r "! grep -s ^cell-name: /etc/bastion/replica.yaml | grep -qvx 'cell-name: $CELL' && cd /var/lib/bastion &&
-      { ls -d $CELL $CELL/quarantine/* 2>/dev/null || true; }") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }
+      for dir in $CELL \$(grep -lsF '\"cell\":\"$CELL\"' bad.*/BASTION | cut -d/ -f1); do
+        ls -d \$dir \$dir/quarantine/* 2>/dev/null || true
+      done") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }
     for dir in $dirs; do salvage_copy $r $dir $1 "$2" || result=1; done
   done
   return $result

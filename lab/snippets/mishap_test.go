@@ -313,3 +313,16 @@ func TestRunbookLeavesNothingThatAPowerCutCouldEmpty(t *testing.T) {
 		t.Errorf("after a power cut:\n%s", done)
 	}
 }
+
+func TestRunbookSalvagesWhatItSetAsideOfThisCell(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install
+		echo '{"cell":"prod"}' | on r2 'cd /var/lib/bastion && mkdir -p bad.1/quarantine/q && cat >bad.1/BASTION'
+		echo '{"cell":"earlier"}' | on r2 'cd /var/lib/bastion && mkdir bad.2 && cat >bad.2/BASTION'
+		job Salvage`)
+	for dir, isWanted := range map[string]bool{"prod": true, "bad.1": true, "bad.1/quarantine/q": true, "bad.2": false} {
+		if strings.Contains(done, "r2 backup --data "+dir+" ") != isWanted {
+			t.Errorf("should %s be saved: %v; it does this:\n%s", dir, isWanted, done)
+		}
+	}
+}
