@@ -1,0 +1,24 @@
+package bastiontest_test
+
+import (
+	"testing"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+func TestKnownIssueByteOrderMarkShutsOutAListsFirstName(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, admin := cell.Context(), cell.Dial()
+	expect.That(admin.Write(ctx, "/acl/team", []byte("\ufeffann\nbob\n"), bastion.Parents())).OK(t)
+	expect.That(admin.Write(ctx, "/file", nil)).OK(t)
+	expect.That(admin.SetACL(ctx, "/file", bastion.ACL{Read: "team"})).OK(t)
+	expect.That(cell.Dial(bastion.WithPrincipal("bob", false)).Read(ctx, "/file")).OK(t)
+	knownbug.Expect(t, func() error {
+		_, err := cell.Dial(bastion.WithPrincipal("ann", false)).Read(ctx, "/file")
+		return err
+	})
+}
