@@ -568,6 +568,7 @@ type Command struct {
 	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                      // a session's public id
 	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                   // the path of a lock that is to be granted to more of its waiters; from cell version 2
 	Reap          []string               `protobuf:"bytes,48,rep,name=reap,proto3" json:"reap,omitempty"`                                         // from cell version 5: ZooKeeper nodes that are to go if they are due
+	ReapAsOf      uint64                 `protobuf:"varint,49,opt,name=reap_as_of,json=reapAsOf,proto3" json:"reap_as_of,omitempty"`              // from cell version 7: the revision at which the master found those due
 	// With a refusal or a release, from cell version 3: the session is given no new lane for the change,
 	// and no record of a claim that it cancels. See state/lanes.go.
 	NoNewLane     bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
@@ -702,6 +703,13 @@ func (x *Command) GetReap() []string {
 		return x.Reap
 	}
 	return nil
+}
+
+func (x *Command) GetReapAsOf() uint64 {
+	if x != nil {
+		return x.ReapAsOf
+	}
+	return 0
 }
 
 func (x *Command) GetNoNewLane() bool {
@@ -1824,7 +1832,7 @@ const file_log_proto_rawDesc = "" +
 	"\rearlier_grace\x18\x05 \x01(\x03R\fearlierGrace\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\xa7\x04\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\xc5\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1840,7 +1848,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05evict\x18\n" +
 	" \x01(\x04R\x05evict\x12\x18\n" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x12\n" +
-	"\x04reap\x180 \x03(\tR\x04reap\x12\x1e\n" +
+	"\x04reap\x180 \x03(\tR\x04reap\x12\x1c\n" +
+	"\n" +
+	"reap_as_of\x181 \x01(\x04R\breapAsOf\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
 	"briefError\"\xcb\x03\n" +

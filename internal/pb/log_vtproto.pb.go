@@ -749,6 +749,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.ReapAsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReapAsOf))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.Reap) > 0 {
 		for iNdEx := len(m.Reap) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Reap[iNdEx])
@@ -1982,6 +1989,9 @@ func (m *Command) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReapAsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReapAsOf))
 	}
 	if m.NoNewLane {
 		n += 3
@@ -4317,6 +4327,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reap = append(m.Reap, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReapAsOf", wireType)
+			}
+			m.ReapAsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReapAsOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewLane", wireType)

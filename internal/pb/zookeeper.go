@@ -183,3 +183,7 @@ func (op *Op) validateImport() *Error {
 	_, err := op.Imported()
 	return err
 }
+
+// ZKClose returns the change by which a ZooKeeper connection closes its session. Its fingerprint is the connection's
+// attachment, which tells it from another connection's close. Zero is for a session that no connection has attached to.
+func ZKClose(attachment uint64) *Change { return &Change{Close: true, Fingerprint: attachment} }

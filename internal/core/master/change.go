@@ -59,7 +59,11 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 		from.Fail(errOverloaded)
 		return
 	}
-	if reply := m.state.Sessions.PriorReply(sess, c); reply != nil {
+	reply := m.state.Sessions.PriorReply(sess, c)
+	if fenced := sess.RefuseClose(c.Change); fenced != nil { // at any cell version
+		reply = &pb.Reply{Id: c.Request, Error: fenced}
+	}
+	if reply != nil {
 		if ch.isAltered() { // mutant:S4-prior
 			reply = &pb.Reply{Error: pb.ErrAltered}
 		}

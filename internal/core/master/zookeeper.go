@@ -56,7 +56,7 @@ func (m *Master) reap() {
 	if m.isReaping || m.state.ZKRevision() == 0 || m.batcher.timeOfDay == nil {
 		return
 	}
-	if c := m.state.Reap(m.batcher.timeOfDay()); c != nil {
+	if c := m.state.Reap(m.now, m.batcher.timeOfDay()); c != nil {
 		m.isReaping = true
 		m.accept(&change{command: c})
 	}

@@ -160,6 +160,27 @@ func TestTheMasterReapsWhatIsDue(t *testing.T) {
 	}
 }
 
+func TestAWallClockThatJumpsShortensNoTTL(t *testing.T) {
+	z := newZKRig(t)
+	seconds := int64(1000)
+	z.master.StampWith(func() time.Time { return time.Unix(seconds, int64(z.now)) })
+	op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
+	op.Ttl = 500
+	z.change(z.call(op))
+	seconds += 3600
+	if took := z.until("its end", func() bool { return z.state.Lookup("/zk/a").Version() == 0 }); took < 490*time.Millisecond {
+		t.Fatalf("it went after %v", took)
+	}
+}
+
+func TestTheMasterRefusesAnEarlierConnectionsCloseAtAnyVersion(t *testing.T) {
+	z := newZKRig(t)
+	z.change(&pb.ZKCall{Mount: "/zk", Attach: true})
+	if reply := z.do(z.session, pb.ZKClose(z.attachment)); reply.Error.GetCode() != pb.Code_STALE {
+		t.Fatalf("the reply is %v", reply)
+	}
+}
+
 // A replica applies all that is committed in one step, and a few of these would take as long as an election timeout.
 func TestOnlyOneOfTheLargestMultisIsInTheLogAtATime(t *testing.T) {
 	z := newZKRig(t)

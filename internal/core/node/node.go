@@ -141,6 +141,7 @@ func (n *Node) Tick(now clock.Instant) {
 	}
 	n.consensus.Tick(now)
 	n.fetches.tick(now)
+	n.state.CountLives(now)
 	n.ticked = true
 }
 

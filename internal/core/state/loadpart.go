@@ -127,7 +127,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	}
 	p.sum += n.reseal(path)
 	p.bytes += n.size()
-	p.hasReapable = p.hasReapable || n.reapedAfter() != 0
+	p.hasReapable = p.hasReapable || n.life().length != 0
 	p.accounts.countNode(path, &n, +1)
 	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil, p.locks.countInNode(path, r.Lock))))
 	p.children.add(packed.path(), n.childKind())

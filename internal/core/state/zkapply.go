@@ -53,6 +53,20 @@ func (sess *Session) priorZKReply(c *pb.Command) *pb.Reply {
 	return sess.replyInLane(c)
 }
 
+// FencedCloseVersion is the cell version from which an entry refuses the close of an earlier connection. Before it only the master does.
+const FencedCloseVersion = 7
+
+// RefuseClose returns an error if the change is a pb.ZKClose from a connection that has been fenced (Z2).
+func (sess *Session) RefuseClose(c *pb.Change) *pb.Error {
+	if !c.Close || c.Fingerprint == 0 {
+		return nil
+	}
+	if latest := sess.attachment(); latest != 0 && latest != c.Fingerprint {
+		return errFenced
+	}
+	return nil
+}
+
 // ZKRevision returns the last revision that changed a ZooKeeper node, or zero if there has never been one.
 func (s *State) ZKRevision() uint64 { return s.meta.zkRevision }
 

@@ -1,15 +1,18 @@
 package state
 
 // A container goes some time after its last child, and a childless node with a TTL goes once it has not been written for that long.
-// The master names those that are due, and each replica judges them again by the time that the entry carries.
+// Wall clocks may be wrong, so each replica counts that time on its lease clock, from when it applied the change or loaded the node.
+// The master names those that are due, and the entry spares any that has changed meanwhile.
 
 import (
 	"cmp"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/google/btree"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -20,66 +23,143 @@ const (
 	maxReapedBytes = maxReaped * name.MaxPath
 )
 
-// A reapIndex has the nodes that will be reaped unless they change, in order of time. It follows from the tree. The zero reapIndex is empty.
-type reapIndex struct{ byTime *btree.BTreeG[reapable] }
+// ReapByRevisionVersion is the cell version from which an entry spares the nodes that have changed since they were named,
+// and no others. Before it, an entry judges them by the time of day that it carries.
+const ReapByRevisionVersion = 7
+
+// A reapIndex has the nodes that have a life, and when each ends by this replica's lease clock. No entry's result depends on it.
+// The zero reapIndex is empty.
+type reapIndex struct {
+	byPath *btree.BTreeG[reapable]
+	byTime *btree.BTreeG[reapable] // the same, less some that are due but have children
+}
 
 type reapable struct {
-	after stamp
-	path  string
+	due  clock.Instant // or uncounted
+	path string
 }
+
+// uncounted stands for the end of a life that CountLives has yet to see.
+const uncounted clock.Instant = math.MinInt64
 
 func (a reapable) isBefore(b reapable) bool {
-	return cmp.Or(cmp.Compare(a.after, b.after), strings.Compare(a.path, b.path)) < 0
+	return cmp.Or(cmp.Compare(a.due, b.due), strings.Compare(a.path, b.path)) < 0
 }
 
-// reapedAfter returns when a node, which may be nil, is due. It returns zero for never.
-func (n *node) reapedAfter() stamp {
-	switch {
-	case !n.isZK() || n.zk.children > 0:
-		return 0
-	case n.zk.ttl != 0:
-		return n.modified + n.zk.ttl
-	case n.zk.container && n.zk.created != 0:
-		return n.zk.emptied + emptyContainerLife
-	}
-	return 0
+// A life is how long a node must be kept after some change to it. The zero life has no end.
+type life struct {
+	length   stamp
+	revision uint64 // of that change
+	stamped  stamp  // the time of day in that change's entry
 }
+
+// life is for a node that may be nil.
+func (n *node) life() life {
+	switch {
+	case !n.isZK():
+	case n.zk.ttl != 0:
+		return life{n.zk.ttl, n.generation, n.modified}
+	case n.zk.container && n.zk.created != 0 && n.zk.children == 0:
+		return life{emptyContainerLife, n.zk.pzxid, n.zk.emptied}
+	}
+	return life{}
+}
+
+func (n *node) isReapable() bool { return n.life().length != 0 && n.zk.children == 0 }
 
 // replace takes a change to the tree. Either node may be nil.
 func (x *reapIndex) replace(path string, old, n *node) {
-	if after := old.reapedAfter(); after != 0 && x.byTime != nil {
-		x.byTime.Delete(reapable{after, path})
-	}
-	if after := n.reapedAfter(); after != 0 {
-		if x.byTime == nil {
-			x.byTime = btree.NewG(32, reapable.isBefore)
+	due := uncounted
+	if before := old.life(); before.length != 0 && x.byPath != nil {
+		r, found := x.byPath.Delete(reapable{path: path})
+		x.byTime.Delete(r)
+		if found && before == n.life() {
+			due = r.due
 		}
-		x.byTime.ReplaceOrInsert(reapable{after, strings.Clone(path)})
+	}
+	if n.life().length != 0 {
+		x.add(reapable{due, strings.Clone(path)})
 	}
 }
 
-// Reap returns the command that reaps the next nodes that are due at a time of day, or nil if there are none.
-func (s *State) Reap(now time.Time) *pb.Command {
-	if s.reapable.byTime == nil || s.meta.writesBlocked {
+func (x *reapIndex) add(r reapable) {
+	if x.byPath == nil {
+		x.byPath = btree.NewG(32, func(a, b reapable) bool { return a.path < b.path })
+		x.byTime = btree.NewG(32, reapable.isBefore)
+	}
+	x.byPath.ReplaceOrInsert(r)
+	x.byTime.ReplaceOrInsert(r)
+}
+
+func (x *reapIndex) postpone(r reapable, due clock.Instant) {
+	x.byTime.Delete(r)
+	x.add(reapable{due, r.path})
+}
+
+// dueBefore returns one command's worth at most.
+func (x *reapIndex) dueBefore(limit clock.Instant) []reapable {
+	if x.byTime == nil {
 		return nil
 	}
-	var paths []string
+	var due []reapable
 	bytes := 0
-	s.reapable.byTime.AscendLessThan(reapable{after: stamp(StampOf(now))}, func(r reapable) bool {
-		paths = append(paths, r.path)
+	x.byTime.AscendLessThan(reapable{due: limit}, func(r reapable) bool {
+		due = append(due, r)
 		bytes += len(r.path)
-		return len(paths) < maxReaped && bytes < maxReapedBytes
+		return len(due) < maxReaped && bytes < maxReapedBytes
 	})
-	if len(paths) == 0 {
+	return due
+}
+
+// CountLives begins to count the lives of some nodes that have been changed or loaded. Call it every few
+// milliseconds, at followers too, so that a new master need not start again.
+func (s *State) CountLives(now clock.Instant) {
+	for _, r := range s.reapable.dueBefore(uncounted + 1) {
+		length := time.Duration(s.tree.get(r.path).life().length) * time.Millisecond
+		s.reapable.postpone(r, now.Add(length))
+	}
+}
+
+// Reap returns the command that reaps the next nodes that are due, or nil if there are none. The time of day can only delay that.
+func (s *State) Reap(now clock.Instant, timeOfDay time.Time) *pb.Command {
+	s.CountLives(now)
+	due := s.reapable.dueBefore(now)
+	if len(due) == 0 || s.meta.writesBlocked {
 		return nil
 	}
-	return &pb.Command{Reap: paths}
+	c := &pb.Command{}
+	if s.Version() >= ReapByRevisionVersion {
+		c.ReapAsOf = s.Revision()
+	}
+	for _, r := range due {
+		switch n := s.tree.get(r.path); {
+		case !n.isReapable():
+			s.reapable.byTime.Delete(r) // until it loses a child
+		case reaps(c, n, stamp(StampOf(timeOfDay))):
+			c.Reap = append(c.Reap, r.path)
+		default:
+			s.reapable.postpone(r, now.Add(time.Second))
+		}
+	}
+	if len(c.Reap) == 0 {
+		return nil
+	}
+	return c
+}
+
+// reaps reports whether a command, in an entry with that time, removes a reapable node that it names.
+func reaps(c *pb.Command, n *node, at stamp) bool {
+	l := n.life()
+	if c.ReapAsOf != 0 {
+		return l.revision <= c.ReapAsOf
+	}
+	return l.stamped+l.length < at
 }
 
 func (s *State) reap(c *pb.Command, out *Outcome) {
 	d := s.newDraft(&Session{})
 	for _, path := range c.Reap {
-		if after := d.at(path).reapedAfter(); after != 0 && after < s.time { // mutant:reaping-reap
+		if n := d.at(path); n.isReapable() && reaps(c, n, s.time) { // mutant:reaping-reap
 			d.unlinkZnode(path)
 		}
 	}

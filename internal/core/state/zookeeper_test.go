@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/zkrandom"
@@ -193,7 +194,7 @@ func TestRandomZooKeeperWrites(t *testing.T) {
 		if step%3 == 0 {
 			command.Invalidated = nil
 		}
-		if reap := root.Reap(root.now); reap != nil {
+		if reap := reapAt(root.State, root.now); reap != nil {
 			command = reap
 			command.Invalidated = root.log(reap).Touches
 		} else if step%50 == 0 {
@@ -224,8 +225,8 @@ func TestRandomZooKeeperWrites(t *testing.T) {
 }
 
 func (z *zkCell) reloadZK(t *testing.T) {
-	loaded, later := z.reload(t), z.now.Add(time.Hour)
-	if auditAll(loaded) != auditAll(z.State) || !slices.Equal(loaded.Reap(later).GetReap(), z.Reap(later).GetReap()) || loaded.Size() != z.Size() {
+	loaded := z.reload(t)
+	if auditAll(loaded) != auditAll(z.State) || !slices.Equal(mortal(loaded), mortal(z.State)) || loaded.Size() != z.Size() {
 		t.Fatalf("after request %d the state read back differs", z.request)
 	}
 	z.State = loaded
@@ -270,6 +271,21 @@ func TestAnAttachFencesTheConnectionBefore(t *testing.T) {
 		t.Fatalf("its read gave %v", err)
 	}
 	c.want("OK", c.write(zkMake("/orphan", 0))...)
+}
+
+func TestAnAttachFencesTheCloseOfTheConnectionBefore(t *testing.T) {
+	old := newZKCell(t)
+	old.meta.raiseVersion(FencedCloseVersion)
+	old.meta.reseal()
+	late := old.command(pb.ZKClose(old.attachment))
+	late.Request += 100
+	c := old.reconnect()
+	if err := c.log(late).Reply.Error; err.GetCode() != pb.Code_STALE {
+		t.Fatalf("the old connection's close gave %v", err)
+	}
+	if c.log(c.command(pb.ZKClose(c.attachment))).Ended == nil {
+		t.Fatal("the new connection cannot close the session")
+	}
 }
 
 func TestNoReplyInItsLaneDetachesAConnection(t *testing.T) {
@@ -377,6 +393,20 @@ func TestEventsCarryACLsUpToABound(t *testing.T) {
 	}
 }
 
+// reapAt is Reap with clocks that agree.
+func reapAt(s *State, now time.Time) *pb.Command { return s.Reap(clock.Instant(now.UnixNano()), now) }
+
+// mortal returns the paths of the nodes that have a life.
+func mortal(s *State) (paths []string) {
+	if s.reapable.byPath != nil {
+		s.reapable.byPath.Ascend(func(r reapable) bool {
+			paths = append(paths, r.path)
+			return true
+		})
+	}
+	return paths
+}
+
 func TestANodeIsReapedOnlyIfItIsStillDue(t *testing.T) {
 	c := newZKCell(t)
 	ttl := func(path string) *pb.ZKOp {
@@ -388,16 +418,17 @@ func TestANodeIsReapedOnlyIfItIsStillDue(t *testing.T) {
 	for _, path := range []string{"/emptied", "/refilled"} {
 		c.write(zkMake(path, pb.ZKOp_CONTAINER), zkMake(path+"/a", 0), zkRemove(path+"/a"))
 	}
-	if early := c.Reap(c.now.Add(20 * time.Second)); early != nil {
+	reapAt(c.State, c.now)
+	if early := reapAt(c.State, c.now.Add(20*time.Second)); early != nil {
 		t.Fatalf("%v is too early", early)
 	}
 	c.now = c.now.Add(21 * time.Second)
-	reap := c.Reap(c.now)
+	reap := reapAt(c.State, c.now)
 	c.write(zkSet("/written", nil), zkMake("/refilled/a", 0))
 	since := c.Revision()
 	c.log(reap)
 	c.wantEvents(since, "DELETED /emptied, DELETED /idle")
-	if left := c.Reap(c.now); left != nil {
+	if left := reapAt(c.State, c.now); left != nil {
 		t.Fatalf("%v is left", left)
 	}
 }

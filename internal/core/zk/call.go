@@ -106,7 +106,7 @@ func (c *conn) dispatch() {
 			c.answerLocally(q)
 			c.answered++
 		case class == closing:
-			c.start(&c.call, &pb.Request{Change: &pb.Change{Close: true}})
+			c.start(&c.call, &pb.Request{Change: pb.ZKClose(c.attachment)})
 		case c.front.out.Backlogged(c.id):
 			c.wakeAtTick()
 			return

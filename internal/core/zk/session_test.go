@@ -95,6 +95,7 @@ func TestACloseIsAnsweredEvenIfTheEndOvertakesItsReply(t *testing.T) {
 	c := newRig(t).watching(get("/a", true))
 	c.send(fields{jute.OpClose}, set("/a"))
 	equal(t, c.call().Change.Close, true)
+	equal(t, c.call().Change.Fingerprint, 1)
 	c.receive(&pb.ServerFrame{Ended: true})
 	c.expect("#2 at 10", "hangup")
 	equal(t, c.front.Stats().Watches, 0)

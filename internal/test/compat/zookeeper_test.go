@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -69,7 +70,7 @@ func (g *generator) exerciseZooKeeper() {
 	random := zkrandom.Source{Rand: g.rand, TTL: 15_000}
 	for range 600 {
 		z := pick(g, clients...)
-		switch reap := g.state.Reap(g.zkTime().Add(2 * time.Second)); {
+		switch reap := g.state.Reap(clock.Instant(g.zkTime().UnixNano()), g.zkTime().Add(2*time.Second)); {
 		case reap != nil && g.oneIn(2):
 			g.propose(&pb.Batch{Commands: []*pb.Command{reap}, Time: state.StampOf(g.zkTime())})
 		case g.oneIn(20):
@@ -87,6 +88,9 @@ func (g *generator) exerciseZooKeeper() {
 	super.do(&pb.Change{Quota: &pb.Quota{Principal: "zoe", Bytes: 1}})
 	clients[1].write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/over", Data: []byte("quota"), OpenAcl: true, After: "ignored"})
 	clients[2].passLimits()
+	if g.version >= state.FencedCloseVersion {
+		clients[2].do(pb.ZKClose(1))
+	}
 	clients[2].do(&pb.Change{Close: true})
 	if g.version >= state.ZKLimitsVersion {
 		clients[2].do(&pb.Change{Close: true}) // for its last node

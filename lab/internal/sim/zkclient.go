@@ -142,6 +142,7 @@ func (c *zkClient) ask() {
 	case c.chance(0.5):
 		c.write()
 	case c.chance(0.005):
+		c.ledger.zk.session(c.session).staysOpen = false
 		c.send(zkRequest{opcode: jute.OpClose})
 	case c.chance(0.02):
 		q.opcode = jute.OpAddWatch
@@ -212,6 +213,7 @@ func (c *zkClient) greeted(now clock.Instant, r *zkpacket.Reader) {
 	c.accepted = true
 	c.session = session
 	c.password = password
+	c.ledger.zk.session(session).staysOpen = true
 	for ; c.lastWrite != nil; c.lastWrite = c.lastWrite.after {
 		c.lastWrite.fenced = true
 	}

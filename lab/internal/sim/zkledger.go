@@ -52,7 +52,11 @@ type zkWrite struct {
 	code   int
 }
 
-type zkSession struct{ believedUntil, keptUntil, expiredAt time.Duration }
+type zkSession struct {
+	believedUntil, keptUntil, expiredAt time.Duration
+
+	staysOpen bool // its client has sent no close since it was last accepted
+}
 
 func (z *zkLedger) session(id uint64) *zkSession {
 	if z.sessions[id] == nil {
@@ -166,10 +170,14 @@ func (t zkTree) children(dir string) (names []string) {
 
 // zkEnd takes the end of a ZooKeeper client's session.
 func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
-	if reply.GetError().GetCode() == pb.Code_UNKNOWN_OUTCOME {
-		return // an earlier connection's close, which an attach has overtaken
+	if reply.GetError().GetCode() == pb.Code_STALE {
+		l.reach(ZKFenced)
+		return
 	}
 	id := l.model.sessions[c.Session]
+	if !c.Expire && l.zk.session(id).staysOpen {
+		l.fail("Z2", "session %d is closed, though its client has not asked for that since it was last accepted", id)
+	}
 	delete(l.model.sessions, c.Session)
 	zxid := l.model.next()
 	if c.Expire {
