@@ -131,10 +131,11 @@ func (rp *repairer) isReportedMissing(member string) bool {
 
 // isUnreachable reports whether proxies find no replica of this cell at a member's address, and no
 // refusal can say why: the member is among the other cell's machines or is the only voter, or an empty
-// disk of the other cell has its address.
+// or unfounded disk of the other cell has its address.
 func (rp *repairer) isUnreachable(member string) bool {
 	at, own := rp.world.addresses[member], rp.world.memberDirectory(member)
-	elsewhere := own != nil && own.location != rp.world || at.world != rp.world && at.disk.id == 0 || at != own && rp.world.memberHistory.members.voters() == 1
+	isInNoCell := at.disk.id == 0 || at.up && at.node.Cell() == 0
+	elsewhere := own != nil && own.location != rp.world || at.world != rp.world && isInNoCell || at != own && rp.world.memberHistory.members.voters() == 1
 	return !at.up || at.member != member || elsewhere && rp.now-rp.calmAt > 2*noMasterTimeout
 }
 
