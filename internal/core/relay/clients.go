@@ -46,9 +46,12 @@ type client struct {
 	calls     smallMap[*call] // unanswered, by id
 	callBytes int             // the sum of their sizes
 
-	stamp       int64    // of its newest KeepAlive
-	unrenewed   bool     // which has not been answered
-	sentStamps  []int64  // of its KeepAlives, in order, from the last one that was answered
+	stamp      int64   // of its newest KeepAlive
+	unrenewed  bool    // which has not been answered
+	sentStamps []int64 // of its KeepAlives, in order, from the last one that was answered
+
+	awaitsRenewals bool // it is a ZooKeeper connection, whose every reply waits for one (Z1)
+
 	firstStamps [2]int64 // its memory, until it has had more
 	pendingAcks int      // invalidations passed to it, less acknowledgements passed on
 

@@ -29,6 +29,8 @@ type uplink struct {
 	pingDelay time.Duration // at least so long a ping to it has now been out; pings wait behind no calls
 	creditAt  clock.Instant // when the master last gave credit
 
+	isRenewalAwaited bool // one of keepAlives is of a client that awaitsRenewals
+
 	keepAlives []*client
 	unlocated  []*client // whose addresses the master has yet to be told
 	acks       []*pb.Acks

@@ -79,6 +79,7 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 		}
 		r.clients.noteKeepAlive(c, f.KeepAlive)
 		r.uplink.queueKeepAlive(c)
+		r.uplink.isRenewalAwaited = r.uplink.isRenewalAwaited || c.awaitsRenewals
 	}
 	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
 		c.pendingAcks--
@@ -106,6 +107,9 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	if request.Open != nil {
 		request.Open.Principal = c.principal
 	}
+	if request.Change.GetZk().GetAttach() {
+		c.awaitsRenewals = true
+	}
 	if request.Read != nil && r.now >= c.leaseUntil {
 		request.Read.First = false // the master would log it without asking if there is a session
 	}
@@ -132,8 +136,12 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	}
 }
 
-// Flush sends what somebody is waiting for. KeepAlives wait for Tick.
+// Flush sends what somebody is waiting for. Most KeepAlives wait for Tick.
 func (r *Relay) Flush() {
+	if r.uplink.isRenewalAwaited {
+		r.uplink.isRenewalAwaited = false
+		r.sendKeepAlives()
+	}
 	r.endNotices()
 	r.askForLatecomers()
 	for _, batch := range r.uplink.takeAcks() {

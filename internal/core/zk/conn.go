@@ -49,7 +49,8 @@ type conn struct {
 	call     call       // for the next few
 	lastID   uint64     // of its calls and polls
 	owesPong bool
-	zxid     uint64 // of the last reply; the client has had every event up to it
+	pingedAt clock.Instant // the lease's askedAt when it began to
+	zxid     uint64        // of the last reply; the client has had every event up to it
 
 	stream       *stream // nil unless it has watches, set or pending
 	memberIndex  int     // its place in that
@@ -73,6 +74,8 @@ type request struct {
 	rightsRevision uint64         // as in the last result
 	earlier        []*pb.ZKResult // of a multiRead that is being asked again
 	rereads        int
+
+	cameAfter clock.Instant // the lease's askedAt when it came
 
 	watch   *watch // that it may set; pending since it was first sent
 	rewatch *rewatch
@@ -138,6 +141,9 @@ func (c *conn) hopeless() error {
 func (c *conn) enqueue(q *jute.Request) {
 	switch {
 	case q.Opcode == jute.OpPing: // it overtakes the rest, or a slow write would look like a dead server
+		if !c.owesPong {
+			c.pingedAt = c.lease.askedAt
+		}
 		c.owesPong = true
 		c.front.out.Finished(c.id, q.Cost)
 	case c.hold(q.Cost):
@@ -145,7 +151,7 @@ func (c *conn) enqueue(q *jute.Request) {
 			q.Ops = []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: q.Path}}
 		}
 		c.queue = append(c.queue, rewatches(q.Watches)...)
-		c.queue = append(c.queue, &request{Request: q, cost: q.Cost})
+		c.queue = append(c.queue, &request{Request: q, cost: q.Cost, cameAfter: c.lease.askedAt})
 	}
 }
 

@@ -16,12 +16,15 @@ import (
 
 // deliver sends the client all that is ready for it.
 func (c *conn) deliver() {
-	if c.phase == serving && c.owesPong {
+	if c.phase == serving && c.owesPong && c.lease.allowsAnswer(c.pingedAt) {
 		c.owesPong = false
 		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
 	}
 	for c.answered > 0 {
 		q := c.queue[0]
+		if !c.lease.allowsAnswer(q.cameAfter) {
+			return
+		}
 		moment := max(q.zxid, q.rightsRevision)              // a change of rights has no zxid, but decides what the reply shows
 		if len(c.watches) > 0 && c.stream.through < moment { // mutant:Z4-wait
 			c.awaitStream()

@@ -46,6 +46,7 @@ func FuzzPackets(f *testing.F) {
 			}
 		}
 		c.front.Flush(c.now)
+		c.send() // for the renewals
 		c.answerAll()
 		replies := slices.DeleteFunc(slices.Clone(c.heard), func(s string) bool { return !strings.HasPrefix(s, "#") })
 		if !slices.Contains(c.heard, "hangup") {

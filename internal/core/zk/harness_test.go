@@ -40,6 +40,7 @@ type client struct {
 	poll       *pb.Request
 	keepAlives []int64
 	backlogged bool
+	unrenewed  bool // send leaves its KeepAlives for the test to answer
 }
 
 func newRig(t testing.TB) *rig {
@@ -139,6 +140,9 @@ func (c *client) send(requests ...fields) {
 		c.front.FromClient(c.id, q)
 	}
 	c.front.Flush(c.now)
+	for !c.unrenewed && len(c.keepAlives) > 0 {
+		c.renew()
+	}
 }
 
 func (c *client) receive(f *pb.ServerFrame) {

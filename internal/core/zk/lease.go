@@ -6,9 +6,12 @@ package zk
 //   - The session's lease is its timeout and some slack, and it has no grace period.
 //   - It is renewed only if the client has been heard since it last was.
 //   - The client is sent nothing, not even a pong, unless the lease will outlast the belief that the packet gives it.
+//   - Our clock may have stopped for a while, and then the lease seems longer than it is. So a pong or a reply
+//     also waits for a renewal that was asked for after its request came. An event cannot, since that would renew a silent client.
 //   - The connection is closed before the lease ends, for the sake of clients that reset their timers when they send.
 //
-// That holds if no packet takes longer than the margin to arrive. model/zookeeper.pml checks it.
+// That holds if no packet takes longer than the margin to arrive, counting any time for which our clock
+// has stood still since its renewal was asked for. model/zookeeper.pml checks it.
 
 import (
 	"time"
@@ -21,7 +24,7 @@ const (
 	// slack is the same as ZooKeeper's default tick, by which it too may be late to end a session.
 	slack      = 2 * time.Second
 	margin     = slack / 2      // for a packet's journey
-	renewEvery = slack - margin // at most, so a session lasts a whole timeout from when it was last heard
+	renewEvery = slack - margin // while one is unanswered, so a session lasts a whole timeout from when it was last heard
 
 	// minTimeout is ZooKeeper's default too. A third of it outlasts a failover.
 	minTimeout = 2 * slack
@@ -48,21 +51,22 @@ type lease struct {
 
 	heard       bool          // the client has sent something since askedAt
 	askedAt     clock.Instant // of the last KeepAlive, or of the Open
+	renewed     clock.Instant // the askedAt of the last that was answered
 	waitingFrom clock.Instant // since when one has been unanswered, or zero
 }
 
 func (l *lease) isDue(now clock.Instant) bool {
-	return l.heard && (l.askedAt == 0 || now.Sub(l.askedAt) >= renewEvery) // mutant:Z1-heard
+	return l.heard && (l.waitingFrom == 0 || now.Sub(l.askedAt) >= renewEvery) // mutant:Z1-heard
 }
 
 // ask returns the stamp for a KeepAlive that is sent now.
 func (l *lease) ask(now clock.Instant) int64 {
 	l.heard = false
-	l.askedAt = now
+	l.askedAt = max(now, l.askedAt+1)
 	if l.waitingFrom == 0 {
 		l.waitingFrom = now
 	}
-	return int64(now)
+	return int64(l.askedAt)
 }
 
 func (l *lease) extend(sentAt clock.Instant, granted *pb.Leases) {
@@ -71,8 +75,9 @@ func (l *lease) extend(sentAt clock.Instant, granted *pb.Leases) {
 		l.timeout = max(timeoutOf(length), time.Millisecond) // zero would say that it has expired
 	}
 	l.until = max(l.until, sentAt.Add(clock.LessDrift(length))) // mutant:Z1-extend
+	l.renewed = max(l.renewed, sentAt)
 	l.waitingFrom = 0
-	if sentAt < l.askedAt {
+	if l.renewed < l.askedAt {
 		l.waitingFrom = l.askedAt
 	}
 }
@@ -80,6 +85,9 @@ func (l *lease) extend(sentAt clock.Instant, granted *pb.Leases) {
 func (l *lease) allowsSending(now clock.Instant) bool {
 	return now.Add(l.timeout*2/3+margin) <= l.until // mutant:Z1-allowsSending
 }
+
+// allowsAnswer reports whether there has been a renewal for a request, given askedAt as it was when that came.
+func (l *lease) allowsAnswer(cameAfter clock.Instant) bool { return l.renewed > cameAfter }
 
 func (l *lease) isNearlyOver(now clock.Instant) bool { return now.Add(margin) >= l.until }
 

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -117,5 +118,6 @@ func (c *conn) sessionClosed() {
 	}
 	c.call = call{}
 	c.answered++
-	c.dropWatches() // it can no longer ask for their events
+	c.lease.renewed = clock.Never // no renewal will come, and the client has given up its session
+	c.dropWatches()               // it can no longer ask for their events
 }

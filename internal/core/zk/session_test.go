@@ -9,24 +9,50 @@ import (
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/zkpacket"
 )
 
 func TestNothingIsSentUnlessTheLeaseOutlastsTheClientsPatience(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.pass(timeout / 3)
-	c.send(ping)
-	c.expect("pong") // though nothing has been renewed
-
-	c.pass(1100 * time.Millisecond) // it would just do, but for drift
-	c.send(ping)
-	c.expect()
-	c.pass(2 * time.Second)
-	c.renew() // of a KeepAlive that was sent 4 s ago
-	c.expect()
 	c.renew()
+	c.unrenewed = true
+	c.send(ping)
+	c.pass(timeout / 3)
 	c.renew()
 	c.expect("pong")
+
+	c.send(ping)
+	c.pass(timeout/3 + 1100*time.Millisecond) // it would just do, but for drift
+	c.renew()
+	c.expect()
+	c.send(ping)
+	c.renew()
+	c.expect("pong")
+}
+
+// No time passes by the front's clock, which may have stopped.
+func TestAnAnswerWaitsForARenewalThatWasAskedForAfterItsRequest(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.unrenewed = true
+	c.send(ping, get("/a", false), fields{jute.Opcode(77)})
+	c.results(1, &pb.ZKResult{})
+	c.expect()
+	c.renew() // of the attach
+	c.expect()
+	c.renew()
+	c.expect("pong", "#2 at 1", "#3 error -6")
+}
+
+func TestKnownIssueAnEventIsSentByTheServersClockAlone(t *testing.T) {
+	c := newRig(t).watching(get("/a", true))
+	c.events(10, 11, event(11, pb.ZKEvent_DELETED, "/a"))
+	knownbug.Expect(t, func() error {
+		if len(c.heard) > 0 {
+			return fmt.Errorf("the client got %v, and the master was not asked what is left of its lease", c.heard)
+		}
+		return nil
+	})
 }
 
 func TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds(t *testing.T) {

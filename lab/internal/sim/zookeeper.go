@@ -102,7 +102,8 @@ const zkRenewalUse = 3500 * time.Millisecond
 
 type zkConn struct {
 	*end
-	origin clock.Instant // the machine's, as it connected
+	origin clock.Instant         // the machine's, as it connected
+	asked  map[int]clock.Instant // and as each unanswered request came, by xid
 }
 
 func (p *proxy) openZKPort() {
@@ -144,11 +145,15 @@ func (p *zkPort) accept(e *end) {
 	e.receive = func(now clock.Instant, packet []byte) {
 		first, err := jute.ReadConnect(packet)
 		must(err)
-		p.open[id] = zkConn{e, p.origin}
+		asked := map[int]clock.Instant{0: p.origin} // the greeting begins with a zero
+		p.open[id] = zkConn{e, p.origin, asked}
 		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
 		e.receive = func(_ clock.Instant, packet []byte) {
 			q, err := jute.ReadRequest(packet)
 			must(err)
+			if _, ok := asked[xidOf(packet)]; !ok {
+				asked[xidOf(packet)] = p.origin
+			}
 			p.front.FromClient(id, q)
 		}
 	}
@@ -158,10 +163,18 @@ func (p *zkPort) fromRelay(id relay.ClientID, f *pb.ServerFrame) {
 	p.steps = append(p.steps, func(clock.Instant) { p.front.FromRelay(zk.ConnID(id), f) })
 }
 
-// ToClient puts the true time of the decision to send in place of the packet's length. Z1 assumes
-// that the server's clock runs, so any time for which it may have stood still since the lease was sought counts as part of the journey.
+func xidOf(packet zkpacket.Reader) int { return packet.Int() }
+
+// ToClient puts the true time of the decision to send in place of the packet's length. Time for which the server's clock
+// has stood still since the request came is part of the answer's journey. For an event, so is any since the lease was sought, which is a known issue.
 func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
-	decidedAt := p.reading.at - min(p.open[id].origin, p.origins[0]).Sub(p.origin)
+	xid := xidOf(packet[jute.LengthSize:])
+	since := min(p.open[id].origin, p.origins[0])
+	if xid != zkpacket.EventXid {
+		since = min(since, p.open[id].asked[xid])
+		delete(p.open[id].asked, xid)
+	}
+	decidedAt := p.reading.at - since.Sub(p.origin)
 	p.open[id].sendBytes(append(zkpacket.Fields{uint64(decidedAt)}.Encode(), packet[jute.LengthSize:]...), false)
 }
 
