@@ -142,14 +142,13 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 	if old == nil {
 		return notFound(op.Path)
 	}
-	n := *old
-	n.detach()
+	n := old.clone()
 	n.acl, n.aclGeneration, n.listing = op.Acl, d.revision, d.revision // mutant:A2-setACL
 	if sameACL(n.acl, nil) {
 		n.acl = nil
 	}
-	d.set(op.Path, &n)
-	d.noteZKReaders(op.Path, old, &n)
+	d.set(op.Path, n)
+	d.noteZKReaders(op.Path, old, n)
 	return nil
 }
 

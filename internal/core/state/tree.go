@@ -78,6 +78,17 @@ func (n *node) detach() {
 	}
 }
 
+// clone returns a copy that shares nothing which a draft may change, and is good for ever.
+func (n *node) clone() *node {
+	c := *n
+	c.detach()
+	if n.zk != nil {
+		z := *n.zk
+		c.zk = &z
+	}
+	return &c
+}
+
 // sharedContents returns the contents as bytes that must not be changed. They are good for as long as the node is.
 func (n *node) sharedContents() []byte {
 	if n.contents == "" {

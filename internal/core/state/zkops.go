@@ -251,10 +251,7 @@ func (d *draft) changeZnode(path string) *node {
 	d.changesZK = true
 	e := d.edits.at(&d.state.tree, path)
 	if e.next == e.old {
-		n, z := *e.old, *e.old.zk
-		n.detach()
-		n.zk = &z
-		e.next = &n
+		e.next = e.old.clone()
 	}
 	return e.next
 }
