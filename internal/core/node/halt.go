@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -16,6 +17,10 @@ var (
 	// ErrDisputed is why a replica halts when an audit shows that states differ,
 	// but not which is right. Only an operator can settle that.
 	ErrDisputed = errors.New("the replicas' states differ, and every copy is being kept")
+	// ErrFaultInMemory is why a replica stops when a check of its running state fails. That says nothing against its
+	// disk, which holds only states that passed, and is checked again at a start. If the cause is a bug, every
+	// replica may meet it at once, so the disk must be kept.
+	ErrFaultInMemory = errors.New("a check of this replica's memory failed")
 )
 
 // Halt stops the node for good, and keeps its data. The caller uses it for a snapshot that it cannot read (V2).
@@ -37,7 +42,7 @@ func (n *Node) diverge(now clock.Instant, cause error) {
 func (n *Node) stopIfDamaged(now clock.Instant) bool {
 	damage := n.state.Damage()
 	if damage != nil {
-		n.diverge(now, damage)
+		n.diverge(now, fmt.Errorf("%w: %w", ErrFaultInMemory, damage))
 	}
 	return damage != nil
 }

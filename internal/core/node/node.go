@@ -339,7 +339,8 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	}
 	n.stopShards()
 	outcomes := n.state.Apply(e.Term, batch)
-	if n.stopIfDamaged(now) {
+	if damage := n.state.Damage(); damage != nil {
+		n.diverge(now, fmt.Errorf("cannot apply log entry %d: %w: %w", e.Index, ErrFaultInMemory, damage))
 		return
 	}
 	n.waits.Observe(now, e.Index, e.Term, batch, n.state)

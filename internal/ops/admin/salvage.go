@@ -203,7 +203,10 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 		r.state.Audit(batch.Audit) // the sum covers where the next begins
 	}
 	r.sums[r.state.Sum()] = true
-	return nil
+	if r.hasWrongSum {
+		return nil // that is all that Damage would report
+	}
+	return r.state.Damage()
 }
 
 // changes returns, in key order, what makes the store into the backup. Unless the sum counts them, locks

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -23,7 +24,13 @@ func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
 	w.added = append(w.added, downlink{e.r.links[link], d, e.r.cfg.budget().LinkAnswers() / max(len(e.r.links), 1)})
 }
 
-func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }
+func (e effects) Diverged(err error) {
+	if errors.Is(err, node.ErrFaultInMemory) {
+		e.r.stop(fmt.Errorf(`%w; its data is kept, so start it again; if it stops at the same entry, see "An entry that cannot be applied" in docs/runbook.md`, err))
+		return
+	}
+	e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err))
+}
 
 func (e effects) Save(s node.Save) {
 	e.r.writer.saving.Add(1)
