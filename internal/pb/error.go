@@ -25,5 +25,11 @@ func (e *Error) Err() error {
 	return e
 }
 
+// ErrServerCertificate refuses a server a session, in which it would pass for the client of the same name.
+var ErrServerCertificate = Errorf(Code_PERMISSION, "this is a server's certificate; use a client's or an administrator's")
+
+// IsServer reports whether the role is a proxy's or a replica's.
+func (r Principal_Role) IsServer() bool { return r == Principal_PROXY || r == Principal_REPLICA }
+
 // ErrOnlyBackup refuses the role BACKUP whatever else it asks.
 var ErrOnlyBackup = Errorf(Code_PERMISSION, "this certificate's role may only back up; use a client's or an administrator's")

@@ -62,7 +62,7 @@ const (
 const Heartbeat = 100 * time.Millisecond
 
 // Validate says what is wrong with a request, whatever the cell's state.
-// The client asks so as to fail early, and the master because clients lie.
+// The client asks so as to fail early, the relay because clients lie, and the master because a proxy may be old or stolen.
 func (r *Request) Validate() *Error {
 	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0, r.Feed != nil, r.ZkRead != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing, be well formed, and have at most %d nested messages", maxRequestParts)

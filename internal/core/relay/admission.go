@@ -43,6 +43,7 @@ var (
 	errClientFull = noRoomReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
 	errSecondOpen = &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "a connection serves only one session; open the next on a new connection, with no secret in its hello")}
 	errOnlyBackup = &pb.Reply{Error: pb.ErrOnlyBackup}
+	errServer     = &pb.Reply{Error: pb.ErrServerCertificate}
 	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 )
 
@@ -80,6 +81,8 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 	switch q := request.Question; {
 	case c.principal.GetRole() == pb.Principal_BACKUP && (request.Open != nil || !request.Status): // mutant:backup-admit
 		return nil, errOnlyBackup
+	case request.Open != nil && c.principal.GetRole().IsServer():
+		return nil, errServer
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
 		return nil, errNotAdmin
 	case c.calls.len() >= maxClientCalls, c.callBytes+size > maxClientBytes:

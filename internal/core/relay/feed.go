@@ -151,7 +151,7 @@ func (r *Relay) mayShareFeed(c *client, k *call) bool {
 	if r.holdsReads != nil && r.holdsReads(c.principal.GetName()) {
 		return false
 	}
-	return k.Validate() == nil && !k.IsAltered() // the master may not see it (S4)
+	return !k.IsAltered() // the master may not see it (S4)
 }
 
 // shareFeed answers a call, or has it wait for another's answer. If it reports neither, the call must go to the master.

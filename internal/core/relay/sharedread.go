@@ -107,7 +107,7 @@ func (r *Relay) mayShare(c *client, k *call) bool {
 	if len(r.interests.byKey[key]) < cmp.Or(r.shareFrom, defaultShareFrom) || r.confirmedAt(c, key, read) == 0 {
 		return false
 	}
-	if k.Validate() != nil || k.IsAltered() { // the master will not see it (S4)
+	if k.IsAltered() { // the master will not see it (S4)
 		return false
 	}
 	_, isListing := name.Parse(read.Name)

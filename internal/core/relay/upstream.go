@@ -96,7 +96,15 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 }
 
 // startCall keeps a request until it is answered, unless it has it already.
+// The requests of every port enter here, so the rest of the relay meets only valid ones (P11).
 func (r *Relay) startCall(c *client, request *pb.Request) {
+	if err := request.Validate(); err != nil {
+		if request.IsAltered() {
+			err = pb.ErrAltered // it may have been valid when it was sent (S4)
+		}
+		r.sendReply(c, request.GetId(), &pb.Reply{Error: err})
+		return
+	}
 	if request.Open != nil && !c.mayOpen(request) {
 		r.sendReply(c, request.Id, errSecondOpen)
 		return

@@ -12,10 +12,7 @@ import (
 // ErrUnknown refuses a caller that has not said who it is.
 var ErrUnknown = errors.New("show a client certificate from this cell's authority")
 
-var (
-	errCrossSite = pb.Errorf(pb.Code_PERMISSION, "a page of another site may not call this one")
-	errServer    = pb.Errorf(pb.Code_PERMISSION, "this is a server's certificate; use a client's or an administrator's")
-)
+var errCrossSite = pb.Errorf(pb.Code_PERMISSION, "a page of another site may not call this one")
 
 // PrincipalOf returns the caller: wire.Anonymous in the clear, and over TLS
 // whoever its verified certificate names, or nil if it has shown none.
@@ -45,7 +42,7 @@ func Admit(r *http.Request) (*pb.Principal, error) {
 	case principal.Role == pb.Principal_BACKUP:
 		return nil, pb.ErrOnlyBackup
 	case principal.Role != pb.Principal_CLIENT && principal.Role != pb.Principal_ADMIN:
-		return nil, errServer // it would pass for the client of the same name
+		return nil, pb.ErrServerCertificate
 	}
 	return principal, nil
 }

@@ -70,7 +70,7 @@ func (id Identity) Principal() *pb.Principal { return &pb.Principal{Name: id.Nam
 
 // IsServer reports whether its holder may take connections.
 func (id Identity) IsServer() bool {
-	return id.Role == pb.Principal_PROXY || id.Role == pb.Principal_REPLICA
+	return id.Role.IsServer()
 }
 
 // SetIssued dates a certificate that is about to be signed. It is good from 1970, so that no machine refuses it
