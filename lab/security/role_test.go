@@ -147,3 +147,18 @@ func TestAClientCannotCallItselfAnAdministrator(t *testing.T) {
 		}
 	})
 }
+
+func TestAServersCertificateOpensNoSession(t *testing.T) {
+	atEveryServer(t, func(t *testing.T, server devcell.Process) {
+		for _, role := range []string{"proxy", "replica"} {
+			conn := wire.NewConn(must(showing("", sound(role, "r9")).greet(t, server.Addr, &pb.Hello{})), wire.ClientLimits)
+			conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Open: &pb.Open{Nonce: 1}}}}, false)
+			f := &pb.ServerFrame{}
+			for len(f.Replies) == 0 {
+				check(conn.Receive(f))
+			}
+			wantForbidden(t, "the session of a "+role, f.Replies[0].Error.Err())
+			conn.Close()
+		}
+	})
+}

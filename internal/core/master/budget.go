@@ -101,3 +101,9 @@ func (b *cpuBudget) admit(now clock.Instant, principal string, n int) bool {
 	b.charge(now, principal, n)
 	return true
 }
+
+// charge counts work that this reader has done for a principal.
+func (rd *reader) charge(now clock.Instant, principal string, n int) {
+	rd.charged += n
+	rd.admission.cpu.charge(now, principal, n)
+}

@@ -55,7 +55,7 @@ func (rd *reader) BeginTurn(now clock.Instant) {
 	rd.hadDeferred = rd.deferred.Len() > 0
 	for rd.deferred.Len() > 0 {
 		rd.deferred.Pop(func(d deferredCall) (cost int) {
-			before := cpu.turn.Used()
+			before := rd.charged
 			d.charge.Release()
 			switch sess := rd.state.Session(d.session); {
 			case d.caller.Gone():
@@ -64,8 +64,8 @@ func (rd *reader) BeginTurn(now clock.Instant) {
 			default:
 				d.decide(now, sess)
 			}
-			cpu.charge(now, d.principal, deferredCost)
-			return cpu.turn.Used() - before
+			rd.charge(now, d.principal, deferredCost)
+			return rd.charged - before
 		})
 	}
 }

@@ -41,7 +41,7 @@ func (rd *reader) feed(now clock.Instant, from link.Caller, sess *state.Session,
 		return
 	}
 	page, work, err := rd.state.Feed(sess, f, quietThrough)
-	rd.admission.cpu.charge(now, sess.Principal(), deferredCost+work)
+	rd.charge(now, sess.Principal(), deferredCost+work)
 	if err != nil {
 		from.Fail(err)
 		return

@@ -129,6 +129,6 @@ func (rd *reader) revalidate(now clock.Instant, from link.Caller, sess *state.Se
 		return
 	}
 	reply, absent := rd.finder.Revalidate(sess, r.Entries)
-	cpu.charge(now, sess.Principal(), entryCost*len(r.Entries)+absenceCost*absent)
+	rd.charge(now, sess.Principal(), entryCost*len(r.Entries)+absenceCost*absent)
 	from.Reply(reply)
 }

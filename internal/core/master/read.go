@@ -31,6 +31,7 @@ type reader struct {
 	answers     link.AnswerTable[*pb.Reply] // of this turn, that were expensive to make
 	deferred    share.Queue[uint64, deferredCall]
 	hadDeferred bool // the last turn had time for some
+	charged     int  // all that this reader has added to the budget, which others share
 	feeds       feed.Waiters[heldFeed]
 	unsent      feed.Unsent
 	sampler     stats.Sampler
@@ -180,7 +181,7 @@ func (rd *reader) makeAnswer(now clock.Instant, sess *state.Session, r *shard.Re
 	if found.IsDirListing() {
 		var work int
 		a, work = rd.state.List(*found, r.Read, r.Packed)
-		rd.admission.cpu.charge(now, sess.Principal(), listedCost*work)
+		rd.charge(now, sess.Principal(), listedCost*work)
 		if a == nil {
 			return &pb.Reply{Error: state.ErrLongChild}
 		}
@@ -211,6 +212,6 @@ func (rd *reader) inspect(now clock.Instant, from link.Caller, sess *state.Sessi
 		return
 	}
 	info, err := rd.state.Locks.Inspect(path)
-	rd.admission.cpu.charge(now, sess.Principal(), listedCost*(len(info.GetHolders())+len(info.GetWaiters())))
+	rd.charge(now, sess.Principal(), listedCost*(len(info.GetHolders())+len(info.GetWaiters())))
 	from.Reply(&pb.Reply{Lock: info, Error: err})
 }

@@ -25,7 +25,7 @@ func (rd *reader) readZK(now clock.Instant, sess *state.Session, r shard.Read) {
 		return
 	}
 	read := rd.state.ReadZK(sess, r.ZK)
-	rd.admission.cpu.charge(now, sess.Principal(), read.Work)
+	rd.charge(now, sess.Principal(), read.Work)
 	if read.Reply == nil {
 		r.Read = &pb.Read{Name: read.Spilled, StatOnly: true}
 		rd.awaitContents(sess, r)

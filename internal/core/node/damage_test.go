@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -30,6 +31,9 @@ func TestMasterWithAnAlteredBitServesNothingAndIsRepaired(t *testing.T) {
 	call(token, &pb.Request{Read: read})
 	if !slices.Equal(first.served, []string{contents}) || !errors.Is(first.damage, state.ErrCorrupt) {
 		t.Errorf("it served %q, and stopped with %v", first.served, first.damage)
+	}
+	if !errors.Is(first.damage, node.ErrFaultInMemory) {
+		t.Errorf("its disk would be set aside for %v", first.damage)
 	}
 	first.damage = nil
 }

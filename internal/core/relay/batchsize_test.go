@@ -13,7 +13,7 @@ func TestABacklogWaitsAtTheProxyWhileTheMasterIsSlow(t *testing.T) {
 	f := newFleet(t, 1)
 	f.cell.proxies = slices.Repeat([]*pb.ProxyStatus{{}}, proxies)
 	for range 30_000 {
-		f.ask(1, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{}}})
+		f.ask(1, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Path: "/"}}}}})
 	}
 	// sentAfter has the master take so many windows, each in so long, and returns how many calls the next has.
 	sentAfter := func(windows int, trip time.Duration) int {

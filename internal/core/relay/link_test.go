@@ -97,7 +97,7 @@ func FuzzWhatARelayAcceptsItsLinkAccepts(f *testing.F) {
 	})
 }
 
-func TestAChangeWithUnknownFieldsReachesTheMasterAsOneToRefuse(t *testing.T) {
+func TestAChangeWithUnknownFieldsIsRefusedByARelayAndByAMaster(t *testing.T) {
 	for _, odd := range oddFields {
 		for _, padding := range []int{0, 600_000} {
 			frame, err := pb.DecodeClientFrame(nested(1, numbered(1, 1), nested(4, numbered(5, 1), odd), nested(4, nested(100, make([]byte, padding)))))
@@ -107,6 +107,10 @@ func TestAChangeWithUnknownFieldsReachesTheMasterAsOneToRefuse(t *testing.T) {
 			w := newRecorder(1)
 			w.announce("r1", 1)
 			w.FromClient(1, 0, frame)
+			if sent := w.callers(); len(sent) > 0 || w.last.Replies[0].Error.GetCode() != pb.Code_INVALID {
+				t.Errorf("with %x and %d bytes more, the relay sent %d calls and said %v", odd, padding, len(sent), w.last)
+			}
+			w.up = []*pb.Uplink{{Calls: []*pb.Call{{Request: frame.Requests[0]}}}} // as an older proxy would
 			batches := w.overLink(t)
 			if err := batches[len(batches)-1].Calls[0].Request.Validate(); err.GetCode() != pb.Code_INVALID {
 				t.Errorf("with %x and %d bytes more, the master would say %v", odd, padding, err)

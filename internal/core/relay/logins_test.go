@@ -63,7 +63,7 @@ func TestLoginsGiveWayOnlyIfTheCellHasOtherWork(t *testing.T) {
 		t.Error("they give way in an idle cell")
 	}
 	for range recentAnswers {
-		f.ask(1, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{}}})
+		f.ask(1, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Path: "/"}}}}})
 		f.reply(&pb.Reply{})
 	}
 	if f.loginDelay() != loginDelay {

@@ -77,7 +77,7 @@ func TestClientsLeaveAProxyOnANarrowLink(t *testing.T) {
 }
 
 func TestAProxyIsCongestedOnlyWhileCallsWaitForItsLink(t *testing.T) {
-	for _, request := range []*pb.Request{{Id: 1, Change: &pb.Change{}}, {Id: 1, Read: &pb.Read{Name: "/"}}} {
+	for _, request := range []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}, {Id: 1, Read: &pb.Read{Name: "/"}}} {
 		for _, narrow := range []bool{false, true} {
 			w := newWorld()
 			w.relay.Register(Registration{Addr: "proxy:1"})
@@ -129,7 +129,7 @@ func TestAProxyIsCongestedThoughItsPacketsAreRare(t *testing.T) {
 		w := newWorld()
 		w.relay.Register(Registration{Addr: "proxy:1"})
 		w.narrow, w.packetTime, w.dialsFail = true, packetTime, true // no tunnel wins a race on such a link
-		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 		w.run(2100 * time.Millisecond)
 		if pong := w.relay.pong(); pong.Congested != congested {
 			t.Errorf("with a packet in %v, it says %v", packetTime, pong)
@@ -162,7 +162,7 @@ func TestAProxyIsCongestedIfCallsQueueForItsLink(t *testing.T) {
 func TestKnownIssueProxyWhoseMastersAnswersAreOnlyLateKeepsItsClients(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
-	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 	w.run(5 * time.Second)
 	knownbug.Expect(t, func() error {
 		if pong := w.relay.pong(); !pong.Congested && !pong.CutOff {
@@ -177,7 +177,7 @@ func TestKnownIssueCongestedServerKeepsItsHTTPCallers(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
 	w.narrow, w.dialsFail = true, true // no tunnel wins a race on such a link
-	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 	w.run(5 * time.Second)
 	if pong := w.relay.pong(); !pong.Congested {
 		t.Fatalf("it is not congested, and says %v", pong)

@@ -121,7 +121,7 @@ func TestOnlyReadsWaitWhileAnswersAreBackedUp(t *testing.T) {
 	w.announce("r1", 1)
 	w.HoldReads(func(string) bool { return true })
 	w.ask(0, &pb.Request{Id: 1, Read: &pb.Read{Name: "/", Interest: 1}})
-	w.ask(1, &pb.Request{Id: 1, Change: &pb.Change{}})
+	w.ask(1, &pb.Request{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}})
 	if sent := w.callers(); !slices.Equal(sent, []uint64{1}) {
 		t.Errorf("sent the calls of clients %v, want only the change", sent)
 	}
@@ -134,10 +134,39 @@ func TestOnlyReadsWaitWhileAnswersAreBackedUp(t *testing.T) {
 func TestAClientIsChargedForTheMemoryOfItsOperations(t *testing.T) {
 	w := newRecorder(1)
 	w.announce("r1", 1)
-	ops := slices.Repeat([]*pb.Op{{}}, maxClientBytes/int(unsafe.Sizeof(pb.Op{}))+1)
-	w.ask(0, &pb.Request{Id: 1, Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}})
-	if sent := w.callers(); len(sent) != 0 || w.refused[0] != 1 {
-		t.Fatalf("a request that takes more memory than its client may was kept, and sent %d times", len(sent))
+	ops := slices.Repeat([]*pb.Op{{Path: "/"}}, pb.MaxOps)
+	fit := maxClientBytes / (len(ops) * int(unsafe.Sizeof(pb.Op{})))
+	for id := range uint64(fit + 1) {
+		w.ask(0, &pb.Request{Id: 1 + id, Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}})
+	}
+	if w.refused[0] == 0 || fit >= maxClientCalls {
+		t.Fatalf("of %d requests, which take more memory than their client may, none was refused for that", fit+1)
+	}
+}
+
+func TestARequestThatAsksTwoThingsIsRefusedAtOnce(t *testing.T) {
+	write := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, largeChange)}
+	for checksum, want := range []pb.Code{pb.Code_INVALID, pb.ErrAltered.Code} {
+		w := newRecorder(1)
+		w.announce("r1", 1)
+		w.ask(0, &pb.Request{Id: 1, Checksum: uint32(checksum), Read: &pb.Read{Name: "/f"}, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{write}}}})
+		if sent := w.callers(); len(sent) > 0 || w.last.Replies[0].Error.GetCode() != want {
+			t.Errorf("with checksum %d it sent %d calls, and said %v", checksum, len(sent), w.last)
+		}
+	}
+}
+
+func TestAServerOpensNoSessionOfEitherKind(t *testing.T) {
+	for _, role := range []pb.Principal_Role{pb.Principal_PROXY, pb.Principal_REPLICA} {
+		for _, open := range []*pb.Open{{}, {Zookeeper: true}} {
+			w := newRecorder(0)
+			w.announce("r1", 1)
+			w.Connect(1, &pb.Principal{Name: "r1", Role: role}, 0)
+			w.ask(1, &pb.Request{Id: 1, Open: open})
+			if replies := w.last.GetReplies(); len(replies) == 0 || replies[0].Error.GetCode() != pb.Code_PERMISSION {
+				t.Errorf("a %v that opens {%v} is told %v", role, open, w.last)
+			}
+		}
 	}
 }
 
@@ -149,7 +178,7 @@ func TestCallsAreShedOnlyIfTheyWouldTimeOutAndNeverSent(t *testing.T) {
 	change := func(at time.Duration, from ClientID, n int, timeout time.Duration) {
 		for range n {
 			last++
-			w.FromClient(clock.Instant(at), from, &pb.ClientFrame{Requests: []*pb.Request{{Id: last, Timeout: int64(timeout), Change: &pb.Change{Txn: &pb.Txn{}}}}})
+			w.FromClient(clock.Instant(at), from, &pb.ClientFrame{Requests: []*pb.Request{{Id: last, Timeout: int64(timeout), Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Path: "/"}}}}}}})
 		}
 	}
 	expect := func(when string, want map[ClientID]int) {

@@ -21,7 +21,7 @@ func testSpacing(t *testing.T, trip time.Duration) {
 	askedAt := map[uint64]clock.Instant{}
 	for i := range 1000 {
 		f.time = f.time.Add(turn)
-		f.ask(ClientID(1+i%50), &pb.Request{Change: &pb.Change{Txn: &pb.Txn{}}})
+		f.ask(ClientID(1+i%50), &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Path: "/"}}}}})
 		askedAt[f.lastID] = f.time
 		if len(creditAt) > 0 && creditAt[0] <= f.time {
 			creditAt = creditAt[1:]

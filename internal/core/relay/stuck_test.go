@@ -39,7 +39,7 @@ func TestAReplicaWhoseCallsAreStuckSendsItsClientsAway(t *testing.T) {
 	for _, addr := range []string{"", "proxy:1"} {
 		w := newWorld()
 		w.relay.Register(Registration{Addr: addr})
-		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 		w.run(1900 * time.Millisecond)
 		if w.relay.NoMaster() {
 			t.Errorf("listed as %q, it has given up on a master that may only be far away", addr)
@@ -64,7 +64,7 @@ func TestTheTimeThatTheMasterIsBackloggedIsNotTimeCutOff(t *testing.T) {
 	} {
 		w := newWorld()
 		w.backlogged = "r1"
-		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 		if w.until(func() bool { return w.relay.Stats().CutOffFor > 2*pb.Heartbeat }) < time.Minute {
 			t.Fatal("it counts as cut off while the master is backlogged")
 		}
@@ -78,7 +78,7 @@ func TestTheTimeThatTheMasterIsBackloggedIsNotTimeCutOff(t *testing.T) {
 // A master with slow disks is backlogged for a moment in each sync, and serves other proxies in between.
 func TestMomentsOfBacklogDoNotHideThatCallsAreStuck(t *testing.T) {
 	w := newWorld()
-	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 	for range 5 {
 		w.backlogged = ""
 		w.run(time.Second)
@@ -93,7 +93,7 @@ func TestMomentsOfBacklogDoNotHideThatCallsAreStuck(t *testing.T) {
 // Each change of master or of link sends the calls afresh, on a link that answers pings until they block it.
 func TestNewLinksDoNotHideThatCallsAreStuck(t *testing.T) {
 	w := newWorld()
-	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 	for range 5 {
 		w.run(500 * time.Millisecond)
 		w.Closed(w.route("r1").active.id)
@@ -112,7 +112,7 @@ func (w *world) dropLarge(request *pb.Request) {
 
 func TestAProxyWhoseLinksKeepFailingSendsItsClientsAway(t *testing.T) {
 	for name, request := range map[string]*pb.Request{
-		"a change": {Id: 1, Change: &pb.Change{}},
+		"a change": {Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}},
 		"a read":   {Id: 1, Read: &pb.Read{Name: "/"}},
 	} {
 		w := newWorld()
@@ -139,7 +139,7 @@ func TestAProxyWhoseLinksKeepFailingSendsItsClientsAway(t *testing.T) {
 func TestAProxyThatCanMakeNoNewLinkSendsItsClientsAway(t *testing.T) {
 	w := newWorld()
 	w.dialsFail = true
-	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{}})
+	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}})
 	toldPeers := w.until(w.relay.NoMaster)
 	noticed := toldPeers + w.until(w.relay.NeedsPeerCheck)
 	if noticed > 1500*time.Millisecond || noticed-toldPeers < 500*time.Millisecond {
@@ -177,7 +177,7 @@ func TestLateRepliesDoNotHideThatNothingGetsToTheMaster(t *testing.T) {
 func TestAProxyKeepsItsClientsWhileTheMasterIsOnlyBusy(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
-	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}}}})
 	if took := w.until(w.relay.NoMaster); took < time.Minute {
 		t.Errorf("it gave up after %v", took)
 	}
@@ -200,7 +200,7 @@ func TestLinksThatFailNowAndThenDoNotAddUp(t *testing.T) {
 func TestAProxyWhoseLinksKeepFailingDoesNotSendItsClientsToADeadReplica(t *testing.T) {
 	w := newWorld()
 	w.down = "r3"
-	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{}})
+	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}})
 	w.until(w.relay.NeedsPeerCheck)
 	w.relay.SetPeerCheck(false)
 	w.run(2 * cutOffTimeout)
@@ -212,7 +212,7 @@ func TestAProxyWhoseLinksKeepFailingDoesNotSendItsClientsToADeadReplica(t *testi
 // With its clients gone it sends only small packets. If it then seemed well, the replicas would send the clients back.
 func TestAProxyWhoseLinksKeepFailingIsNotReadyUntilALargePingPasses(t *testing.T) {
 	w := newWorld()
-	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{}})
+	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/"}}})
 	w.relay.Register(Registration{Addr: "proxy:1", MaxClients: 10})
 	w.padsBlock = true
 	w.until(w.relay.NeedsPeerCheck)

@@ -33,6 +33,9 @@ func (r *Replica) Dispute() {
 	r.inputs.ask(func(now clock.Instant) { r.node.Halt(now, node.ErrDisputed) })
 }
 
+// Diverge stops a running replica as its node would.
+func (r *Replica) Diverge(cause error) { effects{r}.Diverged(cause) }
+
 // SlowClock makes the loop of a running replica wait each time that it reads the clock for its inputs.
 func (r *Replica) SlowClock(reading time.Duration) {
 	r.inputs.ask(func(clock.Instant) {

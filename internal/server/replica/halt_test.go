@@ -96,6 +96,27 @@ func wantFile(ctx context.Context, t *testing.T, cell *testcell.Cell, path, want
 	}
 }
 
+func TestAFaultInEveryReplicasMemorySetsNoDiskAside(t *testing.T) {
+	ctx, cell, c := start(t, replica.Config{})
+	_, err := c.Write(ctx, "/f", []byte("acknowledged"))
+	must(t, err)
+	for _, r := range cell.Replicas {
+		r.Diverge(node.ErrFaultInMemory)
+		<-r.Done()
+		if !errors.Is(r.Err(), node.ErrFaultInMemory) {
+			t.Errorf("a replica stopped with %v", r.Err())
+		}
+	}
+	if wantNothingSetAside(t, cell); t.Failed() {
+		return
+	}
+	for i := range cell.Replicas {
+		must(t, cell.Restart(i))
+	}
+	awaitWhole(t, cell)
+	wantFile(ctx, t, cell, "/f", "acknowledged")
+}
+
 func TestDisputeOutlivesARestart(t *testing.T) {
 	_, cell, _ := start(t, replica.Config{})
 	cell.Replicas[2].Dispute()
