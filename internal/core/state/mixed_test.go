@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/zkrandom"
 	"github.com/tallowmere/bastion/internal/version"
@@ -91,7 +92,7 @@ func mixOperations(t *testing.T, cellVersion uint32, seed uint64, committed map[
 		if err := z.Damage(); err != nil {
 			t.Fatalf("%v, after %v", err, command)
 		}
-		if reap := z.Reap(z.now); reap != nil {
+		if reap := z.Reap(clock.Instant(z.now.UnixNano()), z.now); reap != nil {
 			z.log(reap)
 		}
 		switch n := z.rand.IntN(100); {
@@ -103,5 +104,23 @@ func mixOperations(t *testing.T, cellVersion uint32, seed uint64, committed map[
 			z.reloadZK(t)
 			z.State = drawOne(z, running, z.State)
 		}
+	}
+}
+
+func TestAnImportAfterASetACLWaitsUntilNoOlderReplicaCanMeetIt(t *testing.T) {
+	setACL := &pb.Op{Kind: pb.Op_SET_ACL, Path: "/zk/a"}
+	importOf := func(path string) *pb.Op { return &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: path} }
+	for _, v := range []uint32{ZKVersion, ZKLimitsVersion, importAfterACLVersion} {
+		c := newZKCellAt(t, v)
+		check := func(damages bool, ops ...*pb.Op) {
+			refusal := c.RefuseTooNew(&pb.Change{Txn: &pb.Txn{Ops: ops}})
+			if (refusal != nil) != (damages && v < importAfterACLVersion) {
+				t.Errorf("at version %d, %v gives %v", v, ops, refusal)
+			}
+		}
+		check(true, setACL, importOf("/zk/a"))
+		check(true, setACL, importOf("/zk/a/b"))
+		check(false, setACL, importOf("/zk/b"))
+		check(false, importOf("/zk/a"), setACL, importOf("/zk/a/b"))
 	}
 }

@@ -24,6 +24,10 @@ func (s *State) RefuseTooNew(c *pb.Change) *pb.Error {
 		return pb.Errorf(pb.Code_INVALID, "sequential names and atomic adds need cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
 			ResultsVersion, s.meta.version)
 	}
+	if s.meta.version < importAfterACLVersion && importsAfterSetACL(c.Txn) {
+		return pb.Errorf(pb.Code_INVALID, "to set a node's ACL and then import it, or its child, in one commit needs cell version %d, and this cell is at %d; import first, or use two commits",
+			importAfterACLVersion, s.meta.version)
+	}
 	if s.meta.version < ZKLimitsVersion && slices.ContainsFunc(c.Txn.GetOps(), importsLongPath) { // mutant:V1-long-import
 		return pb.Errorf(pb.Code_INVALID, "a ZooKeeper node with so long a path needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
 			ZKLimitsVersion, s.meta.version)

@@ -59,3 +59,28 @@ func (d *draft) persistentZnode(path string) (*node, *pb.Error) {
 	d.linkZnode(path, n)
 	return n, nil
 }
+
+// importAfterACLVersion is the first cell version at which no replica is damaged by a Txn that importsAfterSetACL.
+const importAfterACLVersion = 7
+
+// importsAfterSetACL reports whether a Txn, which may be nil, first changes a node by SET_ACL and then by an import.
+func importsAfterSetACL(txn *pb.Txn) bool {
+	if !txn.Imports() {
+		return false
+	}
+	aclCameFirst := map[string]bool{}
+	for _, op := range txn.Ops {
+		if _, isChanged := aclCameFirst[op.Path]; op.Kind == pb.Op_SET_ACL && !isChanged {
+			aclCameFirst[op.Path] = true
+		}
+		if op.Kind != pb.Op_IMPORT_ZK {
+			continue
+		}
+		dir, _ := name.Split(op.Path)
+		if aclCameFirst[op.Path] || aclCameFirst[dir] {
+			return true
+		}
+		aclCameFirst[op.Path] = false
+	}
+	return false
+}
