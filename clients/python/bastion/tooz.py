@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent import futures
 from typing import Any, NamedTuple
 from urllib import parse
+from weakref import WeakKeyDictionary
 
 import tooz
 from tooz import coordination, utils
@@ -112,6 +113,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         self._leaving: set[bytes] = set()  # groups whose leave has yet to be confirmed
         # By client too, since a thread may record a term after another has replaced the session that it was lost with.
         self._terms: dict[tuple[Client | None, bytes], election.Term] = {}
+        self._untold: WeakKeyDictionary[election.Term, Iterator[Callable[[Any], object]]] = WeakKeyDictionary()  # each term's hooks
 
     def _start(self) -> None:
         try:
@@ -368,21 +370,28 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         deadline = self._deadline()
         for group_id, hooks in list(self._hooks_elected_leader.items()):
             with tooz_errors():
-                client, path = self._client_by(deadline), self._election(group_id)
-                # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
-                if (client, _key(group_id)) in self._terms or election.current(client, path, timeout=remaining(deadline)):
-                    continue
-                try:
-                    term = election.campaign(client, path, quote(self._member_id), wait=False, timeout=remaining(deadline))
-                except errors.Busy:
-                    continue
-                self._terms[client, _key(group_id)] = term
+                term = self._term(group_id, deadline)
+            if term is None:
+                continue
             began = _clock.now()
-            if not _announce(term, hooks, coordination.LeaderElected(group_id, self._member_id)):
-                self._terms.pop((client, _key(group_id)), None)
-                with contextlib.suppress(errors.Error):  # it goes on
-                    term.resign(timeout=0)
+            untold = self._untold.setdefault(term, iter(list(hooks)))
+            # Any hook may take long. In jeopardy the rest wait for a later call, and the term is kept for those that have run.
+            while term.leading and (hook := next(untold, None)) is not None:
+                if hook in hooks:
+                    hook(coordination.LeaderElected(group_id, self._member_id))
             deadline += _clock.now() - began  # the application's time is its own
+
+    def _term(self, group_id: Name, deadline: int) -> election.Term | None:
+        """Return this member's term, for which it campaigns if nobody leads."""
+        client, path = self._client_by(deadline), self._election(group_id)
+        term = self._terms.get((client, _key(group_id)))
+        # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
+        if term or election.current(client, path, timeout=remaining(deadline)):
+            return term
+        with contextlib.suppress(errors.Busy):
+            term = election.campaign(client, path, quote(self._member_id), wait=False, timeout=remaining(deadline))
+            self._terms[client, _key(group_id)] = term
+        return term
 
     def stand_down_group_leader(self, group_id: Name) -> bool:
         self._forget_parent()
@@ -402,12 +411,3 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def get_lock(self, name: Name) -> BastionLock:
         with tooz_errors():
             return BastionLock(name, f"{self._prefix}/locks/{quote(name)}", self)
-
-
-def _announce(term: election.Term, hooks: list[Callable[[Any], object]], event: object) -> bool:
-    """Run each hook only while the term is sure, since any before it may take long. Report whether all ran."""
-    for hook in list(hooks):
-        if not term.leading:
-            return False
-        hook(event)
-    return True

@@ -129,6 +129,18 @@ class ToozTest(ToozCase):
         driver.run_watchers()
         self.assertEqual(len(told), 2)
 
+    def test_a_jeopardy_between_two_hooks_ends_no_term(self):
+        driver, told = self.start(b"a"), []
+        with contextlib.ExitStack() as stack:
+            driver.watch_elected_as_leader(b"group", lambda event: stack.enter_context(self.jeopardy(driver)))
+            driver.watch_elected_as_leader(b"group", told.append)
+            driver.run_elect_coordinator()
+        self.assertEqual(told, [])
+        driver.run_elect_coordinator()
+        driver.run_elect_coordinator()
+        self.assertEqual(len(told), 1)
+        self.assertEqual(driver.get_leader(b"group").get(), b"a")
+
     def test_a_leader_that_has_lost_its_session_has_nothing_to_stand_down_from(self):
         driver = self.start(b"a")
         driver.watch_elected_as_leader(b"group", lambda event: None)
