@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+func TestKnownIssueVoterThatAVouchPassedOverHelpsAnOldDiskToLoseAWrite(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingSoon)
+	away, passedOver := rest[0], rest[1]
+	old := disksOf(master)
+	away.crash()
+	c.awaitSuspension(master, away)
+	passedOver.crash()
+	away.start()
+	away.awaitDetail(vouchAdvice(away.name))
+	c.check(away.node.Vouch(away.clock()))
+	c.write(c.settle(), 1)
+	clear(c.masters) // the two may choose a term that has been used
+	knownbug.Expect(t, func() error {
+		if c.electsInThePast(old, master, passedOver) {
+			return errors.New("one old disk and a sound one elected a master that lacks a write")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueEmptiedFormerMemberMakesASecondMaster(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	former := rest[0]
+	disks := append(disksOf(master, rest[1]), image{})
+	c.replace(master, former)
+	c.images = ImagesDestroyed
+	c.add(master)
+	c.add(master)
+	c.wantVoters(master, 5)
+	c.write(master, 1)
+	c.crash(c.except(master, rest[1], former)...) // or the harness would stop at two masters of one term
+	knownbug.Expect(t, func() error {
+		if c.electsInThePast(disks, master, rest[1], former) {
+			return errors.New("two old disks of five elected a master that lacks a write")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueReplacementAfterARefusedOneLeavesSevenVoters(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	dead := rest[0]
+	dead.crash()
+	c.run(2 * timeout)
+	c.add(master)
+	c.wantRefusal(master, dead.name+" does not answer", rest[1].name)
+	c.add(master)
+	c.run(2 * timeout)
+	knownbug.Expect(t, func() error {
+		err := master.node.RemoveMember(master.clock(), ImagesMayExist, dead.name)
+		if err != nil {
+			c.wantVoters(master, 7)
+		}
+		return err
+	})
+}
+
+func TestKnownIssueFlippedBitInAMembersAddressIsStoredByOthers(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	members := master.node.log.position.members
+	flipped := rest[0].name + ":3"
+	members[members.find(rest[0].name)].Addr = flipped
+	c.add(master)
+	c.settle()
+	knownbug.Expect(t, func() error {
+		if stored := rest[1].store.at.members; stored[stored.find(rest[0].name)].Addr == flipped {
+			return fmt.Errorf("a follower has stored %v", stored)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueFollowerWithAHungDiskStaysReady(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	hung := rest[0]
+	hung.syncTime = forever
+	c.write(master, 1)
+	c.run(30 * time.Second)
+	knownbug.Expect(t, func() error {
+		if s := hung.status(); s.Role.IsReady() {
+			return fmt.Errorf("after 30 s it is a %s, and says %q", s.Role, s.Detail)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueVotersThatCannotHearEachOtherCountAsSpare(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	for _, east := range rest[:2] {
+		for _, west := range rest[2:] {
+			c.blocked[[2]string{east.name, west.name}] = true
+			c.blocked[[2]string{west.name, east.name}] = true
+		}
+	}
+	c.run(10 * time.Second)
+	spare := master.status().Spare
+	master.crash()
+	knownbug.Expect(t, func() error {
+		if spare > 0 && !c.within(10*time.Second, c.hasMaster) {
+			return fmt.Errorf("%d were said to be spare, but one failure stopped the cell", spare)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueOneWrongWallClockMakesEveryLogExpire(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	wrong := rest[0]
+	wrong.wallError = 3 * day
+	c.check(master.node.HandOver(master.clock(), wrong.name, nil))
+	c.await("it is master", wrong.holdsLease)
+	c.run(3 * time.Second)
+	wrong.wallError = 0
+	c.cutPower(c.replicas...)
+	knownbug.Expect(t, func() error {
+		if c.within(10*time.Second, c.hasMaster) {
+			return nil
+		}
+		master.awaitDetail(expiryReason)
+		return errors.New(master.status().Detail)
+	})
+}
