@@ -18,11 +18,19 @@ import (
 // may read, and can reach from its root through directories that it may read.
 type Tree struct {
 	Revision uint64
-	// Unreadable is how many nodes ReadTree passed over because the caller may not read them, not counting what is below those.
+	// Unreadable is how many nodes it lacks because the caller may not read them, not counting what is below those.
 	Unreadable int
 
-	nodes map[string]*session.Node
+	nodes      map[string]*session.Node
+	unreadable map[string]bool
 }
+
+func treeOf(read *session.TreeRead) Tree {
+	return Tree{Revision: read.Revision, Unreadable: len(read.Unreadable) + read.Unnamed, nodes: read.Nodes, unreadable: read.Unreadable}
+}
+
+// IsUnreadable reports whether a path is that of one of the Unreadable nodes.
+func (t Tree) IsUnreadable(path string) bool { return t.unreadable[path] }
 
 // Len returns the number of nodes, the root included. It is zero if the root is absent.
 func (t Tree) Len() int { return len(t.nodes) }
@@ -111,7 +119,7 @@ func (c *Client) ReadTree(ctx context.Context, path string, opts ...TreeOption) 
 	if err != nil {
 		return Tree{}, err
 	}
-	return Tree{Revision: read.Revision, Unreadable: read.Unreadable, nodes: read.Nodes}, nil
+	return treeOf(read), nil
 }
 
 func (c *Client) readTree(ctx context.Context, path string, o treeOptions) (*session.TreeRead, error) {
@@ -180,12 +188,12 @@ func (f *Feed) Next(ctx context.Context) (Commit, error) {
 		return Commit{}, pb.Errorf(pb.Code_INVALID, "0 is not a revision; follow %s from that of ReadTree", f.place.Path)
 	}
 	for len(f.pending) == 0 {
-		var err error
 		// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
-		f.pending, err = f.client.nextChanges(ctx, &f.place, f.hasBegun)
+		page, err := f.client.nextChanges(ctx, &f.place, f.hasBegun)
 		if err != nil {
 			return Commit{}, err
 		}
+		f.pending = page.Changes
 		f.hasBegun = true
 	}
 	commit := Commit{Revision: f.pending[0].Revision}
@@ -206,8 +214,8 @@ func (f *Feed) Revision() uint64 {
 	return f.place.Revision
 }
 
-func (c *Client) nextChanges(ctx context.Context, place *session.Feed, wait bool) ([]*pb.FeedChange, error) {
-	return call(ctx, c, func(now clock.Instant, done func([]*pb.FeedChange, error)) *session.Call {
+func (c *Client) nextChanges(ctx context.Context, place *session.Feed, wait bool) (session.Page, error) {
+	return call(ctx, c, func(now clock.Instant, done func(session.Page, error)) *session.Call {
 		return c.driver.session.NextChanges(now, place, wait, done)
 	})
 }

@@ -96,6 +96,6 @@ func TestATreeLacksAndCountsWhatHasJustBecomeUnreadable(t *testing.T) {
 		_, isShown := tree.Get(path)
 		equal(t, isShown, false)
 		equal(t, tree.Len(), len(names)+1-hidden)
-		equal(t, tree.Unreadable > 0, true)
+		equal(t, tree.Unreadable, hidden+1)
 	}
 }

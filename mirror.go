@@ -51,7 +51,7 @@ func (m *Mirror) View(ctx context.Context, read func(Tree)) error {
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	read(Tree{Revision: m.tree.Revision, nodes: m.tree.Nodes})
+	read(treeOf(m.tree))
 	return nil
 }
 

@@ -53,6 +53,11 @@ func (c *FeedChange) AppendTo(changes []byte) []byte {
 	return changes
 }
 
+// AppendUnreadableTo adds the change to the unreadable paths of an encoded FeedChanges.
+func (c *FeedChange) AppendUnreadableTo(changes []byte) []byte {
+	return append(changes, Encode(&FeedChanges{Unreadable: []*FeedChange{c}})...)
+}
+
 // growList takes an encoded message whose first field is a list, and adds the header of an element and room for it.
 func growList(list []byte, size int) []byte {
 	list = protowire.AppendVarint(protowire.AppendTag(list, 1, protowire.BytesType), uint64(size))

@@ -1364,7 +1364,8 @@ type Feed struct {
 	StatOnly bool                   `protobuf:"varint,5,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
 	// With scan: a proxy may give the page that another was given in the last second. Wait says so too, but is refused with scan.
 	MayLag        bool `protobuf:"varint,6,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
-	ZkEvents      bool `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // path is a mount, and the changes are to be ZKEvents; from cell version 5
+	ZkRecords     bool `protobuf:"varint,7,opt,name=zk_records,json=zkRecords,proto3" json:"zk_records,omitempty"` // for administrators, and not with may_lag: the scan is to give each ZooKeeper node's zk_record
+	ZkEvents      bool `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"`   // path is a mount, and the changes are to be ZKEvents; from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1442,13 @@ func (x *Feed) GetMayLag() bool {
 	return false
 }
 
+func (x *Feed) GetZkRecords() bool {
+	if x != nil {
+		return x.ZkRecords
+	}
+	return false
+}
+
 func (x *Feed) GetZkEvents() bool {
 	if x != nil {
 		return x.ZkEvents
@@ -1503,7 +1511,7 @@ type FeedPage struct {
 	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`              // where the scan goes on; empty at its end
 	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`    // the master's. See proto/README.md.
 	More          bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`             // through is not the master's present revision
-	Unreadable    uint32 `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // nodes that the scan passed over, in directories that the caller may list. No checksum covers it.
+	Unreadable    uint32 `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // how many nodes the scan passed over. No checksum covers it. Earlier masters give this, and do not name them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,8 +1603,11 @@ func (x *FeedPage) GetUnreadable() uint32 {
 }
 
 type FeedChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*FeedChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*FeedChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The paths of nodes that the caller may not read, in directories that it may list: CREATED
+	// when a path becomes one of those or the scan meets it, and DELETED when it ceases to be one.
+	Unreadable    []*FeedChange `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1649,13 @@ func (x *FeedChanges) GetChanges() []*FeedChange {
 	return nil
 }
 
+func (x *FeedChanges) GetUnreadable() []*FeedChange {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
 // A FeedChange is all that one revision did to one path.
 type FeedChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1645,7 +1663,8 @@ type FeedChange struct {
 	Kind          FeedChange_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.FeedChange_Kind" json:"kind,omitempty"`
 	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"` // in a page's nodes they are left out if they are not in memory, and must be read
+	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`                 // in a page's nodes they are left out if they are not in memory, and must be read
+	ZkRecord      []byte                 `protobuf:"bytes,6,opt,name=zk_record,json=zkRecord,proto3" json:"zk_record,omitempty"` // an encoded ZKNodeRecord, if the Feed asked for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1730,13 @@ func (x *FeedChange) GetStat() *Stat {
 func (x *FeedChange) GetContents() []byte {
 	if x != nil {
 		return x.Contents
+	}
+	return nil
+}
+
+func (x *FeedChange) GetZkRecord() []byte {
+	if x != nil {
+		return x.ZkRecord
 	}
 	return nil
 }
@@ -3597,14 +3623,16 @@ const file_request_proto_rawDesc = "" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
-	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xab\x01\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xca\x01\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
 	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\x12\x17\n" +
-	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x1b\n" +
+	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x1d\n" +
+	"\n" +
+	"zk_records\x18\a \x01(\bR\tzkRecords\x12\x1b\n" +
 	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
 	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xce\x01\n" +
@@ -3618,16 +3646,20 @@ const file_request_proto_rawDesc = "" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\b \x01(\rR\n" +
-	"unreadable\"?\n" +
+	"unreadable\"w\n" +
 	"\vFeedChanges\x120\n" +
-	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\"\xeb\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\x126\n" +
+	"\n" +
+	"unreadable\x18\x02 \x03(\v2\x16.bastion.v1.FeedChangeR\n" +
+	"unreadable\"\x88\x02\n" +
 	"\n" +
 	"FeedChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.bastion.v1.FeedChange.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12$\n" +
 	"\x04stat\x18\x04 \x01(\v2\x10.bastion.v1.StatR\x04stat\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\fR\bcontents\":\n" +
+	"\bcontents\x18\x05 \x01(\fR\bcontents\x12\x1b\n" +
+	"\tzk_record\x18\x06 \x01(\fR\bzkRecord\":\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCREATED\x10\x00\x12\v\n" +
 	"\aWRITTEN\x10\x01\x12\v\n" +
@@ -3934,29 +3966,30 @@ var file_request_proto_depIdxs = []int32{
 	25, // 33: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
 	17, // 34: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
 	19, // 35: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
-	2,  // 36: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
-	23, // 37: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	41, // 38: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	24, // 39: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	27, // 40: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	29, // 41: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	34, // 42: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	44, // 43: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
-	28, // 44: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	3,  // 45: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	31, // 46: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	24, // 47: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	42, // 48: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	42, // 49: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	34, // 50: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	39, // 51: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	38, // 52: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	40, // 53: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	19, // 36: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
+	2,  // 37: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
+	23, // 38: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
+	41, // 39: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	24, // 40: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	27, // 41: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	29, // 42: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	34, // 43: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	44, // 44: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	28, // 45: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	3,  // 46: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	31, // 47: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	24, // 48: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	42, // 49: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	42, // 50: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	34, // 51: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	39, // 52: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	38, // 53: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	40, // 54: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

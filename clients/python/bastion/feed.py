@@ -24,6 +24,8 @@ class Tree(Mapping[str, File]):
 
     def __init__(self, read: TreeRead) -> None:
         self.revision = read.revision
+        self.unreadable: int = len(read.unreadable) + read.unnamed
+        """How many nodes it lacks because the caller may not read them, not counting what is below those."""
         self._nodes = read.nodes
 
     def __getitem__(self, path: str) -> File:

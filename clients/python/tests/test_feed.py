@@ -28,7 +28,7 @@ def reply(*pages):
 class PagesTest(unittest.TestCase):
     def test_a_feed_takes_only_pages_that_join_up(self):
         pages = reply(messages.FeedPage(3, 6, encoded(written(4), written(6))), messages.FeedPage(5, 9, encoded(written(6), written(8))))
-        self.assertEqual(take(pages, 4), Advance([written(6), written(8)], 9, False))
+        self.assertEqual(take(pages, 4), Advance([written(6), written(8)], 9, False, []))
         self.assertRaises(bastion.Invalid, take, pages, 2)
         self.assertRaisesRegex(bastion.Invalid, "upgrade", take, messages.Reply(), 2)
 
@@ -46,7 +46,7 @@ class PagesTest(unittest.TestCase):
         read.fill("/d/f", messages.Answer(stat=messages.Stat(generation=6), contents=b"n"))
         self.assertFalse(read.is_whole)
         read.fill("/d/f", messages.Answer(stat=messages.Stat(generation=4), contents=b"y"))
-        read.advance(Advance([written(3, b"o")], 3, False))
+        read.advance(Advance([written(3, b"o")], 3, False, []))
         self.assertEqual((read.is_whole, read.revision, read.nodes["/d/f"].contents), (True, 5, b"y"))
 
     def test_a_tree_of_shared_pages_is_no_older_than_its_own_first(self):
@@ -91,6 +91,16 @@ class FeedTest(unittest.TestCase):
             self.assertRaises(bastion.Invalid, other.follow_tree, "/d", wrong)
         other.close()
         self.assertEqual(list(resumed), [])
+
+    def test_trees_and_mirrors_count_what_they_lack(self):
+        cell = Cell(self.addCleanup, "--replicas=1")
+        admin, alice = cell.connect(), cell.connect(principal="alice")
+        admin.commit(op.write("/d/first", "x", parents=True), op.set_acl("/d", bastion.ACL("*")), op.write("/d/second", "x"))
+        with alice.mirror("/d") as mirror:
+            for step, lacking in (op.write("/d/first", "y"), 1), (op.set_acl("/d/second", bastion.ACL()), 2), (op.delete("/d/first"), 1):
+                admin.commit(step)
+                with mirror.view() as tree:
+                    self.assertEqual((tree.unreadable, alice.read_tree("/d").unreadable), (lacking, lacking))
 
     def test_a_mirror_reads_again_when_its_rights_change(self):
         cell = Cell(self.addCleanup, "--replicas=1")

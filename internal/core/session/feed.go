@@ -22,14 +22,13 @@ type Feed struct {
 
 // NextChanges asks for the changes after a feed's revision, and moves that on. They are whole revisions, in order.
 // There may be none, even if it waits. A call that fails leaves the feed as it was. In jeopardy it waits.
-func (s *Session) NextChanges(now clock.Instant, f *Feed, wait bool, done func([]*pb.FeedChange, error)) *Call {
+func (s *Session) NextChanges(now clock.Instant, f *Feed, wait bool, done func(Page, error)) *Call {
 	return s.AskFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait}, func(r *pb.Reply, err error) {
 		if err != nil {
-			done(nil, err)
+			done(Page{}, err)
 			return
 		}
-		page, err := f.Take(r.Feed.GetPages())
-		done(page.Changes, err)
+		done(f.Take(r.Feed.GetPages()))
 	})
 }
 
@@ -46,7 +45,8 @@ func (s *Session) AskFeed(now clock.Instant, f *pb.Feed, done func(*pb.Reply, er
 // A Page is what was new in a reply.
 type Page struct {
 	Changes, Nodes []*pb.FeedChange
-	Next           string // where the scan goes on
+	Unreadable     []*pb.FeedChange // as in a FeedChanges: those of the changes, and then those of the scan
+	Next           string           // where the scan goes on
 }
 
 // Take moves a feed on through a reply's pages (P14).
@@ -54,7 +54,7 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 	if len(pages) == 0 {
 		return Page{}, errNoFeeds
 	}
-	var changes []*pb.FeedChange
+	var changes, unreadable []*pb.FeedChange
 	reached := f.Revision
 	for _, page := range pages {
 		var all pb.FeedChanges
@@ -67,6 +67,7 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 				changes = append(changes, c)
 			}
 		}
+		unreadable = append(unreadable, changesAfter(reached, all.Unreadable)...)
 		reached = max(reached, page.Through)
 	}
 	last := pages[len(pages)-1]
@@ -76,7 +77,15 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 	}
 	f.Revision = reached
 	f.IsBehind = last.More
-	return Page{changes, nodes.Changes, last.Next}, nil
+	return Page{changes, nodes.Changes, append(unreadable, nodes.Unreadable...), last.Next}, nil
+}
+
+// changesAfter takes changes that are in order of revision.
+func changesAfter(revision uint64, changes []*pb.FeedChange) []*pb.FeedChange {
+	for len(changes) > 0 && changes[0].Revision <= revision {
+		changes = changes[1:]
+	}
+	return changes
 }
 
 // A TreeRead gathers a subtree. Each page of nodes comes with the changes since the page before,
@@ -89,7 +98,8 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 type TreeRead struct {
 	Feed
 	Nodes      map[string]*Node
-	Unreadable int // nodes that the scan has passed over
+	Unreadable map[string]bool // the nodes that may not be read, in directories that may
+	Unnamed    int             // more of those, which a master of an earlier release has only counted
 
 	scan    string          // empty once every node has been seen
 	lacking map[string]bool // the nodes whose contents have yet to come
@@ -98,7 +108,7 @@ type TreeRead struct {
 
 // NewTreeRead begins one.
 func NewTreeRead(path string, statOnly bool) *TreeRead {
-	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, scan: path, lacking: map[string]bool{}}
+	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, Unreadable: map[string]bool{}, scan: path, lacking: map[string]bool{}}
 }
 
 // IsWhole reports whether Nodes is the subtree as of the Feed's revision.
@@ -132,7 +142,10 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 		return nil, nil
 	}
 	t.scan = page.Next
-	t.Unreadable += int(pages[0].Unreadable)
+	t.noteUnreadable(page.Unreadable)
+	if len(page.Unreadable) == 0 {
+		t.Unnamed += int(pages[0].Unreadable)
+	}
 	for _, c := range slices.Concat(page.Changes, page.Nodes) {
 		t.apply(c)
 		if t.lacking[c.Path] {
@@ -143,13 +156,24 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 }
 
 // Advance takes a whole tree on to a revision, unless it is there already. The changes may begin before its own.
-func (t *TreeRead) Advance(changes []*pb.FeedChange, through uint64) {
-	for _, c := range changes {
+func (t *TreeRead) Advance(page Page, through uint64) {
+	t.noteUnreadable(changesAfter(t.Revision, page.Unreadable))
+	for _, c := range page.Changes {
 		if c.Revision > t.Revision { // mutant:P14-Advance
 			t.apply(c)
 		}
 	}
 	t.Revision = max(t.Revision, through)
+}
+
+func (t *TreeRead) noteUnreadable(changes []*pb.FeedChange) {
+	for _, c := range changes {
+		if c.Kind == pb.FeedChange_DELETED {
+			delete(t.Unreadable, c.Path)
+		} else {
+			t.Unreadable[c.Path] = true
+		}
+	}
 }
 
 func (t *TreeRead) apply(c *pb.FeedChange) {

@@ -32,7 +32,8 @@ func TestAFeedTakesOnlySoundPagesThatJoinUp(t *testing.T) {
 	var got []uint64
 	var failure error
 	next := func(pages ...*pb.FeedPage) {
-		c.NextChanges(c.now, f, true, func(changes []*pb.FeedChange, err error) {
+		c.NextChanges(c.now, f, true, func(page session.Page, err error) {
+			changes := page.Changes
 			for _, change := range changes {
 				got = append(got, change.Revision)
 			}
@@ -68,7 +69,7 @@ func TestATreeTakesNoContentsOfAnotherGeneration(t *testing.T) {
 	if next(pageOf(10, 11)); !read.IsWhole() || read.Nodes["/f"].Data != "w" {
 		t.Errorf("it has %+v", read)
 	}
-	if read.Advance([]*pb.FeedChange{{Revision: 9, Kind: pb.FeedChange_DELETED, Path: "/f"}}, 9); len(read.Nodes) != 1 || read.Revision != 11 {
+	if read.Advance(session.Page{Changes: []*pb.FeedChange{{Revision: 9, Kind: pb.FeedChange_DELETED, Path: "/f"}}}, 9); len(read.Nodes) != 1 || read.Revision != 11 {
 		t.Errorf("a late reply took it back to %+v", read)
 	}
 }

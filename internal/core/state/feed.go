@@ -124,6 +124,9 @@ func (p *feedPager) addChanges() *pb.Error {
 // addChange adds what the subscriber sees of an entry, if anything. It reports whether one change can say that.
 func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 	saw, sees := p.passes(e.before), p.passes(e.after)
+	if !p.addUnreadable(revision, e.path, !saw && p.lists(e.before), !sees && p.lists(e.after)) {
+		return false
+	}
 	if !saw && !sees {
 		return true
 	}
@@ -148,6 +151,22 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 		return false
 	}
 	p.page.Changes = c.AppendTo(p.page.Changes)
+	return true
+}
+
+// addUnreadable says so if a path has become, or has ceased to be, one that a scan passes over. It reports whether the subscriber may still be told.
+func (p *feedPager) addUnreadable(revision uint64, path string, was, is bool) (ok bool) {
+	if was == is {
+		return true
+	}
+	if dir, _ := name.Split(path); p.state.feed.rights.readersSet > revision && !p.seesNear(dir) {
+		return false
+	}
+	c := pb.FeedChange{Revision: revision, Path: path}
+	if was {
+		c.Kind = pb.FeedChange_DELETED
+	}
+	p.page.Changes = c.AppendUnreadableTo(p.page.Changes)
 	return true
 }
 
@@ -228,10 +247,14 @@ func (p *feedPager) addNode(path string) (more bool) {
 	if !p.sees(path, n) { // mutant:A1-feed-scan
 		if n != nil {
 			p.page.Unreadable++
+			p.page.Nodes = (&pb.FeedChange{Path: path}).AppendUnreadableTo(p.page.Nodes)
 		}
 		return true
 	}
 	c := pb.FeedChange{Path: path, Stat: n.stat()}
+	if p.feed.ZkRecords && n.isZK() && p.session.Admin() {
+		c.ZkRecord = pb.Encode(n.zk.record())
+	}
 	if !p.feed.StatOnly {
 		p.state.tree.verifyContents(path, n)
 		c.Contents = n.sharedContents()

@@ -9,7 +9,7 @@ import (
 )
 
 // A readGuard is the ACL names for reading a node and the directories above it, as a chain from the node up.
-// One that could refuse nobody whom the one before it allows is left out.
+// A directory's is left out if it could refuse nobody whom the directory before it allows.
 type readGuard struct {
 	links []byte // all of its revision's
 	first linkRef
@@ -30,6 +30,12 @@ func (g readGuard) all(yield func(pathLen int, readers string) bool) {
 		}
 		ref = linkRef(numbers)
 	}
+}
+
+// above returns the chain without its first link, which it must have.
+func (g readGuard) above() readGuard {
+	link := fields(g.links[g.first-1:])
+	return readGuard{g.links, linkRef(link.number())}
 }
 
 // A guardWriter makes the guards of a draft that has just been made.
@@ -60,15 +66,20 @@ func newGuardWriter(d *draft, links []byte) guardWriter {
 // guards returns those of a path from before the draft was made, and from after.
 func (w *guardWriter) guards(e edit) (before, after linkRef) {
 	if e.old != nil {
-		before = w.link(e.path, e.old.acl.GetRead(), true)
+		before = w.ownLink(e.path, e.old.acl.GetRead(), true)
 	}
 	if e.old.sameInstance(e.next) && len(w.draft.edits.all) == 1 && e.old.acl == e.next.acl { // a plain write
 		return before, before
 	}
 	if e.next != nil {
-		after = w.link(e.path, e.next.acl.GetRead(), false)
+		after = w.ownLink(e.path, e.next.acl.GetRead(), false)
 	}
 	return before, after
+}
+
+// ownLink is link for a node that has changed. The rest of its chain is enough to say who may list it.
+func (w *guardWriter) ownLink(path, readers string, isBefore bool) linkRef {
+	return w.add(path, readers, w.above(path, pb.Everyone, isBefore))
 }
 
 // link adds one for a path, and whichever are lacking above it.
@@ -77,6 +88,10 @@ func (w *guardWriter) link(path, readers string, isBefore bool) linkRef {
 	if readers != "" { // administrators may read everything
 		next = w.above(path, readers, isBefore)
 	}
+	return w.add(path, readers, next)
+}
+
+func (w *guardWriter) add(path, readers string, next linkRef) linkRef {
 	ref := linkRef(len(w.links) + 1)
 	w.links = appendText(appendNumbers(w.links, uint64(len(path))<<32|uint64(next)), readers)
 	return ref

@@ -119,6 +119,15 @@ func (sub *subscriber) passes(g readGuard) bool {
 	return g.first != noLink
 }
 
+// lists reports whether there is a node behind a guard, and the subscriber may see the directory that has it.
+func (sub *subscriber) lists(g readGuard) bool {
+	if g.first == noLink {
+		return false
+	}
+	above := g.above()
+	return above.first == noLink || sub.passes(above)
+}
+
 // sees takes a node that is in the tree, or nil.
 func (sub *subscriber) sees(path string, n *node) bool {
 	dir, _ := name.Split(path)

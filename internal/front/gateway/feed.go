@@ -36,8 +36,8 @@ func (s service) Follow(ctx context.Context, r *api.FollowRequest, stream *conne
 		if err != nil {
 			return err
 		}
-		if len(changes.Changes) > 0 || r.Scan != "" || time.Since(sentAt) >= s.MaxSilence {
-			release := hold(ctx, changes.Changes)
+		if hasNews(changes) || r.Scan != "" || time.Since(sentAt) >= s.MaxSilence {
+			release := hold(ctx, slices.Concat(changes.Changes, changes.Unreadable))
 			err = stream.Send(changes)
 			release()
 			sentAt = time.Now()
@@ -53,13 +53,15 @@ func (s service) Follow(ctx context.Context, r *api.FollowRequest, stream *conne
 func (s service) NextChanges(ctx context.Context, r *api.FollowRequest) (*api.Changes, error) {
 	changes, err := s.nextChanges(ctx, r, false)
 	isFollowing := r.Revision != 0 && r.Scan == ""
-	if err == nil && isFollowing && len(changes.Changes) == 0 {
+	if err == nil && isFollowing && !hasNews(changes) {
 		r.Revision = changes.Revision
 		changes, err = s.nextChanges(ctx, r, true)
 	}
-	hold(ctx, changes.GetChanges())
+	hold(ctx, slices.Concat(changes.GetChanges(), changes.GetUnreadable()))
 	return changes, err
 }
+
+func hasNews(c *api.Changes) bool { return len(c.Changes)+len(c.Unreadable) > 0 }
 
 // hold charges the caller for some changes, until they are released or its call ends (P11).
 func hold(ctx context.Context, changes []*pb.FeedChange) (release func()) {
@@ -94,7 +96,7 @@ func (s service) nextChanges(ctx context.Context, r *api.FollowRequest, mayWait 
 	if err != nil {
 		return nil, err
 	}
-	return &api.Changes{Changes: append(page.Changes, page.Nodes...), Revision: place.Revision, Scan: page.Next}, nil
+	return &api.Changes{Changes: append(page.Changes, page.Nodes...), Revision: place.Revision, Scan: page.Next, Unreadable: page.Unreadable}, nil
 }
 
 func lacksContents(node *pb.FeedChange) bool { return len(node.Contents) < int(node.Stat.GetSize()) }

@@ -113,7 +113,8 @@ func (s *subscriber) fill(lacking []string) {
 
 func (s *subscriber) follow(now clock.Instant) {
 	since := s.read.Revision
-	s.await(s.session.NextChanges(now, &s.read.Feed, true, func(changes []*pb.FeedChange, err error) {
+	s.await(s.session.NextChanges(now, &s.read.Feed, true, func(page session.Page, err error) {
+		changes := page.Changes
 		if errors.Is(err, errCancelled) || !s.failed(err) {
 			s.checkFeed(since, changes)
 			s.after(s.upTo(pick(s.rng, 0, 0, 20*ms, 1500*ms)), s.follow)

@@ -16,11 +16,12 @@ class Advance(NamedTuple):
     changes: list[messages.FeedChange]
     through: int
     is_behind: bool  # the master had gone further when it made the last page
+    unreadable: list[messages.FeedChange]  # the changes to TreeRead.unreadable
 
 
-def _decode(encoded: bytes) -> list[messages.FeedChange]:
+def _decode(encoded: bytes) -> messages.FeedChanges:
     try:
-        return codec.decode(messages.FeedChanges, encoded).changes
+        return codec.decode(messages.FeedChanges, encoded)
     except codec.Malformed as e:
         raise errors.Invalid(f"the cell's reply makes no sense: {e}") from None
 
@@ -30,12 +31,15 @@ def take(reply: messages.Reply, reached: int) -> Advance:
     if not reply.feed or not reply.feed.pages:
         raise errors.Invalid("the proxy is of a release that cannot follow a subtree; upgrade it")
     changes = []
+    unreadable = []
     for page in reply.feed.pages:
         if reached and page.since > reached:
             raise errors.Invalid(f"the cell's reply makes no sense: it lacks the changes after revision {reached}")
-        changes += [change for change in _decode(page.changes) if change.revision > reached]
+        decoded = _decode(page.changes)
+        changes += [change for change in decoded.changes if change.revision > reached]
+        unreadable += [change for change in decoded.unreadable if change.revision > reached]
         reached = max(reached, page.through)
-    return Advance(changes, reached, reply.feed.pages[-1].more)
+    return Advance(changes, reached, reply.feed.pages[-1].more, unreadable)
 
 
 class TreeRead:
@@ -50,6 +54,8 @@ class TreeRead:
         self.stat_only = stat_only
         self.revision = 0
         self.nodes: dict[str, messages.FeedChange] = {}
+        self.unreadable: set[str] = set()  # the nodes that may not be read, in directories that may
+        self.unnamed = 0  # more of those, which a master of an earlier release has only counted
         self.lacking: set[str] = set()  # the files whose contents have yet to come
         self._scan = path  # empty once every node has been seen
         self._at_least = 0  # the highest revision of which it has seen any part
@@ -71,8 +77,12 @@ class TreeRead:
             self._may_lag = True
             self.revision = 0
             return
-        for node in _decode(page.nodes):
+        scanned = _decode(page.nodes)
+        for node in scanned.changes:
             self._apply(node)
+        self.unreadable.update(node.path for node in scanned.unreadable)
+        if not scanned.unreadable:
+            self.unnamed += page.unreadable
         self._scan = page.next
 
     def advance(self, by: Advance) -> None:
@@ -81,6 +91,13 @@ class TreeRead:
         for change in by.changes:
             if change.revision > self.revision:
                 self._apply(change)
+        for change in by.unreadable:
+            if change.revision <= self.revision:
+                continue
+            if change.kind == FeedChangeKind.DELETED:
+                self.unreadable.discard(change.path)
+            else:
+                self.unreadable.add(change.path)
         self.revision = max(self.revision, by.through)
 
     def _apply(self, change: messages.FeedChange) -> None:

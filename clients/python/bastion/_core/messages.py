@@ -102,6 +102,7 @@ class Answer:
     contents: bytes = scalar(5, "bytes")
     entries: list[DirEntry] = repeated(6, DirEntry)
     more: bool = scalar(7, "bool")
+    unreadable: int = scalar(8, "uint")
     not_dir: bool = scalar(8, "bool")
     checksum: int = scalar(10, "fixed32")
     listing: PackedListing | None = optional(12, PackedListing)
@@ -146,6 +147,7 @@ class FeedChange:
 @dataclass(slots=True)
 class FeedChanges:
     changes: list[FeedChange] = repeated(1, FeedChange)
+    unreadable: list[FeedChange] = repeated(2, FeedChange)
 
 
 @dataclass(slots=True)

@@ -417,10 +417,13 @@ func (x *FollowRequest) GetStatOnly() bool {
 // Make the changes in order. Once scan is empty, you have the subtree as of the revision.
 // Until then the nodes come as CREATED, with no revision, and a change may be to one that has yet to come: ignore an ACL_SET of that.
 type Changes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*pb.FeedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"` // a transaction is never split; Follow sends none after 20 s of silence
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Scan          string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Changes  []*pb.FeedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"` // a transaction is never split; Follow sends none after 20 s of silence
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Scan     string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
+	// What the subtree lacks: the paths of nodes that you may not read, in directories that you may list.
+	// Add each that is CREATED to a set, and remove each that is DELETED. You have the whole subtree if that is empty.
+	Unreadable    []*pb.FeedChange `protobuf:"bytes,4,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +477,13 @@ func (x *Changes) GetScan() string {
 		return x.Scan
 	}
 	return ""
+}
+
+func (x *Changes) GetUnreadable() []*pb.FeedChange {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 // A Ticket names one change of one session. However often the change is sent,
@@ -1568,11 +1578,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x1b\n" +
-	"\tstat_only\x18\x04 \x01(\bR\bstatOnly\"k\n" +
+	"\tstat_only\x18\x04 \x01(\bR\bstatOnly\"\xa3\x01\n" +
 	"\aChanges\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04scan\x18\x03 \x01(\tR\x04scan\"N\n" +
+	"\x04scan\x18\x03 \x01(\tR\x04scan\x126\n" +
+	"\n" +
+	"unreadable\x18\x04 \x03(\v2\x16.bastion.v1.FeedChangeR\n" +
+	"unreadable\"N\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1735,69 +1748,70 @@ var file_gateway_proto_depIdxs = []int32{
 	24, // 0: bastion.v1.Node.stat:type_name -> bastion.v1.Stat
 	25, // 1: bastion.v1.Listing.entries:type_name -> bastion.v1.DirEntry
 	26, // 2: bastion.v1.Changes.changes:type_name -> bastion.v1.FeedChange
-	7,  // 3: bastion.v1.WriteRequest.ticket:type_name -> bastion.v1.Ticket
-	7,  // 4: bastion.v1.AddRequest.ticket:type_name -> bastion.v1.Ticket
-	7,  // 5: bastion.v1.DeleteRequest.ticket:type_name -> bastion.v1.Ticket
-	27, // 6: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
-	7,  // 7: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
-	28, // 8: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
-	28, // 9: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
-	16, // 10: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
-	28, // 11: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
-	28, // 12: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
-	28, // 13: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
-	28, // 14: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
-	28, // 15: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
-	7,  // 16: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
-	28, // 17: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
-	7,  // 18: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
-	29, // 19: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
-	30, // 20: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
-	31, // 21: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
-	32, // 22: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
-	0,  // 23: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
-	0,  // 24: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
-	2,  // 25: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
-	20, // 26: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
-	0,  // 27: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
-	4,  // 28: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
-	4,  // 29: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
-	5,  // 30: bastion.v1.Bastion.Follow:input_type -> bastion.v1.FollowRequest
-	5,  // 31: bastion.v1.Bastion.NextChanges:input_type -> bastion.v1.FollowRequest
-	8,  // 32: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
-	10, // 33: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
-	9,  // 34: bastion.v1.Bastion.Add:input_type -> bastion.v1.AddRequest
-	11, // 35: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
-	13, // 36: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
-	15, // 37: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
-	15, // 38: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
-	18, // 39: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
-	19, // 40: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
-	22, // 41: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
-	1,  // 42: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
-	1,  // 43: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
-	3,  // 44: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
-	21, // 45: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
-	33, // 46: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
-	1,  // 47: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
-	1,  // 48: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
-	6,  // 49: bastion.v1.Bastion.Follow:output_type -> bastion.v1.Changes
-	6,  // 50: bastion.v1.Bastion.NextChanges:output_type -> bastion.v1.Changes
-	12, // 51: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
-	12, // 52: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
-	12, // 53: bastion.v1.Bastion.Add:output_type -> bastion.v1.Committed
-	12, // 54: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
-	14, // 55: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
-	16, // 56: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
-	17, // 57: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
-	21, // 58: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
-	17, // 59: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
-	23, // 60: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	26, // 3: bastion.v1.Changes.unreadable:type_name -> bastion.v1.FeedChange
+	7,  // 4: bastion.v1.WriteRequest.ticket:type_name -> bastion.v1.Ticket
+	7,  // 5: bastion.v1.AddRequest.ticket:type_name -> bastion.v1.Ticket
+	7,  // 6: bastion.v1.DeleteRequest.ticket:type_name -> bastion.v1.Ticket
+	27, // 7: bastion.v1.CommitRequest.ops:type_name -> bastion.v1.Op
+	7,  // 8: bastion.v1.CommitRequest.ticket:type_name -> bastion.v1.Ticket
+	28, // 9: bastion.v1.OpenRequest.lease:type_name -> google.protobuf.Duration
+	28, // 10: bastion.v1.OpenRequest.grace:type_name -> google.protobuf.Duration
+	16, // 11: bastion.v1.Session.lease:type_name -> bastion.v1.Lease
+	28, // 12: bastion.v1.Lease.renew:type_name -> google.protobuf.Duration
+	28, // 13: bastion.v1.Lease.safe:type_name -> google.protobuf.Duration
+	28, // 14: bastion.v1.Lease.give_up:type_name -> google.protobuf.Duration
+	28, // 15: bastion.v1.Lease.granted:type_name -> google.protobuf.Duration
+	28, // 16: bastion.v1.Lease.grace:type_name -> google.protobuf.Duration
+	7,  // 17: bastion.v1.AcquireRequest.ticket:type_name -> bastion.v1.Ticket
+	28, // 18: bastion.v1.AcquireRequest.lock_delay:type_name -> google.protobuf.Duration
+	7,  // 19: bastion.v1.ReleaseRequest.ticket:type_name -> bastion.v1.Ticket
+	29, // 20: bastion.v1.FromClient.hello:type_name -> bastion.v1.Hello
+	30, // 21: bastion.v1.FromClient.frame:type_name -> bastion.v1.ClientFrame
+	31, // 22: bastion.v1.FromServer.welcome:type_name -> bastion.v1.Welcome
+	32, // 23: bastion.v1.FromServer.frame:type_name -> bastion.v1.ServerFrame
+	0,  // 24: bastion.v1.Bastion.Read:input_type -> bastion.v1.ReadRequest
+	0,  // 25: bastion.v1.Bastion.Stat:input_type -> bastion.v1.ReadRequest
+	2,  // 26: bastion.v1.Bastion.List:input_type -> bastion.v1.ListRequest
+	20, // 27: bastion.v1.Bastion.Check:input_type -> bastion.v1.CheckRequest
+	0,  // 28: bastion.v1.Bastion.Inspect:input_type -> bastion.v1.ReadRequest
+	4,  // 29: bastion.v1.Bastion.Watch:input_type -> bastion.v1.WatchRequest
+	4,  // 30: bastion.v1.Bastion.Poll:input_type -> bastion.v1.WatchRequest
+	5,  // 31: bastion.v1.Bastion.Follow:input_type -> bastion.v1.FollowRequest
+	5,  // 32: bastion.v1.Bastion.NextChanges:input_type -> bastion.v1.FollowRequest
+	8,  // 33: bastion.v1.Bastion.Write:input_type -> bastion.v1.WriteRequest
+	10, // 34: bastion.v1.Bastion.Delete:input_type -> bastion.v1.DeleteRequest
+	9,  // 35: bastion.v1.Bastion.Add:input_type -> bastion.v1.AddRequest
+	11, // 36: bastion.v1.Bastion.Commit:input_type -> bastion.v1.CommitRequest
+	13, // 37: bastion.v1.Bastion.Open:input_type -> bastion.v1.OpenRequest
+	15, // 38: bastion.v1.Bastion.KeepAlive:input_type -> bastion.v1.SessionRequest
+	15, // 39: bastion.v1.Bastion.Close:input_type -> bastion.v1.SessionRequest
+	18, // 40: bastion.v1.Bastion.Acquire:input_type -> bastion.v1.AcquireRequest
+	19, // 41: bastion.v1.Bastion.Release:input_type -> bastion.v1.ReleaseRequest
+	22, // 42: bastion.v1.Bastion.Frames:input_type -> bastion.v1.FromClient
+	1,  // 43: bastion.v1.Bastion.Read:output_type -> bastion.v1.Node
+	1,  // 44: bastion.v1.Bastion.Stat:output_type -> bastion.v1.Node
+	3,  // 45: bastion.v1.Bastion.List:output_type -> bastion.v1.Listing
+	21, // 46: bastion.v1.Bastion.Check:output_type -> bastion.v1.Grant
+	33, // 47: bastion.v1.Bastion.Inspect:output_type -> bastion.v1.LockInfo
+	1,  // 48: bastion.v1.Bastion.Watch:output_type -> bastion.v1.Node
+	1,  // 49: bastion.v1.Bastion.Poll:output_type -> bastion.v1.Node
+	6,  // 50: bastion.v1.Bastion.Follow:output_type -> bastion.v1.Changes
+	6,  // 51: bastion.v1.Bastion.NextChanges:output_type -> bastion.v1.Changes
+	12, // 52: bastion.v1.Bastion.Write:output_type -> bastion.v1.Committed
+	12, // 53: bastion.v1.Bastion.Delete:output_type -> bastion.v1.Committed
+	12, // 54: bastion.v1.Bastion.Add:output_type -> bastion.v1.Committed
+	12, // 55: bastion.v1.Bastion.Commit:output_type -> bastion.v1.Committed
+	14, // 56: bastion.v1.Bastion.Open:output_type -> bastion.v1.Session
+	16, // 57: bastion.v1.Bastion.KeepAlive:output_type -> bastion.v1.Lease
+	17, // 58: bastion.v1.Bastion.Close:output_type -> bastion.v1.Done
+	21, // 59: bastion.v1.Bastion.Acquire:output_type -> bastion.v1.Grant
+	17, // 60: bastion.v1.Bastion.Release:output_type -> bastion.v1.Done
+	23, // 61: bastion.v1.Bastion.Frames:output_type -> bastion.v1.FromServer
+	43, // [43:62] is the sub-list for method output_type
+	24, // [24:43] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
