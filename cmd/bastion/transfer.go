@@ -77,7 +77,7 @@ ACLs, times and versions, and the counters of their sequential names.`,
 	// Neither has a gain to measure. They are off so that an import loses no contents, and opens no file to more
 	// readers than it had. Turn them on to update a tree, or to adopt its new place's rights. See journal/sequential-names.md.
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace contents and ACLs that differ, instead of refusing")
-	cmd.Flags().BoolVar(&options.IgnoreACLs, "ignore-acls", false, "set no ACL, so that new nodes get their directory's")
+	cmd.Flags().BoolVar(&options.IgnoreACLs, "ignore-acls", false, "set no ACL, so that new nodes get their directory's, however open that is")
 	// It gains a queue's order in a cell whose revisions are lower. It is off because it breaks paths that have been
 	// written down. Turn it on when an import is refused, and asks for it. See journal/sequential-names.md.
 	cmd.Flags().BoolVar(&options.RenameSequential, "rename-sequential", false, "put zeros before the numbers of sequential files, so that they sort before any that this cell makes")
@@ -102,29 +102,7 @@ func readExport(file string) (_ *transfer.Export, err error) {
 
 func (g *globals) importTree(root string, export *transfer.Export, options transfer.Options) error {
 	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (written int, _ error) {
-		there, err := c.ReadTree(ctx, root, progress.ofReading())
-		if err != nil {
-			return 0, err
-		}
-		batches, err := export.Plan(root, there, options)
-		if err != nil {
-			return 0, fmt.Errorf("nothing was imported: %w", err)
-		}
-		commit := func(ops []bastion.Op) error {
-			_, err := c.Commit(ctx, ops...)
-			return err
-		}
-		for i := 0; i < len(batches); {
-			progress("wrote %d nodes, %d%%", written, 100*i/len(batches))
-			round := batches[i : i+transfer.NextRound(batches[i:])]
-			nodes, err := transfer.CommitRound(round, commit)
-			written += nodes
-			if err != nil {
-				return 0, fmt.Errorf("after importing %d nodes: %w", written, err)
-			}
-			i += len(round)
-		}
-		return written, nil
+		return export.Import(ctx, c, root, options, progress)
 	})
 	if err != nil {
 		return err

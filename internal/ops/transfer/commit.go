@@ -1,22 +1,69 @@
 package transfer
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxRoundBytes bounds the weight of the batches that are under way together: about 2,000 small files, or 8 MiB of large ones.
-const maxRoundBytes = 8 * pb.MaxRequest
+const (
+	// maxRoundBytes bounds the weight of the batches that are under way together: about 2,000 small files, or 10 MiB of large ones.
+	maxRoundBytes = 10 * pb.MaxRequest
+	// quotaPause is the wait after a refusal for the rate of writes. It loses nothing, since a second's worth can be saved up.
+	quotaPause = 250 * time.Millisecond
+	// maxPlans is how often an import is planned, if each time the tree changes before its first write.
+	maxPlans = 3
+)
 
-// NextRound returns how many of the first batches may be committed together, in any order.
-// One that changes a directory or a list of principals goes alone, since later nodes take their ACLs from it, or the importer its rights.
-func NextRound(batches []Batch) int {
+// A Batch is one transaction of an import. A node gets its ACL in the same one as its contents.
+type Batch struct {
+	Ops   []*pb.Op
+	Nodes int
+	bytes int
+
+	newNodes, newBytes int  // what it adds to the tree
+	goesAlone          bool // see NextRound
+	onlyTidies         bool // the import is whole without it
+
+	revision  uint64             // once it is committed
+	aclGuards map[*pb.Op]*uint64 // see planned
+}
+
+func (b *Batch) hasRoom(ops, bytes int) bool {
+	return len(b.Ops)+ops <= pb.MaxOps && b.bytes+bytes <= pb.MaxRequest
+}
+
+func (b *Batch) guard(op *pb.Op, generation, aclGeneration *uint64) {
+	if b.aclGuards == nil {
+		b.aclGuards = map[*pb.Op]*uint64{}
+	}
+	op.IfGeneration = generation
+	b.aclGuards[op] = aclGeneration
+}
+
+// guardDirectory makes the Batch fail if another has set a directory's ACL, or replaced it.
+func (b *Batch) guardDirectory(path string, aclGeneration *uint64) {
+	if !slices.ContainsFunc(b.Ops, func(op *pb.Op) bool { return op.Path == path }) {
+		op := &pb.Op{Kind: pb.Op_CHECK, Path: path}
+		b.guard(op, nil, aclGeneration)
+		b.Ops = append(b.Ops, op)
+	}
+}
+
+// NextRound returns how many of the first batches may be committed together, in any order. One that changes a directory
+// or a list of principals goes alone, since later nodes take their ACLs from it. So does one with items of a queue, which must come in order.
+func NextRound(batches []*Batch) int {
 	bytes := 0
 	for i, b := range batches {
-		if bytes += b.bytes; b.affectsOthers || bytes > maxRoundBytes {
+		if bytes += b.bytes; b.goesAlone || bytes > maxRoundBytes {
 			return max(i, 1)
 		}
 	}
@@ -25,11 +72,14 @@ func NextRound(batches []Batch) int {
 
 // CommitRound commits some batches at once, and returns how many nodes are known to be written.
 // If any outcome is unknown, so is the error.
-func CommitRound(round []Batch, commit func([]bastion.Op) error) (written int, err error) {
+func CommitRound(round []*Batch, commit func([]*pb.Op) (revision uint64, _ error)) (written int, err error) {
 	errs := make([]error, len(round))
 	var commits sync.WaitGroup
 	for i, b := range round {
-		commits.Go(func() { errs[i] = commit(b.Ops) })
+		for op, generation := range b.aclGuards {
+			op.IfAclGeneration = *generation
+		}
+		commits.Go(func() { b.revision, errs[i] = commit(b.Ops) })
 	}
 	commits.Wait()
 	for i, failure := range errs {
@@ -40,4 +90,68 @@ func CommitRound(round []Batch, commit func([]bastion.Op) error) (written int, e
 		}
 	}
 	return written, err
+}
+
+func change(ops []*pb.Op) *pb.Request { return &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}} }
+
+// Commit makes one transaction, as soon as the caller's quota of writes allows.
+func Commit(ctx context.Context, c *bastion.Client, ops []*pb.Op) (revision uint64, _ error) {
+	for {
+		reply, err := wire.Forward(ctx, c, change(ops))
+		if !errors.Is(err, bastion.ErrLimit) || !strings.Contains(err.Error(), " writes a second; ") { // every limit has the one code
+			return reply.GetRevision(), err
+		}
+		select {
+		case <-time.After(quotaPause):
+		case <-ctx.Done():
+			return 0, err
+		}
+	}
+}
+
+// Import puts the export at a root, and returns how many nodes it has written. It reports each answer of the cell's as progress.
+func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress func(format string, args ...any)) (written int, err error) {
+	for range maxPlans {
+		var to *Destination
+		var batches []*Batch
+		if to, err = Survey(ctx, c, root, func(nodes int) { progress("read %d nodes", nodes) }); err == nil {
+			batches, err = e.Plan(to, o)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("nothing was imported: %w", err)
+		}
+		written, err = to.commitAll(batches, func(ops []*pb.Op) (uint64, error) { return Commit(ctx, c, ops) }, progress)
+		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
+			break
+		}
+	}
+	return written, err
+}
+
+func (d *Destination) commitAll(batches []*Batch, commit func([]*pb.Op) (uint64, error), progress func(string, ...any)) (written int, _ error) {
+	for i := 0; i < len(batches); {
+		progress("wrote %d nodes, %d%%", written, 100*i/len(batches))
+		round := batches[i : i+NextRound(batches[i:])]
+		if d.tenant != nil && d.tenant.Quota.Writes != 0 {
+			round = round[:1]
+		}
+		nodes, err := CommitRound(round, commit)
+		written += nodes
+		if err != nil && round[0].onlyTidies {
+			return written, fmt.Errorf("every node is imported, so do not import again, but delete %s if it is still there: %w", round[0].Ops[0].Path, err)
+		}
+		if err != nil {
+			return written, Stopped(written, err)
+		}
+		i += len(round)
+	}
+	return written, nil
+}
+
+// Stopped explains the failure of one of an import's transactions.
+func Stopped(written int, err error) error {
+	if errors.Is(err, bastion.ErrConflict) {
+		return fmt.Errorf("after importing %d nodes: the tree has changed since it was checked: %w", written, err)
+	}
+	return fmt.Errorf("after importing %d nodes: %w", written, err)
 }

@@ -18,7 +18,7 @@ func TestOnlyPlainFilesShareARound(t *testing.T) {
 		nodes int // in each of two directories, with itself
 		want  []int
 	}{
-		{"/to", 20 * pb.MaxOps, []int{1, 16, 3, 1, 16, 3}},
+		{"/to", 20 * (pb.MaxOps - maxNodeOps + 1), []int{1, 16, 3, 1, 16, 3}},
 		{bastion.ListDir, 3, []int{1, 1, 1, 1, 1, 1}},
 	} {
 		e := &Export{root: "/from"}
@@ -28,7 +28,7 @@ func TestOnlyPlainFilesShareARound(t *testing.T) {
 				e.nodes = append(e.nodes, line{Path: fmt.Sprintf("%s/%04d", dir, i)})
 			}
 		}
-		batches, err := e.Plan(c.root, bastion.Tree{}, Options{})
+		batches, err := e.Plan(&Destination{Root: c.root, base: c.root}, Options{})
 		var rounds []int
 		for ; len(batches) > 0; batches = batches[NextRound(batches):] {
 			rounds = append(rounds, NextRound(batches))
@@ -42,16 +42,16 @@ func TestOnlyPlainFilesShareARound(t *testing.T) {
 func TestARoundIsSentAtOnceAndHidesNoDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outcomes := []error{bastion.ErrConflict, nil, bastion.ErrUnknownOutcome, bastion.ErrConflict, nil}
-		var round []Batch
+		var round []*Batch
 		for i := range outcomes {
-			round = append(round, Batch{Ops: make([]bastion.Op, i), Nodes: i})
+			round = append(round, &Batch{Ops: make([]*pb.Op, i), Nodes: i})
 		}
 		var sent sync.WaitGroup
 		sent.Add(len(round))
-		written, err := CommitRound(round, func(ops []bastion.Op) error {
+		written, err := CommitRound(round, func(ops []*pb.Op) (uint64, error) {
 			sent.Done()
 			sent.Wait()
-			return outcomes[len(ops)]
+			return 0, outcomes[len(ops)]
 		})
 		if written != 1+4 || !errors.Is(err, bastion.ErrUnknownOutcome) {
 			t.Errorf("wrote %d: %v", written, err)

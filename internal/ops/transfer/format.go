@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -37,12 +38,18 @@ type line struct {
 	Binary []byte  `json:"value_base64,omitempty"`
 	ACL    *acl    `json:"acl,omitempty"` // of the root, and of each node whose ACL is not its directory's
 	End    bool    `json:"end,omitempty"`
+
+	isItem bool // it is a sequential file; see Plan
 }
 
 type acl struct {
 	Read   string `json:"read"`
 	Write  string `json:"write"`
 	Change string `json:"change"`
+}
+
+func (a acl) String() string {
+	return fmt.Sprintf("read '%s', write '%s', change '%s'", a.Read, a.Write, a.Change)
 }
 
 func (l *line) contents() string {
@@ -54,13 +61,27 @@ func (l *line) contents() string {
 
 // Check refuses a tree that an import could not make again.
 func Check(tree bastion.Tree) error {
-	for path := range tree.All() {
-		dir, _ := name.Split(path)
-		if parent, ok := tree.Get(dir); ok && !parent.Dir {
-			return fmt.Errorf("%s is a tree of ZooKeeper's nodes, which cannot be exported; export what is beside it, or use 'bastion backup'", dir)
+	for mount := range filesWithChildren(tree) {
+		return fmt.Errorf("%s is a tree of ZooKeeper's nodes, which cannot be exported; export what is beside it, or use 'bastion backup'", mount)
+	}
+	for path, f := range tree.All() {
+		if f.Size > bastion.MaxFileSize {
+			return fmt.Errorf("%s is a ZooKeeper node that is larger than a file may be, and cannot be exported; use 'bastion get'", path)
 		}
 	}
 	return nil
+}
+
+// filesWithChildren yields each of them, which are ZooKeeper's nodes, once for each child.
+func filesWithChildren(tree bastion.Tree) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for path := range tree.All() {
+			dir, _ := name.Split(path)
+			if parent, ok := tree.Get(dir); ok && !parent.Dir && !yield(dir) {
+				return
+			}
+		}
+	}
 }
 
 // Write exports a tree, but for its ephemeral files. It returns how many those are.
@@ -119,7 +140,24 @@ func Read(from io.Reader) (*Export, error) {
 		return nil, errors.New(`it has been cut short: its last line must be {"end":true}`)
 	}
 	slices.SortFunc(e.nodes, func(a, b line) int { return strings.Compare(a.Path, b.Path) })
+	e.fillACLs()
 	return e, e.checkShape()
+}
+
+// fillACLs gives each node that has no ACL that of the nearest directory above it.
+// Only an edited export leaves some with none, and an import sets no ACL of theirs.
+func (e *Export) fillACLs() {
+	dirs := map[string]*acl{bastion.ListDir: nil} // which inherits nothing, if it is left out
+	for i := range e.nodes {
+		l := &e.nodes[i]
+		for dir, isFound := l.Path, l.ACL != nil; !isFound && dir != name.Root; {
+			dir, _ = name.Split(dir)
+			l.ACL, isFound = dirs[dir]
+		}
+		if l.Dir {
+			dirs[l.Path] = l.ACL
+		}
+	}
 }
 
 func (e *Export) take(text []byte) error {

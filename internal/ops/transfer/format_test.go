@@ -48,7 +48,7 @@ func TestAnImportIsSplitIntoTransactionsThatFit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if batches, err := e.Plan("/", bastion.Tree{}, Options{}); len(batches) != test.batches {
+		if batches, err := e.Plan(&Destination{Root: "/"}, Options{}); len(batches) != test.batches {
 			t.Errorf("%+v: got %d batches, and %v", test, len(batches), err)
 		}
 	}

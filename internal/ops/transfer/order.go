@@ -18,12 +18,21 @@ var sequentialEnd = regexp.MustCompile(`\d{20}(-\d{20})*(-\d{3}[0-9a-f]{8})?$`)
 
 func inName(revision uint64) string { return fmt.Sprintf("%0*d", revisionDigits, revision) }
 
+// sequentialEnd returns what the cell added to a node's name, or "" if it did not choose that.
+func (e *Export) sequentialEnd(l line) string {
+	end := sequentialEnd.FindString(strings.TrimPrefix(l.Path, e.root))
+	if l.Dir || end == "" || end[:revisionDigits] > inName(e.revision) {
+		return ""
+	}
+	return end
+}
+
 // keepOrder returns the path that a node is to have below the root, in a cell that has reached a revision.
 func (e *Export) keepOrder(l line, reached uint64, rename bool) (string, error) {
 	below := strings.TrimPrefix(l.Path, e.root)
-	end := sequentialEnd.FindString(below)
+	end := e.sequentialEnd(l)
 	switch {
-	case l.Dir, end == "", end[:revisionDigits] > inName(e.revision): // the cell did not choose this name
+	case end == "":
 	case rename:
 		return strings.TrimSuffix(below, end) + inName(0) + "-" + end, nil
 	case end[:revisionDigits] > inName(reached): // mutant:import-order

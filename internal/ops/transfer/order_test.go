@@ -22,7 +22,7 @@ func TestAnImportThatWouldReorderAQueueIsRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := e.Plan("/to", bastion.Tree{Revision: 50}, Options{}); errors.Is(err, bastion.ErrConflict) != refused {
+		if _, err := e.Plan(&Destination{Root: "/to", Tree: bastion.Tree{Revision: 50}}, Options{}); errors.Is(err, bastion.ErrConflict) != refused {
 			t.Errorf("%s: got %v", node, err)
 		}
 	}

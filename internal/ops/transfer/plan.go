@@ -1,8 +1,13 @@
 package transfer
 
+// An import is planned whole before its first write, so a refusal changes nothing. Each write is guarded by what
+// the plan assumed of its node, and of the directory whose ACL it takes. So wherever an import stops, and whatever
+// others do meanwhile, no contents are under an ACL but the one that was planned for them.
+
 import (
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
@@ -16,46 +21,210 @@ type Options struct {
 	RenameSequential bool // files, so that they sort before all that any cell makes
 }
 
-// A Batch is one transaction of an import. A node gets its ACL in the same one as its contents.
-type Batch struct {
-	Ops   []bastion.Op
-	Nodes int
-	bytes int
-
-	affectsOthers bool // see NextRound
+// A planned node is one as the steps so far will leave it.
+type planned struct {
+	contents string
+	acl      *acl // nil if the importer may not read it
+	// Each is that of the node as it was read, or the revision of a Batch, which is known once that is committed.
+	generation, aclGeneration *uint64
+	rehearsal                 []*pb.Op // the steps that it and its directories take, with no contents or guards
 }
 
-// Plan returns the transactions that put the export at a root, given the tree that is there.
+type planner struct {
+	*Destination
+	Options
+	nodes   map[string]*planned // the directories and lists that have been looked at
+	batches []*Batch
+}
+
+// Plan returns the transactions that put the export at a destination.
 // They delete nothing, and leave out what is right already, so an import that stopped can be run again.
-func (e *Export) Plan(root string, there bastion.Tree, o Options) ([]Batch, error) {
-	var batches []Batch
+func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
+	p := &planner{Destination: to, Options: o, nodes: map[string]*planned{}}
+	var nodes, lists []line
 	for _, l := range e.nodes {
-		below, err := e.keepOrder(l, there.Revision, o.RenameSequential)
+		below, err := e.keepOrder(l, to.Tree.Revision, o.RenameSequential)
 		if err != nil {
 			return nil, err
 		}
-		l.Path = path.Join(root, below)
-		ops, err := l.steps(there, o)
-		if err != nil {
-			return nil, err
+		l.isItem = e.sequentialEnd(l) != ""
+		l.Path = path.Join(to.Root, below)
+		if o.IgnoreACLs {
+			l.ACL = nil
 		}
-		if len(ops) == 0 {
-			continue
+		if l.isList() {
+			lists = append(lists, l)
+		} else {
+			nodes = append(nodes, l)
 		}
-		if len(batches) == 0 || !batches[len(batches)-1].hasRoom(len(ops), l.weight()) {
-			batches = append(batches, Batch{})
-		}
-		last := &batches[len(batches)-1]
-		last.Ops = append(last.Ops, ops...)
-		last.Nodes++
-		last.bytes += l.weight()
-		last.affectsOthers = last.affectsOthers || l.Dir || name.IsWithin(l.Path, bastion.ListDir)
 	}
-	return batches, nil
+	items, err := p.resume(nodes)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range slices.Concat(nodes, lists) {
+		if err := p.check(l); err != nil {
+			return nil, err
+		}
+	}
+	// A list loses members before any other change and gains them after, so nobody is let in by half of each tree.
+	for _, l := range slices.Concat(p.narrowed(lists), nodes, lists) {
+		if err := items.put(l); err != nil {
+			return nil, err
+		}
+	}
+	items.finish()
+	return p.batches, p.checkQuota(p.batches)
 }
 
-func (b *Batch) hasRoom(ops, bytes int) bool {
-	return len(b.Ops)+ops <= pb.MaxOps && b.bytes+bytes <= pb.MaxRequest
+func (l *line) isList() bool { return !l.Dir && name.IsWithin(l.Path, bastion.ListDir) }
+
+// check refuses a node that would replace what it may not.
+func (p *planner) check(l line) error {
+	old, exists := p.Tree.Get(l.Path)
+	switch {
+	case p.Tree.IsUnreadable(l.Path):
+		return fmt.Errorf("%w: %s exists, and you may not read it", bastion.ErrPermission, l.Path)
+	case !exists:
+	case old.Dir != l.Dir, old.Ephemeral, p.mounts[l.Path]:
+		return fmt.Errorf("%s: %w as another kind of node, which no import replaces", l.Path, bastion.ErrExists)
+	case p.Overwrite:
+	case old.Data != l.contents():
+		return fmt.Errorf("%s: %w with other contents; to replace all contents and ACLs that differ, give --overwrite", l.Path, bastion.ErrExists)
+	case l.ACL != nil && acl(old.ACL) != *l.ACL:
+		return fmt.Errorf("%s: %w with another ACL (%v) than the export's (%v); to replace all contents and ACLs that differ, give --overwrite",
+			l.Path, bastion.ErrExists, acl(old.ACL), *l.ACL)
+	}
+	return name.Check(l.Path)
+}
+
+// at returns nil if there will be no node.
+func (p *planner) at(path string) *planned {
+	if n := p.nodes[path]; n != nil {
+		return n
+	}
+	if f, ok := p.Tree.Get(path); ok {
+		return asRead(f)
+	}
+	if path == p.base || path == name.Root {
+		return &p.baseNode
+	}
+	return nil
+}
+
+func asRead(f bastion.File) *planned {
+	return &planned{contents: f.Data, acl: (*acl)(&f.ACL), generation: &f.Generation, aclGeneration: &f.ACLGeneration}
+}
+
+// directory makes one that neither the export nor the cell has.
+func (p *planner) directory(path string) (*planned, error) {
+	if n := p.nodes[path]; n != nil {
+		return n, nil
+	}
+	l := line{Path: path, Dir: true}
+	err := p.check(l)
+	if err == nil {
+		err = p.put(l)
+	}
+	return p.at(path), err
+}
+
+// put adds the steps, if any, that make a node as the export has it. They are all in one Batch.
+func (p *planner) put(l line) error {
+	old := p.at(l.Path)
+	switch {
+	case old == nil:
+		return p.create(l)
+	case old.contents == l.contents() && l.suits(old.acl):
+		return nil
+	}
+	var ops []*pb.Op
+	if old.contents != l.contents() {
+		ops = append(ops, &pb.Op{Kind: pb.Op_WRITE, Path: l.Path, Contents: []byte(l.contents())})
+	}
+	ops = l.withACL(ops, !l.suits(old.acl))
+	b := p.batchFor(l)
+	b.guard(ops[0], old.generation, old.aclGeneration)
+	b.newBytes += len(l.contents()) - len(old.contents)
+	return p.add(b, l, old, ops)
+}
+
+func (p *planner) create(l line) error {
+	dirPath, _ := name.Split(l.Path)
+	dir, err := p.directory(dirPath)
+	if err != nil {
+		return err
+	}
+	// To set an ACL takes a right that few have, so a node inherits its own if a guard can see to that.
+	mayGuard, err := p.mayRead(dirPath, dir)
+	if err != nil {
+		return err
+	}
+	inherits := l.ACL == nil || mayGuard && l.suits(dir.acl)
+	b := p.batchFor(l)
+	if inherits && mayGuard {
+		b.guardDirectory(dirPath, dir.aclGeneration)
+	}
+	op := &pb.Op{Kind: pb.Op_MKDIR, Path: l.Path, IfGeneration: new(uint64)}
+	if !l.Dir {
+		op.Kind = pb.Op_WRITE
+		op.Contents = []byte(l.contents())
+	}
+	b.newNodes++
+	b.newBytes += len(op.Contents)
+	return p.add(b, l, dir, l.withACL([]*pb.Op{op}, !inherits))
+}
+
+// suits reports whether a node may keep an ACL, which is nil if it is unknown.
+func (l *line) suits(a *acl) bool { return l.ACL == nil || a != nil && *a == *l.ACL }
+
+func (l *line) withACL(ops []*pb.Op, isNeeded bool) []*pb.Op {
+	if !isNeeded {
+		return ops
+	}
+	return append(ops, &pb.Op{Kind: pb.Op_SET_ACL, Path: l.Path, Acl: &pb.ACL{Read: l.ACL.Read, Write: l.ACL.Write, Change: l.ACL.Change}})
+}
+
+// add takes a node's steps, and the node whose ACL must allow them: itself or, if it is new, its directory.
+func (p *planner) add(b *Batch, l line, judge *planned, ops []*pb.Op) error {
+	if err := change(ops).Validate(); err != nil {
+		return fmt.Errorf("%s: %w", l.Path, err)
+	}
+	if err := p.permit(judge, ops); err != nil {
+		return err
+	}
+	b.Ops = append(b.Ops, ops...)
+	b.Nodes++
+	b.bytes += l.weight()
+	b.goesAlone = b.goesAlone || l.Dir || l.isList() || l.isItem
+	if !l.Dir && !l.isList() {
+		return nil
+	}
+	n := *judge
+	n.contents = l.contents()
+	n.rehearsal = slices.Concat(judge.rehearsal, bare(ops))
+	if ops[0].Kind != pb.Op_SET_ACL {
+		n.generation = &b.revision
+	}
+	if p.at(l.Path) == nil {
+		n.aclGeneration = &b.revision
+	}
+	if ops[len(ops)-1].Kind == pb.Op_SET_ACL {
+		n.acl = l.ACL
+		n.aclGeneration = &b.revision
+	}
+	p.nodes[l.Path] = &n
+	return p.checkList(l)
+}
+
+// maxNodeOps is the most steps that a node takes, with the guard of its directory and the note of the import's progress.
+const maxNodeOps = 4
+
+func (p *planner) batchFor(l line) *Batch {
+	if n := len(p.batches); n == 0 || !p.batches[n-1].hasRoom(maxNodeOps, l.weight()) {
+		p.batches = append(p.batches, &Batch{})
+	}
+	return p.batches[len(p.batches)-1]
 }
 
 // weight returns the most that a node fills of a request. A list of principals has one to itself.
@@ -63,29 +232,5 @@ func (l *line) weight() int {
 	if name.IsWithin(l.Path, bastion.ListDir) {
 		return pb.MaxRequest
 	}
-	return len(l.contents()) + 4*name.MaxPath
-}
-
-func (l *line) steps(there bastion.Tree, o Options) (ops []bastion.Op, _ error) {
-	old, exists := there.Get(l.Path)
-	switch {
-	case exists && old.Dir != l.Dir, old.Ephemeral:
-		return nil, fmt.Errorf("%s: %w as another kind of node; delete it first", l.Path, bastion.ErrExists)
-	case l.Dir && !exists:
-		ops = append(ops, bastion.OpMkdir(l.Path, bastion.Parents(), bastion.IfGeneration(0)))
-	case !l.Dir && (!exists || old.Data != l.contents()):
-		ops = append(ops, bastion.OpWrite(l.Path, []byte(l.contents()), bastion.Parents(), bastion.IfGeneration(old.Generation)))
-	}
-	mayChange := !exists || o.Overwrite
-	if len(ops) > 0 && !mayChange {
-		return nil, fmt.Errorf("%s: %w with other contents; to replace them, give --overwrite", l.Path, bastion.ErrExists)
-	}
-	switch {
-	case l.ACL == nil, o.IgnoreACLs, exists && old.ACL == bastion.ACL(*l.ACL):
-	case !mayChange:
-		return nil, fmt.Errorf("%s: %w with another ACL; give --ignore-acls to keep that, or --overwrite", l.Path, bastion.ErrExists)
-	default:
-		ops = append(ops, bastion.OpSetACL(l.Path, bastion.ACL(*l.ACL)))
-	}
-	return ops, name.Check(l.Path)
+	return len(l.contents()) + (maxNodeOps+1)*name.MaxPath
 }

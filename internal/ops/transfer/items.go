@@ -1,0 +1,145 @@
+package transfer
+
+// Sequential files are the items of queues. One that is absent may have yet to be imported, or may have been
+// finished, and must not be served again. So they are imported in order, and each transaction also notes in a file
+// how many have been. A later run goes on from there. The note is deleted once all else is known to be written.
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"path"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An itemPlanner is a planner that imports no item twice.
+type itemPlanner struct {
+	*planner
+	noteName       string
+	note           string // its path, or "" while there is none
+	noteGeneration *uint64
+	noteWrite      *pb.Op // the latest
+	imported       int    // by earlier runs
+	passed         tally
+}
+
+// A tally stands for the first items of an export.
+type tally struct {
+	count int
+	paths hash.Hash
+}
+
+func (t *tally) add(path string) {
+	t.count++
+	fmt.Fprintln(t.paths, path)
+}
+
+func (t *tally) note() string {
+	return fmt.Sprintf("An unfinished 'bastion import' has made %d sequential files (%x).\n", t.count, t.paths.Sum(nil))
+}
+
+// resume finds how far any earlier run has come.
+func (p *planner) resume(nodes []line) (*itemPlanner, error) {
+	ip := &itemPlanner{planner: p, noteGeneration: new(uint64), passed: tally{paths: sha256.New()}}
+	ip.noteName = fmt.Sprintf("~import-%.4x", sha256.Sum256([]byte(p.Root)))
+	var note bastion.File
+	for at, f := range p.Tree.All() {
+		if path.Base(at) == ip.noteName {
+			ip.note = at
+			note = f
+		}
+	}
+	if ip.note == "" {
+		return ip, p.checkNoneFinished(nodes)
+	}
+	ip.noteGeneration = &note.Generation
+	earlier := tally{paths: sha256.New()}
+	for _, l := range nodes {
+		if !l.isItem {
+			continue
+		}
+		if earlier.add(l.Path); earlier.note() == note.Data {
+			ip.imported = earlier.count
+			return ip, nil
+		}
+	}
+	return nil, pb.Errorf(pb.Code_CONFLICT, "%s shows that an import of other sequential files has not finished; run that again first, with the same export and flags. "+
+		"If you delete that file instead, items that were finished meanwhile can be served again", ip.note)
+}
+
+// checkNoneFinished refuses an item that is absent though a later one is there, for it must have been there too.
+func (p *planner) checkNoneFinished(nodes []line) error {
+	absent := map[string]string{} // an item of each directory
+	for _, l := range nodes {
+		dir, _ := name.Split(l.Path)
+		switch _, exists := p.Tree.Get(l.Path); {
+		case !l.isItem, p.Tree.IsUnreadable(l.Path):
+		case !exists:
+			absent[dir] = l.Path
+		case absent[dir] != "":
+			return pb.Errorf(pb.Code_CONFLICT, "the sequential file %s has gone though later ones of the export are there, so a queue would serve it twice; "+
+				"take the finished ones out of the export, or import to another path", absent[dir])
+		}
+	}
+	return nil
+}
+
+func (p *itemPlanner) put(l line) error {
+	if !l.isItem {
+		if path.Base(l.Path) == p.noteName { // another cell's
+			return nil
+		}
+		return p.planner.put(l)
+	}
+	p.passed.add(l.Path)
+	if _, exists := p.Tree.Get(l.Path); exists {
+		return p.planner.put(l)
+	}
+	if p.passed.count <= p.imported {
+		return nil
+	}
+	if err := p.planner.put(l); err != nil {
+		return err
+	}
+	if p.note == "" {
+		if err := p.placeNote(path.Dir(l.Path)); err != nil {
+			return err
+		}
+	}
+	if b := p.batches[len(p.batches)-1]; p.noteGeneration != &b.revision {
+		p.noteWrite = &pb.Op{Kind: pb.Op_WRITE, Path: p.note, IfGeneration: p.noteGeneration}
+		p.noteGeneration = &b.revision
+		b.Ops = append(b.Ops, p.noteWrite)
+	}
+	p.noteWrite.Contents = []byte(p.passed.note())
+	return nil
+}
+
+// placeNote chooses the highest directory that the importer may write, from the root down to the given one.
+func (p *itemPlanner) placeNote(dir string) error {
+	if dir != p.Root {
+		if err := p.placeNote(path.Dir(dir)); !errors.Is(err, bastion.ErrPermission) {
+			return err
+		}
+	}
+	note := path.Join(dir, p.noteName)
+	if err := p.permit(p.at(dir), []*pb.Op{{Kind: pb.Op_WRITE, Path: note}}); err != nil {
+		return err
+	}
+	p.note = note
+	b := p.batches[len(p.batches)-1]
+	b.newNodes++
+	b.newBytes += len(p.passed.note())
+	return nil
+}
+
+// finish deletes the note in a transaction of its own, so that it outlasts any doubt about the others.
+func (p *itemPlanner) finish() {
+	if p.note != "" {
+		p.batches = append(p.batches, &Batch{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: p.note, IfGeneration: p.noteGeneration}}, goesAlone: true, onlyTidies: true})
+	}
+}
