@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/name"
-	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/ops/zkimport"
@@ -42,12 +41,7 @@ func (z *zooKeeperSource) read(conn *connector) (tree *zkimport.Tree, changed in
 	if err != nil {
 		return nil, 0, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
-	defer cancel()
-	source, err := zkimport.Connect(ctx, z.connect, digests)
-	if errors.Is(err, zkimport.ErrUnreachable) {
-		err = exitError{exitUnreachable, err}
-	}
+	source, err := zkimport.Connect(z.connect, digests, conn.timeout)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -74,22 +68,25 @@ func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKee
 		return usageError(cmd, "with --from-zookeeper, give no FILE, and let PATH be the --zookeeper-mount, "+from.mount+", or below it")
 	}
 	tree, changed, err := from.read(g.conn)
+	if errors.Is(err, zkimport.ErrUnreachable) {
+		return exitError{exitUnreachable, fmt.Errorf("nothing was imported: %w", err)}
+	}
 	if err != nil {
 		return err
 	}
 	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (written int, _ error) {
-		there, err := c.ReadTree(ctx, root, bastion.WithoutContents(), progress.ofReading())
-		if err != nil {
-			return 0, err
+		var txns []*pb.Txn
+		to, err := zkimport.Survey(ctx, c, from.mount, root, func(nodes int) { progress("read %d nodes", nodes) })
+		if err == nil {
+			txns, err = tree.Plan(to, options)
 		}
-		txns, err := tree.Plan(from.mount, root, there, options)
 		if err != nil {
 			return 0, fmt.Errorf("nothing was imported: %w", err)
 		}
 		for i, txn := range txns {
 			progress("wrote %d nodes, %d%%", written, 100*i/len(txns))
-			if _, err := wire.Forward(ctx, c, &pb.Request{Change: &pb.Change{Txn: txn}}); err != nil {
-				return 0, fmt.Errorf("after importing %d nodes: %w", written, err)
+			if _, err := transfer.Commit(ctx, c, txn.Ops); err != nil {
+				return 0, transfer.Stopped(written, err)
 			}
 			written += len(txn.Ops)
 		}

@@ -52,9 +52,23 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 	command := []string{"import", "/zookeeper", "--from-zookeeper", from, "--zookeeper-digests", digests}
 	run(4, "does not let us read /secret", command[:4]...)
 	run(0, "ephemeral nodes left out: 1", command...)
+	run(0, `"written":0`, append(command, "--json")...)
+	must(old.Set("/secret", []byte("t"), -1))
 	run(1, "give --overwrite", command...)
 
 	moved := connectAsAlice(t, c.ZooKeeper)
+	must(old.Create("/jobs", nil, 0, open))
+	for _, test := range []struct {
+		flags         int32
+		first, second *zk.Conn
+		refusal       string
+	}{{0, old, moved, "deleted in the ZooKeeper"}, {zk.FlagSequence, old, moved, "deleted in the ZooKeeper"}, {zk.FlagSequence, moved, old, "deleted here"}} {
+		job := must(old.Create("/jobs/job", nil, test.flags, open))
+		run(0, "", append(command, "--overwrite")...)
+		must(0, test.first.Delete(job, -1))
+		run(1, test.refusal, append(command, "--overwrite")...)
+		must(0, test.second.Delete(job, -1))
+	}
 	describe := func(conn *zk.Conn, path string) []any {
 		data, stat, err := conn.Get(path)
 		acl, _, _ := conn.GetACL(path)

@@ -1226,11 +1226,15 @@ func (x *ZKEvent) GetHiddenAbove() uint32 {
 // A ZKImport is a persistent node of another ZooKeeper's. It takes the place of any such node
 // at its path, but never lowers the counter of that one's sequential names. A missing mount is made.
 type ZKImport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mount         string                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3,oneof" json:"data,omitempty"`
-	Acl           []*ZKGrant             `protobuf:"bytes,3,rep,name=acl,proto3" json:"acl,omitempty"`
-	Stat          *ZKStat                `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"` // only its times and versions are kept, and the counter, which follows from cversion and num_children
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mount string                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3,oneof" json:"data,omitempty"`
+	Acl   []*ZKGrant             `protobuf:"bytes,3,rep,name=acl,proto3" json:"acl,omitempty"`
+	Stat  *ZKStat                `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"` // only its times and versions are kept, and the counter, which follows from cversion and num_children
+	// These are ignored below cell version 7.
+	IfAversion    *int32 `protobuf:"varint,5,opt,name=if_aversion,json=ifAversion,proto3,oneof" json:"if_aversion,omitempty"` // a guard, like those of the Op, on a node that is there
+	Awaited       uint32 `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`                               // how many children the import will go on to give it
+	Origin        uint32 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`                                 // stands for where it came from, so that a later import can know its own copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,19 +1297,43 @@ func (x *ZKImport) GetStat() *ZKStat {
 	return nil
 }
 
+func (x *ZKImport) GetIfAversion() int32 {
+	if x != nil && x.IfAversion != nil {
+		return *x.IfAversion
+	}
+	return 0
+}
+
+func (x *ZKImport) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
+func (x *ZKImport) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // A ZKNodeRecord is what a ZooKeeper node has beyond a file.
 type ZKNodeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pzxid         uint64                 `protobuf:"varint,1,opt,name=pzxid,proto3" json:"pzxid,omitempty"`
-	Children      int32                  `protobuf:"varint,2,opt,name=children,proto3" json:"children,omitempty"`
-	Emptied       uint64                 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"` // when a container last lost a child
-	Version       int32                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Aversion      int32                  `protobuf:"varint,5,opt,name=aversion,proto3" json:"aversion,omitempty"`
-	Created       int32                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"` // how many children it has ever had
-	NullData      bool                   `protobuf:"varint,7,opt,name=null_data,json=nullData,proto3" json:"null_data,omitempty"`
-	Container     bool                   `protobuf:"varint,8,opt,name=container,proto3" json:"container,omitempty"`
-	Ttl           uint64                 `protobuf:"varint,9,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Acl           []byte                 `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"` // an encoded ZKGrants; empty if it gives everyone every right
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Pzxid     uint64                 `protobuf:"varint,1,opt,name=pzxid,proto3" json:"pzxid,omitempty"`
+	Children  int32                  `protobuf:"varint,2,opt,name=children,proto3" json:"children,omitempty"`
+	Emptied   uint64                 `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"` // when a container last lost a child
+	Version   int32                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Aversion  int32                  `protobuf:"varint,5,opt,name=aversion,proto3" json:"aversion,omitempty"`
+	Created   int32                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"` // how many children it has ever had
+	NullData  bool                   `protobuf:"varint,7,opt,name=null_data,json=nullData,proto3" json:"null_data,omitempty"`
+	Container bool                   `protobuf:"varint,8,opt,name=container,proto3" json:"container,omitempty"`
+	Ttl       uint64                 `protobuf:"varint,9,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Acl       []byte                 `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"` // an encoded ZKGrants; empty if it gives everyone every right
+	// From cell version 7:
+	Awaited       uint32 `protobuf:"varint,11,opt,name=awaited,proto3" json:"awaited,omitempty"` // children that created counts, and that an import has yet to make
+	Origin        uint32 `protobuf:"varint,12,opt,name=origin,proto3" json:"origin,omitempty"`   // that of the last ZKImport to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1436,20 @@ func (x *ZKNodeRecord) GetAcl() []byte {
 		return x.Acl
 	}
 	return nil
+}
+
+func (x *ZKNodeRecord) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
+func (x *ZKNodeRecord) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 var File_zookeeper_proto protoreflect.FileDescriptor
@@ -1537,13 +1579,18 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\aDELETED\x10\x02\x12\x10\n" +
 	"\fDATA_CHANGED\x10\x03B\x06\n" +
 	"\x04_aclB\r\n" +
-	"\v_parent_acl\"\x91\x01\n" +
+	"\v_parent_acl\"\xf9\x01\n" +
 	"\bZKImport\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x17\n" +
 	"\x04data\x18\x02 \x01(\fH\x00R\x04data\x88\x01\x01\x12%\n" +
 	"\x03acl\x18\x03 \x03(\v2\x13.bastion.v1.ZKGrantR\x03acl\x12&\n" +
-	"\x04stat\x18\x04 \x01(\v2\x12.bastion.v1.ZKStatR\x04statB\a\n" +
-	"\x05_data\"\x89\x02\n" +
+	"\x04stat\x18\x04 \x01(\v2\x12.bastion.v1.ZKStatR\x04stat\x12$\n" +
+	"\vif_aversion\x18\x05 \x01(\x05H\x01R\n" +
+	"ifAversion\x88\x01\x01\x12\x18\n" +
+	"\aawaited\x18\x06 \x01(\rR\aawaited\x12\x16\n" +
+	"\x06origin\x18\a \x01(\rR\x06originB\a\n" +
+	"\x05_dataB\x0e\n" +
+	"\f_if_aversion\"\xbb\x02\n" +
 	"\fZKNodeRecord\x12\x14\n" +
 	"\x05pzxid\x18\x01 \x01(\x04R\x05pzxid\x12\x1a\n" +
 	"\bchildren\x18\x02 \x01(\x05R\bchildren\x12\x18\n" +
@@ -1555,7 +1602,9 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\tcontainer\x18\b \x01(\bR\tcontainer\x12\x10\n" +
 	"\x03ttl\x18\t \x01(\x04R\x03ttl\x12\x10\n" +
 	"\x03acl\x18\n" +
-	" \x01(\fR\x03acl*\x9f\x02\n" +
+	" \x01(\fR\x03acl\x12\x18\n" +
+	"\aawaited\x18\v \x01(\rR\aawaited\x12\x16\n" +
+	"\x06origin\x18\f \x01(\rR\x06origin*\x9f\x02\n" +
 	"\x06ZKCode\x12\t\n" +
 	"\x05ZK_OK\x10\x00\x12\x1c\n" +
 	"\x18ZK_RUNTIME_INCONSISTENCY\x10\x02\x12\x18\n" +

@@ -32,6 +32,10 @@ func (s *State) RefuseTooNew(c *pb.Change) *pb.Error {
 		return pb.Errorf(pb.Code_INVALID, "a ZooKeeper node with so long a path needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
 			ZKLimitsVersion, s.meta.version)
 	}
+	if s.meta.version < zkImportVersion && slices.ContainsFunc(c.Txn.GetOps(), s.importsOverReapable) { // it would be reaped
+		return pb.Errorf(pb.Code_INVALID, "an import over a container, or a node with a TTL, needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
+			zkImportVersion, s.meta.version)
+	}
 	return nil
 }
 

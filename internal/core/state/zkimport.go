@@ -5,6 +5,28 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// zkImportVersion is the cell version from which an import is guarded against a setACL, makes a
+// container or a node with a TTL an ordinary one, and raises the cversion of a node with each child that it gives it.
+const zkImportVersion = 7
+
+// ImportedZKACL returns the ACL that an import of the grants gives, as a ZKNodeRecord has it, and whether they are valid.
+func ImportedZKACL(grants []*pb.ZKGrant) (encoded []byte, ok bool) {
+	acl, ok := resolveZKACL(&pb.ZKOp{Acl: grants}, nil)
+	return []byte(acl), ok
+}
+
+// ZKGrants undoes ImportedZKACL.
+func ZKGrants(encoded []byte) []*pb.ZKGrant { return zkACL(encoded).grants() }
+
+// importsOverReapable reports whether an operation imports to a container, or to a node with a TTL.
+func (s *State) importsOverReapable(op *pb.Op) bool {
+	if op.Kind != pb.Op_IMPORT_ZK {
+		return false
+	}
+	n := s.tree.find(op.Path)
+	return n.isZK() && (n.zk.container || n.zk.ttl != 0)
+}
+
 func importsLongPath(op *pb.Op) bool { return op.Kind == pb.Op_IMPORT_ZK && name.Check(op.Path) != nil }
 
 // importZK drafts an IMPORT_ZK. It is an ordinary operation, but for an administrator alone, since it passes ZooKeeper's ACLs.
@@ -23,6 +45,9 @@ func (d *draft) importZK(op *pb.Op) *pb.Error {
 	if err := d.checkPreconditions(op, d.at(op.Path)); err != nil {
 		return err
 	}
+	if old := d.at(op.Path); d.countsImports() && old.isZK() && from.IfAversion != nil && *from.IfAversion != old.zk.aversion {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is at ZooKeeper's ACL version %d, not %d", op.Path, old.zk.aversion, *from.IfAversion)
+	}
 	if err := d.mount(from.Mount); err != nil {
 		return err
 	}
@@ -36,9 +61,27 @@ func (d *draft) importZK(op *pb.Op) *pb.Error {
 	n.zk.acl = acl
 	n.zk.version = from.Stat.GetVersion()
 	n.zk.aversion = from.Stat.GetAversion()
+	if d.countsImports() {
+		n.zk.await(from.Awaited)
+		n.zk.origin = from.Origin
+	}
 	created := (uint32(from.Stat.GetCversion()) + uint32(from.Stat.GetNumChildren())) / 2 // cversion may have wrapped
 	n.zk.created = max(n.zk.created, int32(created))
 	return nil
+}
+
+func (d *draft) countsImports() bool { return d.state.meta.version >= zkImportVersion }
+
+// await makes a node an ordinary one, to which an import will give so many children. They are
+// counted at once in the numbers of sequential names, but in the cversion only as they come.
+func (z *znode) await(children uint32) {
+	z.container = false
+	z.ttl = 0
+	z.emptied = 0
+	if children > z.awaited {
+		z.created += int32(children - z.awaited)
+	}
+	z.awaited = children
 }
 
 // persistentZnode returns the draft's own copy of the node at a path within a mount, which it makes if need be, to be written.
@@ -56,7 +99,12 @@ func (d *draft) persistentZnode(path string) (*node, *pb.Error) {
 		return nil, pb.Errorf(pb.Code_NOT_DIR, "%s is ephemeral, and cannot have children", dir)
 	}
 	n := d.newZnode(znode{})
-	d.linkZnode(path, n)
+	switch parent := d.linkZnode(path, n); {
+	case parent.zk.awaited > 0:
+		parent.zk.awaited--
+	case d.countsImports():
+		parent.zk.created++
+	}
 	return n, nil
 }
 

@@ -28,8 +28,10 @@ type znode struct {
 	version, aversion int32
 	created           int32 // how many children it has ever had, which numbers the next sequential one
 	children          int32
-	ttl               stamp // a length of time; zero for none
-	emptied           stamp // when a container last lost a child; no node has both this and a ttl
+	ttl               stamp  // a length of time; zero for none
+	emptied           stamp  // when a container last lost a child; no node has both this and a ttl
+	awaited           uint32 // children that created counts, and an import has yet to make; never in a container, or with a ttl
+	origin            uint32 // as in a ZKImport; likewise
 
 	nullData, container bool
 	acl                 zkACL
@@ -52,7 +54,11 @@ func (n *node) childCount() uint32 {
 const (
 	nullDataFlag = 1 << iota
 	containerFlag
+	importedFlag
 )
+
+// imported packs the fields that only an import sets.
+func (z *znode) imported() uint64 { return uint64(z.origin)<<32 | uint64(z.awaited) }
 
 // appendTo packs a znode, which may be nil, for its item.
 func (z *znode) appendTo(b []byte) []byte {
@@ -66,7 +72,10 @@ func (z *znode) appendTo(b []byte) []byte {
 	if z.container {
 		flags |= containerFlag
 	}
-	b = appendNumbers(b, z.pzxid, uint64(z.ttl|z.emptied))
+	if z.imported() != 0 {
+		flags |= importedFlag
+	}
+	b = appendNumbers(b, z.pzxid, uint64(z.ttl|z.emptied)|z.imported())
 	for _, n := range [...]int32{z.version, z.aversion, z.created, z.children} {
 		b = binary.LittleEndian.AppendUint32(b, uint32(n))
 	}
@@ -96,6 +105,11 @@ func unpackZnode(f fields) *znode {
 		z.emptied = z.ttl
 		z.ttl = 0
 	}
+	if flags&importedFlag != 0 {
+		z.awaited = uint32(z.ttl)
+		z.origin = uint32(z.ttl >> 32)
+		z.ttl = 0
+	}
 	z.acl = zkACL(f)
 	return z
 }
@@ -108,6 +122,7 @@ func (z *znode) record() *pb.ZKNodeRecord {
 	return &pb.ZKNodeRecord{
 		Pzxid: z.pzxid, Version: z.version, Aversion: z.aversion, Created: z.created, Children: z.children,
 		Ttl: uint64(z.ttl), Emptied: uint64(z.emptied), NullData: z.nullData, Container: z.container, Acl: []byte(z.acl),
+		Awaited: z.awaited, Origin: z.origin,
 	}
 }
 
@@ -118,11 +133,15 @@ func znodeOf(r *pb.ZKNodeRecord) *znode {
 	return &znode{
 		pzxid: r.Pzxid, version: r.Version, aversion: r.Aversion, created: r.Created, children: r.Children,
 		ttl: stamp(r.Ttl), emptied: stamp(r.Emptied), nullData: r.NullData, container: r.Container, acl: zkACL(r.Acl),
+		awaited: r.Awaited, origin: r.Origin,
 	}
 }
 
 func (h checksum) znode(z *znode) checksum {
 	h = h.number(z.pzxid).number(uint64(z.version)).number(uint64(z.aversion)).number(uint64(z.created)).number(uint64(z.children))
+	if z.imported() != 0 { // never below zkImportVersion
+		h = h.number(z.imported())
+	}
 	return h.number(uint64(z.ttl)).number(uint64(z.emptied)).flags(z.nullData, z.container).text(string(z.acl))
 }
 
@@ -146,7 +165,7 @@ func (s *State) fillZKStat(stat *pb.ZKStat, n *node) {
 	stat.Ctime = int64(n.created)
 	stat.Mtime = int64(n.modified)
 	stat.Version = n.zk.version
-	stat.Cversion = 2*n.zk.created - n.zk.children // creations and deletions
+	stat.Cversion = 2*(n.zk.created-int32(n.zk.awaited)) - n.zk.children // creations and deletions
 	stat.Aversion = n.zk.aversion
 	stat.DataLength = int32(n.size())
 	stat.NumChildren = n.zk.children

@@ -87,6 +87,7 @@ func (p *jsonPrinter) changes(c *api.Changes) {
 	printList(p, "changes", c.Changes, func(c *pb.FeedChange) { printObject(p, c, p.change) })
 	p.number64("revision", c.Revision)
 	p.text("scan", c.Scan)
+	printList(p, "unreadable", c.Unreadable, func(c *pb.FeedChange) { printObject(p, c, p.change) })
 }
 
 func (p *jsonPrinter) change(c *pb.FeedChange) {
@@ -99,6 +100,7 @@ func (p *jsonPrinter) change(c *pb.FeedChange) {
 	p.text("path", c.Path)
 	printMessage(p, "stat", c.Stat, p.stat)
 	p.bytes("contents", c.Contents)
+	p.bytes("zkRecord", c.ZkRecord)
 }
 
 // key returns the output with the beginning of one more field.

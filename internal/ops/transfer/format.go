@@ -39,7 +39,8 @@ type line struct {
 	ACL    *acl    `json:"acl,omitempty"` // of the root, and of each node whose ACL is not its directory's
 	End    bool    `json:"end,omitempty"`
 
-	isItem bool // it is a sequential file; see Plan
+	isItem    bool // it is a sequential file; see Plan
+	isImplied bool // it is a directory that the export needs, and lacks
 }
 
 type acl struct {

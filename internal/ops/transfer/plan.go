@@ -121,7 +121,7 @@ func (p *planner) directory(path string) (*planned, error) {
 	if n := p.nodes[path]; n != nil {
 		return n, nil
 	}
-	l := line{Path: path, Dir: true}
+	l := line{Path: path, Dir: true, isImplied: true}
 	err := p.check(l)
 	if err == nil {
 		err = p.put(l)
@@ -194,7 +194,9 @@ func (p *planner) add(b *Batch, l line, judge *planned, ops []*pb.Op) error {
 		return err
 	}
 	b.Ops = append(b.Ops, ops...)
-	b.Nodes++
+	if !l.isImplied {
+		b.Nodes++
+	}
 	b.bytes += l.weight()
 	b.goesAlone = b.goesAlone || l.Dir || l.isList() || l.isItem
 	if !l.Dir && !l.isList() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"path"
 	"slices"
 	"strings"
@@ -27,17 +28,20 @@ const (
 	sessionTimeout = 30 * time.Second
 )
 
-// ErrUnreachable means that no server of the ZooKeeper gave a session in time.
+// ErrUnreachable means that no server of the ZooKeeper gave a session, or an answer, in time.
 var ErrUnreachable = errors.New("no ZooKeeper answers")
 
 // A Source is a subtree of a ZooKeeper. It is only ever read.
 type Source struct {
-	conn *zk.Conn
-	root string
+	conn    *zk.Conn
+	root    string
+	servers string
+	timeout time.Duration // for each answer
 }
 
 // Connect takes a connect string, which may end with a path, and USER:PASSWORD for each digest to prove.
-func Connect(ctx context.Context, connect string, digests []string) (*Source, error) {
+func Connect(connect string, digests []string, timeout time.Duration) (*Source, error) {
+	tooLate := time.After(timeout)
 	servers, root, _ := strings.Cut(connect, "/")
 	conn, events, err := zk.Connect(strings.Fields(strings.ReplaceAll(servers, ",", " ")), sessionTimeout, zk.WithLogger(log.New(io.Discard, "", 0)))
 	if err != nil {
@@ -46,20 +50,45 @@ func Connect(ctx context.Context, connect string, digests []string) (*Source, er
 	for err == nil && conn.State() != zk.StateHasSession {
 		select {
 		case <-events:
-		case <-ctx.Done():
+		case <-tooLate:
 			err = fmt.Errorf("%w at %s", ErrUnreachable, servers)
 		}
 	}
+	s := &Source{conn, path.Join("/", root), servers, timeout}
 	for _, digest := range digests {
 		if err == nil {
-			err = conn.AddAuth("digest", []byte(digest))
+			err = s.ask(func() error { return conn.AddAuth("digest", []byte(digest)) })
 		}
 	}
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return &Source{conn, path.Join("/", root)}, nil
+	return s, nil
+}
+
+// ask bounds a call, which the library cannot. One that is late goes on until the Source is closed, so what it fills in must not be used.
+func (s *Source) ask(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		_, isBroken := errors.AsType[net.Error](err)
+		if isBroken || slices.Contains([]error{zk.ErrConnectionClosed, zk.ErrNoServer, zk.ErrSessionExpired}, err) {
+			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
+		return err
+	case <-time.After(s.timeout):
+		return fmt.Errorf("%w within %v", ErrUnreachable, s.timeout)
+	}
+}
+
+// catchUp waits until the server has every write that its leader has acknowledged.
+func (s *Source) catchUp() error {
+	return s.ask(func() error {
+		_, err := s.conn.Sync(s.root)
+		return err
+	})
 }
 
 // Close ends its session.
@@ -67,6 +96,7 @@ func (s *Source) Close() { s.conn.Close() }
 
 // A Tree is what was read of a Source.
 type Tree struct {
+	servers    string
 	nodes      []*node // parents first
 	Ephemerals int     // that were left out
 }
@@ -82,7 +112,10 @@ type node struct {
 
 // Read reads the whole subtree, and calls progress after each part. ZooKeeper cannot give it as of one moment: see Changed.
 func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
-	tree := &Tree{}
+	if err := s.catchUp(); err != nil {
+		return nil, err
+	}
+	tree := &Tree{servers: s.servers}
 	for left := []*node{{path: "/"}}; len(left) > 0; progress(len(tree.nodes)) {
 		part := left[:min(len(left), atOnce*atOnce)]
 		left = left[len(part):]
@@ -118,12 +151,15 @@ func (s *Source) takeChildren(parent *node) (children []*node) {
 }
 
 func (s *Source) each(nodes []*node, visit func(at string, n *node) error) error {
-	var all errgroup.Group
+	all, failed := errgroup.WithContext(context.Background())
 	all.SetLimit(atOnce)
 	for _, n := range nodes {
+		if failed.Err() != nil {
+			break
+		}
 		all.Go(func() error {
 			at := path.Join(s.root, n.path)
-			switch err := visit(at, n); {
+			switch err := s.ask(func() error { return visit(at, n) }); {
 			case errors.Is(err, zk.ErrNoAuth):
 				return pb.Errorf(pb.Code_PERMISSION, "the ZooKeeper does not let us read %s; give --zookeeper-digests", at)
 			case err != nil:
@@ -153,6 +189,9 @@ func (s *Source) read(at string, n *node) (err error) {
 
 // Changed counts the nodes that are no longer as they were read, or whose children are not. If there are none, the tree is of one moment.
 func (s *Source) Changed(tree *Tree) (int, error) {
+	if err := s.catchUp(); err != nil {
+		return 0, err
+	}
 	var changed atomic.Int64
 	err := s.each(tree.nodes, func(at string, n *node) error {
 		exists, stat, err := s.conn.Exists(at)

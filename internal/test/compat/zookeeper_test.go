@@ -76,6 +76,11 @@ func (g *generator) exerciseZooKeeper() {
 		case g.oneIn(20):
 			n := g.rand.Int32N(9)
 			node := &pb.ZKImport{Mount: zkMount, Data: random.Write().Data, Stat: &pb.ZKStat{Ctime: 2, Mtime: 3, Version: n, Aversion: 1, Cversion: 2 * n}}
+			if g.state.Version() >= 7 {
+				node.Awaited = uint32(n / 2)
+				node.Origin = uint32(n)
+				node.IfAversion = new(n / 6)
+			}
 			node.Acl = []*pb.ZKGrant{{Perms: 31, Scheme: pick(g, "world", "world", "sasl"), Id: "anyone"}}
 			z.do(&pb.Change{Lane: 1, Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_IMPORT_ZK, Path: zkMount + random.Path(), Contents: pb.Encode(node)}}}})
 		case g.oneIn(40):

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func importOf(path string, node *pb.ZKImport) *pb.Op {
+	node.Mount = testMount
+	node.Acl = zkACL("").grants()
+	return &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: testMount + path, Contents: pb.Encode(node)}
+}
+
+func TestAnImportedNodeIsNeverReaped(t *testing.T) {
+	for _, made := range []*pb.ZKOp{zkMake("/a", pb.ZKOp_CONTAINER), {Kind: pb.ZKOp_CREATE, Path: "/a", Mode: pb.ZKOp_PERSISTENT_WITH_TTL, Ttl: 10, OpenAcl: true}} {
+		op := importOf("/a", &pb.ZKImport{Stat: &pb.ZKStat{Cversion: 2}})
+		old := newZKCellAt(t, zkImportVersion-1)
+		old.want("OK", old.write(made)...)
+		if old.RefuseTooNew(&pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}) == nil {
+			t.Errorf("an older cell takes an import over %v", made)
+		}
+		c := newZKCellAt(t, zkImportVersion)
+		c.want("OK", c.write(made)...)
+		if err, reap := c.native(op), c.tree.find(op.Path).isReapable(); err != nil || reap {
+			t.Errorf("an import over %v gave %v, and would be reaped: %v", made, err, reap)
+		}
+	}
+}
+
+func TestEachImportedChildRaisesTheCversion(t *testing.T) {
+	c := newZKCellAt(t, zkImportVersion)
+	c.native(importOf("/a", &pb.ZKImport{Awaited: 2, Stat: &pb.ZKStat{Cversion: 12, NumChildren: 2}}))
+	for i := range int32(5) {
+		if got := c.read(pb.ZKOp_EXISTS, "/a").Stat.Cversion; got != 10+i {
+			t.Errorf("with %d children the cversion is %d", i, got)
+		}
+		child := fmt.Sprint("/a/", i)
+		c.native(importOf(child, &pb.ZKImport{Awaited: 1, Origin: 1 << 31}))
+		if z := c.tree.find(testMount + child).zk; z.origin != 1<<31 || z.awaited != 1 || *znodeOf(z.record()) != *z {
+			t.Errorf("%s is %+v, and is saved as %v", child, z, z.record())
+		}
+	}
+}
+
+func TestAnImportDoesNotUndoASetACLThatItHasNotSeen(t *testing.T) {
+	c := newZKCellAt(t, zkImportVersion)
+	c.want("OK", c.write(zkMake("/a", 0))...)
+	c.want("OK", c.write(&pb.ZKOp{Kind: pb.ZKOp_SET_ACL, Path: "/a", Acl: []*pb.ZKGrant{grantAnyone(pb.ZKPermAdmin)}})...)
+	if err := c.native(importOf("/a", &pb.ZKImport{IfAversion: new(int32)})); err.GetCode() != pb.Code_CONFLICT {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -1,0 +1,110 @@
+package zkimport
+
+// Between two imports a node may be deleted on either side, as a queue's item is once it is finished. Neither deletion may be undone.
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	sequenceDigits = 10
+	// maxNamed is how many nodes an error names.
+	maxNamed = 20
+	// rootOrigin is that of an import's root, and no node's mark.
+	rootOrigin = 2
+)
+
+// markOf returns the origin of a node's children, which is never zero. The roots of all ZooKeepers are alike, and are told apart by their addresses.
+func (t *Tree) markOf(n *node) uint32 {
+	identity := fmt.Sprint(n.stat.Czxid, n.stat.Ctime)
+	if n.stat.Ctime == 0 {
+		identity = t.servers
+	}
+	return uint32(xxhash.Sum64String(identity)) | 1
+}
+
+// wasIssued reports whether a path has a sequential name that a parent's counter has passed.
+func wasIssued(path string, created int32) bool {
+	number, err := strconv.ParseUint(path[max(len(path)-sequenceDigits, 0):], 10, 31)
+	return err == nil && int32(number) < created
+}
+
+func (p *planner) checkFinished(t *Tree) error {
+	if stale := p.deletedAtSource(t); len(stale) > 0 {
+		return pb.Errorf(pb.Code_CONFLICT, "%d nodes of an earlier import have since been deleted in the ZooKeeper, and an import deletes nothing; "+
+			"delete them here with a ZooKeeper client, and import again: %s", len(stale), p.some(stale))
+	}
+	if done := p.deletedHere(t); len(done) > 0 {
+		return pb.Errorf(pb.Code_CONFLICT, "%d sequential nodes may have been deleted here since an earlier import, so a queue would serve them twice; "+
+			"delete the finished ones in the ZooKeeper too or, to have them back, delete their parent here: %s", len(done), p.some(done))
+	}
+	return nil
+}
+
+// deletedAtSource returns the nodes that came from the source, and that it now lacks.
+func (p *planner) deletedAtSource(t *Tree) (paths []string) {
+	for at, old := range p.nodes {
+		parent := p.source[path.Dir(at)]
+		if parent == nil || p.source[at] != nil || old.stat.Ephemeral {
+			continue
+		}
+		above := p.nodes[path.Dir(at)]
+		isUnmarked := above.isCopyOf(parent) && above.zk.Origin == 0 // it was copied below cell version 7
+		if old.zk.Origin == t.markOf(parent) || isUnmarked && wasIssued(at, parent.created()) {
+			paths = append(paths, at)
+		}
+	}
+	return paths
+}
+
+// deletedHere returns the source's sequential nodes that a copy of their parent has had. Children come
+// in order, so those that an unfinished import has yet to make are the last that are absent.
+func (p *planner) deletedHere(t *Tree) (paths []string) {
+	absent := map[string][]string{} // by parent
+	cutShort := map[string]bool{}   // below cell version 7 none is awaited, but a parent's last change may be the making of the child before
+	for _, n := range t.nodes {
+		at := path.Join(p.root, n.path)
+		dir := path.Dir(at)
+		parent := p.nodes[dir]
+		if !parent.isCopyOf(p.source[dir]) || parent.zk.Pzxid == parent.stat.Instance && parent.zk.Children == 0 {
+			continue
+		}
+		if old := p.nodes[at]; old != nil {
+			cutShort[dir] = old.zk.Origin == 0 && old.isCopyOf(n) && old.stat.Instance == parent.zk.Pzxid
+			continue
+		}
+		if isNew := wasIssued(at, p.source[dir].created()) && !wasIssued(at, parent.zk.Created); !isNew && !cutShort[dir] {
+			absent[dir] = append(absent[dir], at)
+		}
+	}
+	for dir := range absent {
+		parent := p.nodes[dir].zk
+		for _, at := range absent[dir][:max(len(absent[dir])-int(parent.Awaited), 0)] {
+			if wasIssued(at, parent.Created) {
+				paths = append(paths, at)
+			}
+		}
+	}
+	return paths
+}
+
+// some names the first of the cell's paths, as ZooKeeper's clients know them.
+func (p *planner) some(paths []string) string {
+	slices.Sort(paths)
+	var names []string
+	for _, at := range paths[:min(len(paths), maxNamed)] {
+		names = append(names, strings.TrimPrefix(at, p.mount))
+	}
+	if len(paths) > maxNamed {
+		names = append(names, "and others up to "+strings.TrimPrefix(paths[len(paths)-1], p.mount))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,169 @@
+package zkimport
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/go-zookeeper/zk"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/ops/transfer"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var open = zk.WorldACL(zk.PermAll)
+
+func randomTree(r *rand.Rand, ctime int64) *Tree {
+	t := &Tree{nodes: []*node{{path: "/"}}}
+	for i := 0; i < len(t.nodes); i++ {
+		n := t.nodes[i]
+		n.data = [][]byte{nil, {}, []byte("x"), []byte("y")}[r.IntN(4)]
+		n.acl = [][]zk.ACL{open, open, zk.DigestACL(zk.PermAll, "alice", "a"), zk.DigestACL(zk.PermRead, "bob", "b")}[r.IntN(4)]
+		n.stat = &zk.Stat{Ctime: ctime, Mtime: ctime, Version: r.Int32N(2), Aversion: r.Int32N(2), Cversion: 2 * r.Int32N(3)}
+		for _, child := range []string{"a", "b", "n-0000000000"} {
+			if strings.Count(n.path, "/") < 3 && r.IntN(2) == 0 {
+				t.nodes = append(t.nodes, &node{path: path.Join(n.path, child)})
+				n.stat.NumChildren++
+				n.stat.Cversion++
+			}
+		}
+	}
+	return t
+}
+
+func (e *existing) cversion() int32 { return 2*(e.zk.Created-int32(e.zk.Awaited)) - e.zk.Children }
+
+// Each import is stopped after every node, and run again.
+func TestImportsOfRandomTreesOverOthers(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		mount := fmt.Sprint("/", seed)
+		root := mount + []string{"", "/app"}[r.IntN(2)]
+		survey := func() *Destination { return must(Survey(t.Context(), c, mount, root, func(int) {})) }
+		for i, o := range []transfer.Options{{}, {Overwrite: r.IntN(3) > 0, IgnoreACLs: r.IntN(3) == 0}} {
+			source, first := randomTree(r, int64(1000+i)), survey()
+			txns, err := source.Plan(first, o)
+			if errors.Is(err, bastion.ErrExists) && i > 0 && !o.Overwrite {
+				continue
+			}
+			must(0, err)
+			before := first
+			for runs := 0; len(txns) > 0; runs++ {
+				if runs > len(source.nodes) {
+					t.Fatalf("%s, %+v: it does not end", root, o)
+				}
+				must(transfer.Commit(t.Context(), c, txns[0].Ops[:1]))
+				after := survey()
+				checkStep(t, before, after, o)
+				txns = must(source.Plan(after, o))
+				before = after
+			}
+			checkCopy(t, source, first, before, o)
+		}
+	}
+}
+
+func checkStep(t *testing.T, before, after *Destination, o transfer.Options) {
+	follows := func(old, now int32, isSame bool) bool { return now > old || now == old && isSame }
+	for at, old := range before.nodes {
+		now := after.nodes[at]
+		sameData, sameACL := old.stat.Size+now.stat.Size == 0 || old.stat.Checksum == now.stat.Checksum, bytes.Equal(old.zk.Acl, now.zk.Acl)
+		for what, holds := range map[string]bool{
+			"data":     sameData || o.Overwrite,
+			"ACL":      sameACL || o.Overwrite && !o.IgnoreACLs,
+			"version":  follows(old.zk.Version, now.zk.Version, sameData),
+			"aversion": follows(old.zk.Aversion, now.zk.Aversion, sameACL),
+			"cversion": follows(old.cversion(), now.cversion(), old.zk.Children == now.zk.Children),
+		} {
+			if !holds {
+				t.Fatalf("%s, %+v: its %s went wrong between %v and %v", at, o, what, old.zk, now.zk)
+			}
+		}
+	}
+}
+
+func checkCopy(t *testing.T, source *Tree, before, after *Destination, o transfer.Options) {
+	for _, n := range source.nodes {
+		at := path.Join(after.root, n.path)
+		got, isNew := after.nodes[at], before.nodes[at] == nil && at != after.mount
+		hasACL := state.ZKGrants(got.zk.Acl)[0].Id == n.acl[0].ID
+		if o.IgnoreACLs {
+			hasACL = !isNew || bytes.Equal(got.zk.Acl, after.nodes[path.Dir(at)].zk.Acl)
+		}
+		hasVersions := got.zk.Created >= n.created()
+		if isNew {
+			hasVersions = [...]int32{got.zk.Version, got.zk.Aversion, got.cversion()} == [...]int32{n.stat.Version, n.stat.Aversion, n.stat.Cversion}
+		}
+		if !got.has(n.data) || !hasACL || !hasVersions {
+			t.Fatalf("%s, %+v: %v is no copy of %+v", at, o, got.zk, n.stat)
+		}
+	}
+}
+
+func TestOnlyARootThatNobodyHasUsedIsReplacedUnasked(t *testing.T) {
+	source := &Tree{nodes: []*node{{path: "/", data: []byte("new"), acl: open, stat: &zk.Stat{}}}}
+	for i, root := range []*existing{
+		{&pb.Stat{}, &pb.ZKNodeRecord{Children: 1}},
+		{&pb.Stat{Size: 3}, &pb.ZKNodeRecord{Children: 1}},
+		{&pb.Stat{}, &pb.ZKNodeRecord{Children: 1, Acl: []byte("closed")}},
+		{&pb.Stat{}, &pb.ZKNodeRecord{Children: 2}},
+	} {
+		_, err := source.Plan(&Destination{mount: "/zk", root: "/zk", nodes: map[string]*existing{"/zk": root}}, transfer.Options{})
+		if errors.Is(err, bastion.ErrExists) != (i > 0) {
+			t.Errorf("over %v: %v", root, err)
+		}
+	}
+}
+
+func TestAnACLThatTheCellWouldRefuseIsRefusedFirst(t *testing.T) {
+	source := &Tree{nodes: []*node{{path: "/", acl: []zk.ACL{{Perms: 1, Scheme: "ip", ID: "10.0.0.01"}}, stat: &zk.Stat{}}}}
+	if _, err := source.Plan(&Destination{mount: "/zk", root: "/zk"}, transfer.Options{}); !strings.Contains(fmt.Sprint(err), "10.0.0.01") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAQueuesImportGoesOnInACellThatCountsNoAwaitedChildren(t *testing.T) {
+	source := &Tree{nodes: []*node{{path: "/", acl: open, stat: &zk.Stat{Cversion: 2, NumChildren: 2}}}}
+	for _, item := range []string{"/0000000000", "/0000000001"} {
+		source.nodes = append(source.nodes, &node{path: item, acl: open, stat: &zk.Stat{}})
+	}
+	for lastChange, isRefused := range map[uint64]bool{5: false, 6: true} {
+		stat := &pb.Stat{Instance: 5, Created: 1, Modified: 1}
+		_, err := source.Plan(&Destination{mount: "/zk", root: "/zk/q", nodes: map[string]*existing{
+			"/zk/q":            {stat, &pb.ZKNodeRecord{NullData: true, Pzxid: lastChange, Created: 2, Children: 1}},
+			"/zk/q/0000000000": {stat, &pb.ZKNodeRecord{NullData: true}},
+		}}, transfer.Options{})
+		if (err != nil) != isRefused {
+			t.Errorf("with the children last changed at %d: %v", lastChange, err)
+		}
+	}
+}
+
+func TestTheNodesOfOneZooKeeperAreNotTakenForThoseThatAnotherHasDeleted(t *testing.T) {
+	root := []*node{{path: "/", acl: open, stat: &zk.Stat{}}}
+	first, second := &Tree{servers: "first", nodes: root}, &Tree{servers: "second", nodes: root}
+	to := &Destination{mount: "/zk", root: "/zk", nodes: map[string]*existing{
+		"/zk":     {&pb.Stat{Created: 1}, &pb.ZKNodeRecord{Origin: rootOrigin}},
+		"/zk/app": {&pb.Stat{}, &pb.ZKNodeRecord{Origin: first.markOf(root[0])}},
+	}}
+	for _, source := range []*Tree{first, second} {
+		if _, err := source.Plan(to, transfer.Options{}); (err != nil) != (source == first) {
+			t.Errorf("from the %s: %v", source.servers, err)
+		}
+	}
+}
