@@ -26,6 +26,10 @@ def _decode(encoded: bytes) -> messages.FeedChanges:
         raise errors.Invalid(f"the cell's reply makes no sense: {e}") from None
 
 
+def _after(reached: int, changes: list[messages.FeedChange]) -> list[messages.FeedChange]:
+    return [change for change in changes if change.revision > reached]
+
+
 def take(reply: messages.Reply, reached: int) -> Advance:
     """Return what a reply has after a revision (P14). Zero stands for the revision at which it begins."""
     if not reply.feed or not reply.feed.pages:
@@ -36,8 +40,8 @@ def take(reply: messages.Reply, reached: int) -> Advance:
         if reached and page.since > reached:
             raise errors.Invalid(f"the cell's reply makes no sense: it lacks the changes after revision {reached}")
         decoded = _decode(page.changes)
-        changes += [change for change in decoded.changes if change.revision > reached]
-        unreadable += [change for change in decoded.unreadable if change.revision > reached]
+        changes += _after(reached, decoded.changes)
+        unreadable += _after(reached, decoded.unreadable)
         reached = max(reached, page.through)
     return Advance(changes, reached, reply.feed.pages[-1].more, unreadable)
 

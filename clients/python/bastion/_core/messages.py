@@ -102,7 +102,6 @@ class Answer:
     contents: bytes = scalar(5, "bytes")
     entries: list[DirEntry] = repeated(6, DirEntry)
     more: bool = scalar(7, "bool")
-    unreadable: int = scalar(8, "uint")
     not_dir: bool = scalar(8, "bool")
     checksum: int = scalar(10, "fixed32")
     listing: PackedListing | None = optional(12, PackedListing)
@@ -128,6 +127,7 @@ class FeedPage:
     next: str = scalar(5, "string")
     checksum: int = scalar(6, "fixed32")
     more: bool = scalar(7, "bool")
+    unreadable: int = scalar(8, "uint")
 
 
 @dataclass(slots=True)
