@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -106,6 +108,11 @@ func (g *globals) importTree(root string, export *transfer.Export, options trans
 	})
 	if err != nil {
 		return err
+	}
+	if sequences := export.Sequences(); options.RenameSequential {
+		for _, prefix := range slices.Sorted(maps.Keys(sequences)) {
+			fmt.Fprintf(os.Stderr, "bastion: sequential files renamed from %s...: %d\n", prefix, sequences[prefix])
+		}
 	}
 	return g.out.print(map[string]any{"path": root, "written": written}, "")
 }

@@ -28,6 +28,8 @@ type header struct {
 	Format   int    `json:"bastion_export"`
 	Path     string `json:"path"`
 	Revision uint64 `json:"revision,string"`
+
+	SequentialFrom uint64 `json:"sequential_from,string,omitempty"` // a name that ends with a lower number is an ordinary one
 }
 
 // A line is a node, or the end.
@@ -90,7 +92,7 @@ func Write(to io.Writer, root string, tree bastion.Tree) (leftOut int, _ error) 
 	out := bufio.NewWriter(to)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
-	_ = lines.Encode(header{format, root, tree.Revision}) // Flush returns the first error
+	_ = lines.Encode(header{format, root, tree.Revision, sequentialFrom(tree)}) // Flush returns the first error
 	for path, f := range tree.All() {
 		l := line{Path: path, Dir: f.Dir}
 		switch {
@@ -119,6 +121,8 @@ type Export struct {
 	revision uint64
 	nodes    []line // in order of path
 	ended    bool
+
+	sequentialFrom uint64 // as in a header
 }
 
 // Read takes what Write wrote, perhaps after it was edited.
@@ -197,6 +201,7 @@ func (e *Export) takeHeader(text []byte) error {
 		return fmt.Errorf("the export is of format %d, which needs a newer bastion", h.Format)
 	}
 	e.root, e.revision = h.Path, h.Revision
+	e.sequentialFrom = h.SequentialFrom
 	return name.Check(h.Path)
 }
 

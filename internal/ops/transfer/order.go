@@ -6,22 +6,65 @@ package transfer
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const revisionDigits = 20
+const (
+	revisionDigits = 20
+	// firstTimedRevision stands for February 2026, before any cell had sequential names.
+	// Counters, and times in seconds or milliseconds, are below it.
+	firstTimedRevision = 1 << 42
+)
 
 // sequentialEnd matches a revision, and then any tag and any end that the name had before it was renamed.
 var sequentialEnd = regexp.MustCompile(`\d{20}(-\d{20})*(-\d{3}[0-9a-f]{8})?$`)
 
 func inName(revision uint64) string { return fmt.Sprintf("%0*d", revisionDigits, revision) }
 
+// sequentialFrom returns the lowest number that a cell may have put in a name of the tree, or zero if no name ends with a lower one.
+func sequentialFrom(tree bastion.Tree) uint64 {
+	var from, lowest uint64 = firstTimedRevision, firstTimedRevision
+	for path, f := range tree.All() {
+		end := sequentialEnd.FindString(path)
+		if f.Dir || end == "" || wasRenamed(end) {
+			continue
+		}
+		number, _ := strconv.ParseUint(end[:revisionDigits], 10, 64) // the highest, if it is too high
+		lowest = min(lowest, number)
+		if number == f.Instance { // this cell chose it, perhaps before its revisions stood for times
+			from = min(from, number)
+		}
+	}
+	if lowest == from {
+		return 0
+	}
+	return from
+}
+
+func wasRenamed(end string) bool { return strings.HasPrefix(end, inName(0)+"-") }
+
+// Sequences returns how many sequential files the export has, by their paths up to the number.
+func (e *Export) Sequences() map[string]int {
+	counts := map[string]int{}
+	for _, l := range e.nodes {
+		if end := e.sequentialEnd(l); end != "" {
+			counts[strings.TrimSuffix(l.Path, end)]++
+		}
+	}
+	return counts
+}
+
 // sequentialEnd returns what the cell added to a node's name, or "" if it did not choose that.
 func (e *Export) sequentialEnd(l line) string {
 	end := sequentialEnd.FindString(strings.TrimPrefix(l.Path, e.root))
 	if l.Dir || end == "" || end[:revisionDigits] > inName(e.revision) {
+		return ""
+	}
+	if end[:revisionDigits] < inName(e.sequentialFrom) && !wasRenamed(end) {
 		return ""
 	}
 	return end

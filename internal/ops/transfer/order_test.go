@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -43,5 +44,23 @@ func TestAQueueThatIsRenamedInCellAfterCellKeepsItsOrder(t *testing.T) {
 			}
 			queue[i] = "/q" + below
 		}
+	}
+}
+
+func TestAnOrdinaryNameThatEndsInTwentyDigitsIsNoItem(t *testing.T) {
+	s := newSite(t)
+	first, second := "/segment-"+inName(42), "/segment-"+inName(1_799_000_000_000)
+	s.do(write("/from"+first, ""), write("/from"+second, ""), bastion.OpCreateSequential("/from/job-", nil))
+	e := s.export("/from")
+	if got := e.Sequences(); len(got) != 1 || got["/from/job-"] != 1 {
+		t.Errorf("its sequences are %v", got)
+	}
+	for range 2 { // a finished item would not be made again
+		must(e.Import(s.ctx, s.admin, "/to", Options{RenameSequential: true}, quiet))
+		names := slices.Sorted(maps.Keys(s.read("/to")))
+		if len(names) != 4 || !strings.HasPrefix(names[1], "/job-"+inName(0)+"-") || names[2] != first || names[3] != second {
+			t.Fatalf("the copy has %q", names)
+		}
+		s.do(bastion.OpDelete("/to" + first))
 	}
 }
