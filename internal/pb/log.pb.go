@@ -97,6 +97,7 @@ type Batch struct {
 	Basis         uint64    `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`
 	Confirmed     *StateSum `protobuf:"bytes,81,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // from cell version 4: the latest that a majority had confirmed; the state ignores it
 	Time          uint64    `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`           // from cell version 5, with commands: the master's time of day, in milliseconds since 1970
+	Age           uint64    `protobuf:"varint,8,opt,name=age,proto3" json:"age,omitempty"`             // from cell version 7: the cell's, in milliseconds; see state/age.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *Batch) GetConfirmed() *StateSum {
 func (x *Batch) GetTime() uint64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Batch) GetAge() uint64 {
+	if x != nil {
+		return x.Age
 	}
 	return 0
 }
@@ -740,6 +748,7 @@ type CellRecord struct {
 	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                                        // from cell version 4: of the checksums of all logical records; see state/sum.go
 	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                              // from cell version 4: a checksum of the outcomes of all commands since then, in order
 	ZkRevision    uint64                 `protobuf:"varint,48,opt,name=zk_revision,json=zkRevision,proto3" json:"zk_revision,omitempty"`         // from cell version 5: the last that changed a ZooKeeper node
+	Age           uint64                 `protobuf:"varint,49,opt,name=age,proto3" json:"age,omitempty"`                                         // from cell version 7: that of the last entry
 	RecentSums    []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"` // from cell version 4: the sums before the last few entries, newest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -855,6 +864,13 @@ func (x *CellRecord) GetOutcomes() uint64 {
 func (x *CellRecord) GetZkRevision() uint64 {
 	if x != nil {
 		return x.ZkRevision
+	}
+	return 0
+}
+
+func (x *CellRecord) GetAge() uint64 {
+	if x != nil {
+		return x.Age
 	}
 	return 0
 }
@@ -1777,7 +1793,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xd9\x04\n" +
+	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xeb\x04\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1794,7 +1810,8 @@ const file_log_proto_rawDesc = "" +
 	"\askip_to\x18Z \x01(\x04R\x06skipTo\x12\x14\n" +
 	"\x05basis\x18P \x01(\x06R\x05basis\x122\n" +
 	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\x12\x12\n" +
-	"\x04time\x18\a \x01(\x04R\x04time\"2\n" +
+	"\x04time\x18\a \x01(\x04R\x04time\x12\x10\n" +
+	"\x03age\x18\b \x01(\x04R\x03age\"2\n" +
 	"\bStateSum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"O\n" +
@@ -1853,7 +1870,7 @@ const file_log_proto_rawDesc = "" +
 	"reap_as_of\x181 \x01(\x04R\breapAsOf\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\xcb\x03\n" +
+	"briefError\"\xdd\x03\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1869,7 +1886,8 @@ const file_log_proto_rawDesc = "" +
 	"\x03sum\x18P \x01(\x06R\x03sum\x12\x1a\n" +
 	"\boutcomes\x18Q \x01(\x06R\boutcomes\x12\x1f\n" +
 	"\vzk_revision\x180 \x01(\x04R\n" +
-	"zkRevision\x12\x1f\n" +
+	"zkRevision\x12\x10\n" +
+	"\x03age\x181 \x01(\x04R\x03age\x12\x1f\n" +
 	"\vrecent_sums\x18R \x03(\x06R\n" +
 	"recentSums\"\x9f\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +

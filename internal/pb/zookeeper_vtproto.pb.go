@@ -940,6 +940,11 @@ func (m *ZKNodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdleFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleFrom))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Origin != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
 		i--
@@ -1437,6 +1442,9 @@ func (m *ZKNodeRecord) SizeVT() (n int) {
 	}
 	if m.Origin != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Origin))
+	}
+	if m.IdleFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4092,6 +4100,25 @@ func (m *ZKNodeRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Origin |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleFrom", wireType)
+			}
+			m.IdleFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdleFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

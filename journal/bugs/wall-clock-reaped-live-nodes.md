@@ -13,5 +13,5 @@ Below 7 the entry must still judge by its time. So there one case is left: a wri
 
 **Tests.** `TestAWallClockThatJumpsShortensNoTTL` and `TestNoWallClockHasANodeReapedEarly`.
 
-**Cost.** A replica that loads its state counts from then. A TTL that is longer than any master has been running does not run out.
+**Cost.** A replica that loads its state counts from then. A TTL that is longer than any master has been running does not run out. That was [mended later](restarts-kept-a-ttl-from-running-out.md).
 The index has a second tree, about 24 bytes more for each such node, which the cap does not count.

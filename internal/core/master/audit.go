@@ -61,6 +61,6 @@ func (m *Master) HurryAudit() { m.auditor.nextAt = 0 }
 func (m *Master) ProposeAudit(now clock.Instant, appendToLog func(data []byte) bool) {
 	m.now = now
 	if m.auditor.isDue(now) && m.batcher.mayPropose() {
-		m.batcher.proposeAudit(m.auditor.next(now), appendToLog)
+		m.batcher.proposeAudit(now, m.auditor.next(now), appendToLog)
 	}
 }

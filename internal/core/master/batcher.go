@@ -85,6 +85,7 @@ type batcher struct {
 
 	skipTo    uint64           // the first entries carry it: see history.go
 	timeOfDay func() time.Time // or nil: see StampWith
+	bornAt    clock.Instant    // when the cell's age was zero; clock.Never until an entry has carried that
 
 	confirmedIndex, confirmedSum uint64 // see SetConfirmed
 
@@ -107,7 +108,7 @@ type interestKey struct {
 }
 
 func newBatcher(epoch uint64, st *state.State) *batcher {
-	return &batcher{state: st, epoch: epoch, version: st.VersionToPropose(), removing: map[interestKey]bool{}}
+	return &batcher{state: st, epoch: epoch, bornAt: clock.Never, version: st.VersionToPropose(), removing: map[interestKey]bool{}}
 }
 
 // reserve returns the proposal that takes the next item, of the given size.
@@ -283,19 +284,19 @@ func (b *batcher) proposeAt() clock.Instant {
 
 // propose offers the log the entries that are due, until it refuses.
 func (b *batcher) propose(now clock.Instant, appendToLog func(data []byte) bool) {
-	for now >= b.proposeAt() && b.offer(b.unproposed[0], appendToLog) {
+	for now >= b.proposeAt() && b.offer(now, b.unproposed[0], appendToLog) {
 		b.unproposed[0], b.proposedAt = nil, now
 		b.unproposed = b.unproposed[1:]
 	}
 }
 
 // proposeAudit offers the log an audit alone, ahead of all that is unproposed.
-func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) {
-	b.offer(&proposal{batch: pb.Batch{Epoch: b.epoch, Audit: a}}, appendToLog)
+func (b *batcher) proposeAudit(now clock.Instant, a *pb.Audit, appendToLog func(data []byte) bool) {
+	b.offer(now, &proposal{batch: pb.Batch{Epoch: b.epoch, Audit: a}}, appendToLog)
 }
 
 // offer encodes a proposal, and reports whether the log took it.
-func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
+func (b *batcher) offer(now clock.Instant, p *proposal, appendToLog func(data []byte) bool) bool {
 	b.prefetcher.ForEncoding(p.batch.Commands)
 	b.screenClaims(p) // mutant:Q2-offer
 	p.batch.Version, p.batch.Cap = b.version, nil
@@ -304,6 +305,7 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	}
 	p.batch.SkipTo = b.pendingSkip()
 	p.batch.Time = b.stamp(&p.batch)
+	p.batch.Age = b.age(now)
 	p.batch.MemberCaps = nil
 	if p.batch.Audit != nil && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
 		p.batch.MemberCaps = b.memberCaps.Proto()

@@ -3,6 +3,7 @@ package master
 import (
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -31,4 +32,15 @@ func (b *batcher) stamp(batch *pb.Batch) uint64 {
 		return 0
 	}
 	return state.StampOf(b.timeOfDay())
+}
+
+// age returns the cell's age as an entry carries it. It asks the state only once, or each entry would lose the time of its commit.
+func (b *batcher) age(now clock.Instant) uint64 {
+	if b.version < state.AgeVersion {
+		return 0
+	}
+	if b.bornAt == clock.Never {
+		b.bornAt = now.Add(-max(b.state.Age(now), time.Millisecond))
+	}
+	return uint64(now.Sub(b.bornAt).Milliseconds())
 }

@@ -15,7 +15,7 @@ func TestNoRevisionIsSkippedBelowItsVersion(t *testing.T) {
 	b.skipTo = 1000
 	nextSkip := func() uint64 {
 		p := &proposal{}
-		b.offer(p, func([]byte) bool { return true })
+		b.offer(0, p, func([]byte) bool { return true })
 		return p.batch.SkipTo
 	}
 	if to := nextSkip(); to != 0 || pb.Gaps(st.History(b.skipTo).Gaps).Has(500) {

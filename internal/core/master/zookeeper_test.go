@@ -147,8 +147,41 @@ func TestAZooKeeperReadWaitsForAFetchOrTheNextWrite(t *testing.T) {
 	}
 }
 
-func TestTheMasterReapsWhatIsDue(t *testing.T) {
+// underEachRuleOfReaping runs a test at the last version without the cell's age, and at the first with it.
+func underEachRuleOfReaping(t *testing.T, test func(*testing.T, *zkRig)) {
+	for _, version := range []uint32{state.AgeVersion - 1, state.AgeVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			z := newZKRig(t)
+			z.master.RaiseVersion(version)
+			test(t, z)
+		})
+	}
+}
+
+func TestATTLRunsOutThoughEveryReplicaRestartsMoreOften(t *testing.T) {
 	z := newZKRig(t)
+	z.master.RaiseVersion(state.AgeVersion)
+	op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
+	op.Ttl = 3000
+	z.change(z.call(op))
+	began := z.now
+	isGone := func() bool { return z.state.Lookup("/zk/a").Version() == 0 }
+	restarts := int64(0)
+	for ; !isGone() && restarts < 10; restarts++ {
+		z.failover()
+		z.master.StampWith(func() time.Time { return time.Unix(3600*restarts, 0) })
+		startedAt := z.now
+		z.until("the next restart", func() bool { return isGone() || z.now.Sub(startedAt) >= 4*master.AuditEvery })
+	}
+	unlogged := time.Duration(restarts) * master.AuditEvery
+	if took := z.now.Sub(began); took < 2990*time.Millisecond || took > 3*time.Second+unlogged {
+		t.Fatalf("after %v it is gone: %v", took, isGone())
+	}
+}
+
+func TestTheMasterReapsWhatIsDue(t *testing.T) { underEachRuleOfReaping(t, reapWhatIsDue) }
+
+func reapWhatIsDue(t *testing.T, z *zkRig) {
 	z.master.StampWith(func() time.Time { return time.Unix(1000, int64(z.now)) })
 	for range 2 {
 		op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
@@ -160,8 +193,9 @@ func TestTheMasterReapsWhatIsDue(t *testing.T) {
 	}
 }
 
-func TestAWallClockThatJumpsShortensNoTTL(t *testing.T) {
-	z := newZKRig(t)
+func TestAWallClockThatJumpsShortensNoTTL(t *testing.T) { underEachRuleOfReaping(t, jumpTheWallClock) }
+
+func jumpTheWallClock(t *testing.T, z *zkRig) {
 	seconds := int64(1000)
 	z.master.StampWith(func() time.Time { return time.Unix(seconds, int64(z.now)) })
 	op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)

@@ -55,6 +55,7 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.Locks.beginEntry()
 	s.limits = s.meta.limits(capOf(b))
 	s.time = stamp(min(b.Time, maxStamp))
+	s.meta.raiseAge(age(b.Age))
 	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
 	logged := s.Interests.log.bytes

@@ -73,6 +73,9 @@ func (m *cellMeta) computeSum() uint64 {
 	if m.zkRevision != 0 {
 		h = h.number(m.zkRevision)
 	}
+	if m.age != 0 {
+		h = h.number(uint64(m.age))
+	}
 	for _, length := range m.gaps {
 		h = h.number(length)
 	}

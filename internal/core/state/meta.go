@@ -22,6 +22,7 @@ type cellMeta struct {
 	version     uint32     // the cell version; 0 until the first entry, and it never falls
 	revision    uint64     // the highest number drawn so far
 	zkRevision  uint64     // the last that changed a ZooKeeper node
+	age         age        // of the last entry
 	gaps        pb.Gaps    // the latest runs of revisions that were skipped
 	leases      *pb.Leases // the longest that any master may have granted
 	auditCursor string     // the path at which the next audit begins
@@ -142,6 +143,7 @@ func (m *cellMeta) record() *pb.CellRecord {
 	r.MemberCaps = m.memberCaps.Proto()
 	r.Gaps = m.gaps
 	r.ZkRevision = m.zkRevision
+	r.Age = uint64(m.age)
 	r.Sum = m.savedSum
 	if m.version >= SumVersion {
 		r.Outcomes = uint64(m.outcomes)
@@ -163,6 +165,7 @@ func (m *cellMeta) restore(value []byte) error {
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
 	m.gaps = r.Gaps
 	m.zkRevision = r.ZkRevision
+	m.age = age(r.Age)
 	m.savedSum = r.Sum
 	m.outcomes = checksum(r.Outcomes)
 	copy(m.recentSums[:], r.RecentSums)

@@ -29,6 +29,7 @@ type State struct {
 	feed       feedRecord
 	zkEvents   feedRecord
 	reapable   reapIndex
+	ageReading ageReading
 
 	Contents  ContentStore
 	Access    AccessControl

@@ -77,6 +77,7 @@ func (d *draft) countsImports() bool { return d.state.meta.version >= zkImportVe
 func (z *znode) await(children uint32) {
 	z.container = false
 	z.ttl = 0
+	z.idleFrom = 0
 	z.emptied = 0
 	if children > z.awaited {
 		z.created += int32(children - z.awaited)

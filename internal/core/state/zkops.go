@@ -242,6 +242,9 @@ func (d *draft) newZnode(z znode) *node {
 	n := newNode(d.revision, d.session.account)
 	n.stamps = stamps{created: d.state.time, modified: d.state.time}
 	z.pzxid = d.revision
+	if z.ttl != 0 {
+		z.idleFrom = d.state.meta.age
+	}
 	n.zk = &z
 	return n
 }
@@ -263,6 +266,9 @@ func (d *draft) setZKData(path string, n *node, data []byte) {
 	n.writer = d.session.account
 	n.author = nil
 	n.zk.nullData = data == nil
+	if n.zk.ttl != 0 {
+		n.zk.idleFrom = d.state.meta.age
+	}
 	d.state.Contents.setContents(n, path, data)
 }
 
@@ -289,6 +295,7 @@ func (d *draft) unlinkZnode(path string) {
 	parent := d.changeZKChildren(path, -1)
 	if parent.zk.container {
 		parent.zk.emptied = d.state.time
+		parent.zk.idleFrom = d.state.meta.age
 	}
 	d.noteZKEvent(pb.ZKEvent_DELETED, path, d.at(path), parent)
 	d.set(path, nil)

@@ -1,7 +1,8 @@
 package state
 
 // A container goes some time after its last child, and a childless node with a TTL goes once it has not been written for that long.
-// Wall clocks may be wrong, so each replica counts that time on its lease clock, from when it applied the change or loaded the node.
+// Wall clocks may be wrong, so that time is counted by the cell's age (age.go). A change from before AgeVersion has none. It is
+// taken to be as old as that version, and each replica also counts on its lease clock, from when it applied the change or loaded the node.
 // The master names those that are due, and the entry spares any that has changed meanwhile.
 
 import (
@@ -27,20 +28,22 @@ const (
 // and no others. Before it, an entry judges them by the time of day that it carries.
 const ReapByRevisionVersion = 7
 
-// A reapIndex has the nodes that have a life, and when each ends by this replica's lease clock. No entry's result depends on it.
-// The zero reapIndex is empty.
+// A reapIndex has the nodes that have a life, and when each ends. No entry's result depends on it. The zero reapIndex is empty.
 type reapIndex struct {
+	byAge *btree.BTreeG[reapable] // those without children; it follows from the tree
+
+	// These have the lives that began at no age, and go by this replica's lease clock.
 	byPath *btree.BTreeG[reapable]
-	byTime *btree.BTreeG[reapable] // the same, less some that are due but have children
+	byTime *btree.BTreeG[reapable] // less some that are due but have children
 }
 
 type reapable struct {
-	due  clock.Instant // or uncounted
+	due  int64 // in milliseconds, or uncounted
 	path string
 }
 
 // uncounted stands for the end of a life that CountLives has yet to see.
-const uncounted clock.Instant = math.MinInt64
+const uncounted = math.MinInt64
 
 func (a reapable) isBefore(b reapable) bool {
 	return cmp.Or(cmp.Compare(a.due, b.due), strings.Compare(a.path, b.path)) < 0
@@ -51,16 +54,21 @@ type life struct {
 	length   stamp
 	revision uint64 // of that change
 	stamped  stamp  // the time of day in that change's entry
+	from     age    // and the cell's age
 }
+
+func (l life) end() int64 { return int64(l.from) + int64(l.length) }
+
+func (l life) isAgeless() bool { return l.length != 0 && l.from == 0 }
 
 // life is for a node that may be nil.
 func (n *node) life() life {
 	switch {
 	case !n.isZK():
 	case n.zk.ttl != 0:
-		return life{n.zk.ttl, n.generation, n.modified}
+		return life{n.zk.ttl, n.generation, n.modified, n.zk.idleFrom}
 	case n.zk.container && n.zk.created != 0 && n.zk.children == 0:
-		return life{emptyContainerLife, n.zk.pzxid, n.zk.emptied}
+		return life{emptyContainerLife, n.zk.pzxid, n.zk.emptied, n.zk.idleFrom}
 	}
 	return life{}
 }
@@ -69,41 +77,52 @@ func (n *node) isReapable() bool { return n.life().length != 0 && n.zk.children 
 
 // replace takes a change to the tree. Either node may be nil.
 func (x *reapIndex) replace(path string, old, n *node) {
-	due := uncounted
-	if before := old.life(); before.length != 0 && x.byPath != nil {
-		r, found := x.byPath.Delete(reapable{path: path})
-		x.byTime.Delete(r)
-		if found && before == n.life() {
-			due = r.due
-		}
-	}
-	if n.life().length != 0 {
-		x.add(reapable{due, strings.Clone(path)})
-	}
-}
-
-func (x *reapIndex) add(r reapable) {
-	if x.byPath == nil {
+	if x.byAge == nil {
+		x.byAge = btree.NewG(32, reapable.isBefore)
 		x.byPath = btree.NewG(32, func(a, b reapable) bool { return a.path < b.path })
 		x.byTime = btree.NewG(32, reapable.isBefore)
 	}
+	if old.isReapable() {
+		x.byAge.Delete(reapable{old.life().end(), path})
+	}
+	due := int64(uncounted)
+	if old.life().isAgeless() {
+		r, found := x.byPath.Delete(reapable{path: path})
+		x.byTime.Delete(r)
+		if found && old.life() == n.life() {
+			due = r.due
+		}
+	}
+	if n.life().length == 0 {
+		return
+	}
+	path = strings.Clone(path)
+	if n.isReapable() {
+		x.byAge.ReplaceOrInsert(reapable{n.life().end(), path})
+	}
+	if n.life().isAgeless() {
+		x.addAgeless(reapable{due, path})
+	}
+}
+
+func (x *reapIndex) addAgeless(r reapable) {
 	x.byPath.ReplaceOrInsert(r)
 	x.byTime.ReplaceOrInsert(r)
 }
 
 func (x *reapIndex) postpone(r reapable, due clock.Instant) {
 	x.byTime.Delete(r)
-	x.add(reapable{due, r.path})
+	x.addAgeless(reapable{time.Duration(due).Milliseconds(), r.path})
 }
 
-// dueBefore returns one command's worth at most.
-func (x *reapIndex) dueBefore(limit clock.Instant) []reapable {
-	if x.byTime == nil {
+// dueBefore returns one command's worth at most. The tree may be nil.
+func dueBefore(tree *btree.BTreeG[reapable], limit int64) []reapable {
+	if tree == nil {
 		return nil
 	}
 	var due []reapable
 	bytes := 0
-	x.byTime.AscendLessThan(reapable{due: limit}, func(r reapable) bool {
+	tree.AscendLessThan(reapable{due: limit}, func(r reapable) bool {
 		due = append(due, r)
 		bytes += len(r.path)
 		return len(due) < maxReaped && bytes < maxReapedBytes
@@ -111,10 +130,11 @@ func (x *reapIndex) dueBefore(limit clock.Instant) []reapable {
 	return due
 }
 
-// CountLives begins to count the lives of some nodes that have been changed or loaded. Call it every few
-// milliseconds, at followers too, so that a new master need not start again.
+// CountLives reads the cell's age, and begins to count some of the lives that have none. Call it every few
+// milliseconds, at followers too, so that the time of a failover counts.
 func (s *State) CountLives(now clock.Instant) {
-	for _, r := range s.reapable.dueBefore(uncounted + 1) {
+	s.Age(now)
+	for _, r := range dueBefore(s.reapable.byTime, uncounted+1) {
 		length := time.Duration(s.tree.get(r.path).life().length) * time.Millisecond
 		s.reapable.postpone(r, now.Add(length))
 	}
@@ -123,7 +143,10 @@ func (s *State) CountLives(now clock.Instant) {
 // Reap returns the command that reaps the next nodes that are due, or nil if there are none. The time of day can only delay that.
 func (s *State) Reap(now clock.Instant, timeOfDay time.Time) *pb.Command {
 	s.CountLives(now)
-	due := s.reapable.dueBefore(now)
+	due := dueBefore(s.reapable.byAge, s.Age(now).Milliseconds())
+	if len(due) == 0 {
+		due = dueBefore(s.reapable.byTime, time.Duration(now).Milliseconds())
+	}
 	if len(due) == 0 || s.meta.writesBlocked {
 		return nil
 	}
@@ -151,7 +174,7 @@ func (s *State) Reap(now clock.Instant, timeOfDay time.Time) *pb.Command {
 func reaps(c *pb.Command, n *node, at stamp) bool {
 	l := n.life()
 	if c.ReapAsOf != 0 {
-		return l.revision <= c.ReapAsOf
+		return l.revision <= c.ReapAsOf // mutant:reaping-revision
 	}
 	return l.stamped+l.length < at
 }

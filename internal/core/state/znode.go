@@ -16,6 +16,8 @@ const ZKVersion = 5
 const (
 	// znodeBytes is what a znode takes in its item, beside its ACL.
 	znodeBytes = 8 + 4*4 + 8 + 1
+	// idleFromBytes is added to that if it has that field.
+	idleFromBytes = 8
 	// reapableOverhead is a container's or a TTL node's place in the reapIndex, beside its path.
 	reapableOverhead = 48
 	// emptyContainerLife is within the minute that ZooKeeper may take, and spares the parent of a lock that is in steady use.
@@ -32,6 +34,7 @@ type znode struct {
 	emptied           stamp  // when a container last lost a child; no node has both this and a ttl
 	awaited           uint32 // children that created counts, and an import has yet to make; never in a container, or with a ttl
 	origin            uint32 // as in a ZKImport; likewise
+	idleFrom          age    // the cell's when a container last lost a child, or a node with a ttl was last written
 
 	nullData, container bool
 	acl                 zkACL
@@ -55,6 +58,7 @@ const (
 	nullDataFlag = 1 << iota
 	containerFlag
 	importedFlag
+	idleFromFlag
 )
 
 // imported packs the fields that only an import sets.
@@ -79,12 +83,18 @@ func (z *znode) appendTo(b []byte) []byte {
 	for _, n := range [...]int32{z.version, z.aversion, z.created, z.children} {
 		b = binary.LittleEndian.AppendUint32(b, uint32(n))
 	}
+	if z.idleFrom != 0 {
+		return append(appendNumbers(append(b, flags|idleFromFlag), uint64(z.idleFrom)), z.acl...)
+	}
 	return append(append(b, flags), z.acl...)
 }
 
 func (z *znode) packedSize() int {
 	if z == nil {
 		return 0
+	}
+	if z.idleFrom != 0 {
+		return znodeBytes + idleFromBytes + len(z.acl)
 	}
 	return znodeBytes + len(z.acl)
 }
@@ -110,6 +120,9 @@ func unpackZnode(f fields) *znode {
 		z.origin = uint32(z.ttl >> 32)
 		z.ttl = 0
 	}
+	if flags&idleFromFlag != 0 && len(f) >= idleFromBytes {
+		z.idleFrom = age(f.number())
+	}
 	z.acl = zkACL(f)
 	return z
 }
@@ -123,6 +136,7 @@ func (z *znode) record() *pb.ZKNodeRecord {
 		Pzxid: z.pzxid, Version: z.version, Aversion: z.aversion, Created: z.created, Children: z.children,
 		Ttl: uint64(z.ttl), Emptied: uint64(z.emptied), NullData: z.nullData, Container: z.container, Acl: []byte(z.acl),
 		Awaited: z.awaited, Origin: z.origin,
+		IdleFrom: uint64(z.idleFrom),
 	}
 }
 
@@ -134,6 +148,7 @@ func znodeOf(r *pb.ZKNodeRecord) *znode {
 		pzxid: r.Pzxid, version: r.Version, aversion: r.Aversion, created: r.Created, children: r.Children,
 		ttl: stamp(r.Ttl), emptied: stamp(r.Emptied), nullData: r.NullData, container: r.Container, acl: zkACL(r.Acl),
 		awaited: r.Awaited, origin: r.Origin,
+		idleFrom: age(r.IdleFrom),
 	}
 }
 
@@ -141,6 +156,9 @@ func (h checksum) znode(z *znode) checksum {
 	h = h.number(z.pzxid).number(uint64(z.version)).number(uint64(z.aversion)).number(uint64(z.created)).number(uint64(z.children))
 	if z.imported() != 0 { // never below zkImportVersion
 		h = h.number(z.imported())
+	}
+	if z.idleFrom != 0 {
+		h = h.number(uint64(z.idleFrom))
 	}
 	return h.number(uint64(z.ttl)).number(uint64(z.emptied)).flags(z.nullData, z.container).text(string(z.acl))
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -25,6 +26,9 @@ type zkCell struct {
 	t       testing.TB
 	now     time.Time
 	version uint32
+
+	bornAt         time.Time // when its age was zero
+	wallClockError time.Duration
 }
 
 // A zkConn is one connection of a session.
@@ -45,7 +49,12 @@ func newZKCellAt(t testing.TB, version uint32) *zkConn {
 }
 
 func (z *zkCell) log(c *pb.Command) Outcome {
-	return z.Apply(0, &pb.Batch{Version: z.version, Epoch: z.Epoch(0), Time: StampOf(z.now), Commands: []*pb.Command{c}})[0]
+	b := &pb.Batch{Version: z.version, Epoch: z.Epoch(0), Time: StampOf(z.now.Add(z.wallClockError)), Commands: []*pb.Command{c}}
+	if z.version >= AgeVersion {
+		z.bornAt = cmp.Or(z.bornAt, z.now.Add(-time.Millisecond))
+		b.Age = uint64(z.now.Sub(z.bornAt).Milliseconds())
+	}
+	return z.Apply(0, b)[0]
 }
 
 func (z *zkCell) open(who *pb.Principal) *zkConn {
@@ -165,8 +174,9 @@ func (c *zkConn) zkStats() map[string]*pb.ZKStat {
 
 // Each step is checked in three ways: the events lead to the tree, no cached answer changes unless
 // it was invalidated (C2), and the records hold the whole state.
-func TestRandomZooKeeperWrites(t *testing.T) {
-	root := newZKCell(t)
+func TestRandomZooKeeperWrites(t *testing.T) { underEachRuleOfReaping(t, writeAtRandom) }
+
+func writeAtRandom(t *testing.T, root *zkConn) {
 	root.identities = []*pb.ZKIdentity{{Scheme: "super"}}
 	random := zkrandom.Source{Rand: rand.New(rand.NewPCG(1, 0)), TTL: 30_000}
 	var cached []string
@@ -228,6 +238,14 @@ func (z *zkCell) reloadZK(t *testing.T) {
 	loaded := z.reload(t)
 	if auditAll(loaded) != auditAll(z.State) || !slices.Equal(mortal(loaded), mortal(z.State)) || loaded.Size() != z.Size() {
 		t.Fatalf("after request %d the state read back differs", z.request)
+	}
+	if z.version >= AgeVersion { // before it each replica counts from when it loaded a node
+		later := z.now.Add(time.Hour)
+		reapAt(loaded, z.now)
+		reapAt(z.State, z.now)
+		if got, want := reapAt(loaded, later).GetReap(), reapAt(z.State, later).GetReap(); !slices.Equal(got, want) {
+			t.Fatalf("the state read back reaps %v, and not %v", got, want)
+		}
 	}
 	z.State = loaded
 }
@@ -396,19 +414,39 @@ func TestEventsCarryACLsUpToABound(t *testing.T) {
 // reapAt is Reap with clocks that agree.
 func reapAt(s *State, now time.Time) *pb.Command { return s.Reap(clock.Instant(now.UnixNano()), now) }
 
-// mortal returns the paths of the nodes that have a life.
-func mortal(s *State) (paths []string) {
-	if s.reapable.byPath != nil {
-		s.reapable.byPath.Ascend(func(r reapable) bool {
-			paths = append(paths, r.path)
+// mortal describes the nodes that have a life, with when that ends, in the order in which they will be reaped.
+func mortal(s *State) (lives []string) {
+	describe := func(due int64, path string) {
+		n := s.tree.get(path)
+		lives = append(lives, fmt.Sprint(path, due, n.life(), n.isReapable()))
+	}
+	if x := s.reapable; x.byAge != nil {
+		x.byAge.Ascend(func(r reapable) bool {
+			describe(r.due, r.path)
+			return true
+		})
+		x.byPath.Ascend(func(r reapable) bool {
+			if x.byTime.Has(r) || !s.tree.get(r.path).isReapable() {
+				describe(0, r.path) // each replica has its own count
+			}
 			return true
 		})
 	}
-	return paths
+	return lives
+}
+
+// underEachRuleOfReaping runs a test at the last version whose entries judge by the time of day, and at the first with an age.
+func underEachRuleOfReaping(t *testing.T, test func(*testing.T, *zkConn)) {
+	for _, version := range []uint32{ReapByRevisionVersion - 1, AgeVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, newZKCellAt(t, version)) })
+	}
 }
 
 func TestANodeIsReapedOnlyIfItIsStillDue(t *testing.T) {
-	c := newZKCell(t)
+	underEachRuleOfReaping(t, reapOnlyWhatIsStillDue)
+}
+
+func reapOnlyWhatIsStillDue(t *testing.T, c *zkConn) {
 	ttl := func(path string) *pb.ZKOp {
 		op := zkMake(path, pb.ZKOp_PERSISTENT_WITH_TTL)
 		op.Ttl = int64(emptyContainerLife)

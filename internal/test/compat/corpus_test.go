@@ -76,6 +76,9 @@ func (g *generator) apply(entry string) []state.Outcome {
 
 func (g *generator) propose(b *pb.Batch) {
 	b.Version, b.Epoch = g.version, b.Epoch+g.state.Epoch(term)
+	if g.version >= state.AgeVersion {
+		b.Age = 1 + 100*uint64(len(g.lines))
+	}
 	if g.version >= state.StampVersion && b.Time == 0 {
 		b.Time = 1_800_000_000_000 + uint64(len(g.lines))
 	}

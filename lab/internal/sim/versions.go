@@ -49,6 +49,9 @@ func (l *ledger) checkVersion(b *pb.Batch) {
 	if isStamped := b.Version >= state.StampVersion && len(b.Commands) > 0; isStamped != (b.Time != 0) {
 		l.fail("V1", "an entry of cell version %d, with %d commands, has the time %d", b.Version, len(b.Commands), b.Time)
 	}
+	if hasAge := b.Version >= state.AgeVersion; hasAge != (b.Age != 0) {
+		l.fail("V1", "an entry of cell version %d has the age %d", b.Version, b.Age)
+	}
 	if v := l.state.Version(); v >= version.Floor && b.Version > v {
 		l.reach(VersionRose)
 	}
