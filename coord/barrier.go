@@ -1,23 +1,30 @@
 package coord
 
+// A barrier's directory has three kinds of file:
+//
+//   - Each call of Wait has a ticket, which is sequential and ephemeral. The first so many parties with tickets are a round.
+//   - A ticket outlasts a caller that is killed or cut off. So once a round is full, each of its parties makes a
+//     confirmation, which names the round's last ticket. All who confirm were waiting when that ticket was made.
+//   - The gate holds the last ticket that may pass. Whoever sees that every party has confirmed writes it.
+//
+// A party deletes its confirmations before Wait returns nil. So a ticket that has passed and is still confirmed
+// was counted for a caller that never heard so, and the party's next call passes in its place. That is why
+// confirmations are not ephemeral: another session must be able to delete them. One with no ticket means nothing.
+
 import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
-// Each party that waits has a sequential ephemeral file, whose name is the party's, a
-// separator, and the suffix that is its ticket. The gate holds the last ticket that may pass.
-const (
-	ticketSeparator = "+"
-	gateName        = "gate"
-)
+// passTimeout is how long past the end of its context a party may take to record that it passes. It covers a failover.
+const passTimeout = 5 * time.Second
 
 // A Barrier holds its callers until so many wait at once, and then lets those go. Later ones make up the next round.
 type Barrier struct {
@@ -26,10 +33,14 @@ type Barrier struct {
 	Parties int // all must give the same
 }
 
-// Wait returns nil once the caller's round is full. Each party gives a name of its own, such as its host's, so that it
-// counts once if it tries again, or is restarted, before the cell has heard that it went.
+// Wait returns nil once the caller's round is full, and each of its parties has confirmed that it still waits.
+// One that was killed or cut off does not count, and holds up its round until it comes back or its session ends.
 //
-// One that gives up, or whose session ends, no longer counts; but its round may have filled just before that.
+// A call that fails was not counted, unless its error is ErrUnknownOutcome too. Each party gives a name of its own,
+// such as its host's, so that it counts once if it tries again, or is restarted, before its session has ended:
+// if the round has passed with it meanwhile, the new call returns at once.
+//
+// A write that a quota refuses is tried again for 30 s. If ctx ends just as the caller passes, Wait may take 5 s more.
 func (b Barrier) Wait(ctx context.Context, party string) error {
 	if b.Parties < 1 {
 		return fmt.Errorf("%w: a barrier needs at least 1 party, not %d", bastion.ErrInvalid, b.Parties)
@@ -40,53 +51,152 @@ func (b Barrier) Wait(ctx context.Context, party string) error {
 	if err := checkDir(b.Dir); err != nil {
 		return err
 	}
-	place, err := newHold(ctx, b.Client, "", bastion.OpCreateSequential(b.Dir+"/"+party+ticketSeparator, nil, bastion.Ephemeral(), bastion.Parents()))
-	if err != nil {
+	w := &waiter{Barrier: b, party: party}
+	if err := recipe.RetryOverQuota(ctx, func() error { return w.takeTicket(ctx) }); err != nil {
 		return err
 	}
-	defer func() { _ = place.Release(ctx) }() // which goes on, and has the others look at the gate again
-	own := strings.TrimPrefix(path.Base(place.path), party+ticketSeparator)
-	return await(ctx, b.Client, b.Dir, func(l bastion.Listing) (bool, error) { return b.mayPass(ctx, l, own) })
+	var seen barrierState
+	err := await(ctx, b.Client, b.Dir, func(bastion.Listing) (bool, error) {
+		err := recipe.RetryOverQuota(ctx, func() (err error) {
+			seen, err = w.advance(ctx)
+			return err
+		})
+		return err == nil && w.mayPass(seen), err
+	})
+	if err != nil {
+		return w.giveUp(ctx, err)
+	}
+	return w.pass(ctx, seen)
 }
 
-// mayPass opens the gate if the round of a ticket is full.
-func (b Barrier) mayPass(ctx context.Context, listing bastion.Listing, own string) (bool, error) {
-	gate, err := b.Client.Fetch(ctx, b.Dir+"/"+gateName)
-	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
-		return false, err
-	}
-	passed := gate.Data
-	if passed > fmt.Sprintf("%020d", gate.Generation) {
-		passed = "" // a ticket is older than the gate that holds it, so this was copied from another cell
-	}
-	if own <= passed {
-		return true, nil
-	}
-	last := b.lastOfRound(listing, passed)
-	if own > last {
-		return false, nil
-	}
-	_, err = b.Client.Write(ctx, b.Dir+"/"+gateName, []byte(last), bastion.IfGeneration(gate.Generation))
-	if errors.Is(err, bastion.ErrConflict) {
-		return b.mayPass(ctx, listing, own)
-	}
-	return err == nil, err
+// A waiter is one call of Wait.
+type waiter struct {
+	Barrier
+	party            string
+	place            *Hold // the ticket's file
+	ticket           string
+	mayHaveConfirmed bool
 }
 
-// lastOfRound returns the last ticket of the round that follows a ticket, or "" if that round is not full.
-func (b Barrier) lastOfRound(listing bastion.Listing, passed string) (last string) {
-	partyOf := map[string]string{}
-	for e := range listing.All() {
-		if i := strings.LastIndex(e.Name, ticketSeparator); i >= 0 && e.Name[i+1:] > passed {
-			partyOf[e.Name[i+1:]] = e.Name[:i]
-		}
+func (w *waiter) takeTicket(ctx context.Context) (err error) {
+	prefix := w.party + ticketSeparator
+	w.place, err = newHold(ctx, w.Client, "", bastion.OpCreateSequential(w.file(prefix), nil, bastion.Ephemeral(), bastion.Parents()))
+	if err == nil {
+		w.ticket = strings.TrimPrefix(path.Base(w.place.path), prefix)
 	}
-	round := map[string]bool{}
-	for _, ticket := range slices.Sorted(maps.Keys(partyOf)) {
-		round[partyOf[ticket]] = true
-		if len(round) == b.Parties {
-			last = ticket
-		}
-	}
-	return last
+	return err
 }
+
+func (w *waiter) mayPass(s barrierState) bool {
+	return w.ticket <= s.passed || len(s.unheardPasses(w.party)) > 0
+}
+
+// advance does all that the waiter can do for its round, and returns the state that it then finds.
+func (w *waiter) advance(ctx context.Context) (barrierState, error) {
+	for {
+		s, err := w.read(ctx)
+		switch {
+		case err != nil, w.mayPass(s), w.ticket > s.last:
+			return s, err
+		case !s.hasConfirmed(w.ticket):
+			err = w.confirm(ctx, s)
+		case s.confirmedParties() == w.Parties:
+			_, err = w.Client.Write(ctx, w.file(gateName), []byte(s.last), bastion.IfGeneration(s.generation))
+		default:
+			return s, nil
+		}
+		if err != nil && !errors.Is(err, bastion.ErrConflict) {
+			return s, err
+		}
+	}
+}
+
+// confirm replaces the waiter's confirmation. The guard keeps a late one from looking like a pass that nobody heard of.
+func (w *waiter) confirm(ctx context.Context, s barrierState) error {
+	if w.ticket == s.last { // one party of a round is enough to tidy up
+		if err := w.remove(ctx, s.orphans()); err != nil {
+			return err
+		}
+	}
+	steps := []bastion.Op{bastion.OpCheck(w.file(gateName), bastion.IfGeneration(s.generation))}
+	if earlier, ok := s.confirmations[w.ticket]; ok {
+		steps = append(steps, bastion.OpDelete(w.file(earlier)))
+	}
+	_, err := w.Client.Commit(ctx, append(steps, bastion.OpCreate(w.file(s.confirmationName(w.ticket)), nil))...)
+	if err == nil || errors.Is(err, bastion.ErrUnknownOutcome) {
+		w.mayHaveConfirmed = true
+	}
+	return err
+}
+
+// pass deletes the party's confirmations. If it returned nil with one left, the party's next call would pass alone.
+func (w *waiter) pass(ctx context.Context, s barrierState) error {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(passTimeout, cancel) })()
+	if err := w.remove(longer, s.unheardPasses(w.party)); err != nil {
+		w.mayHaveConfirmed = true // or an earlier call has
+		return w.giveUp(ctx, err)
+	}
+	for ticket, party := range s.partyOf {
+		if party == w.party && ticket <= s.passed && ticket != w.ticket {
+			_, _ = w.Client.Delete(ctx, w.file(party+ticketSeparator+ticket)) // if it is another session's, it goes with that
+		}
+	}
+	_ = w.place.Release(ctx) // which goes on, and has the others look at the gate again
+	return nil
+}
+
+// giveUp begins to withdraw the waiter, and returns the error of its call.
+func (w *waiter) giveUp(ctx context.Context, cause error) error {
+	if !w.mayHaveConfirmed {
+		_ = w.place.Release(ctx) // which goes on
+		return cause
+	}
+	go w.withdraw(context.WithoutCancel(ctx))
+	if ctx.Err() != nil {
+		return gaveUpInDoubt(ctx)
+	}
+	return fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, cause)
+}
+
+// withdraw deletes a ticket that may be confirmed, unless it has passed: then it stays for the party's next call.
+// It rewrites the gate in the same change, which stops whoever has seen the confirmation and is about to open it.
+func (w *waiter) withdraw(ctx context.Context) {
+	err := await(ctx, w.Client, w.Dir, func(bastion.Listing) (bool, error) {
+		err := recipe.RetryOverQuota(ctx, func() error { return w.deleteUnlessPassed(ctx) })
+		return err == nil, err
+	})
+	if err != nil {
+		_ = w.place.Release(ctx) // it fails only if the session has ended
+	}
+}
+
+func (w *waiter) deleteUnlessPassed(ctx context.Context) error {
+	for {
+		s, err := w.read(ctx)
+		if err != nil || w.ticket <= s.passed {
+			return err
+		}
+		_, err = w.Client.Commit(ctx, bastion.OpWrite(w.file(gateName), []byte(s.passed), bastion.IfGeneration(s.generation)), bastion.OpDelete(w.place.path))
+		if err == nil {
+			delete(s.partyOf, w.ticket)
+			return w.remove(ctx, s.orphans())
+		}
+		if !errors.Is(err, bastion.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// remove deletes those of the barrier's files that are still there.
+func (b Barrier) remove(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, err := b.Client.Delete(ctx, b.file(name)); err != nil && !errors.Is(err, bastion.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b Barrier) file(name string) string { return b.Dir + "/" + name }

@@ -69,3 +69,8 @@ func await(ctx context.Context, c *bastion.Client, dir string, try func(bastion.
 func gaveUp(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", bastion.ErrUnavailable, ctx.Err())
 }
+
+// gaveUpInDoubt is for a call that has made a change, or may yet, and has only begun to undo it.
+func gaveUpInDoubt(ctx context.Context) error {
+	return fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, gaveUp(ctx))
+}

@@ -44,7 +44,7 @@ func newHold(ctx context.Context, c *bastion.Client, path string, steps ...basti
 		}
 		return h, nil
 	case <-ctx.Done():
-		return nil, gaveUp(ctx)
+		return nil, gaveUpInDoubt(ctx)
 	}
 }
 
@@ -71,7 +71,7 @@ func (h *Hold) awaitSure(ctx context.Context) error {
 		case <-leaseChanged:
 		case <-ctx.Done():
 			_ = h.Release(ctx) // which goes on
-			return gaveUp(ctx)
+			return gaveUpInDoubt(ctx)
 		}
 	}
 }

@@ -6,16 +6,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
-const (
-	// resignTimeout bounds each of Lead's waits for the cell as it returns.
-	resignTimeout = 5 * time.Second
-
-	// A write that is refused for a quota is tried again every quotaPause, for quotaTimeout.
-	quotaPause   = 250 * time.Millisecond
-	quotaTimeout = 30 * time.Second
-)
+// resignTimeout bounds each of Lead's waits for the cell as it returns.
+const resignTimeout = 5 * time.Second
 
 // Lead takes part in the election at dir, and runs serve whenever this program
 // leads. It publishes address first, unless that is empty. It is the safe way to
@@ -74,13 +69,13 @@ type candidate struct {
 // runSession campaigns and leads on one session. It reports whether it stopped because that expired.
 func (k candidate) runSession(ctx context.Context, c *bastion.Client) (expired bool, err error) {
 	// Each write is retried by itself, since a quota may leave room for only one at a time.
-	term, err := campaign(ctx, c, k.dir, k.opts, retryOverQuota)
+	term, err := campaign(ctx, c, k.dir, k.opts, recipe.RetryOverQuota)
 	if err != nil {
 		return errors.Is(err, bastion.ErrExpired), err
 	}
 	defer cleanUp(ctx, term.Resign)
 	if k.address != "" {
-		err = retryOverQuota(ctx, func() error { return term.Publish(ctx, k.address) })
+		err = recipe.RetryOverQuota(ctx, func() error { return term.Publish(ctx, k.address) })
 	}
 	for err == nil {
 		var interrupted bool
@@ -96,23 +91,6 @@ func (k candidate) runSession(ctx context.Context, c *bastion.Client) (expired b
 		err = term.waitOutJeopardy(ctx)
 	}
 	return errors.Is(err, bastion.ErrExpired), err
-}
-
-// retryOverQuota repeats a write that a quota refuses. A principal's rate of writes is shared
-// by all of its programs, so a busy moment in any of them could otherwise end every candidacy.
-// It gives up in the end, because a winner that can never publish must let the next one try.
-func retryOverQuota(ctx context.Context, write func() error) error {
-	for waited := time.Duration(0); ; waited += quotaPause {
-		err := write()
-		if !errors.Is(err, bastion.ErrLimit) || waited >= quotaTimeout {
-			return err
-		}
-		select {
-		case <-time.After(quotaPause):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		}
-	}
 }
 
 // run calls serve, unless leadership is in doubt already. It reports whether

@@ -54,8 +54,10 @@ class Hold:
                 raise driver.no_answer()
             if driver.state().final and (error := driver.error()):
                 raise error
-        except BaseException:
+        except BaseException as e:
             self._start_release()
+            if isinstance(e, errors.Unavailable):
+                raise errors._in_doubt(e, "its file may be there until the cell hears that it is given up") from None
             raise
 
     def _file(self) -> tuple[str, int]:

@@ -7,20 +7,18 @@ session: after Expired, make another with the client that Client.recover returns
 
 import contextlib
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TypeVar
 
-from . import _clock, errors, op
-from ._core.protocol import NEVER, SECOND, check_path
+from . import _barrier, _clock, errors, op
+from ._core.protocol import check_path
 from ._hold import Hold
+from ._recipe import await_children
 from .client import Client
 from .lock import Lock
 from .values import Entry
 
 __all__ = ["Barrier", "Counter", "Hold", "Item", "Queue", "Semaphore"]
-
-T = TypeVar("T")
 
 _ITEM = "item-"
 _TAKEN = "+taken"
@@ -92,9 +90,9 @@ class Item(Hold):
         """Release an item that can never be done. After any other conflict its consumer may try other steps."""
         with contextlib.suppress(errors.Error):  # the conflict is what the caller must hear
             try:
-                self._client.commit(op.check(self.path, if_generation=self._generation), timeout=_left(deadline))
+                self._client.commit(op.check(self.path, if_generation=self._generation), timeout=_clock.remaining(deadline))
             except errors.Conflict:
-                self.release(_left(deadline))
+                self.release(_clock.remaining(deadline))
 
     def __exit__(self, kind: type[BaseException] | None, *exception: object) -> None:
         try:
@@ -124,7 +122,7 @@ class Queue:
     def take(self, *, timeout: float | None = None) -> Item:
         """Wait for the oldest item that nobody has, or raise Unavailable after the timeout. If this raises, it leaves none taken."""
         deadline = _clock.deadline(timeout)
-        return _await(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
+        return await_children(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
 
     def _claim_first(self, entries: tuple[Entry, ...], deadline: int) -> Item | None:
         name = next(_free_items(entries), None)
@@ -132,7 +130,7 @@ class Queue:
             return None
         path = f"{self.path}/{name}"
         try:
-            file = self.client.fetch(path, timeout=_left(deadline))
+            file = self.client.fetch(path, timeout=_clock.remaining(deadline))
             item = Item(self.client, path, file.data, file.stat.generation)
             item._make(deadline, op.check(path, if_generation=file.stat.generation), op.create(path + _TAKEN, ephemeral=True))
         except errors.Conflict:
@@ -166,7 +164,7 @@ class Semaphore:
         prefix = f"{_PERMIT}{self.limit:d}-"
         turn = self._await_turn(deadline)
         try:
-            _await(self.client, self.path, deadline, lambda entries: self._has_room(entries, prefix))
+            await_children(self.client, self.path, deadline, lambda entries: self._has_room(entries, prefix))
             permit = Hold(self.client)
             permit._make(deadline, op.create_sequential(f"{self.path}/{prefix}", ephemeral=True, if_held=turn.sequencer))
             return permit
@@ -176,8 +174,8 @@ class Semaphore:
     def _await_turn(self, deadline: int) -> Lock:
         while True:
             with contextlib.suppress(errors.NotFound):
-                return self.client.lock(self.path, timeout=_left(deadline))
-            self.client.mkdir(self.path, parents=True, timeout=_left(deadline))
+                return self.client.lock(self.path, timeout=_clock.remaining(deadline))
+            self.client.mkdir(self.path, parents=True, timeout=_clock.remaining(deadline))
 
     def _has_room(self, entries: tuple[Entry, ...], prefix: str) -> bool:
         held = [entry.name for entry in entries if entry.name.startswith(_PERMIT)]
@@ -185,12 +183,6 @@ class Semaphore:
             if not name.startswith(prefix):
                 raise errors.Invalid(f"{self.path}/{name} is held under a limit other than {self.limit}")
         return len(held) < self.limit
-
-
-class _Place(Hold):
-    """A party's place at a barrier."""
-
-    _keeps_others_out = False
 
 
 @dataclass(frozen=True)
@@ -207,81 +199,19 @@ class Barrier:
         _check_count("a barrier's number of parties", self.parties)
 
     def wait(self, party: str, *, timeout: float | None = None) -> None:
-        """Return once the caller's round is full. One that raises no longer counts, but its round may have filled just before.
+        """Return once the caller's round is full, and each of its parties has confirmed that it still waits.
 
-        Each party gives a name of its own, such as its host's, so that it counts once if it tries again or is restarted.
+        A call that raises was not counted, unless the error is an UnknownOutcome too. Each party gives a name of its own,
+        such as its host's, so that it counts once if it tries again, or is restarted, before its session has ended:
+        if the round has passed with it meanwhile, the new call returns at once.
+
+        A write that a quota refuses is tried again for 30 s. If the timeout passes just as the caller does, this may take 5 s more.
         """
         if not isinstance(party, str) or not party or "/" in party:
             raise errors.Invalid(f"a party's name must be text that is not empty and has no slash, not {party!r}")
-        deadline = _clock.deadline(timeout)
-        place = _Place(self.client)
-        try:
-            place._make(deadline, op.create_sequential(f"{self.path}/{party}{_TICKET}", parents=True, ephemeral=True))
-            own = place._file()[0].rpartition(_TICKET)[2]
-            _await(self.client, self.path, deadline, lambda entries: self._may_pass(entries, own, deadline))
-        finally:
-            place._start_release()  # which has the others look at the gate again
-
-    def _may_pass(self, entries: tuple[Entry, ...], own: str, deadline: int) -> bool:
-        """Open the gate if the caller's round is full."""
-        try:
-            gate = self.client.fetch(f"{self.path}/gate", timeout=_left(deadline))
-            passed, generation = gate.text, gate.stat.generation
-        except errors.NotFound:
-            passed, generation = "", 0
-        if passed > f"{generation:020d}":
-            passed = ""  # a ticket is older than the gate that holds it, so this was copied from another cell
-        if own <= passed:
-            return True
-        last = self._last_of_round(entries, passed)
-        if own > last:
-            return False
-        try:
-            self.client.write(f"{self.path}/gate", last, if_generation=generation, timeout=_left(deadline))
-        except errors.Conflict:
-            return self._may_pass(entries, own, deadline)
-        return True
-
-    def _last_of_round(self, entries: tuple[Entry, ...], passed: str) -> str:
-        """Return the last ticket of the round that follows a ticket, or "" if that round is not full."""
-        places = (entry.name.rpartition(_TICKET) for entry in entries)
-        last, parties = "", set()
-        for ticket, party in sorted((ticket, party) for party, _, ticket in places if party and ticket > passed):
-            parties.add(party)
-            if len(parties) == self.parties:
-                last = ticket
-        return last
+        _barrier.Waiter(self.client, self.path, self.parties, party).wait(_clock.deadline(timeout))
 
 
 def _check_count(what: str, count: int) -> None:
     if not isinstance(count, int) or count < 1:
         raise errors.Invalid(f"{what} must be a whole number of at least 1, not {count!r}")
-
-
-def _left(deadline: int) -> float | None:
-    return None if deadline == NEVER else max(deadline - _clock.now(), 0) / SECOND
-
-
-def _await(client: Client, path: str, deadline: int, attempt: Callable[[tuple[Entry, ...]], T | None]) -> T:
-    """Return the first true result of an attempt, made now and after each change to a directory's children."""
-    if result := _attempt(client, path, deadline, attempt):
-        return result  # most calls need no watch
-    with client.watch_children(path, timeout=_left(deadline)) as watcher:
-        while watcher.get(_left(deadline)):
-            if result := _attempt(client, path, deadline, attempt):
-                return result
-    raise errors.Unavailable(f"the timeout passed while waiting at {path}")
-
-
-def _attempt(client: Client, path: str, deadline: int, attempt: Callable[[tuple[Entry, ...]], T]) -> T:
-    """Make one attempt, once the session is out of jeopardy."""
-    while True:
-        lease = client.lease()
-        try:
-            entries: tuple[Entry, ...] = ()
-            with contextlib.suppress(errors.NotFound):
-                entries = client.list(path, timeout=_left(deadline)).entries
-            return attempt(entries)
-        except errors.Jeopardy:
-            if client.lease(after=lease, timeout=_left(deadline)).serial == lease.serial:
-                raise client._driver.no_answer() from None

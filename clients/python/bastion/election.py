@@ -22,6 +22,7 @@ from ._core import messages
 from ._core.calls import Result
 from ._core.lease import State
 from ._driver import Outcome
+from ._recipe import retry_over_quota
 from .client import Client
 from .follow import _changes, _in_each_session, _reads
 from .lock import EXIT_TIMEOUT, Guard, Lock
@@ -32,9 +33,7 @@ __all__ = ["Candidate", "Leader", "Term", "campaign", "current", "follow", "obse
 T = TypeVar("T")
 _Done = Callable[[Result], None]
 
-# In seconds.
-_POLL = 0.25  # between an observer's looks at its lease, a candidate's at whether it is stopped, and tries of a write that a quota refused
-_QUOTA_TIMEOUT = 30.0
+_POLL = 0.25  # seconds between an observer's looks at its lease, and a candidate's at whether it is stopped
 
 
 class Leader(NamedTuple):
@@ -194,9 +193,11 @@ def campaign(
         if address is not None:
             term.publish(address, timeout=_clock.remaining(deadline))
             lock.wait(_clock.remaining(deadline))  # the answer may have been long on its way, and the lease have run out since
-    except BaseException:
+    except BaseException as e:
         with contextlib.suppress(errors.Error):
             term.resign(timeout=0)
+        if isinstance(e, errors.Unavailable):
+            raise errors._in_doubt(e, "the address is published until the cell hears of the resignation") from None
         raise
     return term
 
@@ -246,14 +247,14 @@ class Candidate:
     def _run_session(self, client: Client, serve: Callable[[Client, Guard], T]) -> T:
         lock = None
         while lock is None:
-            _retry_over_quota(lambda: self._unless_stopped(lambda: _make_dir(client, self._path, None)))
+            retry_over_quota(lambda: self._unless_stopped(lambda: _make_dir(client, self._path, None)))
             with contextlib.suppress(errors.NotFound):  # somebody has deleted the directory in between
-                lock = _retry_over_quota(lambda: self._await_turn(client))
+                lock = retry_over_quota(lambda: self._await_turn(client))
         term, address = Term(client, self._path, lock), self._address
         try:
             self._check_stopped()  # or stop might release the lock from under the leader's file
             if address is not None:
-                _retry_over_quota(lambda: self._unless_stopped(lambda: term.publish(address)))
+                retry_over_quota(lambda: self._unless_stopped(lambda: term.publish(address)))
             while True:
                 self._check_stopped()
                 try:
@@ -326,19 +327,6 @@ def _in_background(call: Callable[[], T]) -> futures.Future[T]:
     except RuntimeError as e:
         raise errors.LimitExceeded(f"the call needs a thread, and has not been made: {e}") from e
     return outcome
-
-
-def _retry_over_quota(write: Callable[[], T]) -> T:
-    """Repeat a write that a quota refuses, since a principal's rate is shared by all of its programs.
-
-    It gives up in the end, because a winner that can never publish must let the next one try.
-    """
-    for _ in range(int(_QUOTA_TIMEOUT / _POLL)):
-        try:
-            return write()
-        except errors.LimitExceeded:
-            time.sleep(_POLL)
-    return write()
 
 
 def _make_dir(client: Client, path: str, timeout: float | None) -> None:

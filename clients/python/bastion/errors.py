@@ -88,6 +88,8 @@ class UnknownOutcome(Error):
 class ClaimInDoubt(Unavailable, UnknownOutcome):
     """The timeout passed during the wait for a lock. If the session expires before the cell hears that the
     claim is withdrawn, it may have been granted, and others then wait for its lock-delay.
+
+    A recipe raises it too, if its timeout passes when it has made a change, or may yet, and has only begun to undo that.
     """
 
 
@@ -124,3 +126,10 @@ class Forked(Closed):
 
 class Released(Error):
     """The lock has been released."""
+
+
+def _in_doubt(error: Error, why: str) -> UnknownOutcome:
+    """Return an error that also says that the call may have had an effect."""
+    kinds = {Unavailable: ClaimInDoubt, PermissionDenied: PermissionDeniedInDoubt, Expired: ExpiredInDoubt, Closed: ClosedInDoubt}
+    kind = next((both for plain, both in kinds.items() if isinstance(error, plain)), UnknownOutcome)
+    return kind(f"{error}; {why}")

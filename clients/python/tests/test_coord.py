@@ -6,9 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import bastion
-from bastion import coord, op
+from bastion import coord, election, errors, op
 
 from .cell import PATIENCE, Cell, eventually, needs_cell
+
+TIMED_OUT = (bastion.Unavailable, bastion.UnknownOutcome, bastion.Overloaded)  # by what was under way
 
 
 @needs_cell
@@ -89,7 +91,60 @@ class CoordTest(unittest.TestCase):
         client.write("/barrier/gate", "09000000000000000000")
         self.assertRaises(bastion.Unavailable, barrier.wait, "a", timeout=0.2)
         self.assertRaises(bastion.Invalid, barrier.wait, "a/b")
-        barrier.wait("b", timeout=PATIENCE)
+        self.assertRaises(TIMED_OUT, barrier.wait, "b", timeout=0.2)  # since a is not waiting
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(lambda party: barrier.wait(party, timeout=PATIENCE), "ab"))
+
+    def test_a_party_that_was_counted_unawares_passes_once(self):
+        client = self.cell.connect()
+        barrier = coord.Barrier(client, "/unawares", 2)
+        ticket = self.cell.connect().create_sequential("/unawares/a+", parents=True, ephemeral=True).rpartition("+")[2]
+        with ThreadPoolExecutor(1) as pool:
+            b = pool.submit(barrier.wait, "b", timeout=PATIENCE)
+            eventually(lambda: len(client.list("/unawares").names) == 3)
+            last = client.list("/unawares").names[1].rpartition("+")[2]
+            client.create(f"/unawares/confirmed.{ticket}.{last}.0")  # as Go names it; and then a is killed
+            b.result()
+        coord.Barrier(self.cell.connect(), "/unawares", 2).wait("a", timeout=PATIENCE)
+        for party in "ab":
+            self.assertRaises(TIMED_OUT, barrier.wait, party, timeout=0.2)
+
+    def test_a_party_that_has_confirmed_gives_up_in_doubt_and_withdraws(self):
+        client = self.cell.connect()
+        dead = client.create_sequential("/withdraws/a+", parents=True, ephemeral=True)
+        with mock.patch.object(client, "watch_children", side_effect=bastion.Unavailable("the timeout passed")):
+            self.assertRaises(errors.ClaimInDoubt, coord.Barrier(client, "/withdraws", 2).wait, "b")
+        eventually(lambda: client.list("/withdraws").names == [dead.rpartition("/")[2], "gate"])
+
+    def test_a_barrier_outlasts_a_busy_quota(self):
+        client = self.cell.connect()
+        write, refusals = client.write, [bastion.LimitExceeded("too many writes")]
+
+        def refuse_once(*args, **kwargs):
+            if refusals:
+                raise refusals.pop()
+            return write(*args, **kwargs)
+
+        with mock.patch.object(client, "write", refuse_once):
+            coord.Barrier(client, "/busy", 1).wait("a", timeout=PATIENCE)
+        self.assertEqual(refusals, [])
+
+    def test_a_hold_that_may_yet_be_made_is_in_doubt(self):
+        client = self.cell.connect()
+        with mock.patch.object(client._session, "commit"):  # which is never answered
+            self.assertRaises(errors.ClaimInDoubt, coord.Barrier(client, "/unanswered", 1).wait, "a", timeout=0.05)
+
+    def test_a_campaign_that_has_published_gives_up_in_doubt(self):
+        client = self.cell.connect()
+        wait = bastion.Lock.wait
+
+        def times_out_once_published(lock, timeout=None):
+            if election.current(client, "/published"):
+                raise bastion.Unavailable("the timeout passed in jeopardy")
+            wait(lock, timeout)
+
+        with mock.patch.object(bastion.Lock, "wait", times_out_once_published):
+            self.assertRaises(errors.ClaimInDoubt, election.campaign, client, "/published", "a:1")
 
     def test_with_the_master_killed(self):
         master, arrivals, holders = self.cell.master(), [], []

@@ -1,0 +1,171 @@
+"""One call of Barrier.wait. The protocol is that of the Go package coord, whose barrier.go explains it."""
+
+import contextlib
+
+from . import _clock, _threads, errors, op
+from ._core.protocol import NEVER, SECOND
+from ._hold import Hold
+from ._recipe import await_children, children, out_of_jeopardy, retry_over_quota
+from .client import Client
+from .values import Entry
+
+_TICKET = "+"
+_CONFIRMATION = "confirmed."
+_PASS_TIMEOUT = 5 * SECOND  # for how long past its deadline a party may take to record that it passes. It covers a failover.
+
+
+class _Place(Hold):
+    """A ticket's file."""
+
+    _keeps_others_out = False
+
+
+class _State:
+    """What a barrier's files say."""
+
+    def __init__(self, passed: str, generation: int, entries: tuple[Entry, ...], parties: int) -> None:
+        # A ticket is older than the gate that holds it, so one that is not was copied from another cell.
+        self.passed = passed if passed <= f"{generation:020d}" else ""  # the last ticket that may pass
+        self.generation = generation  # of the gate
+        self.party_of: dict[str, str] = {}  # by ticket
+        self.confirmations: dict[str, str] = {}  # their files' names, by ticket
+        for entry in entries:
+            party, _, ticket = entry.name.rpartition(_TICKET)
+            if party:
+                self.party_of[ticket] = party
+            elif entry.name.startswith(_CONFIRMATION):
+                self.confirmations[entry.name.split(".")[1]] = entry.name
+        self.last = self._last_of_round(parties)  # the last ticket of the next round, or "" if that is not full
+
+    def _last_of_round(self, parties: int) -> str:
+        last, in_round = "", set()
+        for ticket in sorted(ticket for ticket in self.party_of if ticket > self.passed):
+            in_round.add(self.party_of[ticket])
+            if len(in_round) == parties:
+                last = ticket
+        return last
+
+    def confirmation_name(self, ticket: str) -> str:
+        return f"{_CONFIRMATION}{ticket}.{self.last}.{self.generation}"
+
+    def has_confirmed(self, ticket: str) -> bool:
+        """Whether a ticket is confirmed for the next round as it now stands."""
+        return self.confirmations.get(ticket) == self.confirmation_name(ticket)
+
+    def confirmed_parties(self) -> int:
+        return len({party for ticket, party in self.party_of.items() if self.has_confirmed(ticket)})
+
+    def unheard_passes(self, party: str) -> list[str]:
+        """Return the confirmations of a party's tickets that have passed."""
+        return [name for ticket, name in self.confirmations.items() if ticket <= self.passed and self.party_of.get(ticket) == party]
+
+    def orphans(self) -> list[str]:
+        """Return the confirmations whose tickets have gone."""
+        return [name for ticket, name in self.confirmations.items() if ticket not in self.party_of]
+
+
+class Waiter:
+    def __init__(self, client: Client, path: str, parties: int, party: str) -> None:
+        self._client = client
+        self._path = path
+        self._gate = f"{path}/gate"
+        self._parties = parties
+        self._party = party
+        self._place = _Place(client)
+        self._ticket = ""
+        self._may_have_confirmed = False
+
+    def wait(self, deadline: int) -> None:
+        try:
+            retry_over_quota(lambda: self._take_ticket(deadline), deadline)
+            state = await_children(self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline))
+            self._may_have_confirmed = True  # or an earlier call has
+            # With one of these left, the party's next call would pass alone.
+            self._remove(state.unheard_passes(self._party), min(deadline + _PASS_TIMEOUT, NEVER))
+            self._remove_earlier_tickets(state, deadline)
+        except BaseException as e:
+            self._give_up()
+            if self._may_have_confirmed and isinstance(e, errors.Error):
+                raise errors._in_doubt(e, "the round may pass with this party") from None
+            raise
+        self._place._start_release()  # which has the others look at the gate again
+
+    def _take_ticket(self, deadline: int) -> None:
+        self._place = _Place(self._client)
+        self._place._make(deadline, op.create_sequential(f"{self._path}/{self._party}{_TICKET}", parents=True, ephemeral=True))
+        self._ticket = self._place._file()[0].rpartition(_TICKET)[2]
+
+    def _read(self, deadline: int) -> _State:
+        """Take the gate first, so that a change that is guarded by its generation has missed no withdrawal."""
+        try:
+            gate = self._client.fetch(self._gate, timeout=_clock.remaining(deadline))
+            passed, generation = gate.text, gate.stat.generation
+        except errors.NotFound:
+            passed, generation = "", 0
+        return _State(passed, generation, children(self._client, self._path, deadline), self._parties)
+
+    def _advance(self, deadline: int) -> _State | None:
+        """Do all that can be done for the round, and return the state if the caller may pass."""
+        while True:
+            state = self._read(deadline)
+            if self._ticket <= state.passed or state.unheard_passes(self._party):
+                return state
+            if self._ticket > state.last:
+                return None
+            with contextlib.suppress(errors.Conflict):
+                if not state.has_confirmed(self._ticket):
+                    self._confirm(state, deadline)
+                elif state.confirmed_parties() == self._parties:
+                    self._client.write(self._gate, state.last, if_generation=state.generation, timeout=_clock.remaining(deadline))
+                else:
+                    return None
+
+    def _confirm(self, state: _State, deadline: int) -> None:
+        """Replace the confirmation. The guard keeps a late one from looking like a pass that nobody heard of."""
+        if self._ticket == state.last:  # one party of a round is enough to tidy up
+            self._remove(state.orphans(), deadline)
+        steps = [op.check(self._gate, if_generation=state.generation)]
+        if earlier := state.confirmations.get(self._ticket):
+            steps.append(op.delete(f"{self._path}/{earlier}"))
+        steps.append(op.create(f"{self._path}/{state.confirmation_name(self._ticket)}"))
+        had_confirmed = self._may_have_confirmed
+        self._may_have_confirmed = True  # before the call, which may be interrupted
+        try:
+            self._client.commit(*steps, timeout=_clock.remaining(deadline))
+        except errors.Error as e:
+            self._may_have_confirmed = had_confirmed or isinstance(e, errors.UnknownOutcome)
+            raise
+
+    def _remove_earlier_tickets(self, state: _State, deadline: int) -> None:
+        for ticket, party in state.party_of.items():
+            if party == self._party and ticket <= state.passed and ticket != self._ticket:
+                with contextlib.suppress(errors.Error):  # if it is another session's, it goes with that
+                    self._client.delete(f"{self._path}/{party}{_TICKET}{ticket}", timeout=_clock.remaining(deadline))
+
+    def _give_up(self) -> None:
+        if self._may_have_confirmed:
+            with contextlib.suppress(RuntimeError):  # with no thread to be had, a later call may count in the next round
+                _threads.start(self._withdraw, "bastion-barrier")
+                return
+        self._place._start_release()
+
+    def _withdraw(self) -> None:
+        """Delete a ticket that may be confirmed, unless it has passed: then it stays for the party's next call."""
+        try:
+            out_of_jeopardy(self._client, NEVER, lambda: retry_over_quota(self._delete_unless_passed))
+        except errors.Error:
+            self._place._start_release()
+
+    def _delete_unless_passed(self) -> None:
+        """Rewrite the gate in the same change, which stops whoever has seen the confirmation and is about to open it."""
+        while self._ticket > (state := self._read(NEVER)).passed:
+            with contextlib.suppress(errors.Conflict):
+                self._client.commit(op.write(self._gate, state.passed, if_generation=state.generation), op.delete(self._place._file()[0]))
+                del state.party_of[self._ticket]
+                self._remove(state.orphans(), NEVER)
+                return
+
+    def _remove(self, names: list[str], deadline: int) -> None:
+        for name in names:
+            with contextlib.suppress(errors.NotFound):
+                self._client.delete(f"{self._path}/{name}", timeout=_clock.remaining(deadline))
