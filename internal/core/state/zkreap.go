@@ -115,14 +115,14 @@ func (x *reapIndex) postpone(r reapable, due clock.Instant) {
 	x.addAgeless(reapable{time.Duration(due).Milliseconds(), r.path})
 }
 
-// dueBefore returns one command's worth at most. The tree may be nil.
-func dueBefore(tree *btree.BTreeG[reapable], limit int64) []reapable {
+// dueBetween returns one command's worth at most, of those from one time until before another. The tree may be nil.
+func dueBetween(tree *btree.BTreeG[reapable], from, limit int64) []reapable {
 	if tree == nil {
 		return nil
 	}
 	var due []reapable
 	bytes := 0
-	tree.AscendLessThan(reapable{due: limit}, func(r reapable) bool {
+	tree.AscendRange(reapable{due: from}, reapable{due: limit}, func(r reapable) bool {
 		due = append(due, r)
 		bytes += len(r.path)
 		return len(due) < maxReaped && bytes < maxReapedBytes
@@ -134,7 +134,7 @@ func dueBefore(tree *btree.BTreeG[reapable], limit int64) []reapable {
 // milliseconds, at followers too, so that the time of a failover counts.
 func (s *State) CountLives(now clock.Instant) {
 	s.Age(now)
-	for _, r := range dueBefore(s.reapable.byTime, uncounted+1) {
+	for _, r := range dueBetween(s.reapable.byTime, uncounted, uncounted+1) {
 		length := time.Duration(s.tree.get(r.path).life().length) * time.Millisecond
 		s.reapable.postpone(r, now.Add(length))
 	}
@@ -143,9 +143,9 @@ func (s *State) CountLives(now clock.Instant) {
 // Reap returns the command that reaps the next nodes that are due, or nil if there are none. The time of day can only delay that.
 func (s *State) Reap(now clock.Instant, timeOfDay time.Time) *pb.Command {
 	s.CountLives(now)
-	due := dueBefore(s.reapable.byAge, s.Age(now).Milliseconds())
+	due := dueBetween(s.reapable.byAge, 0, s.Age(now).Milliseconds())
 	if len(due) == 0 {
-		due = dueBefore(s.reapable.byTime, time.Duration(now).Milliseconds())
+		due = dueBetween(s.reapable.byTime, uncounted+1, time.Duration(now).Milliseconds())
 	}
 	if len(due) == 0 || s.meta.writesBlocked {
 		return nil
