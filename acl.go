@@ -45,8 +45,5 @@ func OpSetACL(path string, acl ACL, opts ...WriteOption) Op {
 // IfACLGeneration makes a change fail with ErrConflict unless the node has that ACLGeneration.
 // No node has 0, and a change with that guard fails with ErrInvalid.
 func IfACLGeneration(n uint64) WriteOption {
-	if n == 0 { // which on the wire means that there is no guard
-		return WriteOption{invalid: "IfACLGeneration(0), but no node has that; take it from a Stat"}
-	}
-	return WriteOption{apply: func(op *pb.Op) { op.IfAclGeneration = n }}
+	return WriteOption{apply: func(op *pb.Op) { op.IfAclGeneration = &n }}
 }

@@ -64,10 +64,10 @@ func (h *Handle) Delete(ctx context.Context, opts ...WriteOption) (uint64, error
 
 // Acquire is Client.Acquire, if this instance still exists when it joins the queue.
 func (h *Handle) Acquire(ctx context.Context, opts ...LockOption) (*Lock, error) {
-	return h.client.acquire(ctx, &pb.Acquire{Path: h.path, Wait: true, IfInstance: h.instance}, opts)
+	return h.client.acquire(ctx, &pb.Acquire{Path: h.path, Wait: true, IfInstance: pb.GuardUnlessZero(h.instance)}, opts)
 }
 
 // TryAcquire is Client.TryAcquire for this instance.
 func (h *Handle) TryAcquire(ctx context.Context, opts ...LockOption) (*Lock, error) {
-	return h.client.acquire(ctx, &pb.Acquire{Path: h.path, IfInstance: h.instance}, opts)
+	return h.client.acquire(ctx, &pb.Acquire{Path: h.path, IfInstance: pb.GuardUnlessZero(h.instance)}, opts)
 }

@@ -14,8 +14,7 @@ import (
 // moment at which the change takes effect. A step takes one guard of each kind;
 // for more, Commit it with OpCheck.
 type WriteOption struct {
-	apply   func(*pb.Op)
-	invalid string // what it is, if it cannot be applied
+	apply func(*pb.Op)
 }
 
 // Parents makes any missing directories above the path. With it, Mkdir does
@@ -38,7 +37,7 @@ func IfHeld(s Sequencer) WriteOption {
 }
 
 func ifInstance(n uint64) WriteOption {
-	return WriteOption{apply: func(op *pb.Op) { op.IfInstance = n }}
+	return WriteOption{apply: func(op *pb.Op) { op.IfInstance = pb.GuardUnlessZero(n) }}
 }
 
 // An Op is one step of a Commit.
@@ -50,12 +49,9 @@ type Op struct {
 func newOp(kind pb.Op_Kind, path string, data []byte, opts []WriteOption) Op {
 	op := &pb.Op{Kind: kind, Path: path, Contents: bytes.Clone(data)}
 	for _, opt := range opts {
-		if opt.invalid != "" {
-			return Op{op, opt.invalid}
-		}
 		generation, held, acl := op.IfGeneration, op.IfHeld, op.IfAclGeneration
 		opt.apply(op)
-		if generation != nil && generation != op.IfGeneration || held != nil && held != op.IfHeld || acl != 0 && acl != op.IfAclGeneration {
+		if generation != nil && generation != op.IfGeneration || held != nil && held != op.IfHeld || acl != nil && *acl != *op.IfAclGeneration {
 			return Op{op, "two guards of one kind: give the second to an OpCheck in the same Commit"}
 		}
 	}

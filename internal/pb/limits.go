@@ -160,7 +160,7 @@ func (c *Change) validate() *Error {
 		if d := time.Duration(c.Acquire.LockDelay); d < 0 || d > MaxLockDelay {
 			return Errorf(Code_INVALID, "lock-delay %v is not between 0 and %v", d, MaxLockDelay)
 		}
-		return CheckPath(c.Acquire.Path)
+		return cmp.Or(CheckPath(c.Acquire.Path), checkGuard("if_instance", c.Acquire.IfInstance))
 	case c.Txn != nil:
 		if n := len(c.Txn.Ops); n == 0 || n > MaxOps {
 			return Errorf(Code_INVALID, "a change must have between 1 and %d operations, not %d", MaxOps, n)
@@ -174,8 +174,24 @@ func (c *Change) validate() *Error {
 	return nil
 }
 
+// checkGuard refuses a guard that no node can pass. It is usually a field that was never filled in.
+func checkGuard(field string, revision *uint64) *Error {
+	if revision != nil && *revision == 0 {
+		return Errorf(Code_INVALID, "%s is 0, but no node has that; take it from a Stat, or leave it out", field)
+	}
+	return nil
+}
+
+// GuardUnlessZero returns an IfInstance or an IfAclGeneration, or none for a number that is not known.
+func GuardUnlessZero(revision uint64) *uint64 {
+	if revision == 0 {
+		return nil
+	}
+	return &revision
+}
+
 func (op *Op) validate() *Error {
-	if err := op.validateTarget(); err != nil {
+	if err := cmp.Or(op.validateTarget(), checkGuard("if_instance", op.IfInstance), checkGuard("if_acl_generation", op.IfAclGeneration)); err != nil {
 		return err
 	}
 	writes := op.Kind == Op_WRITE || op.Kind == Op_CREATE

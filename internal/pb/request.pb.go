@@ -486,8 +486,9 @@ type Reply struct {
 	// For a Txn, in order: what was appended to the path of each sequential CREATE, and the sum of each ADD in decimal.
 	Results     []string  `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
 	Zk          *ZKReply  `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`
-	ZkEvents    *FeedPage `protobuf:"bytes,49,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // see ZKCall.events_since
-	Fingerprint uint64    `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`         // of the Change whose result this is
+	ZkEvents    *FeedPage `protobuf:"bytes,49,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"`           // see ZKCall.events_since
+	LockDelay   *uint64   `protobuf:"varint,71,opt,name=lock_delay,json=lockDelay,proto3,oneof" json:"lock_delay,omitempty"` // with the grant for an Await: its claim's, in nanoseconds
+	Fingerprint uint64    `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`                   // of the Change whose result this is
 	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node, its instance.
 	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -627,6 +628,13 @@ func (x *Reply) GetZkEvents() *FeedPage {
 		return x.ZkEvents
 	}
 	return nil
+}
+
+func (x *Reply) GetLockDelay() uint64 {
+	if x != nil && x.LockDelay != nil {
+		return *x.LockDelay
+	}
+	return 0
 }
 
 func (x *Reply) GetFingerprint() uint64 {
@@ -2301,10 +2309,10 @@ type Op struct {
 	Parents         bool                   `protobuf:"varint,4,opt,name=parents,proto3" json:"parents,omitempty"`
 	Ephemeral       bool                   `protobuf:"varint,5,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	IfGeneration    *uint64                `protobuf:"varint,6,opt,name=if_generation,json=ifGeneration,proto3,oneof" json:"if_generation,omitempty"` // 0: absent
-	IfInstance      uint64                 `protobuf:"varint,7,opt,name=if_instance,json=ifInstance,proto3" json:"if_instance,omitempty"`
+	IfInstance      *uint64                `protobuf:"varint,7,opt,name=if_instance,json=ifInstance,proto3,oneof" json:"if_instance,omitempty"`       // 0 is refused
 	IfHeld          *Sequencer             `protobuf:"bytes,8,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"`
-	Acl             *ACL                   `protobuf:"bytes,9,opt,name=acl,proto3" json:"acl,omitempty"` // for SET_ACL
-	IfAclGeneration uint64                 `protobuf:"varint,10,opt,name=if_acl_generation,json=ifAclGeneration,proto3" json:"if_acl_generation,omitempty"`
+	Acl             *ACL                   `protobuf:"bytes,9,opt,name=acl,proto3" json:"acl,omitempty"`                                                          // for SET_ACL
+	IfAclGeneration *uint64                `protobuf:"varint,10,opt,name=if_acl_generation,json=ifAclGeneration,proto3,oneof" json:"if_acl_generation,omitempty"` // 0 is refused
 	// For CREATE, from cell version 5: path is a prefix, to which the cell appends up to 32 bytes. Later suffixes sort later.
 	Sequential    bool  `protobuf:"varint,20,opt,name=sequential,proto3" json:"sequential,omitempty"`
 	Delta         int64 `protobuf:"varint,21,opt,name=delta,proto3" json:"delta,omitempty"`
@@ -2385,8 +2393,8 @@ func (x *Op) GetIfGeneration() uint64 {
 }
 
 func (x *Op) GetIfInstance() uint64 {
-	if x != nil {
-		return x.IfInstance
+	if x != nil && x.IfInstance != nil {
+		return *x.IfInstance
 	}
 	return 0
 }
@@ -2406,8 +2414,8 @@ func (x *Op) GetAcl() *ACL {
 }
 
 func (x *Op) GetIfAclGeneration() uint64 {
-	if x != nil {
-		return x.IfAclGeneration
+	if x != nil && x.IfAclGeneration != nil {
+		return *x.IfAclGeneration
 	}
 	return 0
 }
@@ -2430,10 +2438,10 @@ type Acquire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Shared        bool                   `protobuf:"varint,2,opt,name=shared,proto3" json:"shared,omitempty"`
-	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`                            // queue if busy; Await then tells of the grant
-	LockDelay     int64                  `protobuf:"varint,4,opt,name=lock_delay,json=lockDelay,proto3" json:"lock_delay,omitempty"` // nanoseconds
-	IfInstance    uint64                 `protobuf:"varint,5,opt,name=if_instance,json=ifInstance,proto3" json:"if_instance,omitempty"`
-	Create        bool                   `protobuf:"varint,40,opt,name=create,proto3" json:"create,omitempty"` // first make an empty file, and its parents, if there is no node
+	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`                                     // queue if busy; Await then tells of the grant
+	LockDelay     int64                  `protobuf:"varint,4,opt,name=lock_delay,json=lockDelay,proto3" json:"lock_delay,omitempty"`          // nanoseconds
+	IfInstance    *uint64                `protobuf:"varint,5,opt,name=if_instance,json=ifInstance,proto3,oneof" json:"if_instance,omitempty"` // 0 is refused
+	Create        bool                   `protobuf:"varint,40,opt,name=create,proto3" json:"create,omitempty"`                                // first make an empty file, and its parents, if there is no node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2497,8 +2505,8 @@ func (x *Acquire) GetLockDelay() int64 {
 }
 
 func (x *Acquire) GetIfInstance() uint64 {
-	if x != nil {
-		return x.IfInstance
+	if x != nil && x.IfInstance != nil {
+		return *x.IfInstance
 	}
 	return 0
 }
@@ -3537,7 +3545,7 @@ const file_request_proto_rawDesc = "" +
 	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
 	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
 	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x12+\n" +
-	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xc8\x05\n" +
+	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xfb\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -3554,11 +3562,14 @@ const file_request_proto_rawDesc = "" +
 	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12\x18\n" +
 	"\aresults\x18\x14 \x03(\tR\aresults\x12#\n" +
 	"\x02zk\x180 \x01(\v2\x13.bastion.v1.ZKReplyR\x02zk\x121\n" +
-	"\tzk_events\x181 \x01(\v2\x14.bastion.v1.FeedPageR\bzkEvents\x12 \n" +
+	"\tzk_events\x181 \x01(\v2\x14.bastion.v1.FeedPageR\bzkEvents\x12\"\n" +
+	"\n" +
+	"lock_delay\x18G \x01(\x04H\x00R\tlockDelay\x88\x01\x01\x12 \n" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x120\n" +
 	"\n" +
 	"unreadable\x18- \x01(\v2\x10.bastion.v1.StatR\n" +
-	"unreadable\"[\n" +
+	"unreadableB\r\n" +
+	"\v_lock_delay\"[\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -3711,20 +3722,20 @@ const file_request_proto_rawDesc = "" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06cancel\x18) \x01(\bR\x06cancel\"'\n" +
 	"\x03Txn\x12 \n" +
-	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\x8d\x04\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xbd\x04\n" +
 	"\x02Op\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.bastion.v1.Op.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
 	"\bcontents\x18\x03 \x01(\fR\bcontents\x12\x18\n" +
 	"\aparents\x18\x04 \x01(\bR\aparents\x12\x1c\n" +
 	"\tephemeral\x18\x05 \x01(\bR\tephemeral\x12(\n" +
-	"\rif_generation\x18\x06 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1f\n" +
-	"\vif_instance\x18\a \x01(\x04R\n" +
-	"ifInstance\x12.\n" +
+	"\rif_generation\x18\x06 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12$\n" +
+	"\vif_instance\x18\a \x01(\x04H\x01R\n" +
+	"ifInstance\x88\x01\x01\x12.\n" +
 	"\aif_held\x18\b \x01(\v2\x15.bastion.v1.SequencerR\x06ifHeld\x12!\n" +
-	"\x03acl\x18\t \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12*\n" +
+	"\x03acl\x18\t \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12/\n" +
 	"\x11if_acl_generation\x18\n" +
-	" \x01(\x04R\x0fifAclGeneration\x12\x1e\n" +
+	" \x01(\x04H\x02R\x0fifAclGeneration\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"sequential\x18\x14 \x01(\bR\n" +
 	"sequential\x12\x14\n" +
@@ -3740,16 +3751,19 @@ const file_request_proto_rawDesc = "" +
 	"\aSET_ACL\x10\x05\x12\a\n" +
 	"\x03ADD\x10\x06\x12\r\n" +
 	"\tIMPORT_ZK\x10\aB\x10\n" +
-	"\x0e_if_generation\"\xa1\x01\n" +
+	"\x0e_if_generationB\x0e\n" +
+	"\f_if_instanceB\x14\n" +
+	"\x12_if_acl_generation\"\xb6\x01\n" +
 	"\aAcquire\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\bR\x06shared\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x1d\n" +
 	"\n" +
-	"lock_delay\x18\x04 \x01(\x03R\tlockDelay\x12\x1f\n" +
-	"\vif_instance\x18\x05 \x01(\x04R\n" +
-	"ifInstance\x12\x16\n" +
-	"\x06create\x18( \x01(\bR\x06create\"\x1d\n" +
+	"lock_delay\x18\x04 \x01(\x03R\tlockDelay\x12$\n" +
+	"\vif_instance\x18\x05 \x01(\x04H\x00R\n" +
+	"ifInstance\x88\x01\x01\x12\x16\n" +
+	"\x06create\x18( \x01(\bR\x06createB\x0e\n" +
+	"\f_if_instance\"\x1d\n" +
 	"\x05Await\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\"a\n" +
 	"\tSequencer\x12\x12\n" +
@@ -3999,7 +4013,9 @@ func file_request_proto_init() {
 	}
 	file_question_proto_init()
 	file_zookeeper_proto_init()
+	file_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_request_proto_msgTypes[24].OneofWrappers = []any{}
+	file_request_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -232,6 +232,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockDelay != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockDelay))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ZkEvents != nil {
 		size, err := m.ZkEvents.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2025,8 +2032,8 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.IfAclGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfAclGeneration))
+	if m.IfAclGeneration != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfAclGeneration))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -2050,8 +2057,8 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.IfInstance != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfInstance))
+	if m.IfInstance != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfInstance))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -2144,8 +2151,8 @@ func (m *Acquire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.IfInstance != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfInstance))
+	if m.IfInstance != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfInstance))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -3178,6 +3185,9 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.ZkEvents.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LockDelay != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LockDelay))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3809,8 +3819,8 @@ func (m *Op) SizeVT() (n int) {
 	if m.IfGeneration != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfGeneration))
 	}
-	if m.IfInstance != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfInstance))
+	if m.IfInstance != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfInstance))
 	}
 	if m.IfHeld != nil {
 		l = m.IfHeld.SizeVT()
@@ -3820,8 +3830,8 @@ func (m *Op) SizeVT() (n int) {
 		l = m.Acl.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IfAclGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfAclGeneration))
+	if m.IfAclGeneration != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfAclGeneration))
 	}
 	if m.Sequential {
 		n += 3
@@ -3852,8 +3862,8 @@ func (m *Acquire) SizeVT() (n int) {
 	if m.LockDelay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockDelay))
 	}
-	if m.IfInstance != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfInstance))
+	if m.IfInstance != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfInstance))
 	}
 	if m.Create {
 		n += 3
@@ -5339,6 +5349,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockDelay", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LockDelay = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9308,7 +9338,7 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IfInstance", wireType)
 			}
-			m.IfInstance = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9318,11 +9348,12 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.IfInstance |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IfInstance = &v
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IfHeld", wireType)
@@ -9399,7 +9430,7 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IfAclGeneration", wireType)
 			}
-			m.IfAclGeneration = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9409,11 +9440,12 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.IfAclGeneration |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IfAclGeneration = &v
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequential", wireType)
@@ -9599,7 +9631,7 @@ func (m *Acquire) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IfInstance", wireType)
 			}
-			m.IfInstance = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9609,11 +9641,12 @@ func (m *Acquire) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.IfInstance |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IfInstance = &v
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Create", wireType)

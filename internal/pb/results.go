@@ -62,7 +62,7 @@ func CheckPrefix(prefix string) *Error {
 
 // validateTarget checks an operation's path, and the fields that say what is made of it.
 func (op *Op) validateTarget() *Error {
-	hasGuard := op.IfGeneration != nil || op.IfInstance != 0 || op.IfAclGeneration != 0
+	hasGuard := op.IfGeneration != nil || op.GetIfInstance() != 0 || op.GetIfAclGeneration() != 0
 	switch {
 	case op.Delta != 0 && op.Kind != Op_ADD:
 		return Errorf(Code_INVALID, "only an ADD has a delta")

@@ -91,11 +91,11 @@ def _guarded(message: messages.Op, generation: int | None, instance: int | None,
     return Op(message)
 
 
-def _revision(guard: str, revision: int | None) -> int:
-    """Return a guard as it travels. There 0 means no guard, so a caller's 0 would go untested."""
+def _revision(guard: str, revision: int | None) -> int | None:
+    """Refuse a guard of 0, which an older cell takes for none."""
     if revision == 0:
         raise errors.Invalid(f"{guard} is never 0; take it from a Stat")
-    return revision or 0
+    return revision
 
 
 def _bytes(data: bytes | str) -> bytes:

@@ -26,7 +26,7 @@ func (w *lockWaiters) await(from link.Caller, claim requestID) {
 	case c == nil:
 		from.Fail(pb.Errorf(pb.Code_STALE, "the claim has been withdrawn: it was released, or lost the right to write as it waited"))
 	case c.Granted():
-		from.Reply(&pb.Reply{Grant: c.Sequencer()})
+		from.Reply(&pb.Reply{Grant: c.Sequencer(), LockDelay: new(uint64(c.Delay))})
 	default:
 		w.byClaim[claim] = replaceCaller(w.byClaim[claim], from)
 	}

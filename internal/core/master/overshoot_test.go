@@ -59,7 +59,7 @@ func (h hog) checkShare() error {
 }
 
 func failingCheck(lane int) *pb.Request {
-	return txnIn(lane, &pb.Op{Kind: pb.Op_CHECK, Path: "/mallory/" + strings.Repeat("x", 119), IfInstance: 1})
+	return txnIn(lane, &pb.Op{Kind: pb.Op_CHECK, Path: "/mallory/" + strings.Repeat("x", 119), IfInstance: new(uint64(1))})
 }
 
 // The master does not foresee this error, because only the state judges the cap. Nor does it foresee who loses a race.

@@ -25,7 +25,7 @@ func TestABurstCannotOverfillThePoolForSessions(t *testing.T) {
 	for kind, request := range map[string]func(i int) *pb.Request{
 		"shared names": func(i int) *pb.Request { return firstRead(longName("/mallory", i)) },
 		"errors": func(i int) *pb.Request {
-			return txnIn(i, &pb.Op{Kind: pb.Op_CHECK, Path: longName("/mallory", 0), IfInstance: 1})
+			return txnIn(i, &pb.Op{Kind: pb.Op_CHECK, Path: longName("/mallory", 0), IfInstance: new(uint64(1))})
 		},
 		"the last lane": func(i int) *pb.Request { return txnIn(pb.MaxLanes-1-i, writeOp("/mallory/f", nil)) },
 		"claims":        func(i int) *pb.Request { return sharedClaim(i) },
@@ -56,7 +56,7 @@ func TestErrorsInOldLanesCannotOverfillThePoolForSessions(t *testing.T) {
 	for i := range sessions {
 		c.call(fmt.Sprint("m", i), txnIn(pb.MaxLanes-1, writeOp("/mallory/f", nil)))
 	}
-	failing := &pb.Op{Kind: pb.Op_CHECK, Path: "/mallory/" + strings.Repeat("x", 119), IfInstance: 1}
+	failing := &pb.Op{Kind: pb.Op_CHECK, Path: "/mallory/" + strings.Repeat("x", 119), IfInstance: new(uint64(1))}
 	var last *pb.Reply
 	for i := range sessions {
 		for lane := range pb.MaxLanes {

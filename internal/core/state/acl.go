@@ -117,7 +117,7 @@ func (d *draft) permit(op *pb.Op, n *node) *pb.Error {
 	case op.Kind == pb.Op_SET_ACL:
 		need = toChange // mutant:A1-permit-2
 	case op.Kind == pb.Op_CHECK:
-		if op.IfGeneration == nil && op.IfInstance == 0 && op.IfAclGeneration == 0 {
+		if op.IfGeneration == nil && op.GetIfInstance() == 0 && op.GetIfAclGeneration() == 0 {
 			return nil // it learns nothing of the node
 		}
 		need = toRead

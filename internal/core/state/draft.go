@@ -167,15 +167,15 @@ func (d *draft) checkPreconditions(op *pb.Op, n *node) *pb.Error {
 			return err
 		}
 	}
-	if err := checkInstance(op.Path, n, op.IfInstance); err != nil {
+	if err := checkInstance(op.Path, n, op.GetIfInstance()); err != nil {
 		return err
 	}
 	var generation, aclGeneration uint64
 	if n != nil {
 		generation, aclGeneration = n.generation, n.aclGeneration
 	}
-	if op.IfAclGeneration != 0 && op.IfAclGeneration != aclGeneration {
-		return pb.Errorf(pb.Code_CONFLICT, "%s is at ACL generation %d, not %d", op.Path, aclGeneration, op.IfAclGeneration)
+	if op.GetIfAclGeneration() != 0 && op.GetIfAclGeneration() != aclGeneration {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is at ACL generation %d, not %d", op.Path, aclGeneration, op.GetIfAclGeneration())
 	}
 	if op.IfGeneration != nil && *op.IfGeneration != generation {
 		return pb.Errorf(pb.Code_CONFLICT, "%s is at generation %d, not %d", op.Path, generation, *op.IfGeneration)

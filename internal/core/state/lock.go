@@ -143,7 +143,7 @@ func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creati
 			return err
 		}
 	}
-	if err := checkInstance(a.Path, n, a.IfInstance); err != nil {
+	if err := checkInstance(a.Path, n, a.GetIfInstance()); err != nil {
 		return err
 	}
 	switch {

@@ -48,6 +48,12 @@ func TestAGuardThatWasGivenIsNeverDropped(t *testing.T) {
 	refused("Write", `If-Match: "1"`, `{"path": "/f"}`)
 	refused("Delete", "Bastion-Sequencer: stale", `{"path": "/f"}`)
 	c.fails(errOf(g.Write(c.ctx, &api.WriteRequest{Path: "/f", IfHeld: new("")})), connect.CodeInvalidArgument, pb.Code_INVALID)
+	for _, op := range []*pb.Op{{IfInstance: new(uint64)}, {IfAclGeneration: new(uint64)}} {
+		op.Kind = pb.Op_WRITE
+		op.Path = "/f"
+		c.fails(errOf(g.Commit(c.ctx, &api.CommitRequest{Ops: []*pb.Op{op}})), connect.CodeInvalidArgument, pb.Code_INVALID)
+		c.fails(errOf(g.Commit(c.ctx, &api.CommitRequest{Ticket: c.open(g)(1), Ops: []*pb.Op{op}})), connect.CodeInvalidArgument, pb.Code_INVALID)
+	}
 	equal(c, must(g.Stat(c.ctx, &api.ReadRequest{Path: "/f"})).Stat.Generation, written.Revision)
 
 	equal(c, c.post(g.addr, "Write", "", `{"path": "/new", "contents": "", "ifGeneration": "0"}`).StatusCode, http.StatusOK)

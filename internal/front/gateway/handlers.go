@@ -65,4 +65,5 @@ func (p procedures) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w, r = allowPadding(w, r)
 	}
 	newHandler(r.URL.Path, bounded(r.Context(), maxMessage), interceptors).ServeHTTP(w, r)
+	breakOffIfFailed(w)
 }

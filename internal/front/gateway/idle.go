@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -16,6 +17,7 @@ type paddedWriter struct {
 	http.ResponseWriter
 	contentType string
 	padded      bool // and so the status has been sent
+	failed      bool // after that
 }
 
 type paddedWriterKey struct{}
@@ -44,12 +46,21 @@ func pad(call context.Context) error {
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// WriteHeader breaks off a response that has begun as a success, so that an error is never read as a Node.
+// WriteHeader begins the error of a response that has begun as a success with text that is not JSON, so that it is never read as a Node.
 func (w *paddedWriter) WriteHeader(status int) {
 	switch {
 	case !w.padded:
 		w.ResponseWriter.WriteHeader(status)
 	case status != http.StatusOK:
+		w.failed = true
+		_, _ = fmt.Fprintf(w, "\nerror %d: ", status) // if this fails, the response is broken already
+	}
+}
+
+// breakOffIfFailed ends such a response, so that a caller who does not parse it sees a failure too.
+func breakOffIfFailed(w http.ResponseWriter) {
+	if w, ok := w.(*paddedWriter); ok && w.failed {
+		_ = http.NewResponseController(w.ResponseWriter).Flush()
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -2,18 +2,22 @@ package gateway_test
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/front/caller"
 	front "github.com/tallowmere/bastion/internal/front/gateway"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/front/web"
 	"github.com/tallowmere/bastion/internal/server/replica"
 )
 
@@ -48,7 +52,25 @@ func TestAnIdleWatchIsNeverSilentForLong(t *testing.T) {
 	equal(c, proto.Equal(c.next(stream), want), true)
 
 	cutOff.Store(int64(time.Hour))
-	if rest, err := io.ReadAll(failed); err == nil {
+	rest, err := io.ReadAll(failed)
+	if err == nil {
 		t.Errorf("a Poll that failed ended as a success, with %q", rest)
+	}
+	if !strings.HasPrefix(strings.TrimSpace(string(rest)), `error 503: {"code":"unavailable"`) {
+		t.Errorf("a Poll that failed did not say why, but %q", rest)
+	}
+}
+
+func TestAnIdleConnectionInHTTP2IsPinged(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	g := c.startGateway(c.Replicas[0], web.Config{Timeout: time.Minute, MaxSilence: 20 * time.Millisecond})
+	conn := must(net.Dial("tcp", g.addr))
+	defer conn.Close()
+	c.ok(conn.SetDeadline(time.Now().Add(30 * time.Second)))
+	must(io.WriteString(conn, http2.ClientPreface))
+	framer := http2.NewFramer(conn, conn)
+	c.ok(framer.WriteSettings())
+	for kind := http2.FrameSettings; kind != http2.FramePing; {
+		kind = must(framer.ReadFrame()).Header().Type
 	}
 }

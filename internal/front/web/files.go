@@ -168,13 +168,13 @@ func guardsFor(ctx context.Context, c *bastion.Client, req request, tried *uint6
 	tag := tagForChange(req.path, node)
 	switch {
 	case !req.conditional() && (err == nil || errors.Is(err, bastion.ErrPermission)):
-		op.IfInstance = node.GetInstance()
+		op.IfInstance = pb.GuardUnlessZero(node.GetInstance())
 	case err != nil && existed:
 		return nil, false, err
 	case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
 		return nil, false, refusal(ctx, c, req.path, node)
 	case existed && !node.Dir && req.holdAfter(node.Generation, tried != nil && node.Generation > *tried):
-		op.IfInstance = node.Instance
+		op.IfInstance = &node.Instance
 	default:
 		op.IfGeneration = new(node.GetGeneration())
 	}

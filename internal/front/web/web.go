@@ -4,6 +4,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Config struct {
 	Timeout time.Duration  // for each request to the cell
 	Pprof   bool           // serve /debug/pprof/ too
 	Logger  *slog.Logger
+	// MaxSilence is as in gateway.Config.
+	MaxSilence time.Duration
 	// Credentials put the address in TLS. Without them every caller is an administrator.
 	Credentials *trust.Credentials
 }
@@ -56,8 +59,10 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		Protocols:         protocols(),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: gateway.MaxStreams,
+			// A Poll in gRPC has nothing else to send while it waits.
+			SendPingTimeout: cmp.Or(cfg.MaxSilence, gateway.DefaultMaxSilence),
 			// These two end the streams of callers that have vanished.
-			SendPingTimeout:  time.Minute,
+			PingTimeout:      time.Minute,
 			WriteByteTimeout: time.Minute,
 		},
 		ErrorLog: log.New(errorLog{trust.NewRefusalLog(cfg.Logger)}, "", 0),
@@ -95,7 +100,7 @@ func newHandler(cfg Config, sessions *caller.SessionPool) http.Handler {
 	mux.Handle("GET /livez", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(cfg.Server.Ready))
 	cutOffFor := func() time.Duration { return cfg.Server.ProxyStats().CutOffFor }
-	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout, CutOffFor: cutOffFor})
+	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout, MaxSilence: cfg.MaxSilence, CutOffFor: cutOffFor})
 	if cfg.Pprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -77,7 +77,7 @@ func CommitRound(round []*Batch, commit func([]*pb.Op) (revision uint64, _ error
 	var commits sync.WaitGroup
 	for i, b := range round {
 		for op, generation := range b.aclGuards {
-			op.IfAclGeneration = *generation
+			op.IfAclGeneration = pb.GuardUnlessZero(*generation)
 		}
 		commits.Go(func() { b.revision, errs[i] = commit(b.Ops) })
 	}

@@ -83,7 +83,7 @@ func Rehearse(ctx context.Context, c *bastion.Client, ops []*pb.Op) error {
 
 // surelyFails returns a step that fails with ErrGone, unless there is a node that may not be read.
 func surelyFails(path string) *pb.Op {
-	return &pb.Op{Kind: pb.Op_CHECK, Path: path, IfInstance: math.MaxUint64}
+	return &pb.Op{Kind: pb.Op_CHECK, Path: path, IfInstance: new(uint64(math.MaxUint64))}
 }
 
 func absentPath() string { return "/" + rand.Text() }

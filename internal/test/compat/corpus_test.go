@@ -224,7 +224,7 @@ func (g *generator) op() *pb.Op {
 	}
 	g.vary(op)
 	if stat := g.state.Read(&pb.Read{Name: op.Path}).GetStat(); stat != nil && g.oneIn(8) { // guards that hold
-		op.IfGeneration, op.IfInstance, op.IfAclGeneration = &stat.Generation, stat.Instance, stat.AclGeneration
+		op.IfGeneration, op.IfInstance, op.IfAclGeneration = &stat.Generation, pb.GuardUnlessZero(stat.Instance), pb.GuardUnlessZero(stat.AclGeneration)
 	}
 	return op
 }

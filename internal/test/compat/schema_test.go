@@ -115,7 +115,7 @@ var formerNames = map[string]string{
 }
 
 // madeOptional lists the fields that were recorded without presence. A caller with that schema sends the same bytes, and they mean the same.
-var madeOptional = []string{"CommitRequest.if_held", "DeleteRequest.if_held", "WriteRequest.if_held"}
+var madeOptional = []string{"CommitRequest.if_held", "DeleteRequest.if_held", "WriteRequest.if_held", "Op.if_instance", "Op.if_acl_generation", "Acquire.if_instance"}
 
 // currentPath returns the name of a message, field, enum or value, after those that enclose it.
 func currentPath(d protoreflect.Descriptor) string {

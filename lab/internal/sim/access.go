@@ -51,7 +51,7 @@ func (fs files) admit(aclName, principal string) bool {
 func (by caller) mayDo(op *pb.Op, f file) bool {
 	switch op.Kind {
 	case pb.Op_CHECK:
-		return op.IfGeneration == nil && op.IfInstance == 0 || by.admits(f.acl.read)
+		return op.IfGeneration == nil && op.GetIfInstance() == 0 || by.admits(f.acl.read)
 	case pb.Op_SET_ACL:
 		return by.admits(f.acl.change)
 	}

@@ -157,7 +157,7 @@ func (fs files) do(op *pb.Op, by caller, revision uint64) pb.Code {
 	f, exists := fs[op.Path]
 	foreign := f.owner != 0 && f.owner != by.session
 	switch {
-	case op.IfInstance != 0 && op.IfInstance != f.instance:
+	case op.GetIfInstance() != 0 && op.GetIfInstance() != f.instance:
 		return pb.Code_GONE
 	case op.IfGeneration != nil && *op.IfGeneration != f.generation:
 		return pb.Code_CONFLICT

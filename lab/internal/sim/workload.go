@@ -201,7 +201,7 @@ func (c *client) someOp(kind pb.Op_Kind) *pb.Op {
 	case 0:
 		op.IfGeneration = new(seen.GetGeneration())
 	case 1:
-		op.IfInstance = seen.GetInstance()
+		op.IfInstance = pb.GuardUnlessZero(seen.GetInstance())
 	case 2, 3:
 		op.IfHeld = c.someSequencer()
 	}

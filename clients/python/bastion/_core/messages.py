@@ -189,10 +189,10 @@ class Op:
     parents: bool = scalar(4, "bool")
     ephemeral: bool = scalar(5, "bool")
     if_generation: int | None = optional(6, "uint")
-    if_instance: int = scalar(7, "uint")
+    if_instance: int | None = optional(7, "uint")
     if_held: Sequencer | None = optional(8, Sequencer)
     acl: ACL | None = optional(9, ACL)
-    if_acl_generation: int = scalar(10, "uint")
+    if_acl_generation: int | None = optional(10, "uint")
     sequential: bool = scalar(20, "bool")
     delta: int = scalar(21, "uint")  # in two's complement
 
@@ -209,7 +209,7 @@ class Acquire:
     shared: bool = scalar(2, "bool")
     wait: bool = scalar(3, "bool")
     lock_delay: int = scalar(4, "uint")
-    if_instance: int = scalar(5, "uint")
+    if_instance: int | None = optional(5, "uint")
     create: bool = scalar(40, "bool")
 
 
