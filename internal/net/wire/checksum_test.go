@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -47,6 +48,14 @@ func TestProgramsWithAndWithoutChecksumsUnderstandEachOther(t *testing.T) {
 	plain := pb.Encode(grantFrame)
 	if message, err := verifyChecksum(plain); err != nil || !bytes.Equal(message, plain) {
 		t.Errorf("a frame without one is read as %x, %v", message, err)
+	}
+}
+
+// A hand-written client may be unable to skip an unknown field of another type.
+func TestChecksumOfAFrameIsOneFixed64(t *testing.T) {
+	sent := appendFrame(nil, frame{grantFrame, grantFrame.SizeVT()})
+	if _, kind, size := protowire.ConsumeField(sent[headerLen:]); kind != protowire.Fixed64Type || size != checksumLen {
+		t.Errorf("a frame begins with %d bytes of wire type %d", size, kind)
 	}
 }
 
