@@ -80,10 +80,10 @@ func TestFaultsOfLinksStrikeAPeer(t *testing.T) {
 }
 
 // A third of the leaders die with the master. With the default grace period none would be replaced within the run.
-// Leaders take turns, since one zone may lose all of the first elections.
+// The first elections are ordered, since in a free race one zone may lose them all.
 func TestALostZoneReturns(t *testing.T) {
 	t.Parallel()
-	const groups = "groups: {g: {sessions: 90, lease: 3s, grace: 5s, elect: {on: l, hold: 1s}}, " +
+	const groups = "groups: {g: {sessions: 90, lease: 3s, grace: 5s, elect: {on: l, ordered: true}}, " +
 		"w: {sessions: 9, ops: [{op: read, on: f, rate: 50, working_set: 20, watch: true}, {op: write, on: f, rate: 50}]}}"
 	r := play(t, 15, "{at: 0.5s, do: lose_zone, for: 3s}", "--set", groups, "--set", "locksets: {l: {count: 30}}")
 	if len(r.Starts) != 2 || r.Starts[0].Sessions != 99 || r.Starts[1].Sessions != 33 || r.Starts[1].CurrentS > 12 {

@@ -55,6 +55,11 @@ const (
 
 // NeedsBoard reports whether the shards of a workload must hear of each other's grants.
 func NeedsBoard(w *workload.Workload) bool {
+	for _, g := range w.Groups {
+		if g.Elect != nil && g.Elect.Ordered {
+			return true
+		}
+	}
 	for name := range w.Locksets {
 		if w.Uses(workload.Check, name) || w.Has(workload.FreezeClients) {
 			return true

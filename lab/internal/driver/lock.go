@@ -52,6 +52,9 @@ func (s *session) tryLock(ctx context.Context, stream *stream, item int, shared 
 func (s *session) campaign() {
 	elect := s.group.Elect
 	r := s.w.Rand("campaign "+s.group.name, s.slot, s.turn)
+	if first := s.slot % s.w.Locksets[elect.On].Count; elect.Ordered && s.slot != first && s.turn == 0 {
+		s.awaitLeader(first)
+	}
 	for s.gate.wait(s.stay.Done()) && s.stay.Err() == nil && s.conn.Err() == nil {
 		t := s.newLockClaim(elect.On, s.slot%s.w.Locksets[elect.On].Count)
 		t.claim.Elected = true
@@ -69,6 +72,13 @@ func (s *session) campaign() {
 			until = t.claim.End.Add(time.Duration(r.ExpFloat64() * float64(elect.Hold.Duration)))
 		}
 		t.lead(until, elect.Check)
+	}
+}
+
+// awaitLeader waits until the session in one of the group's slots holds a lock, or this one leaves.
+func (s *session) awaitLeader(slot int) {
+	for s.stay.Err() == nil && !s.shard.grantBoard.holding(s.group.name)[slot] {
+		sleep(s.stay, 10*time.Millisecond)
 	}
 }
 

@@ -79,6 +79,7 @@ func (w *Workload) validateGroup(g *Group) error {
 		need(g.Ephemeral == nil || g.Ephemeral.Dirs > 0, "ephemeral needs dirs of 1 or more"),
 		need(inRange(g.Churn.Rate, maxRate) && inRange(g.Churn.Crash, 1), "churn needs a rate of 0 or more, and crash from 0 to 1"),
 		need(g.Elect == nil || w.Locksets[g.Elect.On] != nil, "elect must be on a lockset"),
+		need(g.Elect == nil || !g.Elect.Ordered || g.Elect.Hold.Duration == 0, "an ordered election can have no hold"),
 	)
 	for i, s := range g.Ops {
 		err = errors.Join(err, within(fmt.Sprint("op ", i), w.validateStream(s)))

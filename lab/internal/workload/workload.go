@@ -75,6 +75,8 @@ type Elect struct {
 	On    string
 	Hold  Duration
 	Check bool
+	// Ordered has session i win the first election for lock i. Those sessions are spread over the zones.
+	Ordered bool
 }
 
 // An Op is a kind of operation.
