@@ -159,10 +159,16 @@ None of those now makes a timer that is already due, and nor does `clock.Sleep`.
 
 `TestALostZoneReturns` failed once, with no handover from a silent leader. It assumed that a third of the leaders were in the lost zone, but a zone's candidates share a proxy, and so win or lose together.
 In twelve runs that zone's handovers numbered from 0 to 29 of 30, and all took 8.4 s. We first added leaders with no rival (`8420abb9`). An independent review found that weaker, since it passed with no handover to a waiting survivor.
-Leaders now take turns of about a second, and the assertions are the original ones.
+Next we had leaders take turns of about a second, which changed the workload and still left the count to chance.
+Now they never resign, as at first, and the first elections are `ordered`, so the same leaders are always lost, each with two waiting survivors.
+Five runs on a busy core had 8 such handovers each. The assertions are the original ones.
 
 ## A short load with no cache hit
 
 `TestLoadThroughGarbageOnEveryPort` failed once with "no read came from a cache", in 1,446 operations. Its writers began before its readers, so we infer that the names were busy (C9) throughout. We did not reproduce it.
 Having the writers wait for a hit (`71633a2f`) was weaker, by an independent review. As that proposed, a load with no hit now reads on after the writers stop, and must then get one.
-A second review found that too lenient for long loads, so it applies only under 3,000 operations.
+A second review found that too lenient for long loads, so it applied only under 3,000 operations.
+
+That still passed a load in which no cached read met a writer. So we counted the hits of 35 runs, of 1,154 to 2,093 operations: from 1 to 107, the fewest on a starved core. None had no hit, so the failure itself is still not reproduced.
+By reading, a busy name returns to caches only when one version has been read three times for each cacher, which these writers seldom allow. So hits come in a few bursts, and a short load may have none.
+The original check is back, and only hits while the writers work count. A load that has none goes on, writers and all, until it has one or has done 3,000 operations. That makes a chance failure rarer, but not impossible.

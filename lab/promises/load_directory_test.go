@@ -76,21 +76,16 @@ func (l *load) shareDirectory() {
 			return nil
 		})
 	}
-	l.judge("P4 fresh", func(ctx context.Context, t *testing.T, _ *bastion.Client) {
-		var hits uint64
+	countHits := func() (hits uint64) {
 		for _, r := range readers {
 			hits += r.Stats().Hits
 		}
-		// Changing names may stay out of every cache for all of a short load (C9), but must return once they are quiet.
-		isShort := len(history.entries) < 3000
-		for deadline := time.Now().Add(waitLimit); isShort && hits == 0 && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-			s, began := step{verb: "read"}, l.now()
-			if s.do(ctx, readers[0]); !isAny(s.err, nil, bastion.ErrNotFound) {
-				t.Fatal(s.err)
-			}
-			history.add(porcupine.Operation{ClientId: 3, Input: s, Call: int64(began), Return: int64(l.now())})
-			hits = readers[0].Stats().Hits
-		}
+		return hits
+	}
+	// These names are mostly busy (C9), so hits come in a few bursts, and a brief load may meet none. It then goes on, writers and all.
+	l.isLongEnough = func() bool { return countHits() > 0 || history.len() >= 3000 }
+	l.judge("P4 fresh", func(_ context.Context, t *testing.T, _ *bastion.Client) {
+		hits := countHits()
 		if hits == 0 {
 			t.Error("no read came from a cache")
 		}

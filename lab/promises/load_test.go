@@ -35,6 +35,8 @@ type load struct {
 	sessions []*bastion.Client // none of which may be lost
 	verdicts []verdict
 	receipts record[receipt]
+	// isLongEnough, unless it is nil, must be true before the work stops.
+	isLongEnough func() bool
 }
 
 type worker struct {
@@ -127,6 +129,9 @@ func (l *load) advance() {
 func (l *load) finish() {
 	l.t.Helper()
 	l.advance()
+	if l.isLongEnough != nil {
+		eventually(l.t, "the load is long enough to judge", l.isLongEnough)
+	}
 	l.stopping.Store(true)
 	l.running.Wait()
 	auditor := l.cell.dial(l.cell.admin...)
@@ -139,6 +144,12 @@ func (l *load) finish() {
 type record[T any] struct {
 	mu      sync.Mutex
 	entries []T
+}
+
+func (r *record[T]) len() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.entries)
 }
 
 func (r *record[T]) add(entry T) {
