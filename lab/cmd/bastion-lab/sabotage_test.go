@@ -25,9 +25,14 @@ groups:
 // sabotaged builds bastion with one line of one file changed.
 func sabotaged(t *testing.T, file, line, instead string) string {
 	t.Helper()
-	patch := overlay.Patch{File: file, Old: line, New: instead}
+	return patched(t, overlay.Patch{File: file, Old: line, New: instead})
+}
+
+// patched builds bastion with any number of changes.
+func patched(t *testing.T, patches ...overlay.Patch) string {
+	t.Helper()
 	program := filepath.Join(t.TempDir(), "bastion")
-	build := exec.Command("go", "build", patch.Flag(t, repository), "-o", program, "./cmd/bastion")
+	build := exec.Command("go", "build", overlay.Flag(t, repository, patches...), "-o", program, "./cmd/bastion")
 	build.Dir = repository
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

@@ -47,6 +47,7 @@ lab/internal/torture/README.md has more.`,
 	flags.StringVar(&f.json, "json", "", "write the result to this `file`")
 	flags.StringVar(&f.Cell, "cell", "", "use the cell at these `addresses`, and do no faults")
 	flags.StringSliceVar(&f.Trials, "trials", nil, "do no storms, and only trials of P10 under these `kinds` of fault, or all")
+	flags.BoolVar(&f.Rules, "rules", false, "also check quotas, and ZooKeeper's ACLs, TTLs and containers")
 	flags.StringVar(&f.Program, "bastion", "", "the bastion `program` (default: the one beside bastion-lab)")
 	flags.StringVar(&f.Python, "python", "", "use the Python client, from the `directory` that has its package, in place of the Go one")
 	flags.StringVar(&f.Dir, "dir", "", "put the temporary data under this `directory`")
@@ -96,6 +97,9 @@ func (f *tortureFlags) complete() error {
 	}
 	if f.Cell != "" && len(f.Trials) > 0 {
 		return errors.New("--trials does faults, so it cannot go with --cell")
+	}
+	if f.Cell != "" && f.Rules {
+		return errors.New("--rules sets quotas and needs ZooKeeper's ports, so it cannot go with --cell")
 	}
 	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
 		return fmt.Errorf("--json: %w", err)

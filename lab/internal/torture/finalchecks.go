@@ -49,6 +49,9 @@ func (r *run) auditResting(ctx context.Context, cell string) bool {
 		r.history.ZooKeeper = r.zkUsers.Stop()
 		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadZKLog(ctx, &r.history.ZooKeeper) })
 	}
+	if r.Rules {
+		r.history.Rules = r.ruleUsers.Stop()
+	}
 	r.Report("waiting for dead clients' locks and files to go, and for watchers")
 	r.step(ctx, "P6", r.expiryWithin(), auditor.AwaitFreeLocks)
 	return true
@@ -64,6 +67,10 @@ func (r *run) auditRemains(ctx context.Context, cell string) {
 	defer auditor.Close()
 	r.step(ctx, "P6", time.Until(deadline).Truncate(time.Second), auditor.AwaitNoSessions)
 	r.Report("reading everything back")
+	if r.Rules {
+		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadNodes(ctx, r.history.Rules) })
+		r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadUsage(ctx, r.history.Rules) })
+	}
 	if !r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadBack(ctx, &r.history) }) {
 		r.history.Receipts = nil
 	}

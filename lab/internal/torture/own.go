@@ -77,6 +77,12 @@ func (r *run) startZKUsers(c *cell.Cell) error {
 		if err := r.zkUsers.Start(cfg, ports); err != nil {
 			return err
 		}
+		if r.Rules {
+			cfg.Layout = r.layout
+			if err := r.ruleUsers.Start(cfg, ports); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

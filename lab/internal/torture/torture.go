@@ -49,6 +49,8 @@ type Config struct {
 	NoNetwork error
 	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
 	Trials []string
+	// Rules adds clients of quotas, and of ZooKeeper's ACLs, TTLs and containers, to a cell of the run's own.
+	Rules bool
 	// Dir is where the run makes its temporary directory, "" for the usual
 	// place. The logs are left there after a violation, and always with Keep.
 	Dir    string
@@ -58,13 +60,14 @@ type Config struct {
 
 type run struct {
 	Config
-	dir     string
-	layout  load.Layout
-	clients []*load.Process
-	recipes load.RecipeUsers
-	zkUsers load.ZKUsers
-	history record.History
-	result  Result
+	dir       string
+	layout    load.Layout
+	clients   []*load.Process
+	recipes   load.RecipeUsers
+	zkUsers   load.ZKUsers
+	ruleUsers load.RuleUsers
+	history   record.History
+	result    Result
 
 	collected bool // history has all that the clients did
 }
@@ -175,6 +178,7 @@ func (r *run) hasRecipes() bool { return r.Cell == "" && r.history.LocksBarredUn
 func (r *run) killClients() {
 	r.recipes.Stop()
 	r.zkUsers.Stop()
+	r.ruleUsers.Stop()
 	for _, p := range r.clients {
 		p.Kill()
 	}

@@ -19,6 +19,7 @@ const locksBarred = 170 * time.Second
 func (r *run) checkTwin(ctx context.Context, cell, dir string, faults func() error) ([]record.Violation, error) {
 	cfg := r.Config
 	cfg.Report = func(string, ...any) {}
+	cfg.Rules = false
 	twin := newRun(cfg, dir)
 	twin.history.LocksBarredUntil = history.Now().Add(locksBarred)
 	defer twin.killClients()

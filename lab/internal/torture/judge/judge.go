@@ -48,6 +48,7 @@ func Judge(h *record.History, opts Options) Verdict {
 	t.checkOutcomes()
 	t.checkRecipes()
 	t.checkZooKeeper()
+	t.checkRules()
 	ops := t.applyReceipts()
 	t.checkRevisions(ops)
 	t.checkWatchers(ops)

@@ -103,17 +103,22 @@ type goLibrary struct{}
 func (goLibrary) close() error { return nil }
 
 func (goLibrary) dial(ctx context.Context, r dialRequest) (client, error) {
+	c, err := dialGo(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func dialGo(ctx context.Context, r dialRequest, more ...bastion.Option) (goClient, error) {
 	var d net.Dialer
 	if r.From.IsValid() {
 		d.LocalAddr = &net.TCPAddr{IP: r.From.AsSlice()}
 	}
 	dial := func(ctx context.Context, addr string) (net.Conn, error) { return d.DialContext(ctx, "tcp", addr) }
 	options := append(system.Terms{Zone: r.Zone}.Options(), bastion.WithDialer(dial), bastion.WithPlacement(r.Placement), bastion.WithLease(r.Lease))
-	c, err := bastion.Dial(ctx, r.Cell, options...)
-	if err != nil {
-		return nil, err
-	}
-	return goClient{c}, nil
+	c, err := bastion.Dial(ctx, r.Cell, append(options, more...)...)
+	return goClient{c}, err
 }
 
 type goClient struct{ *bastion.Client }

@@ -27,6 +27,7 @@ type History struct {
 	Trials    []Trial
 	Recipes   Recipes
 	ZooKeeper ZKHistory
+	Rules     *Rules // nil unless the run had such clients
 	// LocksBarredUntil, if not zero, is a time before which a restored cell must grant no lock.
 	LocksBarredUntil history.Time
 	// Receipts are those found once every session had ended, by path. It is nil if they could not be read.

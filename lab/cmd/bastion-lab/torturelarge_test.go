@@ -1,0 +1,68 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/overlay"
+)
+
+var (
+	largeFor  = flag.Duration("large.for", 0, "torture a cell that acts as a large one for so long")
+	largeSeed = flag.String("large.seed", "9000001", "the seed of that run")
+)
+
+// asIfLarge lowers the sizes from which a master runs its shards on threads, and a proxy
+// is left to invalidate, gives notice and shares reads. The code that does those is as shipped.
+var asIfLarge = []overlay.Patch{
+	{File: "internal/server/replica/replica.go", Old: "Runner: r.shards},", New: "Runner: r.shards, RunFrom: 1}, AlwaysWideFrom: 2,"},
+	{File: "internal/server/workers/workers.go", Old: "range min(p.threads, len(shards))", New: "range shards"},
+	{File: "internal/core/relay/notice.go", Old: "cmp.Or(p.fixed, ", New: "cmp.Or(20*time.Millisecond, "},
+	{File: "internal/core/relay/sharedread.go", Old: "defaultShareFrom = 8", New: "defaultShareFrom = 2"},
+}
+
+// landmarks are lines that such a run must reach, with a condition true. Its servers log each time that they do.
+var landmarks = []struct{ what, file, line, condition string }{
+	{"a thread ran a shard", "internal/server/workers/workers.go", "r.took.Add(int64(took))", "deadline.IsZero()"},
+	{"a thread ran one of several shards", "internal/server/workers/workers.go", "r.took.Add(int64(took))", "deadline.IsZero() && len(r.shards) > 1"},
+	{"a cacher took notice", "internal/core/relay/notice.go", "w := cacher.of", "true"},
+}
+
+func TestTortureAsIfLarge(t *testing.T) {
+	var patches []overlay.Patch
+	for _, l := range landmarks {
+		logged := fmt.Sprintf("if %s { print(%q) }; %s", l.condition, l.what+"\n", l.line)
+		patches = append(patches, overlay.Patch{File: l.file, Old: l.line, New: logged})
+	}
+	patches = append(patches, asIfLarge...)
+	if *largeFor == 0 {
+		overlay.Flag(t, repository, patches...)
+		t.Skip("the patches apply; make torture-test does the run")
+	}
+	program := patched(t, patches...)
+	t.Setenv("GOMAXPROCS", "8") // which makes five shards on any machine
+	r := tortured(t, 0, "--seed", *largeSeed, "--duration", largeFor.String(), "--bastion", program, "--rules", "--keep")
+	files, err := filepath.Glob(filepath.Join(r.Kept, "*.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var logs strings.Builder
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		logs.Write(text)
+	}
+	for _, l := range landmarks {
+		const least = 20
+		times := strings.Count(logs.String(), l.what)
+		if t.Logf("%s %d times", l.what, times); times < least {
+			t.Errorf("want at least %d times that %s", least, l.what)
+		}
+	}
+}
