@@ -30,6 +30,7 @@ type AdminRequest struct {
 	HandOver        *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
 	Add             *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
 	KnowsLearners   bool          `protobuf:"varint,9,opt,name=knows_learners,json=knowsLearners,proto3" json:"knows_learners,omitempty"` // with add: the caller will heed AdminReply.learner
+	Replaces        string        `protobuf:"bytes,20,opt,name=replaces,proto3" json:"replaces,omitempty"`                                // with add: refuse unless the newcomer could take this member's place, or has taken it
 	Remove          string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	RemoveTogether  []string      `protobuf:"bytes,8,rep,name=remove_together,json=removeTogether,proto3" json:"remove_together,omitempty"`      // two members, in one entry
 	ImagesDestroyed bool          `protobuf:"varint,10,opt,name=images_destroyed,json=imagesDestroyed,proto3" json:"images_destroyed,omitempty"` // with add or a removal: the operator's word that no old image of a disk can be started
@@ -92,6 +93,13 @@ func (x *AdminRequest) GetKnowsLearners() bool {
 		return x.KnowsLearners
 	}
 	return false
+}
+
+func (x *AdminRequest) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 func (x *AdminRequest) GetRemove() string {
@@ -270,11 +278,12 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x93\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xaf\x03\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
-	"\x0eknows_learners\x18\t \x01(\bR\rknowsLearners\x12\x16\n" +
+	"\x0eknows_learners\x18\t \x01(\bR\rknowsLearners\x12\x1a\n" +
+	"\breplaces\x18\x14 \x01(\tR\breplaces\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12'\n" +
 	"\x0fremove_together\x18\b \x03(\tR\x0eremoveTogether\x12)\n" +
 	"\x10images_destroyed\x18\n" +

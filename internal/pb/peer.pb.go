@@ -988,6 +988,7 @@ type PeerMember struct {
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	Replaces      string                 `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"` // the member whose place it was added to take; from cell version 7
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1049,13 @@ func (x *PeerMember) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *PeerMember) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 // A PeerFounding is what a replica knows of how its cell began.
@@ -1823,13 +1831,14 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\bR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"^\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"z\n" +
 	"\n" +
 	"PeerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\x06R\x02id\"]\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1a\n" +
+	"\breplaces\x18\x05 \x01(\tR\breplaces\"]\n" +
 	"\fPeerFounding\x12\x1f\n" +
 	"\vconfig_hash\x18\x01 \x01(\x06R\n" +
 	"configHash\x12\x16\n" +

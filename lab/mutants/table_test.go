@@ -731,7 +731,7 @@ var table = []mutant{
 	{"identity", "an earlier proof of a run serves for a later admission", catcher{"consensus", "TestEarlierProofDoesNotServeALaterAdmission"},
 		edit("identity-provenBy", "&& c.proof.index == a.index && c.proof.term == a.term", "&& c.proof.run == a.run")},
 	{"identity", "a member that is added again gets its old id", catcher{"consensus", "TestRemovedReplicaDoesNotAnswerForItsSuccessor"},
-		edit("identity-AddMember", "ID: n.rand.Uint64() | 1", "ID: founderID(name)")},
+		edit("identity-AddMember", "ID: n.rand.Uint64() | 1", "ID: founderID(m.Name)")},
 	{"identity", "cells of one name have one id", catcher{"consensus", "TestFoundersDoNotJoinAnEarlierCell"},
 		edit("identity-Found", "nonce | 1", "nonce*0 + 1")},
 	{"identity", "a client redials into another cell of the same name", catcher{"..", "TestRedialSaysThatItsCellHasBeenReplaced/prod"},

@@ -48,24 +48,6 @@ func TestKnownIssueEmptiedFormerMemberMakesASecondMaster(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplacementAfterARefusedOneLeavesSevenVoters(t *testing.T) {
-	c, master, rest := servingCell(t, 5)
-	dead := rest[0]
-	dead.crash()
-	c.run(2 * timeout)
-	c.add(master)
-	c.wantRefusal(master, dead.name+" does not answer", rest[1].name)
-	c.add(master)
-	c.run(2 * timeout)
-	knownbug.Expect(t, func() error {
-		err := master.node.RemoveMember(master.clock(), ImagesMayExist, dead.name)
-		if err != nil {
-			c.wantVoters(master, 7)
-		}
-		return err
-	})
-}
-
 func TestKnownIssueFlippedBitInAMembersAddressIsStoredByOthers(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
 	members := master.node.log.position.members

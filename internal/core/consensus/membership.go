@@ -20,6 +20,8 @@ type Member struct {
 	ID uint64
 	// Learner means that it is still joining: it receives the log, but has no vote.
 	Learner bool
+	// Replaces names the member whose place it was added to take, if any. It only tells a command that is repeated from one that is mistaken.
+	Replaces string
 }
 
 // String is for the operator's log.
@@ -141,7 +143,7 @@ func (ms membership) votersBetween(after, before string) int {
 func (ms membership) proto() *pb.PeerMembership {
 	var p pb.PeerMembership
 	for _, m := range ms {
-		p.Members = append(p.Members, &pb.PeerMember{Name: m.Name, Addr: m.Addr, Id: m.ID, Learner: m.Learner})
+		p.Members = append(p.Members, &pb.PeerMember{Name: m.Name, Addr: m.Addr, Id: m.ID, Learner: m.Learner, Replaces: m.Replaces})
 	}
 	return &p
 }
@@ -149,7 +151,7 @@ func (ms membership) proto() *pb.PeerMembership {
 func membershipFrom(p *pb.PeerMembership) (membership, error) {
 	var ms membership
 	for _, m := range p.GetMembers() {
-		ms = append(ms, Member{Name: m.GetName(), Addr: m.GetAddr(), ID: m.GetId(), Learner: m.GetLearner()})
+		ms = append(ms, Member{Name: m.GetName(), Addr: m.GetAddr(), ID: m.GetId(), Learner: m.GetLearner(), Replaces: m.GetReplaces()})
 	}
 	return ms, ms.check()
 }

@@ -18,12 +18,16 @@ import (
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
 func (n *Node) AddMember(now clock.Instant, name, addr string, images Images) error {
+	return n.addMember(now, Member{Name: name, Addr: addr}, images)
+}
+
+func (n *Node) addMember(now clock.Instant, m Member, images Images) error {
 	if err := n.leader.mayChangeMembers(now); err != nil {
 		return err
 	}
 	members := n.log.position.members
-	if i := members.find(name); i >= 0 && members[i].Addr == addr {
-		if d, refused := n.refusals.recent(now)[name]; refused && !n.leader.tracker.answers(now, n.leader.tracker.followers[name]) {
+	if i := members.find(m.Name); i >= 0 && members[i].Addr == m.Addr {
+		if d, refused := n.refusals.recent(now)[m.Name]; refused && !n.leader.tracker.answers(now, n.leader.tracker.followers[m.Name]) {
 			return errors.New(d.reason)
 		}
 		return n.leader.planPromotion(now, members, images)
@@ -31,7 +35,7 @@ func (n *Node) AddMember(now clock.Instant, name, addr string, images Images) er
 	if err := n.leader.checkRoomForMember(); err != nil {
 		return err
 	}
-	members = append(slices.Clone(members), Member{Name: name, Addr: addr, ID: n.rand.Uint64() | 1, Learner: true}) // mutant:identity-AddMember
+	members = append(slices.Clone(members), Member{Name: m.Name, Addr: m.Addr, ID: n.rand.Uint64() | 1, Learner: true, Replaces: m.Replaces}) // mutant:identity-AddMember
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	if err := members.check(); err != nil {
 		return err
@@ -76,6 +80,11 @@ func (n *Node) RemoveMember(now clock.Instant, images Images, names ...string) e
 var ErrVoterIsSilent = errors.New("a sound voter cannot leave beside a silent one, whose state may be in doubt: start or replace that one first")
 
 // checkRemoval returns an error if the members that remain might not be able to serve.
+func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining membership) error {
+	return ld.checkLeavers(now, names, ld.tracker.spare(now, remaining) < 0)
+}
+
+// checkLeavers is checkRemoval for a caller that knows whether too few would remain.
 //
 // No sound voter may leave while one in doubt stays, even if the rest are a majority. They may be
 // copies, which together weigh no more in an audit than the one wrong state, so that all would fall into doubt (V4).
@@ -83,7 +92,7 @@ var ErrVoterIsSilent = errors.New("a sound voter cannot leave beside a silent on
 //
 // Only a voter itself knows of its doubt, so one that is silent may come back with one. A voter that is silent, full or in doubt may always leave.
 // One that only lags counts as sound here, since its state is still right.
-func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining membership) error {
+func (ld *leader) checkLeavers(now clock.Instant, names []string, tooFew bool) error {
 	t, isNew := &ld.tracker, now.Sub(ld.began) < ld.cfg.ElectionTimeout
 	soundLeaves, inDoubt, silent := slices.Contains(names, ld.cfg.Name), "", ""
 	for _, f := range t.sorted() {
@@ -97,7 +106,7 @@ func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining memb
 			silent = f.name
 		}
 	}
-	tooFew, leaving := t.spare(now, remaining) < 0, strings.Join(names, " and ")
+	leaving := strings.Join(names, " and ")
 	switch {
 	case isNew && (tooFew || inDoubt != "" || soundLeaves && silent != ""):
 		return ErrBusy // it may not have heard from them all yet

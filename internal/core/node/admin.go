@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -119,6 +120,8 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 		return n.HandOver(now, *r.HandOver)
 	case r.Add != nil && !r.KnowsLearners:
 		return errors.New("a new member of this cell does not vote at once, which your program does not know: upgrade it")
+	case r.Add != nil && r.Replaces != "":
+		return n.administerReplacement(now, r.Replaces, r.Add, images)
 	case r.Add != nil:
 		return n.administerAddition(now, r.Add, images)
 	case r.Remove != "":
@@ -135,6 +138,36 @@ func (n *Node) administerAddition(now clock.Instant, added *pb.Address, images c
 		return n.awaitDurableMembers()
 	}
 	return cmp.Or(n.AddMember(now, added.Name, added.Addr, images), errPending)
+}
+
+// administerReplacement makes the addition with which a replacement begins.
+func (n *Node) administerReplacement(now clock.Instant, old string, added *pb.Address, images consensus.Images) error {
+	var leaver, joiner consensus.Member
+	for _, m := range n.consensus.Position().Members() {
+		switch {
+		case m.Name == old:
+			leaver = m
+		case m.Name == added.Name && m.Addr == added.Addr:
+			joiner = m
+		}
+	}
+	if leaver.Name == "" {
+		if joiner.Replaces != old || joiner.Learner {
+			return fmt.Errorf("the cell has no member %q, and no record that %s took its place; 'bastion status' lists its members", old, added.Name)
+		}
+		return n.awaitDurableMembers()
+	}
+	if err := n.consensus.CheckReplacement(now, old, added.Name, images); err != nil {
+		return err
+	}
+	isVoter := joiner.Name != "" && !joiner.Learner
+	switch {
+	case isVoter, joiner.Replaces == old, n.state.Version() < consensus.ReplacesVersion:
+		return n.administerAddition(now, added, images)
+	case n.lists.moving:
+		return errMoving
+	}
+	return cmp.Or(n.consensus.AddReplacement(now, old, added.Name, added.Addr, images), errPending)
 }
 
 func (n *Node) administerRemoval(now clock.Instant, images consensus.Images, names ...string) error {

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -92,17 +92,16 @@ func (ps *proxyLinks) proxyList(now clock.Instant) *pb.ProxyList {
 		return nil
 	}
 	ps.proxyListAt = now.Add(proxyListEvery)
-	byAddr := map[string]*pb.ProxyStatus{}
-	for _, p := range ps.links { // of two links from one proxy, the later is the live one
+	var proxies []*pb.ProxyStatus
+	for _, p := range slices.Backward(ps.links) { // of two links from one proxy, the later is the live one
 		if p.status != nil && now.Sub(p.heardAt) < absentAfter {
-			byAddr[p.status.Addr] = p.status
+			proxies = append(proxies, p.status)
 		}
 	}
-	proxyList := &pb.ProxyList{}
-	for _, addr := range slices.Sorted(maps.Keys(byAddr)) {
-		proxyList.Proxies = append(proxyList.Proxies, byAddr[addr])
-	}
-	return proxyList
+	// Several may share an address, as behind a balancer.
+	order := func(a, b *pb.ProxyStatus) int { return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(a.Run, b.Run)) }
+	slices.SortStableFunc(proxies, order)
+	return &pb.ProxyList{Proxies: slices.CompactFunc(proxies, func(a, b *pb.ProxyStatus) bool { return order(a, b) == 0 })}
 }
 
 // describeTunnels says how many proxies, replicas' own included, cannot reach this replica directly.

@@ -56,16 +56,26 @@ func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.Dial
 // AddMember adds a replica, which must be running on an empty disk, and returns once it has caught up.
 // If it does not vote yet, it will when a voter is removed, or when a second new replica has caught up.
 func (c Cell) AddMember(ctx context.Context, name, addr string) (votes bool, err error) {
+	return c.addMember(ctx, name, addr, "")
+}
+
+func (c Cell) addMember(ctx context.Context, name, addr, replaces string) (votes bool, err error) {
+	var wasAbsent, isPresent bool
 	err = c.retry(ctx, func(status bastion.Status) error {
 		joiner := statusOf(status, name)
+		isPresent = joiner.Addr == addr
+		wasAbsent = wasAbsent || !isPresent
 		if joiner.State == node.StateHalted && joiner.Addr == addr {
 			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
 		}
 		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
-		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, KnowsLearners: true, ImagesDestroyed: c.ImagesDestroyed})
+		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, Replaces: replaces, KnowsLearners: true, ImagesDestroyed: c.ImagesDestroyed})
 		votes = err == nil && !reply.Learner
 		return err
 	})
+	if _, refused := errors.AsType[*pb.Error](err); refused && wasAbsent && isPresent {
+		return false, addedBut(name, err)
+	}
 	return votes, err
 }
 

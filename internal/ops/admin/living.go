@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/replica"
 )
 
 // livingTimeout is how long the backup's members have to answer. It allows for one lost SYN.
@@ -33,7 +34,7 @@ type Restoration struct {
 }
 
 // checkStopped fails if the backup's cell, or a restoration of it other than newCell, may be running at one of its members' addresses.
-func checkStopped(backup Summary, newCell string, creds *trust.Credentials) error {
+func checkStopped(backup Summary, newCell replica.Config, creds *trust.Credentials) error {
 	var at pb.PeerPosition
 	if at.UnmarshalVT([]byte(backup.position)) != nil {
 		at.Reset() // it is from before there were cell versions
@@ -54,7 +55,7 @@ func checkStopped(backup Summary, newCell string, creds *trust.Credentials) erro
 }
 
 // signOfLife says why the old cell may be running at addr, or returns "".
-func signOfLife(addr string, backup Summary, newCell string, creds *trust.Credentials) string {
+func signOfLife(addr string, backup Summary, newCell replica.Config, creds *trust.Credentials) string {
 	ctx, cancel := context.WithTimeout(context.Background(), livingTimeout)
 	defer cancel()
 	accepted := false
@@ -69,7 +70,7 @@ func signOfLife(addr string, backup Summary, newCell string, creds *trust.Creden
 	}
 	timeout, _ := errors.AsType[net.Error](err)
 	switch {
-	case welcome.GetCell() == newCell: // a fellow founder has started already
+	case isFellowFounder(addr, welcome, newCell):
 	case welcome.GetCell() != "":
 		if backup.isRelatedTo(welcome) { // mutant:R1-related
 			return fmt.Sprintf("cell %q is still running", welcome.Cell)
@@ -80,6 +81,16 @@ func signOfLife(addr string, backup Summary, newCell string, creds *trust.Creden
 		return "something takes connections and does not answer, as a replica that is paused or starting would"
 	}
 	return ""
+}
+
+// isFellowFounder reports whether the server at addr is of the cell that is being founded. Its name is not enough, since an earlier
+// restore may have had that too. The backup may spell its address otherwise than the new members do, so its own list counts as well.
+func isFellowFounder(addr string, server *pb.Welcome, newCell replica.Config) bool {
+	isMember := func(addr string) bool {
+		return slices.ContainsFunc(newCell.Members, func(m replica.Member) bool { return m.Addr == addr })
+	}
+	isItsAddress := func(m *pb.Address) bool { return m.Name == server.Replica && isMember(m.Addr) }
+	return server.GetCell() == newCell.Cell && (isMember(addr) || slices.ContainsFunc(server.GetReplicas(), isItsAddress))
 }
 
 // isRelatedTo reports whether a server is of the backup's cell, or of one that has the same past.

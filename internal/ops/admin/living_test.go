@@ -67,22 +67,46 @@ func TestWhatCountsAsASignOfTheOldCell(t *testing.T) {
 		answer func(net.Conn, *pb.Hello)
 		isSign bool
 	}{
-		"the cell":                 {says(&pb.Welcome{Cell: "prod.1", CellId: own}), true},
-		"the cell, when it's full": {says(&pb.Welcome{Cell: "prod.1", CellId: own, Error: pb.Errorf(pb.Code_OVERLOADED, "full")}), true},
-		"an emptied member":        {says(&pb.Welcome{Cell: "prod.1"}), true},
-		"its ancestor":             {says(&pb.Welcome{Cell: "prod", CellId: ancestor}), true},
-		"an earlier restoration":   {says(&pb.Welcome{Cell: "prod.2", CellId: 9, Ancestors: backup.Lineage()}), true},
-		"a server in TLS":          {says(&pb.Welcome{Error: pb.Errorf(pb.Code_PERMISSION, "only TLS")}), true},
-		"a paused process":         {func(nc net.Conn, _ *pb.Hello) { _, _ = nc.Read(make([]byte, 1)) }, true},
-		"a fellow founder":         {says(&pb.Welcome{Cell: "prod.3", CellId: 9, Ancestors: backup.Lineage()}), false},
-		"a stranger of that name":  {says(&pb.Welcome{Cell: "prod.1", CellId: stranger}), false},
-		"another program":          {func(nc net.Conn, _ *pb.Hello) { _, _ = nc.Write([]byte("HTTP/1.1 400 Bad Request\r\n")) }, false},
+		"the cell":                  {says(&pb.Welcome{Cell: "prod.1", CellId: own}), true},
+		"the cell, when it's full":  {says(&pb.Welcome{Cell: "prod.1", CellId: own, Error: pb.Errorf(pb.Code_OVERLOADED, "full")}), true},
+		"an emptied member":         {says(&pb.Welcome{Cell: "prod.1"}), true},
+		"its ancestor":              {says(&pb.Welcome{Cell: "prod", CellId: ancestor}), true},
+		"an earlier restoration":    {says(&pb.Welcome{Cell: "prod.2", CellId: 9, Ancestors: backup.Lineage()}), true},
+		"a server in TLS":           {says(&pb.Welcome{Error: pb.Errorf(pb.Code_PERMISSION, "only TLS")}), true},
+		"a paused process":          {func(nc net.Conn, _ *pb.Hello) { _, _ = nc.Read(make([]byte, 1)) }, true},
+		"a fellow founder":          {says(&pb.Welcome{Cell: "prod.3", CellId: 9, Ancestors: backup.Lineage(), Replica: "r", Replicas: []*pb.Address{{Name: "r", Addr: "r:1"}}}), false},
+		"a twin with other members": {says(&pb.Welcome{Cell: "prod.3", CellId: 9, Ancestors: backup.Lineage(), Replica: "r", Replicas: []*pb.Address{{Name: "r", Addr: "r:2"}}}), true},
+		"a stranger of that name":   {says(&pb.Welcome{Cell: "prod.1", CellId: stranger}), false},
+		"another program":           {func(nc net.Conn, _ *pb.Hello) { _, _ = nc.Write([]byte("HTTP/1.1 400 Bad Request\r\n")) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if sign := signOfLife(listenOnce(t, test.answer), backup, "prod.3", nil); (sign != "") != test.isSign {
+			if sign := signOfLife(listenOnce(t, test.answer), backup, replica.Config{Cell: "prod.3", Members: []replica.Member{{Name: "r", Addr: "r:1"}}}, nil); (sign != "") != test.isSign {
 				t.Errorf("the sign is %q", sign)
 			}
 		})
+	}
+}
+
+func TestRestoreFoundsNoTwinOfACellThatServes(t *testing.T) {
+	t.Parallel()
+	ctx, backup := withLongTimeout(t), filepath.Join(t.TempDir(), "backup")
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, backup)
+	must(t, err)
+	must(t, cell.Replicas[0].Close())
+	cell.Configs[0].Cell = "restored"
+	cell.Configs[0].Dir = filepath.Join(filepath.Dir(backup), "data")
+	_, err = Restore(backup, Restoration{Incarnation: 1}, cell.Configs[0], nil)
+	must(t, err)
+	must(t, cell.Restart(0))
+	_, err = cell.AwaitHealthy()
+	must(t, err)
+
+	twin := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}}, Dir: filepath.Join(t.TempDir(), "data")}
+	if _, err := Restore(backup, Restoration{Incarnation: 1}, twin, nil); err == nil || !strings.Contains(err.Error(), "Stop the old cell") {
+		t.Fatalf("with the same name and other members, it got %v", err)
 	}
 }

@@ -54,7 +54,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 		return summary, err
 	}
 	if !how.AsCopy {
-		if err := checkStopped(summary, cfg.Cell, how.Credentials); err != nil { // mutant:R1-stopped
+		if err := checkStopped(summary, cfg, how.Credentials); err != nil { // mutant:R1-stopped
 			return summary, err
 		}
 		cfg.Ancestors = summary.Lineage()

@@ -3,6 +3,7 @@ package admin
 // A rolling restart may cost the cell one server at a time, and never a second.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -28,21 +29,24 @@ type Server struct{ Role, Name, Addr string }
 
 // A Roll is a rolling restart that is under way.
 type Roll struct {
-	Servers []Server          // in order
-	runs    map[string]uint64 // by name, as they were before the latest command
+	Servers   []Server           // in order
+	processes map[string]process // by name, as they were before the latest command
 }
 
 // PlanRoll waits until the cell is whole, and returns the servers that the targets name, in order. A target is a
 // replica's name, a proxy's address, "replicas" or "proxies". The master is the last of the replicas, so that it changes only once.
 func (c Cell) PlanRoll(ctx context.Context, targets []string) (roll Roll, err error) {
-	roll.runs = map[string]uint64{}
+	roll.processes = map[string]process{}
 	began := time.Now()
 	proxies := map[string]bool{} // one status may leave out a proxy that is new or has stalled
 	err = c.retry(ctx, func(status bastion.Status) error {
+		if status, err = c.withRuns(ctx, status); err != nil {
+			return err
+		}
 		for _, p := range status.Proxies {
 			proxies[p.Addr] = true
 		}
-		maps.Copy(roll.runs, runsOf(status))
+		maps.Copy(roll.processes, processesOf(status))
 		if err := checkWhole(status); err != nil {
 			return err
 		}
@@ -76,6 +80,9 @@ func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Serve
 			return nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no server %q; 'bastion status' lists its replicas' names and its proxies' addresses", status.Cell, target)
 		}
 		for _, s := range servers {
+			if err := checkUnshared(status, s); err != nil {
+				return nil, err
+			}
 			if !slices.Contains(plan, s) {
 				plan = append(plan, s)
 			}
@@ -86,22 +93,29 @@ func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Serve
 
 // AwaitReturn returns once a server has been restarted and serves again, and the cell is whole.
 func (c Cell) AwaitReturn(ctx context.Context, roll Roll, s Server) error {
-	began := time.Now()
-	return c.retry(ctx, func(status bastion.Status) error { return roll.advance(status, s, time.Since(began)) })
+	return c.retry(ctx, func(status bastion.Status) error {
+		status, err := c.withRuns(ctx, status)
+		if err != nil {
+			return err
+		}
+		return roll.advance(status, s)
+	})
 }
 
-// advance fails unless the roll may go on from a server, whose command ended so long ago.
-func (roll Roll) advance(status bastion.Status, s Server, waited time.Duration) error {
+// advance fails unless the roll may go on from a server whose command has ended.
+func (roll Roll) advance(status bastion.Status, s Server) error {
 	if s.Role == RoleProxy && !proxyServes(status, s.Addr) {
 		return notYet("proxy %s does not serve", s.Addr)
 	}
-	if err := checkWhole(status); err != nil {
+	if err := cmp.Or(checkWhole(status), checkUnshared(status, s)); err != nil {
 		return err
 	}
-	runs := runsOf(status)
-	isKnown := func(name string) bool { return roll.runs[name] != 0 && runs[name] != 0 }
-	isRestarted := func(name string) bool { return isKnown(name) && runs[name] != roll.runs[name] }
-	if !isRestarted(s.Name) && (isKnown(s.Name) || waited < statusAge) { // mutant:roll-restarted
+	processes := processesOf(status)
+	isRestarted := func(name string) bool {
+		earlier, known := roll.processes[name]
+		return known && processes[name].isRestartOf(earlier)
+	}
+	if !isRestarted(s.Name) { // mutant:roll-restarted
 		return notYet("%s is not seen to have restarted", s.Name)
 	}
 	for _, r := range status.Replicas {
@@ -109,22 +123,17 @@ func (roll Roll) advance(status bastion.Status, s Server, waited time.Duration) 
 			return pb.Errorf(pb.Code_CONFLICT, "%s has restarted too; see if it crashed, or if somebody else is rolling the cell", r.Name)
 		}
 	}
-	delete(roll.runs, s.Name)
-	maps.Copy(roll.runs, runs)
+	maps.Copy(roll.processes, processes)
 	return nil
 }
 
-// runsOf leaves out the servers of which a status does not say.
-func runsOf(status bastion.Status) map[string]uint64 {
-	runs := map[string]uint64{}
-	for _, r := range status.Replicas {
-		runs[r.Name] = r.Run
+// checkUnshared fails if several proxies have a server's address. For a few seconds one of them may be an earlier run of another.
+func checkUnshared(status bastion.Status, s Server) error {
+	sharers := slices.DeleteFunc(slices.Clone(status.Proxies), func(p bastion.ProxyStatus) bool { return p.Addr != s.Name })
+	if len(sharers) > 1 {
+		return notYet("%d proxies advertise %s, so a command cannot tell them apart; restart them by other means, and roll only 'replicas'", len(sharers), s.Addr)
 	}
-	for _, p := range status.Proxies {
-		runs[p.Addr] = p.Run
-	}
-	maps.DeleteFunc(runs, func(_ string, run uint64) bool { return run == 0 })
-	return runs
+	return nil
 }
 
 func proxyServes(status bastion.Status, addr string) bool {

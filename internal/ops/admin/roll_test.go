@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tallowmere/bastion"
 )
@@ -78,27 +77,59 @@ func TestARollGoesOnOnlyIfItsServerAloneHasRestarted(t *testing.T) {
 		status.Replicas[0].Run, status.Replicas[1].Run, status.Proxies[0].Run = r1, r2, proxy
 		return status
 	}
-	r1, r2, proxy := Server{RoleReplica, "r1", ""}, Server{RoleReplica, "r2", ""}, Server{RoleProxy, "p:1", "p:1"}
-	roll := Roll{runs: runsOf(withRuns(1, 1, 1))}
+	r1, proxy := Server{RoleReplica, "r1", ""}, Server{RoleProxy, "p:1", "p:1"}
+	roll := Roll{processes: processesOf(withRuns(1, 1, 1))}
 	for i, step := range []struct {
 		server Server
 		status bastion.Status
-		waited time.Duration
 		want   string
 	}{
-		{r1, withRuns(1, 1, 1), time.Hour, "r1 is not seen to have restarted"},
-		{r1, withRuns(2, 2, 1), 0, "r2 has restarted too"},
-		{r1, withRuns(2, 1, 1), 0, "<nil>"},
-		{proxy, withRuns(2, 1, 1), time.Hour, "p:1 is not seen to have restarted"},
-		{proxy, withRuns(3, 1, 2), 0, "r1 has restarted too"},
-		{proxy, withRuns(2, 1, 2), 0, "<nil>"},
-		// A server of an earlier release gives the status, and then one of this.
-		{r2, withRuns(0, 0, 0), 0, "r2 is not seen to have restarted"},
-		{r2, withRuns(0, 0, 0), statusAge, "<nil>"},
-		{r1, withRuns(3, 2, 2), 0, "<nil>"},
+		{r1, withRuns(1, 1, 1), "r1 is not seen to have restarted"},
+		{r1, withRuns(2, 2, 1), "r2 has restarted too"},
+		{r1, withRuns(2, 1, 1), "<nil>"},
+		{proxy, withRuns(2, 1, 1), "p:1 is not seen to have restarted"},
+		{proxy, withRuns(3, 1, 2), "r1 has restarted too"},
+		{proxy, withRuns(2, 1, 2), "<nil>"},
 	} {
-		if err := roll.advance(step.status, step.server, step.waited); !strings.Contains(fmt.Sprint(err), step.want) {
+		if err := roll.advance(step.status, step.server); !strings.Contains(fmt.Sprint(err), step.want) {
 			t.Fatalf("step %d: got %v, want %s", i, err, step.want)
 		}
 	}
+}
+
+func TestARollSeesARestartOfAServerThatReportsNoRunByItsRelease(t *testing.T) {
+	old := bastion.ReplicaStatus{Release: "old", NewestVersion: lastVersionWithoutRuns}
+	current := func(run uint64) bastion.ReplicaStatus {
+		return bastion.ReplicaStatus{Release: "new", NewestVersion: 7, Run: run}
+	}
+	of := func(r bastion.ReplicaStatus) bastion.Status {
+		r.Name, r.State = "r1", "master"
+		return bastion.Status{Master: "r1", Replicas: []bastion.ReplicaStatus{r}}
+	}
+	for name, test := range map[string]struct {
+		before, after bastion.ReplicaStatus
+		goesOn        bool
+	}{
+		"not yet upgraded":                {old, old, false},
+		"upgraded":                        {old, current(1), true},
+		"upgraded, says an old server":    {old, current(0), true},
+		"put back":                        {current(1), old, true},
+		"an old server hides the run":     {current(1), current(0), false},
+		"an old server hid it beforehand": {current(0), current(1), false},
+	} {
+		err := Roll{processes: processesOf(of(test.before))}.advance(of(test.after), Server{RoleReplica, "r1", ""})
+		if (err == nil) != test.goesOn {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestARollRefusesProxiesThatShareAnAddress(t *testing.T) {
+	status := statusWith("master", 0)
+	status.Proxies = []bastion.ProxyStatus{{Addr: "p:1", Run: 1}, {Addr: "p:1", Run: 2}}
+	if _, err := planRoll(status, []string{"p:1"}, []string{"proxies"}); !strings.Contains(fmt.Sprint(err), "2 proxies advertise p:1") {
+		t.Errorf("got %v", err)
+	}
+	_, err := planRoll(status, []string{"p:1"}, []string{"replicas"})
+	must(t, err)
 }
