@@ -30,7 +30,7 @@ debian_package() { # PROGRAM ARCH
 	install -D -m 644 -t "$root/usr/share/doc/bastion" README.md CHANGELOG.md KNOWN_ISSUES.md
 	cp -r docs "$root/usr/share/doc/bastion"
 	install -d "$root/etc/bastion/certs"
-	install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}
+	install -D -t "$root/DEBIAN" deploy/debian/{preinst,postinst,prerm,postrm}
 	sed "s/@VERSION@/$version/; s/@ARCH@/$2/; s/@SIZE@/$(du -sk "$root" | cut -f1)/" deploy/debian/control >"$root/DEBIAN/control"
 	dpkg-deb --root-owner-group -Zgzip -z6 --build "$root" "$out" >/dev/null
 }

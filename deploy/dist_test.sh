@@ -91,6 +91,18 @@ for i in 1 2 3; do
 done | grep '^bastion_replica_backups_sent_total 1'
 unset BASTION_CERTS
 
+step "The package is not installed where the runbook's program would hide it, and is beside a group of its name."
+beside_the_runbook() {
+	sed s,/usr/bin/,/usr/local/bin/, /usr/lib/systemd/system/bastion-replica.service >/etc/systemd/system/bastion-replica.service
+	touch /usr/local/bin/bastion
+	if dpkg -i bastion_*.deb; then false; fi
+	userdel bastion
+	groupadd --force bastion
+	ln -sf /usr/bin/bastion /usr/local/bin/bastion
+	dpkg -i bastion_*.deb
+}
+machine mixed - "$(declare -f beside_the_runbook); beside_the_runbook"
+
 step "The image runs a cell."
 mkdir layout
 tar -xf "bastion_${version}_$arch.oci.tar" -C layout

@@ -3,7 +3,7 @@
 # An operator's shell goes on after a command has failed, so each joins its steps with &&.
 # Whatever is sent to a machine is synced, and then renamed into place, so that a power cut leaves either the old file or the new.
 
-declare -gA IP
+declare -gA IP ZONE
 
 on() { ssh "root@${IP[$1]:-$1}" "$2"; } # MACHINE_OR_HOST COMMANDS
 members() { for r in $REPLICAS; do echo "$r=${IP[$r]}:7400"; done | paste -sd,; }
@@ -23,7 +23,11 @@ send() { # MACHINE FOLDER OWNER; unpacks the archive on standard input
   on $1 "cd $2 && rm -rf .new && mkdir .new && tar -xo -C .new && chown $3: .new/* && sync .new/* && mv .new/* . && sync ."
 }
 send_text() { on $1 "cat >$2.new && sync $2.new && mv $2.new $2 && sync ${2%/*}"; } # MACHINE FILE
-send_program() {
+send_program() { # where the package's program runs, it replaces that: any other would hide the next package's
+  local packaged
+  packaged=$(on $1 'test ! -e /usr/lib/systemd/system/bastion-replica.service ||
+    { test -e /usr/local/bin/bastion && test ! -L /usr/local/bin/bastion; } || echo yes') || return
+  [[ -z $packaged ]] || { tar -c -C bin bastion | send $1 /usr/bin root; return; }
   tar -c -C bin bastion | send $1 /usr/local/bin root &&
     tar -c -C deploy bastion-{replica,proxy}.service | send $1 /etc/systemd/system root &&
     on $1 'systemctl daemon-reload && { id bastion >/dev/null 2>&1 || useradd --system --shell /bin/false bastion; }' &&
@@ -49,18 +53,31 @@ cells_of() { # MACHINE...; prints the cells that they have had, and those that w
   [[ ! -e founded ]] || sed 's/$/ in founded/' founded
 }
 incarnation() { printf '%s\n' .0 "$@" | sed -nE 's/.*\.(0|[1-9][0-9]{0,4})$/\1/p' | awk '$1 <= 32767' | sort -n | tail -1; } # WORD...; the highest
-send_config() { # never takes a machine back to an earlier cell
-  local had
-  had=$(cells_of $1) || return
+config_of() { on $1 'test ! -e /etc/bastion/replica.yaml || cat /etc/bastion/replica.yaml'; }
+without() { awk -v keys="^($1) *:" '/^[^-# \t\r]/ { drop = $0 ~ keys } !drop && NF'; } # KEY|KEY...; filters settings, with their indented values
+settings_for() { # MACHINE; prints its own settings, or if it is new those of another replica
+  local other settings
+  settings=$(config_of $1) || return
+  [[ -z $settings ]] || { echo "$settings"; return; }
+  for other in $REPLICAS; do settings=$(config_of $other) && [[ -n $settings ]] && break; done
+  [[ -n ${ZONE[$1]} ]] || ! grep -q ^zone: <<<$settings || { echo "$other has a zone, so give $1 one: ZONE[$1]=NAME" >&2; return 1; }
+  without 'zone|data|witness-dir|certs' <<<$settings | sed -E "s/\b${IP[$other]//./\\.}\b/${IP[$1]}/g"
+  [[ -z ${ZONE[$1]} ]] || echo "zone: ${ZONE[$1]}"
+}
+send_config() { # changes only the cell and its members, and never takes a machine back to an earlier cell
+  local had settings default
+  had=$(cells_of $1) && settings=$(settings_for $1) || return
   (( $(incarnation $had) <= $(incarnation $CELL) )) ||
     { printf '%s\n' "$had" "one of those is a later cell than $CELL; correct CELL, or move away what is no cell's" >&2; return 1; }
+  grep -qxF "cell-name: $CELL" <<<$settings || settings=$(without data <<<$settings)
+  for default in "data: /var/lib/bastion/$CELL" "certs: /etc/bastion/certs" "http: ${IP[$1]}:7410"; do
+    grep -q "^${default%%:*} *:" <<<$settings || settings+=$'\n'$default
+  done
   send_text $1 /etc/bastion/replica.yaml <<END
 cell-name: $CELL
 name: $1
 members: $(members)
-data: /var/lib/bastion/$CELL
-certs: /etc/bastion/certs
-http: ${IP[$1]}:7410
+$(without 'cell-name|name|members' <<<$settings)
 END
 }
 enable_unit() { on $1 "systemctl enable --now $2 && sync /etc/systemd/system/{,multi-user.target.wants}"; } # MACHINE UNIT
@@ -85,13 +102,17 @@ unused() { # CELL_NAME [FOLDER...]; fails if an earlier job has used any of thes
   [[ $'\n'$had != *$'\n'"$1 "* ]] && (( last == 0 || $(incarnation $1) > last )) ||
     { printf '%s\n' "$had" "there has been a cell called $1, or a later one; only a restore with a number above $last may follow it" >&2; false; }
 }
+has_usual_data() { # the jobs that found a cell look nowhere else
+  on $1 "! grep -s ^data: /etc/bastion/replica.yaml | tr -d '\42\47' | grep -v ' /var/lib/bastion/' >&2" ||
+    { echo "mount or link that directory at /var/lib/bastion/$CELL on $1, and say so in its replica.yaml" >&2; false; }
+}
 may_restore() { # CELL_NAME [FOLDER...]
   [[ ! -s unfinished ]] || { only_finish; return; }
   local base=$(stem $CELL) signed
   signed=$(certified) || { echo "certs/admin has no certificate" >&2; return 1; }
   [[ $base. == "$signed".* ]] || base=$signed # the number may be part of the name that the certificates are for
   [[ $1 == "$base.$(incarnation $1)" ]] || { echo "the new cell's name must be $base, a dot and a number from 1 to 32767" >&2; return 1; }
-  unused "$@"
+  unused "$@" && each has_usual_data $REPLICAS
 }
 record_cell() { echo $CELL >>founded && sync founded .; }
 restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
@@ -123,7 +144,8 @@ salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, an
   mkdir $1 || return
   for r in $REPLICAS; do
     dirs=$(on $r "! grep -s ^cell-name: /etc/bastion/replica.yaml | grep -qvx 'cell-name: $CELL' && cd /var/lib/bastion &&
-      for dir in $CELL \$(grep -lsF '\"cell\":\"$CELL\"' bad.*/BASTION | cut -d/ -f1); do
+      for dir in $CELL bad.*; do # but for those whose labels can be read, and name another cell
+        test \$dir != $CELL && grep -saoE '\"cell\":\"[^\"]+\"' \$dir/BASTION | grep -qvxF '\"cell\":\"$CELL\"' && continue
         ls -d \$dir \$dir/quarantine/* 2>/dev/null || true
       done") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }
     for dir in $dirs; do salvage_copy $r $dir $1 "$2" || result=1; done
@@ -147,12 +169,18 @@ trust_both() {
   [[ ! -e certs.old ]] && { [[ -e certs.new ]] || bastion certs init --dir certs.new --cell-name "$(certified)" --members $(members); } &&
     cat certs.new/authority/tls.crt >>certs/authority/ca.crt && sync certs/authority/ca.crt && share
 }
-reissue_proxy() { bastion certs issue --dir certs.new $1 --role proxy --host ${IP[$1]}; }
+reissue_all() { # to each holder that is not revoked; a renewal takes its hosts from the certificate that it finds
+  local list dir role
+  list=$(bastion certs list) || return
+  while read -r dir role; do
+    mkdir -p -m 700 certs.new/${dir##*/} && { [[ ! -e $dir/tls.crt ]] || cp $dir/tls.crt certs.new/${dir##*/}; } &&
+      bastion certs issue --dir certs.new --role $role -- ${dir##*/} || return
+  done < <(awk 'NR > 1 && $3 != "revoked" { print $1, $2 }' <<<$list | sort -u)
+}
 issue_from_new() {
   if [[ ! -e certs.old ]]; then
     cp -r certs/authority/{ca.crt,revoked,issued} certs.new/authority && sync $(find certs.new/authority) &&
-      each reissue_proxy $PROXIES && bastion certs issue --dir certs.new scheduler &&
-      mv -T certs certs.old && mv -T certs.new certs && sync . || return
+      reissue_all && mv -T certs certs.old && mv -T certs.new certs && sync . || return
   fi
   share
 }

@@ -22,7 +22,7 @@ spec:
   serviceName: replicas
   replicas: 3 # scaling this changes no cell's members: see 'bastion member'
   podManagementPolicy: Parallel # none is ready alone
-  minReadySeconds: 10
+  updateStrategy: {type: OnDelete} # a rollout heeds no disruption budget, and would delete a pod while another is down
   selector: {matchLabels: {app: bastion-replica}}
   template:
     metadata: {labels: {app: bastion-replica}}

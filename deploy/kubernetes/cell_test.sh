@@ -1,6 +1,7 @@
 # The part of dist_test.sh that runs the manifests' containers. Each pod has a network namespace, and /etc/hosts stands in for DNS.
 manifests=$repository/deploy/kubernetes
 service=replicas.bastion.svc.cluster.local
+grep -q '^  updateStrategy: {type: OnDelete}' "$manifests/cell.yaml" # or else the controller deletes pods whatever their health
 rm -r certs
 eval "$(grep '^bastion certs init' "$manifests/README.md")" >/dev/null
 mount -t tmpfs tmpfs /run

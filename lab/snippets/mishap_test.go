@@ -29,7 +29,7 @@ const standIns = `
 		status) echo "${ANSWERS:-$(readlink machines/r1/bastion-replica.pid || echo cell prod)}: master r1" ;;
 		roll) BASTION_SERVER_HOST=r1 BASTION_SERVER_ROLE=replica "${@:5}" && BASTION_SERVER_HOST=p1 BASTION_SERVER_ROLE=proxy "${@:5}" ;;
 		backup) echo backup >$2 ;;
-		certs) [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
+		certs) [[ $2 != list ]] || printf 'DIRECTORY\ncerts/p1 proxy\n'; [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
 		esac
 	}
 	on() { [[ $1 != "$DOWN" ]] && ssh "root@$1" "$2" || return 255; }
@@ -319,8 +319,9 @@ func TestRunbookSalvagesWhatItSetAsideOfThisCell(t *testing.T) {
 	done := typeIn(t, `install
 		echo '{"cell":"prod"}' | on r2 'cd /var/lib/bastion && mkdir -p bad.1/quarantine/q && cat >bad.1/BASTION'
 		echo '{"cell":"earlier"}' | on r2 'cd /var/lib/bastion && mkdir bad.2 && cat >bad.2/BASTION'
+		head -c 9 /dev/zero | on r2 'cd /var/lib/bastion && mkdir bad.3 && cat >bad.3/BASTION'
 		job Salvage`)
-	for dir, isWanted := range map[string]bool{"prod": true, "bad.1": true, "bad.1/quarantine/q": true, "bad.2": false} {
+	for dir, isWanted := range map[string]bool{"prod": true, "bad.1": true, "bad.1/quarantine/q": true, "bad.2": false, "bad.3": true} {
 		if strings.Contains(done, "r2 backup --data "+dir+" ") != isWanted {
 			t.Errorf("should %s be saved: %v; it does this:\n%s", dir, isWanted, done)
 		}

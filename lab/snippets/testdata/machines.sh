@@ -1,7 +1,7 @@
 # Stand-ins for the runbook's machines. Each is a directory and an address on
 # loopback, and its absolute paths are moved into that directory.
 
-moved() { sed -E "s#(^|[ =>])/(etc|var|usr/local)/#\1$ROOT/\2/#g"; }
+moved() { sed -E "\\#$ROOT#!s#(^|[ =>])/(etc|var|usr)/#\1$ROOT/\2/#g"; }
 
 ssh() (
 	export ROOT=$MACHINES/${1#root@}
@@ -11,7 +11,7 @@ ssh() (
 	cd "$ROOT"
 	PATH=$ROOT/usr/local/bin:$PATH bash -c "$(moved <<<"$2")" || return
 	for file in etc/bastion/*.yaml; do
-		[[ ! -e $file || $(<"$file") == *$ROOT* ]] || { moved <"$file" >moved && mv moved "$file"; }
+		[[ ! -e $file || $(<"$file") == "$(moved <"$file")" ]] || { moved <"$file" >moved && mv moved "$file"; }
 	done
 )
 
