@@ -86,6 +86,7 @@ type batcher struct {
 	skipTo    uint64           // the first entries carry it: see history.go
 	timeOfDay func() time.Time // or nil: see StampWith
 	bornAt    clock.Instant    // when the cell's age was zero; clock.Never until an entry has carried that
+	pace      revisionPace
 
 	confirmedIndex, confirmedSum uint64 // see SetConfirmed
 
@@ -262,6 +263,11 @@ func (b *batcher) gap() time.Duration {
 
 // proposeAt returns when the next entry may be proposed.
 func (b *batcher) proposeAt() clock.Instant {
+	return max(b.dueAt(), b.pace.allowsAt(b.state.Revision()))
+}
+
+// dueAt returns when the next entry is worth proposing, and the log has room for it.
+func (b *batcher) dueAt() clock.Instant {
 	gap := b.gap()
 	switch {
 	case len(b.unproposed) > 1 && len(b.proposed) < b.unproposed[0].depth():
@@ -284,6 +290,9 @@ func (b *batcher) proposeAt() clock.Instant {
 
 // propose offers the log the entries that are due, until it refuses.
 func (b *batcher) propose(now clock.Instant, appendToLog func(data []byte) bool) {
+	if b.skipTo != 0 && b.pace.first == 0 {
+		b.pace = revisionPace{first: max(b.skipTo, b.state.Revision()), began: now}
+	}
 	for now >= b.proposeAt() && b.offer(now, b.unproposed[0], appendToLog) {
 		b.unproposed[0], b.proposedAt = nil, now
 		b.unproposed = b.unproposed[1:]

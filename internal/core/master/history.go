@@ -12,6 +12,24 @@ import (
 // Call it before any other method.
 func (m *Master) CountFrom(timeOfDay time.Time) { m.batcher.skipTo = m.state.RevisionAt(timeOfDay) }
 
+// maxRevisionLead is how far revisions may run ahead of the clock. It is less than a cell takes to restart and elect a master.
+const maxRevisionLead = 250 * time.Millisecond
+
+// A revisionPace keeps a master from drawing revisions faster than the time for which they stand passes. A master
+// after a rollback would otherwise skip to a revision that had been issued, and leave no gap to show the loss (R2).
+type revisionPace struct {
+	first uint64 // the revision from which the master counts; zero if it has no time of day
+	began clock.Instant
+}
+
+// allowsAt returns when a state that has reached a revision may be given another entry.
+func (p revisionPace) allowsAt(revision uint64) clock.Instant {
+	if p.first == 0 || revision <= p.first {
+		return 0
+	}
+	return p.began.Add(time.Duration(revision-p.first)*state.RevisionTick - maxRevisionLead)
+}
+
 // History says which revisions the cell has issued, for proxies to compare with those that they have seen.
 func (m *Master) History() *pb.History { return m.state.History(m.batcher.skipTo) }
 

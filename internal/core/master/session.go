@@ -89,7 +89,9 @@ func (m *Master) expireSessions() {
 // continueEnd queues the next step in the end of a session, given the one that was just applied.
 // If that was a client's Close, the last step answers it.
 func (m *Master) continueEnd(sess *state.Session, last *change) {
-	m.sessions.Of(sess).Expiring = true
+	if sess.Ending() { // until the log has begun it, a close may still be refused
+		m.sessions.Of(sess).Expiring = true
+	}
 	c := last.command
 	next := &change{caller: last.caller, command: &pb.Command{Session: c.Session, Request: c.Request, Change: c.Change, Expire: c.Expire}}
 	if c.Change != nil {

@@ -281,3 +281,19 @@ func TestTwoEndsOfOneSessionMakeNoLargerEntries(t *testing.T) {
 		t.Fatalf("%+v is left, and an entry had %d bytes, where a step has %d", z.state.Size(), z.most.entryBytes, step)
 	}
 }
+
+// The close meets a node that was not invalidated for it, and so begins afresh. By then the session has been resumed.
+func TestALargeCloseThatIsFencedLeavesItsSessionAlive(t *testing.T) {
+	z := newZKRig(t)
+	op := zkCreate("/"+strings.Repeat("n", 8000), pb.ZKOp_EPHEMERAL_SEQUENTIAL, nil)
+	z.change(z.call(slices.Repeat([]*pb.ZKOp{op}, 12)...))
+	z.send(z.session, &pb.Request{Change: &pb.Change{Zk: z.call(op)}})
+	closing := z.send(z.session, pb.ZKClose(z.attachment))
+	z.attachment = z.change(&pb.ZKCall{Mount: "/zk", Attach: true}).Zk.Attachment
+	if reply := z.await(closing); reply.Error.GetCode() != pb.Code_STALE {
+		t.Fatalf("the close got %v", reply)
+	}
+	if z.master.sessions.Of(z.state.Session(z.session)).Expiring {
+		t.Fatal("the session will neither be renewed nor expire")
+	}
+}

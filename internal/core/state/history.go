@@ -20,8 +20,8 @@ import (
 const SkipVersion = 4
 
 const (
-	// revisionTick is the time that one revision stands for. A cell that draws them faster, on average, runs ahead of the clock.
-	revisionTick = time.Second >> 16
+	// RevisionTick is the time that one revision stands for. A master draws them no faster, on average.
+	RevisionTick = time.Second >> 16
 	// maxTicks is reached in 2092. It leaves half of an incarnation's revisions, however wrong a clock is.
 	maxTicks = 1 << (incarnationShift - 1)
 )
@@ -30,7 +30,7 @@ var firstTick = time.Date(2024, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // RevisionAt returns the revision of this incarnation that stands for a time of day.
 func (s *State) RevisionAt(timeOfDay time.Time) uint64 {
-	ticks := min(max(timeOfDay.Sub(firstTick)/revisionTick, 0), maxTicks)
+	ticks := min(max(timeOfDay.Sub(firstTick)/RevisionTick, 0), maxTicks)
 	return Incarnation(s.meta.revision)<<incarnationShift | uint64(ticks)
 }
 
