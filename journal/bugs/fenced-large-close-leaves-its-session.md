@@ -8,4 +8,4 @@
 
 **Fix.** The mark is set only once the log has begun the end. An expiry sets it for itself.
 
-**Test.** `TestALargeCloseThatIsFencedLeavesItsSessionAlive`.
+**Test.** `TestALargeCloseThatIsFencedLeavesAnOrdinarySession`.

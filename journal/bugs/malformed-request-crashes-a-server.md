@@ -7,7 +7,7 @@
 **Fix.** `Relay.startCall`, where every port's requests enter, validates each first. An invalid one whose checksum is wrong is refused as altered, so that its client sends it again.
 The master still validates too, since a proxy may be old or stolen.
 
-**Tests.** `TestARequestThatAsksTwoThingsIsRefusedAtOnce`. Seeded tests that send odd requests through each port are [unfinished](../unfinished/README.md).
+**Tests.** `TestARequestThatAsksTwoThingsIsRefusedAtOnce`. `TestOddFramesStopNoServer`, `TestOddCallsStopNoServer` and `TestOddPacketsStopNoServer` send seeded odd requests through each port to a master.
 Many of the relay's tests used an empty change to stand for any, and now use a valid one.
 
 **Cost.** One validation for each request at its proxy, which was not measured.

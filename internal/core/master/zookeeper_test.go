@@ -283,17 +283,26 @@ func TestTwoEndsOfOneSessionMakeNoLargerEntries(t *testing.T) {
 }
 
 // The close meets a node that was not invalidated for it, and so begins afresh. By then the session has been resumed.
-func TestALargeCloseThatIsFencedLeavesItsSessionAlive(t *testing.T) {
+func TestALargeCloseThatIsFencedLeavesAnOrdinarySession(t *testing.T) {
 	z := newZKRig(t)
+	z.master.RaiseVersion(state.FencedCloseVersion)
 	op := zkCreate("/"+strings.Repeat("n", 8000), pb.ZKOp_EPHEMERAL_SEQUENTIAL, nil)
-	z.change(z.call(slices.Repeat([]*pb.ZKOp{op}, 12)...))
-	z.send(z.session, &pb.Request{Change: &pb.Change{Zk: z.call(op)}})
-	closing := z.send(z.session, pb.ZKClose(z.attachment))
-	z.attachment = z.change(&pb.ZKCall{Mount: "/zk", Attach: true}).Zk.Attachment
-	if reply := z.await(closing); reply.Error.GetCode() != pb.Code_STALE {
-		t.Fatalf("the close got %v", reply)
+	for range 3 {
+		z.change(z.call(slices.Repeat([]*pb.ZKOp{op}, 128)...))
 	}
-	if z.master.sessions.Of(z.state.Session(z.session)).Expiring {
-		t.Fatal("the session will neither be renewed nor expire")
+	delete(z.changes, z.session) // for lane 0
+	z.send(z.session, &pb.Request{Change: &pb.Change{Zk: z.call(&pb.ZKOp{Kind: pb.ZKOp_DELETE, Path: op.Path + "0000000000"}, &pb.ZKOp{Kind: pb.ZKOp_DELETE, Path: op.Path + "0000000383"})}})
+	closing := z.send(z.session, &pb.Request{Change: pb.ZKClose(z.attachment)})
+	delete(z.changes, z.session)
+	attach := z.send(z.session, &pb.Request{Change: &pb.Change{Zk: &pb.ZKCall{Mount: "/zk", Attach: true}}})
+	for range 3 { // with no tick, at which the close would go on, but with time for the session's throttle
+		z.turn()
+		z.now = z.now.Add(100 * time.Millisecond)
 	}
+	attached := z.await(attach)
+	if closed := z.await(closing); attached.Error != nil || closed.Error.GetCode() != pb.Code_STALE {
+		t.Fatalf("the attach got %v, and the close %v", attached, closed)
+	}
+	z.living = []uint64{z.admin}
+	z.until("the session's expiry", func() bool { return z.state.Session(z.session) == nil })
 }
