@@ -138,7 +138,7 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 	switch {
 	case p.state.feed.rights.readersSet > revision && !p.seesNear(e.path): // mutant:A1-feed-withdrawn
 		return false
-	case saw != sees && e.kind == pb.FeedChange_ACL_SET && e.guardsOthers(): // all below it comes or goes too // mutant:P14-directory
+	case saw != sees && e.kind != pb.FeedChange_CREATED && e.guardsOthers(): // all below it comes or goes too // mutant:P14-directory
 		return false
 	case !sees:
 		c = pb.FeedChange{Revision: revision, Kind: pb.FeedChange_DELETED, Path: e.path}

@@ -197,3 +197,28 @@ func TestAlteredReadersOfAZooKeeperNodeAreFound(t *testing.T) {
 		t.Error("no damage is reported")
 	}
 }
+
+func TestPathsWithOneHashHideNoChangeOfEachOther(t *testing.T) {
+	c := newFollowedCell()
+	byHash := map[subtreeID]string{}
+	for i := range 1 << 17 {
+		path := fmt.Sprint("/elsewhere/", i)
+		byHash[c.tree.subtreeID(path)] = path
+	}
+	var path, twin string
+	for i := 0; twin == ""; i++ {
+		path = fmt.Sprint("/d/", i)
+		twin = byHash[c.tree.subtreeID(path)]
+	}
+	for _, others := range []int{0, 2 * fewEdits} {
+		var ops []*pb.Op
+		for i := range others {
+			ops = append(ops, writing(fmt.Sprint("/other/", i), 1))
+		}
+		since := c.do(writing(path, 1))
+		c.do(append(ops, writing(twin, 1), writing(path, 2))...)
+		if got := c.told(since); got != "WRITTEN "+path+" 2" {
+			t.Errorf("beside %d other writes, alice is told %q", others, got)
+		}
+	}
+}

@@ -52,6 +52,7 @@ type guardAbove struct {
 	dir      string
 	below    string // the ACL name in the link before
 	isBefore bool   // the draft was made
+	drafted  *node  // the directory as an unmade draft has it, for that may delete it and make another
 }
 
 // newGuardWriter takes memory to use again.
@@ -103,7 +104,7 @@ func (w *guardWriter) above(path, last string, isBefore bool) linkRef {
 		return noLink
 	}
 	dir, _ := name.Split(path)
-	key := guardAbove{dir, last, isBefore}
+	key := guardAbove{dir, last, isBefore, w.drafted(dir)}
 	ref, ok := w.known[key]
 	if ok {
 		return ref
@@ -128,10 +129,21 @@ func (w *guardWriter) aboveSoFar(path string) linkRef {
 	return w.above(path, pb.Everyone, false)
 }
 
+// drafted returns nil unless the draft is unmade, and has looked at the directory.
+func (w *guardWriter) drafted(dir string) *node {
+	if !w.isUnmade {
+		return nil
+	}
+	if e := w.draft.edits.find(dir); e != nil {
+		return e.next
+	}
+	return nil
+}
+
 func (w *guardWriter) readersOf(dir string, isBefore bool) string {
 	if w.isUnmade {
-		if e := w.draft.edits.find(dir); e != nil && e.next != nil {
-			return e.next.acl.GetRead()
+		if n := w.drafted(dir); n != nil {
+			return n.acl.GetRead()
 		}
 		readers, _ := w.draft.state.tree.readersOf(dir)
 		return readers

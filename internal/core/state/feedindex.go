@@ -79,8 +79,8 @@ func (x *subtreeIndex) head(id subtreeID, found *corruption) *indexWord {
 	}
 }
 
-// add notes that the block's newest revision, at a position, changes a subtree. It reports whether that is news.
-func (x *subtreeIndex) add(id subtreeID, position int, found *corruption) (isNew bool) {
+// add notes that the block's newest revision, at a position, changes a subtree.
+func (x *subtreeIndex) add(id subtreeID, position int, found *corruption) {
 	if 4*x.subtrees >= 3*len(x.heads) {
 		x.grow(found)
 	}
@@ -89,11 +89,10 @@ func (x *subtreeIndex) add(id subtreeID, position int, found *corruption) (isNew
 	if newest == 0 {
 		x.subtrees++
 	} else if int(x.postings[newest-1].verified(found).key()) == position {
-		return false
+		return
 	}
 	x.postings = append(x.postings, newIndexWord(uint32(position), newest))
 	*head = newIndexWord(uint32(id), len(x.postings))
-	return true
 }
 
 func (x *subtreeIndex) grow(found *corruption) {
@@ -128,9 +127,17 @@ func (q *feedRecord) indexLatest(t *tree) {
 	b := &q.blocks[len(q.blocks)-1]
 	position := len(b.ends) - 1
 	q.bytes -= b.weight()
+	var entered map[string]bool // by path, since two with one hash have other directories; nil for the first few entries
+	entries := 0
 	for e := range b.at(position).entries {
-		for path := e.path; path != name.Root && b.index.add(t.subtreeID(path), position, t.corruption); {
-			path, _ = name.Split(path)
+		if entries++; entries == fewEdits {
+			entered = map[string]bool{}
+		}
+		for path := e.path; path != name.Root && !entered[path]; path, _ = name.Split(path) {
+			b.index.add(t.subtreeID(path), position, t.corruption)
+			if entered != nil {
+				entered[path] = true
+			}
 		}
 	}
 	q.bytes += b.weight()

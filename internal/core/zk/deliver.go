@@ -87,7 +87,7 @@ func (c *conn) fireThrough(zxid uint64) (ok bool) {
 			continue
 		}
 		if h.watch.isBlind { // its node has gone unseen, and another has come
-			c.takeRight(h.watch, rightGained, math.MaxUint64)
+			c.takeBlindHit(h.watch)
 			continue
 		}
 		h.watch.notePresence(h.event)

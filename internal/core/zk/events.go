@@ -196,6 +196,9 @@ func (s *stream) offer(e *pb.ZKEvent) (hits int) {
 	} else { // that a name is absent is no secret
 		hits = offerRightTo([][]*watch{s.watches[data][e.Path], s.watches[children][e.Path]}, e.Zxid, rightGained)
 	}
+	if e.Kind == pb.ZKEvent_DELETED && e.IsHidden { // those below it have gone unseen
+		hits += s.offerAnyRight(e.Zxid)
+	}
 	if e.Kind != pb.ZKEvent_DATA_CHANGED && !e.IsParentHidden {
 		parent := path.Dir(e.Path)
 		hits += offerChange([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
@@ -52,11 +53,17 @@ func (s *stream) offerRight(e *pb.ZKEvent) (hits int) {
 		return offerRightTo(s.wholeConnections(), e.Zxid, listJoined)
 	case e.IsHidden:
 		return offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightLost)
-	case s.gainedAt < e.Zxid:
-		s.gainedAt = e.Zxid
-		hits = offerRightTo(s.wholeConnections(), e.Zxid, anyRightGained)
 	}
-	return hits + offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightGained)
+	return s.offerAnyRight(e.Zxid) + offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightGained)
+}
+
+// offerAnyRight has the node of every blind watch read again, once for each zxid.
+func (s *stream) offerAnyRight(zxid uint64) (hits int) {
+	if s.gainedAt >= zxid {
+		return 0
+	}
+	s.gainedAt = zxid
+	return offerRightTo(s.wholeConnections(), zxid, anyRightGained)
 }
 
 func offerRightTo(lists [][]*watch, zxid uint64, change rightChange) (hits int) {
@@ -95,6 +102,15 @@ func (c *conn) takeRight(w *watch, change rightChange, zxid uint64) {
 		c.recheck.mayHaveMissed = true
 	case w.unsure != nil:
 		c.recheck.watches = append(c.recheck.watches, w)
+	}
+}
+
+// takeBlindHit takes an event that a blind watch had the right to. A reading may not show it, for the node may be hidden again.
+func (c *conn) takeBlindHit(w *watch) {
+	if w.kind.firesOnce() {
+		c.takeRight(w, rightGained, math.MaxUint64)
+	} else {
+		c.recheck.mayHaveMissed = true
 	}
 }
 

@@ -37,6 +37,7 @@ type modelEvent struct {
 	text    string
 	step    int
 	watches []modelWatch
+	readers string // of its node
 }
 
 type modelWatch struct{ kind, path string }
@@ -63,7 +64,7 @@ func (m *rightsModel) subtree(root string) []string {
 
 // happen takes a change to a node that is still, or already, in the model. Whether a node exists is no secret.
 func (m *rightsModel) happen(kind, p string) {
-	own := modelEvent{text: kind + " " + p, step: m.step}
+	own := modelEvent{text: kind + " " + p, step: m.step, readers: m.nodes[p].readers}
 	if !m.isHidden(p) {
 		own.watches = append(own.watches, modelWatch{"persistent", p})
 	}
@@ -82,7 +83,7 @@ func (m *rightsModel) happen(kind, p string) {
 func (m *rightsModel) changeSomething() {
 	m.step++
 	p := modelPaths[m.IntN(len(modelPaths))]
-	switch choice := m.IntN(10); {
+	switch choice := m.IntN(12); {
 	case choice == 0:
 		m.rightsChanges++
 		m.inTeam = !m.inTeam
@@ -104,6 +105,10 @@ func (m *rightsModel) changeSomething() {
 		for _, each := range paths {
 			m.nodes[each].readers = readers
 		}
+	case choice == 10 && p != "/t":
+		m.remake(p)
+	case choice == 11:
+		m.importAndSetReaders(p, []string{"", "team", pb.Everyone, pb.Everyone}[m.IntN(4)])
 	case choice < 6 && p != "/t" && len(m.subtree(p)) == 1:
 		m.multi(m.admin, deleting(p))
 		m.happen("deleted", p)
@@ -113,6 +118,42 @@ func (m *rightsModel) changeSomething() {
 		m.multi(m.admin, writing(p, m.nodes[p].data))
 		m.happen("changed", p)
 	}
+}
+
+// remake deletes a subtree and makes it again, at the end of a long multi. It then has its parent's readers.
+func (m *rightsModel) remake(root string) {
+	var ops []*pb.ZKOp
+	add := func(op *pb.ZKOp, kind string) {
+		m.step++
+		ops = append(ops, op)
+		m.happen(kind, op.Path)
+	}
+	for range 8 {
+		add(writing(root, ""), "changed")
+	}
+	paths := m.subtree(root)
+	for _, p := range slices.Backward(paths) {
+		add(deleting(p), "deleted")
+		delete(m.nodes, p)
+	}
+	for _, p := range paths {
+		m.nodes[p] = &modelNode{readers: m.nodes[path.Dir(p)].readers}
+		add(making(p), "created")
+	}
+	m.multi(m.admin, ops...)
+}
+
+// importAndSetReaders does both in one commit.
+func (m *rightsModel) importAndSetReaders(p, readers string) {
+	m.nodes[p].data = fmt.Sprint(m.step)
+	m.happen("changed", p)
+	m.note("readers", p, readers)
+	m.rightsChanges++
+	m.nodes[p].readers = readers
+	open := []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "world", Id: "anyone"}}
+	m.commit(
+		&pb.Op{Kind: pb.Op_IMPORT_ZK, Path: zk.DefaultMount + p, Contents: pb.Encode(&pb.ZKImport{Mount: zk.DefaultMount, Data: []byte(m.nodes[p].data), Acl: open})},
+		&pb.Op{Kind: pb.Op_SET_ACL, Path: zk.DefaultMount + p, Acl: &pb.ACL{Read: readers}})
 }
 
 // A modelMirror follows a feed of /t, and reads the tree again only when it is told to.
@@ -160,6 +201,7 @@ type modelWatcher struct {
 	watches map[modelWatch]int // with the step up to which each has had its events
 	// Those that had no right at a reconnection, and have had another. Their client's zxid no longer says what they have seen.
 	blind, excused map[modelWatch]bool
+	repliedAt      int // the step of the last reply
 }
 
 func (w modelWatch) isPersistent() bool { return w.kind == "persistent" || w.kind == "recursive" }
@@ -186,6 +228,8 @@ func (w *modelWatcher) takeEvent(text string) {
 			if len(owed) > 0 && owed[0].text == text {
 				isTrue = true
 				w.watches[watch] = owed[0].step
+			} else if watch == (modelWatch{"persistent", p}) {
+				isTrue = w.takeEventOfTheTeam(text)
 			}
 		case watch.path == p && (kind == "deleted" || (kind == "children") == (watch.kind == "children")):
 			// A node that has been replaced counts as changed, as it does on ZooKeeper.
@@ -196,6 +240,19 @@ func (w *modelWatcher) takeEvent(text string) {
 	if !isTrue {
 		w.fail("it did not happen, or may not be seen:", text)
 	}
+}
+
+// takeEventOfTheTeam reports whether one has happened since the last reply, to a node of the team's, before
+// the principal joined that. Its right is judged by the lists as they are when the event is sent.
+func (w *modelWatcher) takeEventOfTheTeam(text string) bool {
+	i := slices.IndexFunc(w.events, func(e modelEvent) bool {
+		wasHidden := e.readers == "team" && len(e.watches) == 0
+		return e.step > w.repliedAt && e.text == text && wasHidden
+	})
+	if i >= 0 {
+		w.events[i].readers = "" // it may be given only once
+	}
+	return i >= 0 && w.inTeam
 }
 
 func (w *modelWatcher) reconnect() {
@@ -235,6 +292,7 @@ func (w *modelWatcher) ask(request fields) (result string) {
 			if words[1] == "at" && result != "0" {
 				w.seen = w.state.ZKRevision()
 			}
+			w.repliedAt = w.step
 			w.checkNothingIsOwed()
 		}
 	}
@@ -251,8 +309,7 @@ func (w *modelWatcher) checkNothingIsOwed() {
 			nearest = path.Dir(nearest)
 		}
 		cameAndWent := watch.kind == "absent" && nearest != watch.path
-		wentWithItsParent := w.blind[watch] && w.nodes[path.Dir(watch.path)] == nil
-		mayWait := w.isHidden(nearest) || w.excused[watch] || cameAndWent || wentWithItsParent
+		mayWait := w.isHidden(nearest) || w.excused[watch] || cameAndWent
 		if owed := w.owed(watch); len(owed) > 0 && (watch.isPersistent() || !mayWait) {
 			w.fail("a reply came while", watch, "was owed", owed)
 		}
@@ -287,7 +344,7 @@ func (w *modelWatcher) watchSomething() {
 
 // The tenant never has the right to the mount's root.
 func TestFeedsAndWatchesUnderRandomChangesOfRights(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(1000) {
 		m := &rightsModel{cell: newCell(t), Rand: rand.New(rand.NewPCG(seed, 0)), nodes: map[string]*modelNode{"/t": {readers: pb.Everyone}}}
 		m.multi(m.admin, making("/t"))
 		m.setReaders("", "")
