@@ -3,6 +3,8 @@ package listing
 import (
 	"iter"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A node is made with about so much, and split when it has twice that. So a new tree has room everywhere.
@@ -22,6 +24,8 @@ type node struct {
 	children []*node
 	// A name between each child and the next, which belongs in the next. A search touches no other memory.
 	bounds Packed
+	// checksum is of the leaf or of the bounds, whichever it has.
+	checksum uint64
 
 	first        string // the lowest name below it
 	count, bytes int    // of the entries below it
@@ -41,6 +45,23 @@ func (t Tree) Bytes() int {
 		return 0
 	}
 	return t.root.bytes
+}
+
+// IsIntact reports whether the tree is still as it was made. It reads all of it.
+func (t Tree) IsIntact() bool { return t.root == nil || t.root.isIntact() }
+
+func (n *node) isIntact() bool {
+	if n.children == nil {
+		return n.checksum == xxhash.Sum64String(string(n.leaf))
+	}
+	count := 0
+	for _, child := range n.children {
+		if !child.isIntact() {
+			return false
+		}
+		count += child.count
+	}
+	return count == n.count && n.checksum == xxhash.Sum64String(string(n.bounds))
 }
 
 // At returns the i'th entry.
@@ -123,7 +144,7 @@ func (n *node) appendChanged(to []*node, changes Packed) []*node {
 		var room [4 * leafBytes]byte
 		return appendLeaves(to, n.leaf.appendChanged(slices.Grow(room[:0], len(n.leaf)+len(changes)), changes))
 	}
-	next := &node{children: make([]*node, 0, len(n.children)), bounds: n.bounds, count: n.count, bytes: n.bytes}
+	next := &node{children: make([]*node, 0, len(n.children)), bounds: n.bounds, checksum: n.checksum, count: n.count, bytes: n.bytes}
 	bounds, sameShape := n.bounds, true
 	for _, child := range n.children {
 		own := changes
@@ -164,6 +185,7 @@ func appendLeaves(to []*node, packed []byte) []*node {
 			n.count++
 		}
 		n.leaf = Packed(packed[:n.bytes])
+		n.checksum = xxhash.Sum64(packed[:n.bytes])
 		n.first = n.leaf.firstName()
 		to = append(to, n)
 		packed = packed[n.bytes:]
@@ -184,6 +206,7 @@ func appendParents(to, children []*node) []*node {
 			firsts = Entry{Name: child.first}.Append(firsts)
 		}
 		n.bounds = Packed(firsts).rest()
+		n.checksum = xxhash.Sum64String(string(n.bounds))
 		to = append(to, n)
 	}
 	return to

@@ -58,6 +58,9 @@ func TestEveryVersionOfATreeMatchesAMap(t *testing.T) {
 		if !slices.Equal(slices.Collect(tree.From("")), want) || tree.Len() != len(want) || tree.Bytes() != len(pack(want...)) {
 			t.Fatalf("version %d has other entries than it should", i)
 		}
+		if !tree.IsIntact() {
+			t.Fatalf("version %d fails its checksums", i)
+		}
 		if len(want) > 0 {
 			at := r.IntN(len(want))
 			if tree.At(at) != want[at] || !slices.Equal(slices.Collect(tree.From(want[at].Name)), want[at:]) {

@@ -358,6 +358,17 @@ class Cache(SessionTest):
             self.packed(3, since, children, changes)
             self.assertEqual((self.results, self.packed(1, 0, 2, page="ab").known, self.names()), ([], 0, "ab"))
 
+    def test_a_listing_that_was_altered_in_the_cache_is_read_afresh(self):
+        self.read("/d/")
+        self.packed(1, 0, 2, page="ac")
+        children = self.results.pop().children
+        object.__setattr__(children, "entries", (children.entries[0], children.entries[1]._replace(name="b")))
+        self.invalidate("/d/")
+        self.read("/d/")
+        self.packed(2, 1, 3, changes=b"\1\1d")
+        self.assertEqual(self.results, [])
+        self.assertEqual((self.packed(2, 0, 3, page="acd").known, self.names()), (0, "acd"))
+
     def test_a_watch_reads_one_page_which_is_no_hit(self):
         self.step(self.session.reader.watch, "/d/", lambda answer: None)
         self.packed(1, 0, 3, page="ab", more=True)

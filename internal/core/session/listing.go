@@ -95,6 +95,10 @@ func (c *Children) extended(r *pb.Read, a *pb.Answer) *Children {
 	if !changesOK || !pageOK || p.Since != next.version { // mutant:changes-extended
 		return nil
 	}
+	// Changes would carry a fault in our copy from version to version. A reading of many pages is checked at its last.
+	if !a.More && !next.IsIntact() {
+		return nil
+	}
 	if next.partial {
 		changes = changes.Through(next.through)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/listing"
@@ -260,5 +261,19 @@ func TestPlainPagesBelongTogetherOnlyAtOneVersion(t *testing.T) {
 	}
 	if !errors.Is(failure, pb.ListingLost("/d")) {
 		t.Errorf("a read whose pages never fit ended with %v", failure)
+	}
+}
+
+func TestAListingThatWasAlteredInTheCacheIsReadAfresh(t *testing.T) {
+	l := newLister("a", "c", "e", "g")
+	var cached *session.Answer
+	l.Read(l.now, "/d/", false, func(a *session.Answer, _ error) { cached = a })
+	l.settle()
+	*unsafe.StringData(cached.Children.At(1).Name) ^= 1
+	l.toggle("f")
+	done := l.list(t)
+	l.settle()
+	if !*done {
+		t.Error("the read did not end")
 	}
 }

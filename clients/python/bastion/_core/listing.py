@@ -5,6 +5,7 @@ always the beginning of one version (P4). A watch asks for no further page, and 
 """
 
 import bisect
+import operator
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -32,6 +33,12 @@ class Children:
     entries: tuple[Entry, ...] = ()
     through: str = ""  # unless it is empty, only the names that sort no later than this are here
     size: int = 0
+    checksum: int | None = None  # of the entries, once they are whole
+
+
+def _checksum(entries: tuple[Entry, ...]) -> int:
+    """The tuple's hash covers the flags, but not the names, each of which remembers its own."""
+    return hash((entries, "/".join(map(operator.itemgetter(0), entries))))
 
 
 def _unpack(packed: bytes) -> tuple[list[Entry], set[str]]:
@@ -85,6 +92,8 @@ def _extended(have: Children | None, read: messages.Read, answer: messages.Answe
         have = Children()
     if since != have.version or (answer.more and not page):
         raise ValueError("the answer does not go on from the last")
+    if have.checksum is not None and have.checksum != _checksum(have.entries):
+        raise ValueError("our copy has been altered, and changes would carry that from version to version")
     have = _changed(have, packed.changes if packed else b"")
     through = have.through
     if not since or read.after:
@@ -92,7 +101,8 @@ def _extended(have: Children | None, read: messages.Read, answer: messages.Answe
     entries = have.entries + page
     if packed and not through and len(entries) != packed.children:
         raise ValueError("the listing has the wrong length")
-    return Children(answer.version, entries, through, have.size + sum(CHILD_OVERHEAD + len(entry.name) for entry in page))
+    size = have.size + sum(CHILD_OVERHEAD + len(entry.name) for entry in page)
+    return Children(answer.version, entries, through, size, None if through else _checksum(entries))
 
 
 @dataclass(eq=False, slots=True)
