@@ -4,7 +4,7 @@ package pb
 // refuses such a change (Q1), and it may draw on the reserves of a full cell.
 func (c *Change) Frees() bool {
 	if c.GetZk() != nil {
-		return c.Zk.frees()
+		return OnlyDeletes(c.Zk.Ops)
 	}
 	if c.GetTxn() == nil {
 		return c.GetRelease() != 0 || c.GetClose()

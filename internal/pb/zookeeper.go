@@ -98,9 +98,9 @@ func (c *ZKCall) Parts() int {
 	return parts
 }
 
-// frees is Change.Frees for a call.
-func (c *ZKCall) frees() (deletes bool) {
-	for _, op := range c.Ops {
+// OnlyDeletes reports whether some operations delete, and do nothing else but check.
+func OnlyDeletes(ops []*ZKOp) (deletes bool) {
+	for _, op := range ops {
 		if op.Kind != ZKOp_DELETE && op.Kind != ZKOp_CHECK {
 			return false
 		}

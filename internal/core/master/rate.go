@@ -71,13 +71,26 @@ func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Co
 		if !p.frees && !a.rates.admitsNoOpRemoval(now, principal, quota) {
 			return nil, errNoOpRemovalRate
 		}
-	case limit != 0 && !a.rates.writes.Take(now, principal, time.Duration(uint64(time.Second)/limit), burst):
+	case limit != 0 && !a.rates.writes.Take(now, principal, time.Duration(a.writesIn(c.Change)*uint64(time.Second)/limit), burst):
 		refusal, forbidden = state.OverQuota(principal, limit, "writes a second"), true
 	}
 	if forbidden && !a.rates.refusals.Take(now, principal, time.Second/refusalsPerSecond, burst) {
 		return nil, errRefusalRate
 	}
 	return refusal, nil
+}
+
+// writesIn returns how many a change counts as in a quota of writes, unless it only frees.
+func (a *admission) writesIn(c *pb.Change) (writes uint64) {
+	if c.Zk == nil || c.Zk.Attach && !a.state.HasMount(c.Zk) {
+		return 1
+	}
+	for multi := range c.Zk.Multis() {
+		if !pb.OnlyDeletes(multi) {
+			writes++
+		}
+	}
+	return writes
 }
 
 // freesNothing reports whether a change that only frees is likely to have no effect.

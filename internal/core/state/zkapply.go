@@ -250,6 +250,9 @@ func (s *State) MayWriteZK(sess *Session, call *pb.ZKCall) bool {
 	return len(call.GetOps()) > 0 && (s.mayWriteZK(sess, call.Mount) || s.mayWriteZK(sess, mounted(call.Mount, call.Ops[0].Path)))
 }
 
+// HasMount reports whether there is a node at a call's mount, so that an attach would make none.
+func (s *State) HasMount(call *pb.ZKCall) bool { return s.tree.has(call.Mount) }
+
 // FindsZKNode reports whether a call, which may be nil, begins with a node that exists and that its principal may write.
 func (s *State) FindsZKNode(sess *Session, call *pb.ZKCall) bool {
 	if len(call.GetOps()) == 0 {

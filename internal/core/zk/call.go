@@ -128,7 +128,7 @@ func (c *conn) startRun(class class) {
 	run := 0
 	cost := 0
 	for _, q := range c.queue[c.answered:] {
-		if cost += q.Cost; run > 0 && (cost > maxRunCost || q.class() != class) {
+		if cost += q.Cost; run > 0 && (cost > maxRunCost || q.class() != class || c.queue[c.answered].goesAlone) {
 			break
 		}
 		if c.pendWatch(q); q.class() != class || !c.mayAsk(q) {
@@ -223,11 +223,14 @@ func (c *conn) takeError(err *pb.Error) {
 		c.sessionEnded()
 	case c.phase != serving:
 		c.refuseSession(err)
-	case isDefinite && c.call.run > 0:
-		for range c.call.run {
-			c.queue[c.answered].Refusal = code
-			c.answered++
+	case isDefinite && c.call.run > 1:
+		for _, q := range c.queue[c.answered:][:c.call.run] {
+			q.goesAlone = true
 		}
+		c.call = call{}
+	case isDefinite && c.call.run == 1:
+		c.queue[c.answered].Refusal = code
+		c.answered++
 		c.call = call{}
 	default:
 		c.close(err)

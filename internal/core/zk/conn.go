@@ -79,6 +79,8 @@ type request struct {
 
 	watch   *watch // that it may set; pending since it was first sent
 	rewatch *rewatch
+
+	goesAlone bool // its run was refused, perhaps for another's sake
 }
 
 func (c *conn) wake() {
