@@ -101,6 +101,7 @@ beside_the_runbook() {
 	ln -sf /usr/bin/bastion /usr/local/bin/bastion
 	dpkg -i bastion_*.deb
 }
+bastion certs issue mixed
 machine mixed - "$(declare -f beside_the_runbook); beside_the_runbook"
 
 step "The image runs a cell."
