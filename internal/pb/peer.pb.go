@@ -296,6 +296,8 @@ type PeerMessage struct {
 	Suspects bool `protobuf:"varint,170,opt,name=suspects,proto3" json:"suspects,omitempty"`
 	// On HEARTBEAT_REPLY: the sender's round trip to a majority without the master, in nanoseconds. Zero if it is not known.
 	MajorityTrip int64 `protobuf:"varint,171,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
+	// On HEARTBEAT and its reply: the members that have long answered none of the sender's pings.
+	Silences []*PeerSilence `protobuf:"bytes,172,rep,name=silences,proto3" json:"silences,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -677,6 +679,13 @@ func (x *PeerMessage) GetMajorityTrip() int64 {
 	return 0
 }
 
+func (x *PeerMessage) GetSilences() []*PeerSilence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetDigest() *PeerDigest {
 	if x != nil {
 		return x.Digest
@@ -744,6 +753,59 @@ func (x *PeerLaggard) GetIndex() uint64 {
 	return 0
 }
 
+// For how long a member has been listened for in vain.
+type PeerSilence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	Nanoseconds   int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerSilence) Reset() {
+	*x = PeerSilence{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerSilence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerSilence) ProtoMessage() {}
+
+func (x *PeerSilence) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerSilence.ProtoReflect.Descriptor instead.
+func (*PeerSilence) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PeerSilence) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *PeerSilence) GetNanoseconds() int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return 0
+}
+
 // A PeerDigest is the hash that the sender got from the audit at a log index.
 type PeerDigest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +825,7 @@ type PeerDigest struct {
 
 func (x *PeerDigest) Reset() {
 	*x = PeerDigest{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +837,7 @@ func (x *PeerDigest) String() string {
 func (*PeerDigest) ProtoMessage() {}
 
 func (x *PeerDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +850,7 @@ func (x *PeerDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerDigest.ProtoReflect.Descriptor instead.
 func (*PeerDigest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerDigest) GetIndex() uint64 {
@@ -863,7 +925,7 @@ type PeerSpace struct {
 
 func (x *PeerSpace) Reset() {
 	*x = PeerSpace{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +937,7 @@ func (x *PeerSpace) String() string {
 func (*PeerSpace) ProtoMessage() {}
 
 func (x *PeerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +950,7 @@ func (x *PeerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSpace.ProtoReflect.Descriptor instead.
 func (*PeerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerSpace) GetDiskCap() uint64 {
@@ -932,7 +994,7 @@ type PeerEntry struct {
 
 func (x *PeerEntry) Reset() {
 	*x = PeerEntry{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1006,7 @@ func (x *PeerEntry) String() string {
 func (*PeerEntry) ProtoMessage() {}
 
 func (x *PeerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1019,7 @@ func (x *PeerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEntry.ProtoReflect.Descriptor instead.
 func (*PeerEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerEntry) GetTerm() uint64 {
@@ -995,7 +1057,7 @@ type PeerMember struct {
 
 func (x *PeerMember) Reset() {
 	*x = PeerMember{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1069,7 @@ func (x *PeerMember) String() string {
 func (*PeerMember) ProtoMessage() {}
 
 func (x *PeerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1082,7 @@ func (x *PeerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMember.ProtoReflect.Descriptor instead.
 func (*PeerMember) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerMember) GetName() string {
@@ -1073,7 +1135,7 @@ type PeerFounding struct {
 
 func (x *PeerFounding) Reset() {
 	*x = PeerFounding{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1147,7 @@ func (x *PeerFounding) String() string {
 func (*PeerFounding) ProtoMessage() {}
 
 func (x *PeerFounding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1160,7 @@ func (x *PeerFounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFounding.ProtoReflect.Descriptor instead.
 func (*PeerFounding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerFounding) GetConfigHash() uint64 {
@@ -1138,7 +1200,7 @@ type PeerAdmission struct {
 
 func (x *PeerAdmission) Reset() {
 	*x = PeerAdmission{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1212,7 @@ func (x *PeerAdmission) String() string {
 func (*PeerAdmission) ProtoMessage() {}
 
 func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1225,7 @@ func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAdmission.ProtoReflect.Descriptor instead.
 func (*PeerAdmission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerAdmission) GetMember() uint64 {
@@ -1217,7 +1279,7 @@ type PeerIdentity struct {
 
 func (x *PeerIdentity) Reset() {
 	*x = PeerIdentity{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1291,7 @@ func (x *PeerIdentity) String() string {
 func (*PeerIdentity) ProtoMessage() {}
 
 func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1304,7 @@ func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIdentity.ProtoReflect.Descriptor instead.
 func (*PeerIdentity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerIdentity) GetCell() uint64 {
@@ -1290,7 +1352,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1364,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1377,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerMembership) GetMembers() []*PeerMember {
@@ -1339,7 +1401,7 @@ type PeerLease struct {
 
 func (x *PeerLease) Reset() {
 	*x = PeerLease{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1413,7 @@ func (x *PeerLease) String() string {
 func (*PeerLease) ProtoMessage() {}
 
 func (x *PeerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1426,7 @@ func (x *PeerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLease.ProtoReflect.Descriptor instead.
 func (*PeerLease) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerLease) GetNanos() int64 {
@@ -1405,7 +1467,7 @@ type PeerStamp struct {
 
 func (x *PeerStamp) Reset() {
 	*x = PeerStamp{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1479,7 @@ func (x *PeerStamp) String() string {
 func (*PeerStamp) ProtoMessage() {}
 
 func (x *PeerStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1492,7 @@ func (x *PeerStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStamp.ProtoReflect.Descriptor instead.
 func (*PeerStamp) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerStamp) GetUnixNanos() int64 {
@@ -1474,7 +1536,7 @@ type PeerHistory struct {
 
 func (x *PeerHistory) Reset() {
 	*x = PeerHistory{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1548,7 @@ func (x *PeerHistory) String() string {
 func (*PeerHistory) ProtoMessage() {}
 
 func (x *PeerHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1561,7 @@ func (x *PeerHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHistory.ProtoReflect.Descriptor instead.
 func (*PeerHistory) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerHistory) GetBegun() bool {
@@ -1541,7 +1603,7 @@ type PeerPast struct {
 
 func (x *PeerPast) Reset() {
 	*x = PeerPast{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1615,7 @@ func (x *PeerPast) String() string {
 func (*PeerPast) ProtoMessage() {}
 
 func (x *PeerPast) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1628,7 @@ func (x *PeerPast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPast.ProtoReflect.Descriptor instead.
 func (*PeerPast) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerPast) GetVoters() []uint64 {
@@ -1603,7 +1665,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1677,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1690,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -1707,7 +1769,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xec\x0f\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xa2\x10\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1767,7 +1829,8 @@ const file_peer_proto_rawDesc = "" +
 	"\blaggards\x18\x96\x01 \x03(\v2\x17.bastion.v1.PeerLaggardR\blaggards\x12\x1b\n" +
 	"\bapplying\x18\x97\x01 \x01(\bR\bapplying\x12\x1b\n" +
 	"\bsuspects\x18\xaa\x01 \x01(\bR\bsuspects\x12$\n" +
-	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x12.\n" +
+	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x124\n" +
+	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
@@ -1808,7 +1871,10 @@ const file_peer_proto_rawDesc = "" +
 	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"7\n" +
 	"\vPeerLaggard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x89\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"G\n" +
+	"\vPeerSilence\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x06R\x06member\x12 \n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"\x89\x02\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1907,53 +1973,55 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),        // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_RejoinState)(0), // 1: bastion.v1.PeerMessage.RejoinState
 	(*PeerMessage)(nil),          // 2: bastion.v1.PeerMessage
 	(*PeerLaggard)(nil),          // 3: bastion.v1.PeerLaggard
-	(*PeerDigest)(nil),           // 4: bastion.v1.PeerDigest
-	(*PeerSpace)(nil),            // 5: bastion.v1.PeerSpace
-	(*PeerEntry)(nil),            // 6: bastion.v1.PeerEntry
-	(*PeerMember)(nil),           // 7: bastion.v1.PeerMember
-	(*PeerFounding)(nil),         // 8: bastion.v1.PeerFounding
-	(*PeerAdmission)(nil),        // 9: bastion.v1.PeerAdmission
-	(*PeerIdentity)(nil),         // 10: bastion.v1.PeerIdentity
-	(*PeerMembership)(nil),       // 11: bastion.v1.PeerMembership
-	(*PeerLease)(nil),            // 12: bastion.v1.PeerLease
-	(*PeerStamp)(nil),            // 13: bastion.v1.PeerStamp
-	(*PeerHistory)(nil),          // 14: bastion.v1.PeerHistory
-	(*PeerPast)(nil),             // 15: bastion.v1.PeerPast
-	(*PeerPosition)(nil),         // 16: bastion.v1.PeerPosition
-	(*StateSum)(nil),             // 17: bastion.v1.StateSum
-	(*Address)(nil),              // 18: bastion.v1.Address
-	(*Program)(nil),              // 19: bastion.v1.Program
+	(*PeerSilence)(nil),          // 4: bastion.v1.PeerSilence
+	(*PeerDigest)(nil),           // 5: bastion.v1.PeerDigest
+	(*PeerSpace)(nil),            // 6: bastion.v1.PeerSpace
+	(*PeerEntry)(nil),            // 7: bastion.v1.PeerEntry
+	(*PeerMember)(nil),           // 8: bastion.v1.PeerMember
+	(*PeerFounding)(nil),         // 9: bastion.v1.PeerFounding
+	(*PeerAdmission)(nil),        // 10: bastion.v1.PeerAdmission
+	(*PeerIdentity)(nil),         // 11: bastion.v1.PeerIdentity
+	(*PeerMembership)(nil),       // 12: bastion.v1.PeerMembership
+	(*PeerLease)(nil),            // 13: bastion.v1.PeerLease
+	(*PeerStamp)(nil),            // 14: bastion.v1.PeerStamp
+	(*PeerHistory)(nil),          // 15: bastion.v1.PeerHistory
+	(*PeerPast)(nil),             // 16: bastion.v1.PeerPast
+	(*PeerPosition)(nil),         // 17: bastion.v1.PeerPosition
+	(*StateSum)(nil),             // 18: bastion.v1.StateSum
+	(*Address)(nil),              // 19: bastion.v1.Address
+	(*Program)(nil),              // 20: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.rejoin_state:type_name -> bastion.v1.PeerMessage.RejoinState
-	6,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
-	8,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
-	17, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
+	7,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
+	9,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
+	18, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
 	3,  // 5: bastion.v1.PeerMessage.laggards:type_name -> bastion.v1.PeerLaggard
-	4,  // 6: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	18, // 7: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	19, // 8: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	5,  // 9: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	8,  // 10: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	7,  // 11: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	15, // 12: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
-	11, // 13: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	12, // 14: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	8,  // 15: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	9,  // 16: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	14, // 17: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 6: bastion.v1.PeerMessage.silences:type_name -> bastion.v1.PeerSilence
+	5,  // 7: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	19, // 8: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	20, // 9: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	6,  // 10: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	9,  // 11: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	8,  // 12: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	16, // 13: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	12, // 14: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	13, // 15: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	9,  // 16: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	10, // 17: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	15, // 18: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1970,7 +2038,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,6 +103,7 @@ func (n *Node) handleAppendReply(now clock.Instant, msg *pb.PeerMessage) {
 		n.leader.meetRun(f, msg)
 	}
 	f.update(now, msg)
+	f.silentFrom = n.self.listening.read(now)
 	if f.match >= n.log.tail.base {
 		f.presumed = 0 // now we know
 	}

@@ -94,6 +94,9 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY || msg.Kind == pb.PeerMessage_APPEND_REPLY {
 		msg.Applying = n.log.isApplying()
 	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT || msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
+		msg.Silences = n.peers.silences(n.ticks.last)
+	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		n.reportHealth(n.ticks.last, msg)
 		msg.MembersFlushed = n.log.membersFlushed()

@@ -49,6 +49,9 @@ type path struct {
 	unanswered []clock.Instant // when the pings since that one were sent, oldest first
 
 	recent [64]time.Duration // the last round trips, newest first; zero where there have been too few
+
+	member     uint64        // the id that has the name
+	silentFrom time.Duration // on the listening clock: see silence.go
 }
 
 // maxJitter is how far the median round trip may exceed the quickest before that is put down to a queue.
@@ -167,8 +170,8 @@ func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 			continue
 		}
 		p := h.paths[m.Name]
-		if p == nil {
-			p = &path{}
+		if p == nil || p.member != m.ID {
+			p = &path{member: m.ID, silentFrom: h.self.listening.read(now)}
 		}
 		p.sent(now)
 		current[m.Name] = p
@@ -192,6 +195,7 @@ func (h *peerHealth) hasDoubts(now clock.Instant, master string) bool {
 func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run {
 		p.answered(now, clock.Instant(msg.Round))
+		p.silentFrom = h.self.listening.read(now)
 	}
 }
 

@@ -23,6 +23,9 @@ type progress struct {
 	match          uint64 // the last entry that this run has acknowledged
 	membersFlushed uint64 // see raftLog.membersFlushed
 
+	silentFrom time.Duration // heard, on the listening clock
+	silences   silences      // its own counts, as of its last reply to a heartbeat
+
 	polled pollAnswer // the latest poll that this run has answered
 
 	// presumed is an entry that it probably holds, or will once it has installed the last snapshot asked for.
@@ -71,6 +74,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle // mutant:P10-update
 		f.inDoubt, f.reported, f.reportedAt = msg.InDoubt, true, now
 		f.narrow = msg.Narrow
+		f.silences = msg.Silences
 		f.suspects = msg.Suspects // mutant:P10-suspects
 		f.majorityTrip = time.Duration(msg.MajorityTrip)
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches // mutant:P10-update-2
@@ -90,7 +94,8 @@ type progressTracker struct {
 
 	followers map[string]*progress // one for each other member of the applied membership
 	synced    uint64               // the index of the newest entry on our own disk
-	round     uint64               // rises whenever a run is met or admitted; replies echo it
+	round     uint64               // rises whenever a run is met or admitted, and for a roll call; replies echo it
+	rollCall  rollCall
 
 	due    uint64     // a replica that keeps up has synced the entries up to this one: see advanceDue
 	notDue []commitAt // the later commits, oldest first
@@ -123,7 +128,7 @@ func (t *progressTracker) trackMembers(now clock.Instant) {
 	for _, m := range members {
 		if followers[m.Name] == nil && m.Name != t.cfg.Name {
 			presumed := max(t.log.laggards.indexOf(m.Name), t.log.tail.base)
-			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now, reportedAt: now, presumed: presumed}
+			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now, reportedAt: now, presumed: presumed, silentFrom: t.self.listening.read(now)}
 		}
 	}
 }

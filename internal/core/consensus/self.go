@@ -9,6 +9,8 @@ import (
 // A localReplica is who this replica is and where it stands: all that it says of
 // itself in the messages that it sends.
 type localReplica struct {
+	listening listeningClock
+
 	name     string
 	raftID   uint64 // see idOf
 	identity identity

@@ -51,13 +51,15 @@ func (l *raftLog) committedBeforeSuspension() (index uint64) {
 func (ld *leader) suspendIfSilent(now clock.Instant, f *progress) (proposed bool) {
 	members := ld.log.position.members
 	switch {
-	case now.Sub(ld.silentSince(now, f)) < ld.cfg.SuspendAfter:
+	case ld.silenceOf(now, f) < ld.cfg.SuspendAfter:
 		return false
 	case !ld.serving(now), !ld.log.position.history.begun:
 		return false
 	case !members.isVoter(f.name), ld.log.electorate.admissions[f.id].isSuspension():
 		return false
-	case !ld.tracker.hasMajorityWithout(now, f) || ld.isChangingMembers():
+	}
+	round := ld.tracker.callRoll(now)
+	if !ld.tracker.hasMajorityWithout(now, f, round) || ld.isChangingMembers() {
 		return false // it might not commit, and would then only keep the voter from helping when it returns
 	}
 	if !ld.propose(now, tagAdmission, pb.Encode(&pb.PeerAdmission{Member: f.id, Committed: ld.log.commit})) {
@@ -77,12 +79,12 @@ func (t *progressTracker) mayReturn(f *progress) bool {
 	return t.isSureQuorum(func(*progress) bool { return true })
 }
 
-// hasMajorityWithout reports whether a majority of the voters, other than f, answer and have committed admissions.
-func (t *progressTracker) hasMajorityWithout(now clock.Instant, f *progress) bool {
+// hasMajorityWithout reports whether a majority of the voters, other than f, answer in that round and have committed admissions.
+func (t *progressTracker) hasMajorityWithout(now clock.Instant, f *progress, round uint64) bool {
 	count := 0
 	for _, m := range t.log.position.members {
 		other, last := t.followers[m.Name], t.log.electorate.admissions[m.ID]
-		isUp := other == nil || other != f && t.takesEntries(now, other)
+		isUp := other == nil || other != f && other.echo >= round && t.takesEntries(now, other)
 		isAdmitted := t.weighRun(m) == sure && last.index <= t.log.commit
 		if !m.Learner && isUp && isAdmitted {
 			count++
@@ -91,13 +93,18 @@ func (t *progressTracker) hasMajorityWithout(now clock.Instant, f *progress) boo
 	return count >= t.log.position.members.majority()
 }
 
-// silentSince returns when f was last heard. For the time before this term it goes by
-// pings, so that a change of master does not start the wait again.
-func (ld *leader) silentSince(now clock.Instant, f *progress) clock.Instant {
-	p := ld.peers.paths[f.name]
-	hadTimeToAnswer := now.Sub(f.heard) > ld.cfg.quorumTimeout()
-	if f.run == 0 && hadTimeToAnswer && p != nil && len(p.unanswered) > 0 {
-		return min(f.heard, p.unanswered[0])
+// A rollCall is a round that began when a suspension was due. An earlier reply does not
+// show that its sender is up, for it may have waited in a socket while the master was paused.
+type rollCall struct {
+	round uint64
+	until clock.Instant // when its own replies are too old
+}
+
+// callRoll returns a round that began lately, and begins one if need be.
+func (t *progressTracker) callRoll(now clock.Instant) uint64 {
+	if now >= t.rollCall.until {
+		t.round++
+		t.rollCall = rollCall{round: t.round, until: now.Add(t.cfg.quorumTimeout())}
 	}
-	return f.heard
+	return t.rollCall.round
 }

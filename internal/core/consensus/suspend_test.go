@@ -9,11 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-func suspendingSoon(c *cell) {
-	for _, r := range c.replicas {
-		r.cfg.SuspendAfter = 4 * time.Second
-	}
-}
+func suspendingSoon(c *cell) { suspendingAfter(4 * time.Second)(c) }
 
 // awaitSuspension waits until every replica that the master reaches has applied the suspensions of some others.
 func (c *cell) awaitSuspension(master *replica, rs ...*replica) {

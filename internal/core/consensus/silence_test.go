@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// pauseAsFollowerDies has the master wake to the replies of a follower that has long been dead.
+func (c *cell) pauseAsFollowerDies(master, dying *replica, pause time.Duration) {
+	isReply := func(m *pb.PeerMessage) bool { return m.From == dying.name && m.Kind == pb.PeerMessage_HEARTBEAT_REPLY }
+	replies := c.hold(isReply)
+	c.await("a reply is on its way", func() bool { return len(*replies) > 0 })
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == master.name })
+	c.run(5 * time.Millisecond)
+	master.pause(pause)
+	dying.crash()
+	c.run(pause - time.Millisecond)
+	master.node.Step(master.clock(), (*replies)[0]) // before its first tick
+	c.run(20 * time.Millisecond)
+	c.intercept = nil
+}
+
+func TestPausedMasterSuspendsNoVoterThatNeverLeft(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingSoon)
+	c.pauseAsFollowerDies(master, rest[0], 5*time.Second)
+	if master.hasSuspension(rest[1]) {
+		c.fail("it took its own pause for a voter's silence")
+	}
+	c.check(c.checkServes())
+}
+
+func TestPauseOfTheWholeCellCountsAsNoSilence(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingSoon)
+	c.split(rest[1])
+	c.run(20 * time.Millisecond)
+	for _, r := range c.replicas {
+		r.pause(5 * time.Second)
+	}
+	c.run(8 * time.Second)
+	if master.hasSuspension(rest[1]) {
+		c.fail("it was suspended after 3 s of listening")
+	}
+	c.awaitSuspension(c.awaitMaster(), rest[1])
+}
+
+func TestSuspensionNeedsRepliesThatWereSentAfterItWasDue(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingSoon)
+	c.split(rest[1])
+	c.run(3850 * time.Millisecond)
+	c.pauseAsFollowerDies(master, rest[0], 5*time.Second)
+	if master.hasSuspension(rest[1]) {
+		c.fail("it appended a suspension that cannot commit")
+	}
+	c.heal()
+	c.check(c.checkServes())
+}
+
+func suspendingAfter(wait time.Duration) func(*cell) {
+	return func(c *cell) {
+		for _, r := range c.replicas {
+			r.cfg.SuspendAfter = wait
+		}
+	}
+}
+
+func TestRestartsInTurnDoNotPutOffASuspension(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		c, _, rest := servingCell(t, size, suspendingAfter(15*time.Second))
+		dead, died := rest[0], c.now
+		dead.crash()
+		c.run(5 * time.Second)
+		for _, r := range c.except(dead) {
+			r.kill()
+			r.start()
+			c.run(2 * time.Second)
+		}
+		c.run(died + 14*time.Second - c.now)
+		if c.awaitMaster().hasSuspension(dead) {
+			c.fail("it was suspended early")
+		}
+		c.run(2 * time.Second)
+		if !c.awaitMaster().hasSuspension(dead) {
+			c.fail("the wait began again")
+		}
+	}
+}
+
+func TestReplicaThatWasCutOffDoesNotTakeThatForAnothersSilence(t *testing.T) {
+	c, master, rest := servingCell(t, 5, suspendingAfter(8*time.Second))
+	deaf, dying := rest[0], rest[1]
+	c.split(deaf)
+	c.run(6 * time.Second)
+	dying.crash()
+	c.run(20 * time.Millisecond)
+	c.heal()
+	c.run(time.Second)
+	c.check(master.node.HandOver(master.clock(), deaf.name, nil))
+	c.run(5 * time.Second)
+	if c.master() != deaf || deaf.hasSuspension(dying) {
+		c.fail("the handover failed, or a voter was suspended after 6 s")
+	}
+}
+
+func TestKnownIssueRestartOfEveryProcessAtOncePutsOffASuspension(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingAfter(8*time.Second))
+	rest[0].crash()
+	c.run(6 * time.Second)
+	master.kill()
+	rest[1].kill()
+	c.start(master, rest[1])
+	c.run(5 * time.Second)
+	master = c.awaitMaster()
+	knownbug.Expect(t, func() error {
+		if !master.hasSuspension(rest[0]) {
+			return errors.New("the wait began again")
+		}
+		return nil
+	})
+}
