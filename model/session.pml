@@ -46,6 +46,7 @@ mtype = {
 	LateEndsContact,  /* after any KeepAlive, it no longer matters what becomes of the proxy before */
 	NoEarlierInNote,  /* a handover forgets those earlier contacts */
 	BacklogEndsGrace, /* KeepAlives that come through one proxy for a whole lease end a grace period */
+	VouchesUnread,    /* a proxy does not say that it has left the client unread */
 	ShortestGrace,    /* a successor assumes the shortest grace period */
 	GraceWithinLease, /* after a failover a session's own grace period runs beside its lease, and not after it */
 	ToldCellsGrace,   /* the client is told of the cell's grace period, and so is still looking when its own has ended */
@@ -138,6 +139,9 @@ inline renew() {
 
 /* One that was held up. Its client has left that proxy, and learns nothing. */
 inline renewLate(via) { keepAlive(via); restarted = true }
+
+/* Table.NoteUnread. A proxy has left the client's frames unread, within its lease. */
+inline leaveUnread() { owed = true; troubled = true; cutOff = cutOff || !broken(VouchesUnread) }
 
 /* contacts.hear, or its absence, for proxy p. */
 inline hear() {
@@ -241,6 +245,7 @@ active proctype cell() {
 	:: d_step { !expired && missed < BREAK_AFTER -> renew() }
 	:: d_step { LATE && !expired && silent[0] < BREAK_AFTER -> renewLate(0) }
 	:: d_step { LATE && !expired && silent[1] < BREAK_AFTER -> renewLate(1) }
+	:: d_step { !expired && age < lease -> leaveUnread() }
 	:: atomic { !expired -> handOver() }
 	:: d_step { !expired -> failOver() }
 	:: d_step { !expired -> spared = max(spared, 2); troubled = true } /* a stall, or others overflow a note */

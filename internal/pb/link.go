@@ -5,6 +5,8 @@ package pb
 // waits to be sent on it. This file keeps clients' traffic from causing any of those.
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -175,3 +177,6 @@ func (r *Renewal) summarized() *Renewal {
 	summary := &Invalidation{Epoch: newest.Epoch, Id: SummaryBit | newest.Id, All: true}
 	return &Renewal{KeepAlive: r.KeepAlive, Leases: r.Leases, Unacknowledged: []*Invalidation{summary}}
 }
+
+// MaxEchoGap is the longest that a proxy can leave the master's heartbeats unanswered, and still be taken to have heard its clients.
+const MaxEchoGap = 1500 * time.Millisecond

@@ -42,6 +42,8 @@ type Uplink struct {
 	// As in its LinkClaim. It comes with keep_alives and with echo.
 	ProxyId uint64 `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
 	Echo    bool   `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"` // the answer to a Report from the master: the two can reach each other both ways
+	// Sessions whose frames the proxy has left unread for a while. Their silence is not their own, whatever echo says.
+	Unread []uint64 `protobuf:"fixed64,29,rep,packed,name=unread,proto3" json:"unread,omitempty"`
 	// The proxy's id again, on every batch for the master, if it tracks what its clients may cache and so takes wide invalidations (C10).
 	Tracker  uint64     `protobuf:"fixed64,24,opt,name=tracker,proto3" json:"tracker,omitempty"`
 	LastWide uint64     `protobuf:"varint,25,opt,name=last_wide,json=lastWide,proto3" json:"last_wide,omitempty"` // with tracker: the id of the newest wide invalidation that it has had in this epoch
@@ -176,6 +178,13 @@ func (x *Uplink) GetEcho() bool {
 		return x.Echo
 	}
 	return false
+}
+
+func (x *Uplink) GetUnread() []uint64 {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
 }
 
 func (x *Uplink) GetTracker() uint64 {
@@ -1439,7 +1448,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc5\x05\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xdd\x05\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1455,7 +1464,8 @@ const file_link_proto_rawDesc = "" +
 	"\tlocations\x18\b \x03(\v2\x1b.bastion.v1.SessionLocationR\tlocations\x12\x14\n" +
 	"\x05reads\x18\t \x01(\bR\x05reads\x12\x19\n" +
 	"\bproxy_id\x18\x16 \x01(\x06R\aproxyId\x12\x12\n" +
-	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x18\n" +
+	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x16\n" +
+	"\x06unread\x18\x1d \x03(\x06R\x06unread\x12\x18\n" +
 	"\atracker\x18\x18 \x01(\x06R\atracker\x12\x1b\n" +
 	"\tlast_wide\x18\x19 \x01(\x04R\blastWide\x12\x18\n" +
 	"\atracked\x18\x1a \x01(\bR\atracked\x12\x12\n" +

@@ -103,6 +103,17 @@ func (m *Uplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.Unread) > 0 {
+		for iNdEx := len(m.Unread) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Unread[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unread)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.WideSilent) > 0 {
 		for iNdEx := len(m.WideSilent) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1613,6 +1624,9 @@ func (m *Uplink) SizeVT() (n int) {
 	if len(m.WideSilent) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WideSilent)*8)) + len(m.WideSilent)*8
 	}
+	if len(m.Unread) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Unread)*8)) + len(m.Unread)*8
+	}
 	if m.Ping {
 		n += 3
 	}
@@ -2587,6 +2601,58 @@ func (m *Uplink) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WideSilent", wireType)
+			}
+		case 29:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Unread = append(m.Unread, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Unread) == 0 {
+					m.Unread = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Unread = append(m.Unread, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
 			}
 		case 40:
 			if wireType != 0 {

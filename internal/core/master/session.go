@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -23,7 +24,7 @@ func (m *Master) open(from link.Caller, o *pb.Open) {
 	}
 	m.sessions.BoundChoices(o)
 	if o.Zookeeper {
-		o.Grace = noGrace
+		o.Grace = lease.NoGrace
 	}
 	if m.batcher.version < state.OwnGraceVersion { // mutant:own-grace-open
 		o.Grace = 0 // the field would halt a replica of an earlier release (V2)

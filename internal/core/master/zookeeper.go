@@ -10,9 +10,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// noGrace is the shortest grace period that a session can have, for zero stands for the cell's.
-const noGrace = 1
-
 var errNoZK = pb.Errorf(pb.Code_INVALID, "ZooKeeper's protocol needs cell version %d; finish the upgrade, and see 'bastion status'", state.ZKVersion)
 
 // zkWeight returns the memory that a call, which may be nil, takes while it waits.

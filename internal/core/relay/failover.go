@@ -48,7 +48,7 @@ func (r *Relay) takeReport(name string, report *pb.Report) {
 
 // echo answers the master's heartbeat. It goes after the KeepAlives that a new master is sent again.
 func (r *Relay) echo(to string) {
-	if to == r.uplink.master && r.id != 0 {
+	if to == r.uplink.master && r.id != 0 && r.latest >= r.freezes.muteUntil {
 		r.toMaster(&pb.Uplink{Epoch: r.uplink.epoch, ProxyId: r.id, Echo: true})
 	}
 }

@@ -55,6 +55,7 @@ type Relay struct {
 	self     registration
 	balancer balancer
 	busy     busyDetector
+	freezes  freezeMeter
 	stats    Stats
 }
 
@@ -91,6 +92,7 @@ func (r *Relay) HoldReads(of func(principal string) bool) { r.holdsReads = of }
 func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
 	r.sendKeepAlives()
+	r.reportUnread()
 	r.fanouts.tick()
 	r.tickWide()
 	r.logins.forgetIdle(now)
@@ -112,6 +114,9 @@ func (r *Relay) Tick(now clock.Instant) {
 // advance begins a step at now.
 func (r *Relay) advance(now clock.Instant) {
 	r.busy.noteStep(r.now, now)
+	if r.freezes.noteStep(r.latest, now) {
+		r.self.busyUntil = now.Add(askAgain)
+	}
 	r.now = now
 	r.latest = max(r.latest, now)
 }

@@ -33,6 +33,7 @@ type uplink struct {
 
 	keepAlives []*client
 	unlocated  []*client // whose addresses the master has yet to be told
+	unread     []uint64  // tokens: see NoteUnread
 	acks       []*pb.Acks
 	acksOf     map[uint64]*pb.Acks // the same, by the number of the invalidation
 	forgets    []*pb.Interest      // they go with reads

@@ -29,6 +29,8 @@ type dutyGroup struct {
 	turn         chan struct{} // full from the start of a turn to the end of its rest
 	users        int           // that wait for the turn, or have it
 	deferredRest time.Duration // rest that has been put off; it belongs to whoever has the turn
+
+	lanes map[int]chan struct{} // each is full while one of its users waits for the turn; guarded by the DutyCycle's mu
 }
 
 // NewDutyCycle returns one in which a rest is so many times as long as the turn before it.
@@ -38,10 +40,13 @@ func NewDutyCycle(restFactor int) *DutyCycle {
 
 // Enter waits for a turn, and returns the function that ends it. It returns nil if ctx ends first.
 func (d *DutyCycle) Enter(ctx context.Context, group string) (leave func()) {
+	return d.EnterBy(ctx, group, 0)
+}
+
+// EnterBy is Enter by one of a few lanes. They take the group's turns in rotation, so a crowd in one holds up no other.
+func (d *DutyCycle) EnterBy(ctx context.Context, group string, lane int) (leave func()) {
 	g := d.use(group, +1)
-	select {
-	case g.turn <- struct{}{}:
-	case <-ctx.Done():
+	if !g.awaitTurn(ctx, d.laneOf(g, lane)) {
 		d.use(group, -1)
 		return nil
 	}
@@ -62,12 +67,38 @@ func (d *DutyCycle) Enter(ctx context.Context, group string) (leave func()) {
 	}
 }
 
+// awaitTurn reports false if ctx ends first.
+func (g *dutyGroup) awaitTurn(ctx context.Context, lane chan struct{}) bool {
+	take := func(place chan struct{}) bool {
+		select {
+		case place <- struct{}{}:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	if !take(lane) {
+		return false
+	}
+	defer func() { <-lane }()
+	return take(g.turn)
+}
+
+func (d *DutyCycle) laneOf(g *dutyGroup, lane int) chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if g.lanes[lane] == nil {
+		g.lanes[lane] = make(chan struct{}, 1)
+	}
+	return g.lanes[lane]
+}
+
 func (d *DutyCycle) use(group string, users int) *dutyGroup {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	g := d.groups[group]
 	if g == nil {
-		g = &dutyGroup{turn: make(chan struct{}, 1)}
+		g = &dutyGroup{turn: make(chan struct{}, 1), lanes: map[int]chan struct{}{}}
 		d.groups[group] = g
 	}
 	g.users += users

@@ -42,3 +42,26 @@ func TestAGroupHasOnlyItsPartOfTheTimeHoweverManyGoroutinesItHas(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdInOneLaneHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := fair.NewDutyCycle(3)
+		takeTurn := func(lane int) {
+			leave := d.EnterBy(t.Context(), "group", lane)
+			time.Sleep(time.Millisecond)
+			leave()
+		}
+		var crowd sync.WaitGroup
+		for range 1000 {
+			crowd.Go(func() { takeTurn(1) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		takeTurn(2)
+		if took := time.Since(began); took > 10*time.Millisecond {
+			t.Errorf("its turn came after %v", took)
+		}
+		crowd.Wait()
+		time.Sleep(time.Second) // for the last rest
+	})
+}

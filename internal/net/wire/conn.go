@@ -58,6 +58,9 @@ type Conn struct {
 	in     bufio.Reader // made by the first Receive
 	socket *socket      // what nc is, or wraps; nil if writing to nc can block
 
+	onUnread func()       // may be nil
+	lane     atomic.Int32 // see SetLeases
+
 	progress  progress
 	assembled atomic.Int64 // bytes so far of the frame that is coming in fragments
 	cutFrame  []byte       // the encoding of the frame that is going in fragments; it belongs to the writer

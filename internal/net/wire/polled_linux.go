@@ -75,7 +75,8 @@ func (l *loop) adopt(c *Conn, idleTimeout time.Duration, take func([]byte) error
 // goroutine of its own, so a client waits for a turn, lest thousands do it at once (L5).
 func (p *polled) visitFirst() {
 	if !p.isLink() {
-		leave := p.loop.scheduler.Enter(p.ctx, p.conn.meter.owner)
+		defer p.conn.fallBehind()()
+		leave := p.loop.scheduler.Enter(p.ctx, p.conn.laneOwner())
 		if leave == nil {
 			return
 		}
@@ -173,10 +174,11 @@ func (p *polled) holdsLargeFrame() bool {
 
 // readBacklog reads a socket that was set aside until it has nothing more, and gives it back.
 func (p *polled) readBacklog() {
+	defer p.conn.fallBehind()()
 	for more := true; more; {
 		rest := func() {}
 		if p.loop.shared.Load() {
-			rest = p.loop.duty.Enter(p.ctx, p.conn.meter.owner.Group)
+			rest = p.loop.duty.EnterBy(p.ctx, p.conn.meter.owner.Group, int(p.conn.lane.Load()))
 		}
 		if rest == nil {
 			return
@@ -190,7 +192,7 @@ func (p *polled) readBacklog() {
 
 // readScheduled reports whether the socket may have more.
 func (p *polled) readScheduled() bool {
-	leave := p.loop.scheduler.Enter(p.ctx, p.conn.meter.owner)
+	leave := p.loop.scheduler.Enter(p.ctx, p.conn.laneOwner())
 	if leave == nil {
 		return false
 	}

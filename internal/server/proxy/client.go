@@ -67,6 +67,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		p.relay.SetClientZone(id, hello.Zone)
 		p.relay.SetClientAddr(id, remoteAddr(nc))
 	})
+	conn.OnUnread(func() { p.stepAsNewcomer(func() { p.relay.NoteUnread(from.client) }) })
 	p.poller.Adopt(conn, clientIdleTimeout, from.receiveFrame, func(err error) {
 		p.disconnect(id, conn, err)
 		done()

@@ -44,8 +44,13 @@ func (p *Proxy) queueFrames() {
 		prefetch.Object(f.conn)
 	}
 	for _, f := range frames {
+		if f.conn == nil {
+			continue // it has left since
+		}
+		if leases := grantedBy(f.frame); leases != nil {
+			f.conn.SetLeases(leases)
+		}
 		switch {
-		case f.conn == nil: // it has left since
 		case f.frame.Renewal != nil:
 			p.renewals.Send(f.conn, f.frame, f.urgent)
 		case len(f.frame.Replies) > 0 && f.frame.Replies[0].IsRead():
@@ -55,4 +60,12 @@ func (p *Proxy) queueFrames() {
 		}
 	}
 	p.unqueued = slices.Delete(frames, 0, len(frames))
+}
+
+// grantedBy returns the leases in a renewal or in the answer to an Open, or nil.
+func grantedBy(f *pb.ServerFrame) *pb.Leases {
+	if f.Renewal == nil && len(f.Replies) > 0 {
+		return f.Replies[0].GetOpened().GetLeases()
+	}
+	return f.Renewal.GetLeases()
 }

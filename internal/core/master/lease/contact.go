@@ -92,3 +92,12 @@ func (e *expiry) noteContact(now clock.Instant, sess *state.Session, lease *Reco
 		*lease.earlier = earlierContacts{grace: v.grace, undecided: undecided}
 	}
 }
+
+// noteUnread breaks the contact of sessions whose frames a proxy has left unread. An evicted one would not be renewed anyway.
+func (t *Table) noteUnread(now clock.Instant, tokens []uint64) {
+	for _, token := range tokens {
+		if sess := t.state.Session(token); sess != nil && !sess.Evicted {
+			t.putBehind(now, sess, brokenBefore(min(now, t.expiry.leaseEnd(sess, t.Of(sess)))))
+		}
+	}
+}

@@ -7,13 +7,13 @@ package lease
 //     and a grace period, counted from then.
 //   - contact: the proxy through which a session was last renewed must go on
 //     answering, without a break, until after the lease has ended. If not, the
-//     session has a grace period, counted from the end of its lease.
+//     session has a grace period, counted from the end of its lease. So has one that a proxy has left unread.
 //     No KeepAlive takes that away, since any may be an old one (contact.go).
 //   - L5: a master that stalled waits a while for the KeepAlives that it missed.
 //
 // The period is the cell's, or a shorter one that the session chose.
 // Only a failover ever starts a new period. Nothing else keeps a session past its
-// lease and one grace period, by when its client has given it up (L3).
+// lease and one grace period, by when its client has given it up (L3). ZooKeeper's do not: see pause.go.
 // handover.go passes all of this on, and model/session.pml checks it.
 
 import (
@@ -53,6 +53,8 @@ type expiry struct {
 	unlistedGrace clock.Instant
 
 	suspendedUntil clock.Instant // after a stall, sessions are kept until then (L5)
+	longestLag     time.Duration // of the stalls that led to that
+	pauses         pauses
 
 	// counted is from the last whole sweep of the sessions, and counting is from this one.
 	counted, counting graceCount
@@ -80,6 +82,14 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *Record
 	}
 	d := deadlines{lease: e.leaseEnd(sess, lease)}
 	d.latest = e.graceEnd(sess, d.lease)
+	if sess.Grace == NoGrace {
+		length := e.leaseLength(sess)
+		d.lease = e.pauses.after(d.lease.Add(-length), length)
+		d.latest = e.graceEnd(sess, d.lease)
+		if now < e.suspendedUntil {
+			d.latest = d.latest.Add(e.longestLag) // a KeepAlive that came in time may still be in a queue
+		}
+	}
 	if sess.ID <= e.failoverID {
 		d.grace = e.failoverGraceOf(sess).Add(clock.PlusDrift(e.leaseLength(sess))) // F2
 	}
@@ -133,6 +143,10 @@ func (e *expiry) endSweep() { e.counted, e.counting = e.counting, graceCount{} }
 // Lagged suspends expiry for a while, if KeepAlives may have gone unread for long (L5).
 func (t *Table) Lagged(now clock.Instant, gap time.Duration) {
 	if gap > stall { // mutant:L5-lagged
+		if now >= t.expiry.suspendedUntil {
+			t.expiry.longestLag = 0
+		}
+		t.expiry.longestLag = max(t.expiry.longestLag, gap)
 		t.expiry.suspendedUntil = max(t.expiry.suspendedUntil, now.Add(min(8*gap, time.Duration(t.granted.Session))))
 	}
 }

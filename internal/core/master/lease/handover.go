@@ -31,6 +31,7 @@ const MaxHandedOver = 1024
 // HandOver returns a note with all but the lock-delays.
 func (t *Table) HandOver(now clock.Instant) *pb.HandoverState {
 	e := &t.expiry
+	e.pauses = e.pauses.with(t.sweptAt, now)
 	e.inheritedHeardAt = e.streaks.inheritedHeardAt()
 	n := handoverWriter{now: now, expiry: e, unlistedGrace: e.unlistedGrace}
 	for _, c := range e.streaks.current {

@@ -17,7 +17,7 @@ import (
 // These bound how long a proxy may go without answering before its streak is broken.
 const (
 	minStreakTimeout = 3 * pb.Heartbeat
-	maxStreakTimeout = 1500 * time.Millisecond
+	maxStreakTimeout = pb.MaxEchoGap
 )
 
 // A Streak is one unbroken stretch of time in which a proxy has been answering.
@@ -121,5 +121,6 @@ func (t *streakTable) inheritedHeardAt() clock.Instant {
 
 // Receive takes any batch from a link, and returns the streak through which its KeepAlives come.
 func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
+	t.noteUnread(now, up.Unread)
 	return t.expiry.streaks.receive(now, l, up)
 }

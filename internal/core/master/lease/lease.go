@@ -258,7 +258,12 @@ func (t *Table) Renew(now clock.Instant, sess *state.Session, lease *Record, via
 
 // Hear takes a KeepAlive that may never be answered. It grants nothing, but the session is now behind that link's proxy too (P6).
 func (t *Table) Hear(now clock.Instant, sess *state.Session, from *link.Link) {
-	lease, via := t.Of(sess), t.expiry.streaks.with(now, from.Proxy())
+	t.putBehind(now, sess, t.expiry.streaks.with(now, from.Proxy()))
+}
+
+// putBehind makes a streak the session's present contact, and grants nothing.
+func (t *Table) putBehind(now clock.Instant, sess *state.Session, via *Streak) {
+	lease := t.Of(sess)
 	t.expiry.noteContact(now, sess, lease, via)
 	lease.streak = via
 	via.noteLease(t.expiry.leaseEnd(sess, lease))

@@ -39,6 +39,7 @@ type expiration struct {
 // It is given the work of those that are still in the log.
 func (t *Table) Sweep(now clock.Instant, logged int) []expiration {
 	t.Lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
+	t.expiry.pauses = t.expiry.pauses.with(t.sweptAt, now)
 	t.sweptAt = now
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
 
