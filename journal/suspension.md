@@ -11,6 +11,7 @@ It is in `internal/core/consensus/suspend.go`, with the four conditions that an 
 
 That review waited ten minutes, and spared a machine that refuses connections. We wait 50 s, and spare none: a dead process on a live machine blocks a restart just as well.
 The wait goes by pings across a change of master, or frequent handovers would put it off for ever.
+It [leaves out pauses](bugs/paused-master-suspended-a-sound-voter.md), and [outlasts restarts in turn](bugs/restart-put-off-a-suspension.md).
 
 | five replicas, one or two dead for 75 s; then | before | serving, after the machines are back (one run each) |
 |---|---|---|

@@ -1,0 +1,22 @@
+# A restart put off a suspension
+
+## How it showed
+
+Found by two independent tests. One of five died, and the others' processes were restarted in turn. When they rebooted, 70 s after the death, the cell needed a vouch.
+
+## Cause
+
+Each process counted the 50 s by its own pings, in memory.
+
+## Fix
+
+Heartbeats and their replies carry the sender's counts. A replica takes them up for the members that it has not heard since it started.
+They are durations, so no clocks are compared. To keep them on disk would also cover a restart of all at once, but needs a new record; that is left open.
+
+## Test
+
+`TestRestartsInTurnDoNotPutOffASuspension`. `TestKnownIssueRestartOfEveryProcessAtOncePutsOffASuspension` shows what is left.
+
+## Cost
+
+About 20 bytes in each heartbeat and reply for each silent member. A replica of an earlier release tells no counts, so beside one a change of master begins the 50 s again.
