@@ -135,6 +135,7 @@ func (p *proxy) tickLinks() {
 				p.router.Closed(l.id)
 			}
 		}
+		p.relay.Tick(now) // or an idle one would take itself for frozen
 		p.router.Tick(now)
 	})
 }
