@@ -4,4 +4,3 @@ None has passed CI or had an independent test. Apply one with `git am -3`, finis
 
 | patch | what it has | what is known to be left |
 |---|---|---|
-| `silence-while-not-listening` | No session ends, and no voter is suspended, for a time in which nobody listened | Its results were not recorded. |
