@@ -2,7 +2,10 @@
 // packed into bytes, as they travel, and in a Tree, as a client keeps them.
 package listing
 
-import "iter"
+import (
+	"hash/maphash"
+	"iter"
+)
 
 // PageBytes bounds the packed children in one answer, and apart from that its changes.
 const PageBytes = 256 << 10
@@ -70,6 +73,11 @@ func (p Packed) firstSize() int    { return headerBytes + int(p[1]) }
 func (p Packed) firstName() string { return string(p[headerBytes:p.firstSize()]) }
 func (p Packed) first() Entry      { return WithFlags(p.firstName(), p[0]) }
 func (p Packed) rest() Packed      { return p[p.firstSize():] }
+
+var checksumSeed = maphash.MakeSeed()
+
+// checksum means nothing outside this process.
+func (p Packed) checksum() uint64 { return maphash.String(checksumSeed, string(p)) }
 
 // All yields the entries.
 func (p Packed) All() iter.Seq[Entry] { return func(yield func(Entry) bool) { p.each(yield) } }

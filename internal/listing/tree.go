@@ -3,8 +3,6 @@ package listing
 import (
 	"iter"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A node is made with about so much, and split when it has twice that. So a new tree has room everywhere.
@@ -52,7 +50,7 @@ func (t Tree) IsIntact() bool { return t.root == nil || t.root.isIntact() }
 
 func (n *node) isIntact() bool {
 	if n.children == nil {
-		return n.checksum == xxhash.Sum64String(string(n.leaf))
+		return n.checksum == n.leaf.checksum()
 	}
 	count := 0
 	for _, child := range n.children {
@@ -61,7 +59,7 @@ func (n *node) isIntact() bool {
 		}
 		count += child.count
 	}
-	return count == n.count && n.checksum == xxhash.Sum64String(string(n.bounds))
+	return count == n.count && n.checksum == n.bounds.checksum()
 }
 
 // At returns the i'th entry.
@@ -185,7 +183,7 @@ func appendLeaves(to []*node, packed []byte) []*node {
 			n.count++
 		}
 		n.leaf = Packed(packed[:n.bytes])
-		n.checksum = xxhash.Sum64(packed[:n.bytes])
+		n.checksum = n.leaf.checksum()
 		n.first = n.leaf.firstName()
 		to = append(to, n)
 		packed = packed[n.bytes:]
@@ -206,7 +204,7 @@ func appendParents(to, children []*node) []*node {
 			firsts = Entry{Name: child.first}.Append(firsts)
 		}
 		n.bounds = Packed(firsts).rest()
-		n.checksum = xxhash.Sum64String(string(n.bounds))
+		n.checksum = n.bounds.checksum()
 		to = append(to, n)
 	}
 	return to
