@@ -678,9 +678,10 @@ type ZKReply struct {
 	Results    []byte `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
 	Checksum   uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`    // of the rest
 	Attachment uint64 `protobuf:"varint,4,opt,name=attachment,proto3" json:"attachment,omitempty"` // the session's latest
-	// For an attach:
-	Session       uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"` // its public id
-	Lease         int64  `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`     // in nanoseconds, or zero if it has the cell's own
+	Session    uint64 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`       // for an attach: its public id
+	// In nanoseconds. For an attach, the session's lease, or zero if it has the cell's own. For a read
+	// with no operations, what is left of that; a master of an earlier release leaves it zero.
+	Lease         int64 `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

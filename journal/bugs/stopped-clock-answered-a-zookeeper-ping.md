@@ -12,11 +12,9 @@
 **What cannot be mended.** A clock may stop after the master has answered, even between the last check and the write to the socket. Nothing runs after that check,
 and the client's library counts from a packet's arrival. So this is a slow packet by another name. The control `LongStop` shows it.
 
-**What is open.** An event still goes by the last renewal. To renew for it would keep a dead client's session for as long as its watches fire.
-It needs a question to the master that renews nothing: how much of this lease is left? Its answer would take the place of the renewal in `allowsAnswer`.
-That changes the protocol, and should be designed with the replies and events that wait for a client's next ping.
+**Events,** and the replies to slow calls, at first still went by the last renewal. They now wait for [a check that renews nothing](../zookeeper-events-and-leases.md).
 
-**Tests.** `TestAnAnswerWaitsForARenewalThatWasAskedForAfterItsRequest`, and `TestKnownIssueAnEventIsSentByTheServersClockAlone`.
+**Tests.** `TestAnAnswerWaitsForARenewalThatWasAskedForAfterItsRequest`, `TestAnEventWaitsForTheMastersWordAndRenewsNothing` and `TestTheReplyToASlowCallWaitsForTheMastersWordAgain`.
 
 **Cost.** A busy connection sends a KeepAlive in each round trip, where it sent one a second. No pong is sent while there is no master, where one could be before.
 So a failover of more than a third of the timeout, which the manual already names, is likelier to disconnect a client.

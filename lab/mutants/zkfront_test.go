@@ -3,22 +3,29 @@ package mutants
 func init() { table = append(table, zkFrontMutants...) }
 
 var (
-	zkLease      = catcher{"zk", "TestNothingIsSentUnlessTheLeaseOutlastsTheClientsPatience"}
-	zkSilent     = catcher{"zk", "TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds"}
-	zkPipeline   = catcher{"zk", "TestPipelinedRequestsGoInRunsAndAreAnsweredInOrder"}
-	zkEventFirst = catcher{"zk", "TestAnEventComesBeforeTheReplyThatShowsItsChange"}
-	zkReplyFirst = catcher{"zk", "TestAWatchFiresForJustTheChangesAfterItsRead"}
-	zkPersistent = catcher{"zk", "TestPersistentWatchesGetEachEventOnce"}
-	zkRights     = catcher{"zk", "TestFeedsAndWatchesUnderRandomChangesOfRights"}
-	zkGreedy     = catcher{"zk", "TestAGreedyPrincipalLeavesRoomForAnother"}
+	zkLease        = catcher{"zk", "TestNothingIsSentUnlessTheLeaseOutlastsTheClientsPatience"}
+	zkSilent       = catcher{"zk", "TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds"}
+	zkEventChecked = catcher{"zk", "TestAnEventWaitsForTheMastersWordAndRenewsNothing"}
+	zkPipeline     = catcher{"zk", "TestPipelinedRequestsGoInRunsAndAreAnsweredInOrder"}
+	zkEventFirst   = catcher{"zk", "TestAnEventComesBeforeTheReplyThatShowsItsChange"}
+	zkReplyFirst   = catcher{"zk", "TestAWatchFiresForJustTheChangesAfterItsRead"}
+	zkPersistent   = catcher{"zk", "TestPersistentWatchesGetEachEventOnce"}
+	zkRights       = catcher{"zk", "TestFeedsAndWatchesUnderRandomChangesOfRights"}
+	zkGreedy       = catcher{"zk", "TestAGreedyPrincipalLeavesRoomForAnother"}
 )
 
 var zkFrontMutants = []mutant{
 	{"Z1", "a ZooKeeper client is sent packets whatever its lease", zkLease, always("Z1-advance")},
 	{"Z1", "nothing is allowed for a packet's journey", zkLease, edit("Z1-allowsSending", "+margin", "")},
-	{"Z1", "nothing is allowed for drift", zkLease, edit("Z1-extend", "clock.LessDrift(length)", "length")},
+	{"Z1", "nothing is allowed for drift", zkLease, edit("Z1-extend", "clock.LessDrift(left)", "left")},
 	{"Z1", "the lease counts from the renewal's arrival", zkLease, edit("Z1-takeLeaseFrame", "clock.Instant(r.KeepAlive)", "c.front.now")},
-	{"Z1", "a silent client is renewed", zkSilent, edit("Z1-heard", "l.heard && ", "")},
+	{"Z1", "a silent client is renewed", zkSilent, edit("Z1-heard", " && c.lease.heard", "")},
+	{"Z1", "a packet goes by an earlier renewal", zkEventChecked, edit("Z1-fresh", "> cameAfter", "> 0")},
+	{"Z1", "a slow reply goes by the renewal for its request", catcher{"zk", "TestTheReplyToASlowCallWaitsForTheMastersWordAgain"}, edit("Z1-fresh", "goodFor", "slack")},
+	{"Z1", "an event goes by the server's clock", zkEventChecked, edit("Z1-event", "l.allowsSending(now, c.eventCameAfter)", "l.outlastsBelief(now, l.until)")},
+	{"Z1", "the master does not say what is left", catcher{"master", "TestAReadOfNothingSaysWhatIsLeftOfTheLeaseAndRenewsNothing"}, skip("Z1-left")},
+	{"Z1", "an answer waits for the client's next packet", catcher{"zk", "TestAClientThatOnlyAwaitsItsRepliesGetsThem"}, skip("Z1-owed")},
+	{"Z1", "a client that is not read counts as silent", catcher{"zk", "TestAClientIsNotSilentWhileTheServerDoesNotReadIt"}, never("Z1-unread")},
 	{"Z1", "a connection outlasts its lease", zkSilent, never("Z1-hopeless")},
 	{"Z3", "a connection has several calls at once", catcher{"zk", "TestASlowWriteDelaysNoPong"}, edit("Z3-dispatch", "c.call.request == nil", "c.call.run < len(c.queue)")},
 	{"Z4", "each write of a run has the last one's zxid", zkPipeline, skip("Z4-takeResults")},

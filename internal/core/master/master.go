@@ -128,7 +128,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 	m.invalidator.budget.rate = cfg.FanoutRate
 	var readers []shard.Reader
 	for range max(cfg.Shards.Count, 1) {
-		rd := newReader(st, m.invalidator, m.admission, &m.fetches, m.diag)
+		rd := newReader(st, m.sessions, m.invalidator, m.admission, &m.fetches, m.diag)
 		m.readers = append(m.readers, rd)
 		readers = append(readers, rd)
 	}

@@ -3,6 +3,7 @@ package master
 import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/feed"
+	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
@@ -21,6 +22,7 @@ const sharedContents = 1 << 10
 // (fetch.go). Whoever gets it back gives it to its shard, and it is decided afresh.
 type reader struct {
 	state       *state.State
+	sessions    *lease.Table
 	invalidator *invalidator
 	admission   *admission
 	fetches     *fetchQueue
@@ -43,9 +45,9 @@ type reader struct {
 	passedOn  []linkCall // the calls that are not queries
 }
 
-func newReader(st *state.State, iv *invalidator, a *admission, fetches *fetchQueue, diag *diagnostics) *reader {
+func newReader(st *state.State, sessions *lease.Table, iv *invalidator, a *admission, fetches *fetchQueue, diag *diagnostics) *reader {
 	rd := &reader{
-		state: st, invalidator: iv, admission: a, fetches: fetches, diag: diag,
+		state: st, sessions: sessions, invalidator: iv, admission: a, fetches: fetches, diag: diag,
 		finder: shard.NewFinder(st, iv), answers: link.AnswerTable[*pb.Reply]{}, unsent: feed.NewUnsent(a.pools.pages),
 	}
 	diag.busiest.readSamplers = append(diag.busiest.readSamplers, &rd.sampler)

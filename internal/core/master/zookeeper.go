@@ -28,6 +28,10 @@ func (rd *reader) readZK(now clock.Instant, sess *state.Session, r shard.Read) {
 		rd.awaitContents(sess, r)
 		return
 	}
+	if zk := read.Reply.Zk; zk != nil && len(r.ZK.Ops) == 0 {
+		zk.Lease = max(int64(rd.sessions.Left(now, sess)), 1) // mutant:Z1-left
+		zk.Checksum = zk.ComputeChecksum()
+	}
 	r.Caller.Reply(read.Reply)
 }
 

@@ -306,3 +306,20 @@ func TestALargeCloseThatIsFencedLeavesAnOrdinarySession(t *testing.T) {
 	z.living = []uint64{z.admin}
 	z.until("the session's expiry", func() bool { return z.state.Session(z.session) == nil })
 }
+
+func TestAReadOfNothingSaysWhatIsLeftOfTheLeaseAndRenewsNothing(t *testing.T) {
+	z := newZKRig(t)
+	z.living = []uint64{z.admin}
+	check := func() *pb.Reply { return z.await(z.send(z.session, &pb.Request{ZkRead: z.call()})) }
+	began := z.now
+	z.until("a second", func() bool { return z.now.Sub(began) > time.Second })
+	askedAt := z.now
+	reply := check().Zk
+	if reply.Checksum != reply.ComputeChecksum() {
+		t.Fatal("the checksum is wrong")
+	}
+	z.until("its end", func() bool { return check().Error.GetCode() == pb.Code_EXPIRED })
+	if late := z.now.Sub(askedAt) - time.Duration(reply.Lease); late < 0 || late > 500*time.Millisecond {
+		t.Fatalf("it ended %v after the time that was given", late)
+	}
+}

@@ -154,6 +154,8 @@ func (c *conn) takeReply(reply *pb.Reply) {
 		c.stream.takeReply(reply)
 	case c.recheck.call.isAnsweredBy(reply):
 		c.takeRecheck(reply)
+	case c.leaseCheck.isAnsweredBy(reply):
+		c.takeLeaseCheck(reply)
 	case !c.call.isAnsweredBy(reply):
 	case reply.Error != nil:
 		c.takeError(reply.Error)

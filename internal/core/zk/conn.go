@@ -40,16 +40,22 @@ type conn struct {
 	secret     uint64
 	session    uint64
 	attachment uint64
-	refusal    error // why the session that it opened cannot be used
-	lease      lease
+	refusal    error            // why the session that it opened cannot be used
 	identities []*pb.ZKIdentity // calls share the slice, so it is only appended to
+
+	lease          lease
+	leaseCheck     call
+	eventCameAfter clock.Instant // the lease's stamp when an event began to wait for it, or zero
+	isSending      bool          // the lease has allowed a packet in this advance, and events may go with that
+	isGivenUp      bool          // the client has closed its session, so no renewal will come
+	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results
 	call     call       // for the next few
 	lastID   uint64     // of its calls and polls
 	owesPong bool
-	pingedAt clock.Instant // the lease's askedAt when it began to
+	pingedAt clock.Instant // the lease's stamp when it began to
 	zxid     uint64        // of the last reply; the client has had every event up to it
 
 	stream       *stream // nil unless it has watches, set or pending
@@ -75,7 +81,7 @@ type request struct {
 	earlier        []*pb.ZKResult // of a multiRead that is being asked again
 	rereads        int
 
-	cameAfter clock.Instant // the lease's askedAt when it came
+	cameAfter clock.Instant // the lease's stamp when it came
 
 	watch   *watch // that it may set; pending since it was first sent
 	rewatch *rewatch
@@ -95,17 +101,21 @@ func (c *conn) advance() {
 	if c.phase == closed {
 		return
 	}
-	if c.secret != 0 && c.lease.isDue(c.front.now) {
-		c.front.out.ToRelay(c.id, &pb.ClientFrame{KeepAlive: c.lease.ask(c.front.now)})
+	c.lease.noteArrivals(c.front.now)
+	if c.secret != 0 && c.lease.heard { // mutant:Z1-heard
+		c.renew()
 	}
 	if c.lease.heard {
 		c.wakeAtTick()
 	}
 	c.sendIfDue(&c.call)
-	if c.lease.allowsSending(c.front.now) { // mutant:Z1-advance
-		c.greet()
-		c.dispatch()
-		c.deliver()
+	c.sendIfDue(&c.leaseCheck)
+	c.greet()
+	c.dispatch()
+	c.deliver()
+	if c.isSending {
+		c.isSending = false
+		c.eventCameAfter = 0
 	}
 	if c.stream != nil {
 		c.stream.advance(c)
@@ -122,7 +132,7 @@ func (c *conn) wakeAtTick() {
 
 // waited returns for how long the master has owed the connection an answer.
 func (c *conn) waited() time.Duration {
-	since := min(c.lease.unansweredSince(), c.call.unansweredSince(), c.recheck.call.unansweredSince(), c.front.now)
+	since := min(c.lease.unansweredSince(), c.call.unansweredSince(), c.recheck.call.unansweredSince(), c.leaseCheck.unansweredSince(), c.front.now)
 	return c.front.now.Sub(since)
 }
 
@@ -134,26 +144,31 @@ func (c *conn) hopeless() error {
 		return errNotRenewed
 	case c.phase != serving && now.Sub(c.connectedAt) > timeoutFor(c.first.Timeout):
 		return errNotRenewed
-	case c.front.cutOff && c.waited() > renewEvery:
+	case c.front.cutOff && c.waited() > c.patience():
 		return errCutOff
 	}
 	return nil
 }
 
+// patience is how long a server that is cut off keeps the client. Unless another is known to be better, this may be only a change of master.
+func (c *conn) patience() time.Duration {
+	if c.isToldToLeave || c.phase != serving {
+		return renewEvery
+	}
+	return c.lease.timeout / 3
+}
+
 func (c *conn) enqueue(q *jute.Request) {
 	switch {
-	case q.Opcode == jute.OpPing: // it overtakes the rest, or a slow write would look like a dead server
-		if !c.owesPong {
-			c.pingedAt = c.lease.askedAt
-		}
-		c.owesPong = true
+	case q.Opcode == jute.OpPing:
+		c.takePing()
 		c.front.out.Finished(c.id, q.Cost)
 	case c.hold(q.Cost):
 		if q.Opcode == jute.OpAddWatch { // it needs the cell's right to read the node
 			q.Ops = []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: q.Path}}
 		}
-		c.queue = append(c.queue, rewatches(q.Watches)...)
-		c.queue = append(c.queue, &request{Request: q, cost: q.Cost, cameAfter: c.lease.askedAt})
+		c.queue = append(c.queue, rewatches(q.Watches, c.lease.stamp)...)
+		c.queue = append(c.queue, &request{Request: q, cost: q.Cost, cameAfter: c.lease.stamp})
 	}
 }
 

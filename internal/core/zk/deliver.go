@@ -16,18 +16,18 @@ import (
 
 // deliver sends the client all that is ready for it.
 func (c *conn) deliver() {
-	if c.phase == serving && c.owesPong && c.lease.allowsAnswer(c.pingedAt) {
+	if c.phase == serving && c.owesPong && c.mayAnswer(c.pingedAt) {
 		c.owesPong = false
 		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
 	}
 	for c.answered > 0 {
 		q := c.queue[0]
-		if !c.lease.allowsAnswer(q.cameAfter) {
-			return
-		}
 		moment := max(q.zxid, q.rightsRevision)              // a change of rights has no zxid, but decides what the reply shows
 		if len(c.watches) > 0 && c.stream.through < moment { // mutant:Z4-wait
 			c.awaitStream()
+			return
+		}
+		if q.Opcode != jute.OpClose && !c.mayAnswer(q.cameAfter) {
 			return
 		}
 		if !c.fireThrough(moment) { // mutant:Z4-before
@@ -67,12 +67,15 @@ func (c *conn) reply(q *request) {
 }
 
 // fireThrough tells the client of the events up to a zxid: once for each, however many of its watches that fires.
-// It reports whether it has, or must first finish with a change of rights (Z6).
+// It reports whether it has, or must first wait for its lease (Z1) or finish with a change of rights (Z6).
 func (c *conn) fireThrough(zxid uint64) (ok bool) {
 	var told, last *event
 	for len(c.hits) > 0 && c.hits[0].event.zxid <= zxid {
 		h := c.hits[0]
 		if h.event != last && !c.advanceRecheck() {
+			return false
+		}
+		if h.watch.isSet && h.event.packet != nil && !c.mayTell() {
 			return false
 		}
 		last = h.event

@@ -46,7 +46,6 @@ func FuzzPackets(f *testing.F) {
 			}
 		}
 		c.front.Flush(c.now)
-		c.send() // for the renewals
 		c.answerAll()
 		replies := slices.DeleteFunc(slices.Clone(c.heard), func(s string) bool { return !strings.HasPrefix(s, "#") })
 		if !slices.Contains(c.heard, "hangup") {
@@ -59,7 +58,10 @@ func FuzzPackets(f *testing.F) {
 
 func (c *client) answerAll() {
 	for zxid := uint64(1); ; zxid++ {
-		if c.poll != nil {
+		for len(c.keepAlives) > 0 {
+			c.renew()
+		}
+		if c.poll != nil && c.front.Stats().Outstanding > 0 { // each event brings another call, for the lease
 			c.events(0, zxid, event(zxid, deleted, "/a"))
 		}
 		if len(c.calls) == 0 {

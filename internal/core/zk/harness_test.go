@@ -40,7 +40,7 @@ type client struct {
 	poll       *pb.Request
 	keepAlives []int64
 	backlogged bool
-	unrenewed  bool // send leaves its KeepAlives for the test to answer
+	unread     bool
 }
 
 func newRig(t testing.TB) *rig {
@@ -89,6 +89,7 @@ func (r *rig) Hangup(id zk.ConnID, _ error) {
 	r.clients[id].heard = append(r.clients[id].heard, "hangup")
 }
 func (r *rig) Backlogged(id zk.ConnID) bool            { return r.clients[id].backlogged }
+func (r *rig) Unread(id zk.ConnID) bool                { return r.clients[id].unread }
 func (*rig) Finished(zk.ConnID, int)                   {}
 func (*rig) Join(zk.ConnID, zk.Caller, uint64, uint64) {}
 
@@ -120,6 +121,7 @@ func (r *rig) open(who zk.Caller) *client {
 	c.answer(&pb.Reply{Opened: &pb.Opened{Secret: 5, Leases: &pb.Leases{Session: int64(c.granted)}}})
 	c.attach(1)
 	c.expect("session of 6s")
+	c.renew()
 	return c
 }
 
@@ -140,9 +142,25 @@ func (c *client) send(requests ...fields) {
 		c.front.FromClient(c.id, q)
 	}
 	c.front.Flush(c.now)
-	for !c.unrenewed && len(c.keepAlives) > 0 {
+}
+
+// ask is send for a test that is not about the lease. It requires that the requests bring just one KeepAlive, and answers that.
+func (c *client) ask(requests ...fields) {
+	c.t.Helper()
+	c.send(requests...)
+	if !slices.Contains(c.heard, "hangup") {
+		equal(c.t, len(c.keepAlives), 1)
 		c.renew()
 	}
+}
+
+// check requires that the only call asks what is left of the lease, and answers it.
+func (c *client) check(left time.Duration) {
+	c.t.Helper()
+	equal(c.t, c.call().ZkRead != nil && len(c.call().ZkRead.Ops) == 0, true)
+	reply := &pb.ZKReply{Lease: int64(left)}
+	reply.Checksum = reply.ComputeChecksum()
+	c.answer(&pb.Reply{Zk: reply})
 }
 
 func (c *client) receive(f *pb.ServerFrame) {
@@ -188,7 +206,7 @@ func (c *client) events(since, through uint64, events ...*pb.ZKEvent) {
 // watching returns a client whose request #1 has set a watch, at zxid 10.
 func (r *rig) watching(request fields) *client {
 	c := r.open(named("a"))
-	c.send(request)
+	c.ask(request)
 	if c.poll != nil {
 		c.events(10, 10)
 	}
@@ -198,6 +216,10 @@ func (r *rig) watching(request fields) *client {
 }
 
 func (c *client) renew() {
+	c.t.Helper()
+	if len(c.keepAlives) == 0 {
+		c.t.Fatal("there is no KeepAlive")
+	}
 	stamp := c.keepAlives[0]
 	c.keepAlives = c.keepAlives[1:]
 	c.receive(&pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: stamp, Leases: &pb.Leases{Session: int64(c.granted)}}})

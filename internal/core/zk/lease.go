@@ -4,16 +4,18 @@ package zk
 // until two thirds of one have passed since the last packet that it received. So its server counts for it (Z1):
 //
 //   - The session's lease is its timeout and some slack, and it has no grace period.
-//   - It is renewed only if the client has been heard since it last was.
+//   - It is renewed only if the client has been heard since it last was, or if an answer is ready and too little is left
+//     to send it. Some clients say nothing while they await an answer. An event renews nothing, or a dead client would stay.
 //   - The client is sent nothing, not even a pong, unless the lease will outlast the belief that the packet gives it.
-//   - Our clock may have stopped for a while, and then the lease seems longer than it is. So a pong or a reply
-//     also waits for a renewal that was asked for after its request came. An event cannot, since that would renew a silent client.
+//   - Our clock may have stopped for a while, and then the lease seems longer than it is. So each packet waits for the master's word
+//     on what is left, which must have been asked for after the packet's cause came. That is a renewal, or a check, which renews nothing.
 //   - The connection is closed before the lease ends, for the sake of clients that reset their timers when they send.
 //
 // That holds if no packet takes longer than the margin to arrive, counting any time for which our clock
-// has stood still since its renewal was asked for. model/zookeeper.pml checks it.
+// has stood still since that word was asked for. model/zookeeper.pml checks it.
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -25,6 +27,8 @@ const (
 	slack      = 2 * time.Second
 	margin     = slack / 2      // for a packet's journey
 	renewEvery = slack - margin // while one is unanswered, so a session lasts a whole timeout from when it was last heard
+	// goodFor is for how long after its arrival the master's word is used. The reply to a slower call needs another.
+	goodFor = margin / 4
 
 	// minTimeout is ZooKeeper's default too. A third of it outlasts a failover.
 	minTimeout = 2 * slack
@@ -51,18 +55,40 @@ type lease struct {
 
 	heard       bool          // the client has sent something since askedAt
 	askedAt     clock.Instant // of the last KeepAlive, or of the Open
-	renewed     clock.Instant // the askedAt of the last that was answered
 	waitingFrom clock.Instant // since when one has been unanswered, or zero
+
+	stamp          clock.Instant // of the last KeepAlive or check; each has a higher one
+	renewal, check confirmation  // the latest of each
 }
 
-func (l *lease) isDue(now clock.Instant) bool {
-	return l.heard && (l.waitingFrom == 0 || now.Sub(l.askedAt) >= renewEvery) // mutant:Z1-heard
+// A confirmation is the master's word on what is left of a lease.
+type confirmation struct {
+	askedAt, until clock.Instant
+	cameAt         clock.Instant // clock.Never until the next Flush, which has a fresh time
+}
+
+func confirm(askedAt clock.Instant, left time.Duration) confirmation {
+	return confirmation{askedAt, askedAt.Add(clock.LessDrift(left)), clock.Never} // mutant:Z1-extend
+}
+
+func (l *lease) noteArrivals(now clock.Instant) {
+	l.renewal.cameAt = min(l.renewal.cameAt, now)
+	l.check.cameAt = min(l.check.cameAt, now)
+}
+
+func (l *lease) nextStamp(now clock.Instant) clock.Instant {
+	l.stamp = max(now, l.stamp+1)
+	return l.stamp
+}
+
+func (l *lease) mayAsk(now clock.Instant) bool {
+	return l.waitingFrom == 0 || now.Sub(l.askedAt) >= renewEvery
 }
 
 // ask returns the stamp for a KeepAlive that is sent now.
 func (l *lease) ask(now clock.Instant) int64 {
 	l.heard = false
-	l.askedAt = max(now, l.askedAt+1)
+	l.askedAt = l.nextStamp(now)
 	if l.waitingFrom == 0 {
 		l.waitingFrom = now
 	}
@@ -74,20 +100,31 @@ func (l *lease) extend(sentAt clock.Instant, granted *pb.Leases) {
 	if l.timeout == 0 {
 		l.timeout = max(timeoutOf(length), time.Millisecond) // zero would say that it has expired
 	}
-	l.until = max(l.until, sentAt.Add(clock.LessDrift(length))) // mutant:Z1-extend
-	l.renewed = max(l.renewed, sentAt)
+	if sentAt > l.renewal.askedAt {
+		l.renewal = confirm(sentAt, length)
+	}
+	l.until = max(l.until, l.renewal.until)
 	l.waitingFrom = 0
-	if l.renewed < l.askedAt {
+	if l.renewal.askedAt < l.askedAt {
 		l.waitingFrom = l.askedAt
 	}
 }
 
-func (l *lease) allowsSending(now clock.Instant) bool {
-	return now.Add(l.timeout*2/3+margin) <= l.until // mutant:Z1-allowsSending
+// outlastsBelief reports whether a lease that ends at some time will outlast the belief that a packet gives, if that is sent now.
+func (l *lease) outlastsBelief(now, until clock.Instant) bool {
+	return now.Add(l.timeout*2/3+margin) <= until // mutant:Z1-allowsSending
 }
 
-// allowsAnswer reports whether there has been a renewal for a request, given askedAt as it was when that came.
-func (l *lease) allowsAnswer(cameAfter clock.Instant) bool { return l.renewed > cameAfter }
+// allowsSending takes the lease's stamp as it was when the packet's cause came.
+func (l *lease) allowsSending(now, cameAfter clock.Instant) bool {
+	for _, word := range [...]confirmation{l.renewal, l.check} {
+		isFresh := word.askedAt > cameAfter && now.Sub(word.cameAt) <= goodFor // mutant:Z1-fresh
+		if isFresh && l.outlastsBelief(now, min(word.until, l.until)) {        // mutant:Z1-advance
+			return true
+		}
+	}
+	return false
+}
 
 func (l *lease) isNearlyOver(now clock.Instant) bool { return now.Add(margin) >= l.until }
 
@@ -111,5 +148,88 @@ func (c *conn) takeLeaseFrame(f *pb.ServerFrame) {
 	}
 	if r := f.Renewal; r != nil && clock.Instant(r.KeepAlive) <= c.lease.askedAt {
 		c.lease.extend(clock.Instant(r.KeepAlive), r.Leases) // mutant:Z1-takeLeaseFrame
+		c.isToldToLeave = c.isToldToLeave && c.front.cutOff
+	}
+}
+
+// renew sends a KeepAlive, unless a recent one is unanswered.
+func (c *conn) renew() {
+	if c.lease.mayAsk(c.front.now) {
+		c.front.out.ToRelay(c.id, &pb.ClientFrame{KeepAlive: c.lease.ask(c.front.now)})
+	}
+}
+
+// mayAnswer reports whether a greeting, a pong or a reply may be sent now. If not, it asks for what that lacks.
+func (c *conn) mayAnswer(cameAfter clock.Instant) bool {
+	l, now := &c.lease, c.front.now
+	switch {
+	case l.allowsSending(now, cameAfter), c.isGivenUp && l.outlastsBelief(now, l.until):
+		c.isSending = true
+		return true
+	case l.waitingFrom == 0 && l.outlastsBelief(now, l.until):
+		c.checkLease(cameAfter)
+	default:
+		c.renew() // mutant:Z1-owed
+		c.wakeAtTick()
+	}
+	return false
+}
+
+// mayTell is mayAnswer for an event.
+func (c *conn) mayTell() bool {
+	l, now := &c.lease, c.front.now
+	c.eventCameAfter = cmp.Or(c.eventCameAfter, l.stamp)
+	c.isSending = c.isSending || l.allowsSending(now, c.eventCameAfter) // mutant:Z1-event
+	if !c.isSending && l.outlastsBelief(now, l.until) {
+		c.checkLease(c.eventCameAfter)
+	}
+	return c.isSending
+}
+
+// checkLease asks the master what is left of the lease, by a read of nothing. If that was too little just now, it first waits.
+func (c *conn) checkLease(cameAfter clock.Instant) {
+	last, now := c.lease.check, c.front.now
+	wasShort := last.askedAt > cameAfter && !c.lease.outlastsBelief(now, last.until)
+	switch {
+	case c.leaseCheck.request != nil:
+	case wasShort && now.Sub(last.askedAt) < renewEvery:
+		c.wakeAtTick()
+	default:
+		c.start(&c.leaseCheck, &pb.Request{ZkRead: &pb.ZKCall{Mount: c.front.mount, Attachment: c.attachment}})
+		c.leaseCheck.startedAt = c.lease.nextStamp(now)
+	}
+}
+
+func (c *conn) takeLeaseCheck(reply *pb.Reply) {
+	k := &c.leaseCheck
+	switch code := reply.Error.GetCode(); {
+	case code == pb.Code_EXPIRED:
+		c.sessionEnded()
+	case code == pb.Code_OVERLOADED, reply.Zk != nil && reply.Zk.Checksum != reply.Zk.ComputeChecksum(): // S4
+		k.isRefused = true
+	case reply.Error != nil:
+		c.close(reply.Error)
+	default:
+		// A master of an earlier release says only that the session is alive.
+		c.lease.check = confirm(k.startedAt, cmp.Or(time.Duration(reply.Zk.GetLease()), pb.MaxSessionLease))
+		*k = call{}
+	}
+}
+
+// takePing notes that a pong is owed. It overtakes the replies, or a slow write would look like a dead server.
+func (c *conn) takePing() {
+	if !c.owesPong {
+		c.pingedAt = c.lease.stamp
+	}
+	c.owesPong = true
+	c.lease.heard = true
+}
+
+// presumePing acts for a client whose pings are not being read, unless that is because it takes no replies (L5).
+func (c *conn) presumePing() {
+	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
+	if isDue && c.front.out.Unread(c.id) && !c.front.out.Backlogged(c.id) { // mutant:Z1-unread
+		c.takePing()
+		c.wake()
 	}
 }

@@ -15,7 +15,7 @@ import (
 func (z *cell) askWhile(request fields, change func()) *zkpacket.Reader {
 	z.t.Helper()
 	c := z.open(named("alice"))
-	c.send(request)
+	c.ask(request)
 	calls := 0
 	for ; len(c.calls) > 0; calls++ {
 		change()
@@ -52,7 +52,7 @@ func TestAMultiReadIsOfOneMomentThoughItsNodesKeepChanging(t *testing.T) {
 
 func TestAMultiReadThatIsNeverOfOneMomentFails(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(zkpacket.Multi(jute.OpMultiRead, get("/a", false), get("/b", false)))
+	c.ask(zkpacket.Multi(jute.OpMultiRead, get("/a", false), get("/b", false)))
 	for zxid := uint64(1); len(c.calls) > 0; zxid++ {
 		c.results(zxid, &pb.ZKResult{})
 	}

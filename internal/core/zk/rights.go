@@ -121,6 +121,9 @@ func compareWatches(a, b *watch) int {
 // advanceRecheck reports whether there is none, so that the client may be sent more.
 func (c *conn) advanceRecheck() (isOver bool) {
 	r := &c.recheck
+	if len(r.fired) > 0 && !c.mayTell() {
+		return false
+	}
 	for _, packet := range r.fired {
 		c.front.out.ToClient(c.id, packet)
 	}

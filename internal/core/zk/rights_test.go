@@ -272,7 +272,7 @@ func (w *modelWatcher) reconnect() {
 // ask returns the last word of the reply, or "" if the connection is lost.
 func (w *modelWatcher) ask(request fields) (result string) {
 	c := w.conn
-	c.send(request)
+	c.ask(request)
 	w.answerAll(c)
 	heard := c.heard
 	c.heard = nil
@@ -366,7 +366,7 @@ func TestARightThatIsGivenDisturbsNoWatchOfAnotherNode(t *testing.T) {
 	c := z.open(named("alice"))
 	for _, readers := range []string{"", "team", pb.Everyone} {
 		z.setReaders(readers, "/other")
-		c.send(get("/leader", true))
+		c.ask(get("/leader", true))
 		z.answerPoll(c)
 		z.answerRead(c)
 		c.expect(fmt.Sprintf("#%d at %d", c.xid, z.state.ZKRevision()))
@@ -381,7 +381,7 @@ func TestKnownIssueBlindWatchThatMovesAgainDoesNotFire(t *testing.T) {
 	z.multi(z.admin, writing("/a", "unseen"))
 	c := z.open(named("alice"))
 	var none []string
-	c.send(fields{jute.OpSetWatches, z.state.ZKRevision(), []string{"/a"}, none, none}) // it has had a reply since the write
+	c.ask(fields{jute.OpSetWatches, z.state.ZKRevision(), []string{"/a"}, none, none}) // it has had a reply since the write
 	z.answerAll(c)
 	c.expect("#1 at 0")
 	z.setReaders(pb.Everyone, "/a")

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -68,7 +67,8 @@ func (c *conn) attached(r *pb.ZKReply) {
 	c.session = r.Session
 	c.attachment = r.Attachment
 	if other := c.front.sessions[c.session]; other != nil && other.attachment < c.attachment {
-		other.close(nil) // one at another server is closed at its next call
+		other.close(nil)        // one at another server is closed at its next call
+		c.lease.waitingFrom = 0 // the relay may have taken that one for the live one, and dropped our renewal
 	}
 	c.front.sessions[c.session] = c
 }
@@ -85,7 +85,7 @@ func (c *conn) refuseSession(err *pb.Error) {
 }
 
 func (c *conn) greet() {
-	if c.phase == greeting {
+	if c.phase == greeting && c.mayAnswer(0) {
 		c.phase = serving
 		c.front.out.ToClient(c.id, c.first.Accept(c.session, password(c.secret, c.session), c.lease.timeout))
 	}
@@ -118,6 +118,6 @@ func (c *conn) sessionClosed() {
 	}
 	c.call = call{}
 	c.answered++
-	c.lease.renewed = clock.Never // no renewal will come, and the client has given up its session
-	c.dropWatches()               // it can no longer ask for their events
+	c.isGivenUp = true
+	c.dropWatches() // it can no longer ask for their events
 }

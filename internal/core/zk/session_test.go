@@ -9,56 +9,16 @@ import (
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/zkpacket"
 )
 
-func TestNothingIsSentUnlessTheLeaseOutlastsTheClientsPatience(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.renew()
-	c.unrenewed = true
-	c.send(ping)
-	c.pass(timeout / 3)
-	c.renew()
-	c.expect("pong")
-
-	c.send(ping)
-	c.pass(timeout/3 + 1100*time.Millisecond) // it would just do, but for drift
-	c.renew()
-	c.expect()
-	c.send(ping)
-	c.renew()
-	c.expect("pong")
-}
-
-// No time passes by the front's clock, which may have stopped.
-func TestAnAnswerWaitsForARenewalThatWasAskedForAfterItsRequest(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.unrenewed = true
-	c.send(ping, get("/a", false), fields{jute.Opcode(77)})
-	c.results(1, &pb.ZKResult{})
-	c.expect()
-	c.renew() // of the attach
-	c.expect()
-	c.renew()
-	c.expect("pong", "#2 at 1", "#3 error -6")
-}
-
-func TestKnownIssueAnEventIsSentByTheServersClockAlone(t *testing.T) {
-	c := newRig(t).watching(get("/a", true))
-	c.events(10, 11, event(11, pb.ZKEvent_DELETED, "/a"))
-	knownbug.Expect(t, func() error {
-		if len(c.heard) > 0 {
-			return fmt.Errorf("the client got %v, and the master was not asked what is left of its lease", c.heard)
-		}
-		return nil
-	})
-}
-
 func TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds(t *testing.T) {
 	c := newRig(t).open(named("a"))
+	c.send(ping)
 	c.pass(time.Second)
 	c.renew()
+	c.expect("pong")
+	c.keepAlives = nil // it was asked for again
 	c.pass(timeout)
 	c.receive(&pb.ServerFrame{})
 	equal(t, len(c.keepAlives), 0)
@@ -69,15 +29,15 @@ func TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds(t *testing.T) 
 
 func TestASlowWriteDelaysNoPong(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(set("/a"))
-	c.send(set("/b"), ping)
+	c.ask(set("/a"))
+	c.ask(set("/b"), ping)
 	c.expect("pong")
 	equal(t, len(c.calls), 1)
 }
 
 func TestAServerThatIsCutOffSendsItsClientsAway(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(set("/a"))
+	c.ask(set("/a"))
 	c.pass(time.Second)
 	c.receive(&pb.ServerFrame{Pong: true, NoMaster: true})
 	c.pass(time.Second)
@@ -97,7 +57,7 @@ func TestAClientThatMovesWaitsForItsAttachAndARenewal(t *testing.T) {
 	c.expect()
 	c.renew()
 	c.expect("session of 6s")
-	c.send(set("/a"))
+	c.ask(set("/a"))
 	equal(t, c.call().Change.Zk.Attachment, 2)
 	old.expect("hangup")
 
@@ -119,7 +79,7 @@ func TestOnlyTheMasterOrAWrongPasswordSaysThatASessionHasExpired(t *testing.T) {
 
 func TestACloseIsAnsweredEvenIfTheEndOvertakesItsReply(t *testing.T) {
 	c := newRig(t).watching(get("/a", true))
-	c.send(fields{jute.OpClose}, set("/a"))
+	c.ask(fields{jute.OpClose}, set("/a"))
 	equal(t, c.call().Change.Close, true)
 	equal(t, c.call().Change.Fingerprint, 1)
 	c.receive(&pb.ServerFrame{Ended: true})
@@ -129,7 +89,7 @@ func TestACloseIsAnsweredEvenIfTheEndOvertakesItsReply(t *testing.T) {
 
 func TestACloseIsCarriedOutThoughItsClientHasGone(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(set("/a"), fields{jute.OpClose})
+	c.ask(set("/a"), fields{jute.OpClose})
 	c.front.Disconnect(c.id)
 	c.expect()
 	c.results(1, &pb.ZKResult{})
@@ -138,7 +98,7 @@ func TestACloseIsCarriedOutThoughItsClientHasGone(t *testing.T) {
 
 func TestPipelinedRequestsGoInRunsAndAreAnsweredInOrder(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(set("/a"), set("/b"), get("/a", false), get("/b", false), fields{jute.Opcode(77)}, set("/c"))
+	c.ask(set("/a"), set("/b"), get("/a", false), get("/b", false), fields{jute.Opcode(77)}, set("/c"))
 	equal(t, len(c.call().Change.Zk.Ops), 2)
 	first := c.call()
 	c.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}})
@@ -157,7 +117,7 @@ func TestAListingOfSeveralPagesIsOfOneMoment(t *testing.T) {
 	page := func(pzxid uint64, name, next string) *pb.ZKResult {
 		return &pb.ZKResult{Stat: &pb.ZKStat{Pzxid: pzxid}, Names: fields{name}.Encode(), Count: 1, Next: next}
 	}
-	c.send(fields{jute.OpGetChildren, "/", false})
+	c.ask(fields{jute.OpGetChildren, "/", false})
 	c.results(5, page(5, "gone", "gone"))
 	equal(t, c.call().ZkRead.Ops[0].After, "gone")
 	c.results(6, page(6, "z", ""))
@@ -170,7 +130,7 @@ func TestAListingOfSeveralPagesIsOfOneMoment(t *testing.T) {
 
 func TestAnAuthCountsOnlyForLaterRequests(t *testing.T) {
 	c := newRig(t).open(zk.Caller{Principal: &pb.Principal{Role: pb.Principal_ADMIN}}) // as everybody is in the clear
-	c.send(set("/a"), fields{jute.OpAuth, 0, "digest", "super:test"}, set("/a"), fields{jute.OpAuth, 0, "sasl", ""}, set("/a"))
+	c.ask(set("/a"), fields{jute.OpAuth, 0, "digest", "super:test"}, set("/a"), fields{jute.OpAuth, 0, "sasl", ""}, set("/a"))
 	equal(t, len(c.call().Change.Zk.Identities), 0)
 	c.results(1, &pb.ZKResult{Zxid: 1})
 	equal(t, c.call().Change.Zk.Identities[0].Id, "super:D/InIHSb7yEEbrWz8b9l71RjZJU=")
@@ -182,7 +142,7 @@ func TestAnAuthCountsOnlyForLaterRequests(t *testing.T) {
 func TestAClientThatDoesNotReadIsAnsweredNoMore(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.backlogged = true
-	c.send(get("/a", false))
+	c.ask(get("/a", false))
 	equal(t, len(c.calls), 0)
 	c.backlogged = false
 	c.pass(zk.TickEvery)
@@ -194,17 +154,17 @@ func TestAGreedyPrincipalLeavesRoomForAnother(t *testing.T) {
 	greedy := r.watching(get("/a", true))
 	long := strings.Repeat("x", jute.MaxPacket-100)
 	for i := 0; len(greedy.heard) == 0 && i < 100; i++ {
-		if greedy.send(get(fmt.Sprint(long, i), true)); len(greedy.calls) > 0 {
+		if greedy.ask(get(fmt.Sprint(long, i), true)); len(greedy.calls) > 0 {
 			greedy.results(10, &pb.ZKResult{})
 			greedy.heard = nil
 		}
 	}
 	greedy.expect(fmt.Sprintf("#%d error -1", greedy.xid))
 	other := r.open(named("b"))
-	other.send(get("/a", true))
+	other.ask(get("/a", true))
 	other.events(10, 10)
 	for range 100 {
-		greedy.send(set(long))
+		greedy.ask(set(long))
 	}
 	greedy.expect("hangup")
 	other.results(10, &pb.ZKResult{})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -54,7 +55,7 @@ type rewatch struct {
 }
 
 // rewatches returns a read for each of the watches, which may be nil.
-func rewatches(all *jute.Watches) (list []*request) {
+func rewatches(all *jute.Watches, cameAfter clock.Instant) (list []*request) {
 	if all == nil {
 		return nil
 	}
@@ -62,7 +63,7 @@ func rewatches(all *jute.Watches) (list []*request) {
 		again := &rewatch{kind, all.Seen, wasAbsent}
 		for _, path := range paths {
 			exists := &jute.Request{Opcode: jute.OpExists, Ops: []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: path}}, Cost: jute.PartCost + len(path)}
-			list = append(list, &request{Request: exists, rewatch: again})
+			list = append(list, &request{Request: exists, rewatch: again, cameAfter: cameAfter})
 		}
 	}
 	add(all.Data, data, false)

@@ -16,7 +16,7 @@ const (
 
 func TestAnEventComesBeforeTheReplyThatShowsItsChange(t *testing.T) {
 	c := newRig(t).watching(get("/a", true))
-	c.send(get("/a", false))
+	c.ask(get("/a", false))
 	c.results(12, &pb.ZKResult{})
 	c.expect()
 	c.events(10, 12, event(11, changed, "/a"), event(12, changed, "/a"))
@@ -25,7 +25,7 @@ func TestAnEventComesBeforeTheReplyThatShowsItsChange(t *testing.T) {
 
 func TestAWatchFiresForJustTheChangesAfterItsRead(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(get("/a", true), get("/b", true))
+	c.ask(get("/a", true), get("/b", true))
 	equal(t, len(c.calls), 0) // or the stream might begin after the reads
 	c.events(10, 10)
 	c.events(10, 13, event(11, changed, "/a"), event(13, changed, "/b"))
@@ -36,9 +36,10 @@ func TestAWatchFiresForJustTheChangesAfterItsRead(t *testing.T) {
 func TestOnlyExistsWatchesAnAbsentNode(t *testing.T) {
 	c := newRig(t).watching(get("/other", true))
 	absent := &pb.ZKResult{Code: pb.ZKCode_ZK_NO_NODE}
-	c.send(get("/a", true), fields{jute.OpExists, "/b", true})
+	c.ask(get("/a", true), fields{jute.OpExists, "/b", true})
 	c.results(10, absent, absent)
 	c.events(10, 11, event(11, created, "/a"), event(11, created, "/b"), event(11, deleted, "/b"))
+	c.check(c.granted)
 	c.expect("#2 error -101", "#3 error -101", "created /b")
 }
 
@@ -46,35 +47,38 @@ func TestPersistentWatchesGetEachEventOnce(t *testing.T) {
 	r := newRig(t)
 	below := r.watching(fields{jute.OpAddWatch, "/", 1})
 	at := r.watching(fields{jute.OpAddWatch, "/a", 0})
-	at.send(fields{jute.OpGetChildren, "/a", true})
+	at.ask(fields{jute.OpGetChildren, "/a", true})
 	at.results(10, &pb.ZKResult{})
 	below.events(10, 11, event(11, created, "/a/b"))
 	below.events(12, 13, event(13, changed, "/a")) // it leaves a gap
 	below.events(10, 13, event(11, created, "/a/b"), event(12, created, "/a/b/c"), event(13, changed, "/a"))
+	below.check(below.granted)
+	at.check(at.granted)
 	below.expect("created /a/b", "created /a/b/c", "changed /a")
 	at.expect("#2 at 10", "children /a", "changed /a")
 
-	at.send(fields{jute.OpCheckWatches, "/a", 3}, fields{jute.OpRemoveWatches, "/a", 3}, fields{jute.OpCheckWatches, "/a", 3})
+	at.ask(fields{jute.OpCheckWatches, "/a", 3}, fields{jute.OpRemoveWatches, "/a", 3}, fields{jute.OpCheckWatches, "/a", 3})
 	below.events(13, 14, event(14, changed, "/a"))
 	at.expect("#3 at 10", "#4 at 10", "#5 error -121")
 }
 
 func TestWatchesThatAreSetAgainFireForWhatWasMissed(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(fields{jute.OpSetWatches, uint64(5), []string{"/same", "/written", "/gone"}, []string{"/made", "/absent"}, []string{"/grown"}})
+	c.ask(fields{jute.OpSetWatches, uint64(5), []string{"/same", "/written", "/gone"}, []string{"/made", "/absent"}, []string{"/grown"}})
 	c.events(10, 10)
 	absent := &pb.ZKResult{Code: pb.ZKCode_ZK_NO_NODE}
 	at := func(zxid uint64) *pb.ZKResult { return &pb.ZKResult{Stat: &pb.ZKStat{Mzxid: zxid, Pzxid: zxid}} }
 	c.results(10, at(5), at(6), absent, at(7), absent, at(8))
 	c.expect("changed /written", "deleted /gone", "created /made", "children /grown", "#1 at 0")
 	c.events(10, 11, event(11, changed, "/same"), event(11, changed, "/written"), event(11, created, "/absent"))
+	c.check(c.granted)
 	c.expect("changed /same", "created /absent")
 }
 
 func TestManyEventsGoInTurnsAndStillBeforeTheirReply(t *testing.T) {
 	const many = 10_000
 	c := newRig(t).watching(fields{jute.OpAddWatch, "/", 1})
-	c.send(get("/a", false))
+	c.ask(get("/a", false))
 	equal(t, c.call().ZkRead.EventsSince, 10)
 	c.results(11, &pb.ZKResult{})
 	c.events(10, 11, slices.Repeat([]*pb.ZKEvent{event(11, changed, "/a")}, many)...)
@@ -84,7 +88,7 @@ func TestManyEventsGoInTurnsAndStillBeforeTheirReply(t *testing.T) {
 	}
 	equal(t, slices.Index(c.heard, "#2 at 11"), many)
 	equal(t, c.poll.GetFeed().GetSince(), 11)
-	c.send(set("/a"))
+	c.ask(set("/a"))
 	equal(t, c.call().Change.Zk.EventsSince, 0)
 }
 
@@ -101,12 +105,13 @@ func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {
 
 func TestAWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
 	c := newRig(t).watching(get("/other", true))
-	c.send(fields{jute.OpAddWatch, "/", 1})
+	c.ask(fields{jute.OpAddWatch, "/", 1})
 	c.results(10, &pb.ZKResult{})
 	closed, open := event(11, created, "/a"), event(11, created, "/c")
 	closed.Acl = pb.Encode(&pb.ZKGrants{Grants: []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "b:c"}}})
 	open.Acl = []byte{}
 	c.events(10, 11, closed, event(11, created, "/b"), open)
+	c.check(c.granted)
 	c.expect("#2 at 10", "created /c")
 }
 

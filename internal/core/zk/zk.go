@@ -54,6 +54,8 @@ type Outbox interface {
 	ToClient(id ConnID, packet []byte)
 	// Backlogged reports whether the client has yet to take much that it was sent.
 	Backlogged(id ConnID) bool
+	// Unread reports whether the server has stopped reading from a client that is still connected.
+	Unread(id ConnID) bool
 	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished.
 	Finished(id ConnID, cost int)
 	// Hangup closes a connection once it has sent what it has, and removes its client from the relay. The error is nil at an ordinary end.
@@ -122,6 +124,7 @@ func (f *Front) FromRelay(id ConnID, frame *pb.ServerFrame) {
 	if frame.Pong || frame.CutOff {
 		f.cutOff = frame.CutOff
 	}
+	c.isToldToLeave = c.isToldToLeave || frame.CutOff && !frame.Pong
 	c.takeLeaseFrame(frame)
 	for _, reply := range frame.Replies {
 		c.takeReply(reply)
@@ -186,6 +189,7 @@ func (f *Front) sweep() {
 			continue
 		}
 		f.ordered = append(f.ordered, c)
+		c.presumePing()
 		if !pinged && c.waited() > TickEvery {
 			pinged = true
 			f.out.ToRelay(c.id, &pb.ClientFrame{Ping: true, Routine: true})

@@ -182,6 +182,13 @@ func (c *client) awaitRoom() bool {
 	return !c.ended
 }
 
+func (c *client) isUnread() bool {
+	c.mu.Lock()
+	isStopped := c.unfinished >= window && !c.ended
+	c.mu.Unlock()
+	return isStopped && !c.conn.IsClosed()
+}
+
 // A boundedReader keeps TLS from gathering bytes that yield no data.
 type boundedReader struct{ nc net.Conn }
 

@@ -124,6 +124,7 @@ func (l *loop) ToClient(id zk.ConnID, packet []byte) {
 }
 
 func (l *loop) Backlogged(id zk.ConnID) bool    { return l.clients[id].conn.Queued() >= window }
+func (l *loop) Unread(id zk.ConnID) bool        { return l.clients[id].isUnread() }
 func (l *loop) Finished(id zk.ConnID, cost int) { l.clients[id].finish(cost) }
 
 // Hangup logs at most one reason a second. The client cannot be told it.

@@ -273,6 +273,9 @@ func (c *Conn) Unread() bool { return c.socket != nil && c.socket.unread() }
 // A Decoder is what a frame is read into: a message.
 type Decoder interface{ UnmarshalVT([]byte) error }
 
+// IsClosed reports whether the connection has been closed, or has failed.
+func (c *Conn) IsClosed() bool { return c.cause(nil) != nil }
+
 // cause returns why the connection was closed, if that is why reading failed.
 func (c *Conn) cause(err error) error {
 	c.mu.Lock()

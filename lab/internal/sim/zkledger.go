@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/zkpacket"
 )
@@ -55,7 +56,8 @@ type zkWrite struct {
 type zkSession struct {
 	believedUntil, keptUntil, expiredAt time.Duration
 
-	staysOpen bool // its client has sent no close since it was last accepted
+	attachment uint64 // of its last attach in the log
+	staysOpen  bool   // its client has sent no close since it was last accepted
 }
 
 func (z *zkLedger) session(id uint64) *zkSession {
@@ -69,6 +71,9 @@ func (z *zkLedger) session(id uint64) *zkSession {
 func (l *ledger) zkCommand(c *pb.Command, reply *pb.Reply) {
 	if reply.Error.GetCode() == pb.Code_STALE {
 		l.reach(ZKFenced)
+	}
+	if c.Change.Zk.Attach && reply.Error == nil {
+		l.zk.session(l.model.sessions[c.Session]).attachment = reply.Zk.Attachment
 	}
 	by := request{c.Session, c.Request}
 	l.model.revision = max(l.model.revision, reply.Zk.GetZxid(), reply.Zk.GetAttachment())
@@ -170,11 +175,18 @@ func (t zkTree) children(dir string) (names []string) {
 
 // zkEnd takes the end of a ZooKeeper client's session.
 func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
-	if reply.GetError().GetCode() == pb.Code_STALE {
+	id := l.model.sessions[c.Session]
+	isOvertaken := !c.Expire && c.Change.Fingerprint != l.zk.session(id).attachment
+	if err := reply.GetError(); err != nil && !c.Expire {
+		if !isOvertaken || err.Code != pb.Code_STALE {
+			l.fail("Z2", "a close of session %d by connection %d fails with %v; its latest is %d", id, c.Change.Fingerprint, err, l.zk.session(id).attachment)
+		}
 		l.reach(ZKFenced)
 		return
 	}
-	id := l.model.sessions[c.Session]
+	if isOvertaken && l.state.Version() >= state.FencedCloseVersion {
+		l.fail("Z2", "session %d is closed by a connection that an attach has overtaken", id)
+	}
 	if !c.Expire && l.zk.session(id).staysOpen {
 		l.fail("Z2", "session %d is closed, though its client has not asked for that since it was last accepted", id)
 	}

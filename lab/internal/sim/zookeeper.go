@@ -91,23 +91,27 @@ func (w *world) loseMasters() {
 type zkPort struct {
 	*proxy
 	front *zk.Front
-	open  map[zk.ConnID]zkConn
+	open  map[zk.ConnID]*zkConn
 	steps []func(clock.Instant) // what the front and the relay have for each other
-
-	origins []clock.Instant // the machine's, at each tick of the last zkRenewalUse
 }
 
-// zkRenewalUse is more than the time for which one renewal lets a client with the longest of these timeouts be sent anything.
-const zkRenewalUse = 3500 * time.Millisecond
+// zkWordGoodFor is for how long, by its own clock, a server may go by the master's word on a lease.
+const zkWordGoodFor = 250 * time.Millisecond
 
+// A zkConn notes the origin of its machine's clock at several moments. That falls whenever the clock has stood still.
 type zkConn struct {
 	*end
-	origin clock.Instant         // the machine's, as it connected
-	asked  map[int]clock.Instant // and as each unanswered request came, by xid
+	asked      map[int]clock.Instant    // as each unanswered request came, by xid
+	keepAlives map[int64]clock.Instant  // as each was sent, by stamp
+	checks     map[uint64]clock.Instant // likewise, by id
+	words      []zkWord                 // the recent ones
 }
 
+// A zkWord is the master's answer on a lease.
+type zkWord struct{ origin, cameAt clock.Instant }
+
 func (p *proxy) openZKPort() {
-	port := &zkPort{proxy: p, open: map[zk.ConnID]zkConn{}}
+	port := &zkPort{proxy: p, open: map[zk.ConnID]*zkConn{}}
 	port.front = zk.New(port, zk.DefaultMount, budget.Server{}, p.rand.Uint64)
 	p.zk = port
 	p.settle = port.flush
@@ -115,9 +119,6 @@ func (p *proxy) openZKPort() {
 }
 
 func (p *zkPort) tick() {
-	if p.origins = append(p.origins, p.origin); len(p.origins) > int(zkRenewalUse/zk.TickEvery) {
-		p.origins = p.origins[1:]
-	}
 	p.later(zk.TickEvery, func() {
 		p.post(func(now clock.Instant) {
 			p.front.Tick(now)
@@ -146,7 +147,7 @@ func (p *zkPort) accept(e *end) {
 		first, err := jute.ReadConnect(packet)
 		must(err)
 		asked := map[int]clock.Instant{0: p.origin} // the greeting begins with a zero
-		p.open[id] = zkConn{e, p.origin, asked}
+		p.open[id] = &zkConn{end: e, asked: asked, keepAlives: map[int64]clock.Instant{}, checks: map[uint64]clock.Instant{}}
 		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
 		e.receive = func(_ clock.Instant, packet []byte) {
 			q, err := jute.ReadRequest(packet)
@@ -160,25 +161,59 @@ func (p *zkPort) accept(e *end) {
 }
 
 func (p *zkPort) fromRelay(id relay.ClientID, f *pb.ServerFrame) {
-	p.steps = append(p.steps, func(clock.Instant) { p.front.FromRelay(zk.ConnID(id), f) })
+	p.steps = append(p.steps, func(now clock.Instant) {
+		if c := p.open[zk.ConnID(id)]; c != nil {
+			c.noteWords(now, f)
+		}
+		p.front.FromRelay(zk.ConnID(id), f)
+	})
+}
+
+func (c *zkConn) noteQuestions(origin clock.Instant, f *pb.ClientFrame) {
+	c.keepAlives[f.KeepAlive] = origin
+	for _, r := range f.Requests {
+		if _, isRepeat := c.checks[r.Id]; !isRepeat && r.ZkRead != nil && len(r.ZkRead.Ops) == 0 {
+			c.checks[r.Id] = origin
+		}
+	}
+}
+
+func (c *zkConn) noteWords(now clock.Instant, f *pb.ServerFrame) {
+	c.words = slices.DeleteFunc(c.words, func(w zkWord) bool { return now.Sub(w.cameAt) > zkWordGoodFor })
+	if f.Renewal != nil {
+		c.words = append(c.words, zkWord{c.keepAlives[f.Renewal.KeepAlive], now})
+	}
+	for _, r := range f.Replies {
+		if origin, isCheck := c.checks[r.Id]; isCheck && r.Error == nil {
+			c.words = append(c.words, zkWord{origin, now})
+		} else if r.Opened != nil {
+			c.words = append(c.words, zkWord{c.asked[0], now})
+		}
+	}
 }
 
 func xidOf(packet zkpacket.Reader) int { return packet.Int() }
 
-// ToClient puts the true time of the decision to send in place of the packet's length. Time for which the server's clock
-// has stood still since the request came is part of the answer's journey. For an event, so is any since the lease was sought, which is a known issue.
+// ToClient puts the true time of the decision to send in place of the packet's length. No server can tell a slow packet from a stop of its
+// clock after it has asked the master. So such a stop is part of the journey, if the answer is fresh and the stop followed the packet's request.
 func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
-	xid := xidOf(packet[jute.LengthSize:])
-	since := min(p.open[id].origin, p.origins[0])
-	if xid != zkpacket.EventXid {
-		since = min(since, p.open[id].asked[xid])
-		delete(p.open[id].asked, xid)
+	c := p.open[id]
+	since := p.origin
+	for _, w := range c.words {
+		if p.reading.now.Sub(w.cameAt) <= zkWordGoodFor {
+			since = max(since, w.origin)
+		}
+	}
+	if xid := xidOf(packet[jute.LengthSize:]); xid != zkpacket.EventXid {
+		since = min(since, c.asked[xid])
+		delete(c.asked, xid)
 	}
 	decidedAt := p.reading.at - since.Sub(p.origin)
 	p.open[id].sendBytes(append(zkpacket.Fields{uint64(decidedAt)}.Encode(), packet[jute.LengthSize:]...), false)
 }
 
 func (p *zkPort) Backlogged(zk.ConnID) bool { return p.chance(0.02) }
+func (*zkPort) Unread(zk.ConnID) bool       { return false }
 func (*zkPort) Finished(zk.ConnID, int)     {}
 
 func (p *zkPort) Hangup(id zk.ConnID, why error) {
@@ -196,6 +231,7 @@ func (p *zkPort) Join(id zk.ConnID, who zk.Caller, secret, seen uint64) {
 }
 
 func (p *zkPort) ToRelay(id zk.ConnID, f *pb.ClientFrame) {
+	p.open[id].noteQuestions(p.origin, f)
 	p.steps = append(p.steps, func(now clock.Instant) {
 		if p.now < p.refusingTill && len(f.Requests) > 0 {
 			p.front.FromRelay(id, &pb.ServerFrame{Replies: []*pb.Reply{{Id: f.Requests[0].Id, Error: refusal}}})

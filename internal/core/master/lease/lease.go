@@ -126,6 +126,14 @@ func (t *Table) NoteCall(now clock.Instant, sess *state.Session, by *link.Link) 
 	}
 }
 
+// Left returns for how much longer a session is sure to be kept, which may be negative. It renews nothing. Shards may call it.
+func (t *Table) Left(now clock.Instant, sess *state.Session) time.Duration {
+	l := t.Of(sess)
+	l.Lock()
+	defer l.Unlock()
+	return t.expiry.leaseEnd(sess, l).Sub(now)
+}
+
 // NewTable assumes the most that earlier masters can have promised, unless a handover says what they did.
 func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds, handover *pb.HandoverState) *Table {
 	old := st.Leases()

@@ -1,0 +1,29 @@
+# When a ZooKeeper client may be sent an event
+
+The problem: any packet makes a client believe in its session for two thirds of its timeout. A server whose clock has stopped does not know what is left of the lease.
+An answer can wait for a renewal. An event cannot, since that would keep a dead client's session for as long as its watches fire.
+
+## Decision
+
+The server asks the master what is left, after the event has come. The question is a read with no operations, as for `sync`, and the answer is in a field that only an attach used.
+So no protocol changes. An older master leaves the field zero, which still says that the session is alive. Events that go with an answer need no question.
+The master's word is used for 250 ms after it comes, so the reply to a slow call asks too.
+
+| other design | result |
+|---|---|
+| Ask only whether the session is alive | The model's control `OnlyAlive` fails. |
+| Use a check that is already on its way | `EarlierCheck` fails. |
+| Renew for the event | `RenewForEvent` fails: a silent session ends late. |
+| Compare the server's clock with the master's, once for all connections | Not built. It is cheaper for a large fan-out, but says nothing across a change of master. |
+
+It costs one more round trip for an event, and one small read at the master for each watcher and burst of events.
+
+## What cannot be mended
+
+**A client that pings rarely hears late.** Let it be silent for 0.45 of its timeout when an event comes. It may be one of Rust's, which ping after two thirds.
+It may as well be Java's, whose ping was lost on a path that still carries our packets. The server has seen the same in both cases. If it sends the event, Java's believes until 1.12 of the timeout.
+Either the session lasts that long, and a silent one no longer ends 2 s after its timeout (`RenewForEvent`), or there can be two leaders (`EventOnAnyLease`). ZooKeeper chooses the last.
+We keep both promises, and the event waits. To learn each connection's habit was considered: it would still break the first promise for those clients, and would not help before their first ping.
+
+**No pong goes during an outage.** Only the master can say that the server's clock has not stopped. So an outage that begins with a ping has a third of the timeout, where it could have more before.
+kazoo takes up to 0.4 s off that, at random. With a timeout of 4 s it is therefore suspended by an outage of 1.7 s more often than it was. It keeps its session.
