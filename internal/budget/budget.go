@@ -67,6 +67,12 @@ func (s Server) ScannedPages() int { return part(s.proxy, 64, 2*mib, 128*mib) }
 // Interests is for a proxy's index of what its clients may cache.
 func (s Server) Interests() int { return part(s.proxy, 24, 8*mib, gib) }
 
+// ZooKeeperQueue is for the unanswered requests at ZooKeeper's port, and as much again for its unsent events.
+func (s Server) ZooKeeperQueue() int { return s.Calls() / 2 }
+
+// ZooKeeperWatches is for that port's watches. One principal's share of it holds as many as the proxy is meant to have cached names.
+func (s Server) ZooKeeperWatches() int { return part(s.proxy, 6, 8*mib, 4*gib) }
+
 // ServerBuffers is for a replica's half-received and unsent frames of peers and proxies.
 func (s Server) ServerBuffers() int { return part(s.memory, 8, 256*mib, 2*gib) }
 

@@ -24,7 +24,7 @@ var zkModelMutants = []mutant{
 	{"P14", "a loaded state claims to have every event", zkRun, skip("P14-zk-restore")},
 	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "ac.allows(sess, list)", "(true || ac.allows(sess, list))")},
 	{"A1", "events name what may not be read", catcher{"state", "TestOnePagePassesAllOfAnotherTenantsMultis"}, never("A1-zkEvents")},
-	{"A1", "a watch tells of a node that ZooKeeper's ACL hides", catcher{"zk", "TestAWatchTellsNothingOfANodeThatMayNotBeRead"}, edit("A1-fireThrough", " && h.event.acl.Allow(c.identities, pb.ZKPermRead)", "")},
+	{"A1", "a watch tells of a node that ZooKeeper's ACL hides", catcher{"zk", "TestAWatchTellsNothingOfANodeThatMayNotBeRead"}, edit("A1-fireThrough", " && h.mayRead", "")},
 	{"B3", "several of the largest multis are applied in one step", catcher{"master", "TestOnlyOneOfTheLargestMultisIsInTheLogAtATime"}, edit("B3-depth", "/max(p.size, 1)", "")},
 	{"A1", "a revision's later events go to every watcher", catcher{"state", "TestEventsCarryACLsUpToABound"}, edit("A1-noteZKEvent", "pb.OmittedZKACL", `""`)},
 	{"Z4", "an event without its ACL is lost", catcher{"zk", "TestAnEventWithoutItsACLDisconnectsOnlyItsWatchers"}, never("Z4-omitted")},

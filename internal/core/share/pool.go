@@ -133,6 +133,9 @@ func (p *Pool) Reset() {
 	clear(p.holders)
 }
 
+// Size returns how much is charged.
+func (c *Charge) Size() int { return c.n }
+
 // Grow adds to a charge, whether or not that fits. The zero Charge stays as it is.
 func (c *Charge) Grow(n int) {
 	if h := c.holder; h != nil {

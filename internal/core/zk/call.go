@@ -113,6 +113,8 @@ func (c *conn) dispatch() {
 		case !c.mayAsk(q):
 			c.awaitStream()
 			return
+		case class == read && !c.reserveForRead(q):
+			return
 		default:
 			c.startRun(class)
 		}
@@ -178,6 +180,7 @@ func (c *conn) takeZKReply(reply *pb.Reply) {
 	}
 	run := c.queue[c.answered:][:c.call.run]
 	c.call = call{}
+	c.releaseReserve()
 	if c.phase == attaching {
 		c.attached(reply.Zk)
 		return

@@ -62,20 +62,22 @@ type conn struct {
 	memberIndex  int     // its place in that
 	isWaiting    bool    // for that to move on
 	watches      map[watchKey]*watch
-	hits         []hit // the events that may fire those, in order
-	hasBeenBlind bool  // one of its watches
+	hits         []hit         // the events that may fire those, in order
+	hitsMovedAt  clock.Instant // when there last were none, or one was taken
+	hasBeenBlind bool          // one of its watches
 	recheck      recheck
 
-	held share.Charge // for queue and hits
+	resultsCharge, eventsCharge share.Charge
+	hasReserve, awaitsReserve   bool // for a read
 }
 
 // A request is one of the client's, until it has been replied to.
 type request struct {
 	*jute.Request
-	cost    int
-	results []*pb.ZKResult // so far
-	pages   pages          // of the next
-	zxid    uint64         // as of the last
+	resultsCost int
+	results     []*pb.ZKResult // so far
+	pages       pages          // of the next
+	zxid        uint64         // as of the last
 
 	rightsRevision uint64         // as in the last result
 	earlier        []*pb.ZKResult // of a multiRead that is being asked again
@@ -112,6 +114,9 @@ func (c *conn) advance() {
 	c.sendIfDue(&c.leaseCheck)
 	c.greet()
 	c.dispatch()
+	if c.call.request == nil {
+		c.releaseReserve()
+	}
 	c.deliver()
 	if c.isSending {
 		c.isSending = false
@@ -159,27 +164,16 @@ func (c *conn) patience() time.Duration {
 }
 
 func (c *conn) enqueue(q *jute.Request) {
-	switch {
-	case q.Opcode == jute.OpPing:
+	if q.Opcode == jute.OpPing {
 		c.takePing()
 		c.front.out.Finished(c.id, q.Cost)
-	case c.hold(q.Cost):
-		if q.Opcode == jute.OpAddWatch { // it needs the cell's right to read the node
-			q.Ops = []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: q.Path}}
-		}
-		c.queue = append(c.queue, rewatches(q.Watches, c.lease.stamp)...)
-		c.queue = append(c.queue, &request{Request: q, cost: q.Cost, cameAfter: c.lease.stamp})
+		return
 	}
-}
-
-// hold charges for more memory. If there is no room it closes the connection, as ZooKeeper's protocol has no "try again".
-func (c *conn) hold(bytes int) bool {
-	if !c.front.held.Fits(c.who.Principal.GetName(), bytes) { // mutant:Z-hold
-		c.close(errNoRoom)
-		return false
+	if q.Opcode == jute.OpAddWatch { // it needs the cell's right to read the node
+		q.Ops = []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: q.Path}}
 	}
-	c.held.Grow(bytes)
-	return true
+	c.queue = append(c.queue, rewatches(q.Watches, c.lease.stamp)...)
+	c.queue = append(c.queue, &request{Request: q, cameAfter: c.lease.stamp})
 }
 
 func (c *conn) close(why error) {
@@ -187,7 +181,8 @@ func (c *conn) close(why error) {
 		return
 	}
 	c.phase = closed
-	c.held.Release()
+	c.resultsCharge.Release()
+	c.eventsCharge.Release()
 	c.dropWatches()
 	c.queue = nil
 	c.answered = 0

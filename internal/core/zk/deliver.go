@@ -25,6 +25,7 @@ func (c *conn) deliver() {
 		moment := max(q.zxid, q.rightsRevision)              // a change of rights has no zxid, but decides what the reply shows
 		if len(c.watches) > 0 && c.stream.through < moment { // mutant:Z4-wait
 			c.awaitStream()
+			c.fireThrough(moment) // the stream may be waiting for their room
 			return
 		}
 		if q.Opcode != jute.OpClose && !c.mayAnswer(q.cameAfter) {
@@ -48,9 +49,10 @@ func (c *conn) deliver() {
 
 func (c *conn) reply(q *request) {
 	c.settleWatch(q)
+	c.resultsCharge.Grow(-q.resultsCost)
 	switch {
 	case q.rewatch != nil && q.Refusal != pb.ZKCode_ZK_OK:
-		c.close(errNoRoom) // the client would go on believing in the watch
+		c.close(errNoRoomForWatches) // the client would go on believing in the watch
 		return
 	case q.rewatch != nil:
 		return // its zxid is not passed on, for the client may have more watches to set again
@@ -58,7 +60,6 @@ func (c *conn) reply(q *request) {
 		c.checkOrRemoveWatches(q)
 	}
 	c.zxid = max(c.zxid, q.zxid)
-	c.held.Grow(-q.cost)
 	c.front.out.ToClient(c.id, q.Reply(c.zxid, q.results))
 	c.front.out.Finished(c.id, q.Cost)
 	if q.endsConnection() {
@@ -75,13 +76,14 @@ func (c *conn) fireThrough(zxid uint64) (ok bool) {
 		if h.event != last && !c.advanceRecheck() {
 			return false
 		}
-		if h.watch.isSet && h.event.packet != nil && !c.mayTell() {
+		if h.isNews() && !c.mayTell() {
 			return false
 		}
 		last = h.event
 		c.hits[0] = hit{}
 		c.hits = c.hits[1:]
-		c.held.Grow(-h.event.cost())
+		c.hitsMovedAt = c.front.now
+		c.eventsCharge.Grow(-h.event.cost())
 		if !h.watch.isSet {
 			continue
 		}
@@ -94,7 +96,7 @@ func (c *conn) fireThrough(zxid uint64) (ok bool) {
 			continue
 		}
 		h.watch.notePresence(h.event)
-		if h.event != told && h.event.acl.Allow(c.identities, pb.ZKPermRead) { // mutant:A1-fireThrough
+		if h.event != told && h.mayRead { // mutant:A1-fireThrough
 			told = h.event
 			c.front.out.ToClient(c.id, told.packet)
 		}

@@ -9,12 +9,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// turnHits is about how many watches one stream fires in a Flush. So a principal with many
+// turnHits is about how many watches one stream fires in a Flush, and entries of ACLs it looks at. So a principal with many
 // watchers and many changes holds up no other for long, and its hits do not pile up (P11).
 const turnHits = 4096
-
-// decodedACLGrowth is about how many times larger an ACL is in memory than in a page.
-const decodedACLGrowth = 4
 
 // A stream is dense while its pages have over densePage events. Replies then bring none, since each would have the same ones.
 const densePage = 16
@@ -50,19 +47,20 @@ type stream struct {
 type event struct {
 	zxid       uint64
 	packet     []byte
-	acl        *pb.ZKGrants // of the path
-	aclCost    int
 	isDeletion bool
 	right      rightChange // if there is one, it has no packet
 }
 
-func (e *event) cost() int { return 64 + len(e.packet) + e.aclCost }
+func (e *event) cost() int { return 64 + len(e.packet) }
 
 // A hit is an event that fires a watch, if that is set when its turn comes.
 type hit struct {
-	event *event
-	watch *watch
+	event   *event
+	watch   *watch
+	mayRead bool // by ZooKeeper's ACL
 }
+
+func (h hit) isNews() bool { return h.watch.isSet && h.mayRead && h.event.packet != nil }
 
 func (c *conn) joinStream() {
 	key := streamKey{c.who.Principal.GetName(), c.who.Principal.GetRole()}
@@ -169,6 +167,9 @@ func (s *stream) takePages(pages ...*pb.FeedPage) {
 
 // offerSome takes one turn's worth of the backlog, and reports whether that was all.
 func (s *stream) offerSome() (caughtUp bool) {
+	if len(s.backlog) > 0 && !s.hasRoom() { // mutant:Z-events
+		return false
+	}
 	for hits := 0; len(s.backlog) > 0 && hits < turnHits; s.backlog = s.backlog[1:] {
 		hits += 1 + s.offer(s.backlog[0])
 	}
@@ -228,34 +229,43 @@ func offerChange(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path strin
 		}
 		return hits
 	}
-	return offerTo(lists, func() *event {
-		return &event{zxid: zxid, packet: jute.Event(kind, path), acl: pb.DecodeZKACL(acl), aclCost: decodedACLGrowth * len(acl), isDeletion: kind == pb.ZKEvent_DELETED}
+	return offerTo(lists, acl, func() *event {
+		return &event{zxid: zxid, packet: jute.Event(kind, path), isDeletion: kind == pb.ZKEvent_DELETED}
 	})
 }
 
-// offerTo makes the event only if there is a watch.
-func offerTo(lists [][]*watch, makeEvent func() *event) (hits int) {
+// offerTo makes the event only if there is a watch. It judges the node's ACL once for each connection.
+func offerTo(lists [][]*watch, encodedACL []byte, makeEvent func() *event) (hits int) {
 	var e *event
-	var full []*conn // to close them at once would change the lists
+	var acl *pb.ZKGrants
 	for _, list := range lists {
 		hits += len(list)
 		for _, w := range list {
 			if e == nil {
 				e = makeEvent()
+				acl = pb.DecodeZKACL(encodedACL)
 			}
 			c := w.conn
-			c.hits = append(c.hits, hit{e, w})
-			c.held.Grow(e.cost())
-			c.wake()
-			if !c.front.held.Fits(c.who.Principal.GetName(), 1) {
-				full = append(full, c)
+			h := hit{event: e, watch: w}
+			if n := len(c.hits); n > 0 && c.hits[n-1].event == e {
+				h.mayRead = c.hits[n-1].mayRead
+			} else {
+				h.mayRead = acl.Allow(c.identities, pb.ZKPermRead)
+				hits += len(acl.GetGrants())
 			}
+			c.addHit(h)
 		}
 	}
-	for _, c := range full {
-		c.close(errNoRoom)
-	}
 	return hits
+}
+
+func (c *conn) addHit(h hit) {
+	if len(c.hits) == 0 {
+		c.hitsMovedAt = c.front.now
+	}
+	c.hits = append(c.hits, h)
+	c.eventsCharge.Grow(h.event.cost())
+	c.wake()
 }
 
 // awaitStream has the connection woken when its stream next moves on.

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxReply bounds the memory of one request with its results. By default ZooKeeper's own client takes no reply of over 1 MiB.
+	// maxReply bounds the memory of one request's results. By default ZooKeeper's own client takes no reply of over 1 MiB.
 	maxReply = 32 << 20
+	// maxCallReply is more than the results of one call take.
+	maxCallReply = 2 * pb.MaxZKData
 	// maxRestarts is how often a result of several pages is begun again, or a multiRead is asked again.
 	maxRestarts = 8
 	grantCost   = 128 // also that of an amended name
@@ -44,16 +46,12 @@ func (c *conn) takeResult(q *request, r *pb.ZKResult, zxid uint64) bool {
 		q.earlier[i] = nil
 	}
 	r = q.pages.join(known, r)
-	if q.cost+resultCost(r)-resultCost(known) > maxReply {
+	if q.resultsCost+resultCost(r)-resultCost(known) > maxReply {
 		r = &pb.ZKResult{Code: pb.ZKCode_ZK_MARSHALLING_ERROR, Zxid: zxid, RightsRevision: q.rightsRevision}
 	}
-	growth := resultCost(r) - resultCost(known)
-	if growth <= 0 {
-		c.held.Grow(growth)
-	} else if !c.hold(growth) {
+	if !c.holdResult(q, resultCost(r)-resultCost(known)) {
 		return false
 	}
-	q.cost += growth
 	if r == nil || r.Next != "" {
 		q.pages.soFar = r
 		q.askBeyond(i, r)

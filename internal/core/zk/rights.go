@@ -67,7 +67,7 @@ func (s *stream) offerAnyRight(zxid uint64) (hits int) {
 }
 
 func offerRightTo(lists [][]*watch, zxid uint64, change rightChange) (hits int) {
-	return offerTo(lists, func() *event { return &event{zxid: zxid, right: change} })
+	return offerTo(lists, nil, func() *event { return &event{zxid: zxid, right: change} })
 }
 
 // wholeConnections returns, for each member, a watch that stands for all of its own.

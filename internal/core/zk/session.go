@@ -31,7 +31,8 @@ func secretOf(first jute.Connect) uint64 {
 
 func (c *conn) begin() {
 	f := c.front
-	c.held = f.held.Force(c.who.Principal.GetName(), 1+len(c.first.Password))
+	c.resultsCharge = f.results.Force(c.who.Principal.GetName(), 1+len(c.first.Password))
+	c.eventsCharge = f.events.Force(c.who.Principal.GetName(), 1)
 	if c.first.Session == 0 {
 		f.out.Join(c.id, c.who, 0, 0)
 		c.lease.ask(f.now)

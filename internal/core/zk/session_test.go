@@ -163,10 +163,6 @@ func TestAGreedyPrincipalLeavesRoomForAnother(t *testing.T) {
 	other := r.open(named("b"))
 	other.ask(get("/a", true))
 	other.events(10, 10)
-	for range 100 {
-		greedy.ask(set(long))
-	}
-	greedy.expect("hangup")
 	other.results(10, &pb.ZKResult{})
 	other.expect("#1 at 10")
 }

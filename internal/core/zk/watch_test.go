@@ -76,18 +76,20 @@ func TestWatchesThatAreSetAgainFireForWhatWasMissed(t *testing.T) {
 }
 
 func TestManyEventsGoInTurnsAndStillBeforeTheirReply(t *testing.T) {
-	const many = 10_000
+	const many = 20_000
 	c := newRig(t).watching(fields{jute.OpAddWatch, "/", 1})
 	c.ask(get("/a", false))
 	equal(t, c.call().ZkRead.EventsSince, 10)
 	c.results(11, &pb.ZKResult{})
 	c.events(10, 11, slices.Repeat([]*pb.ZKEvent{event(11, changed, "/a")}, many)...)
-	equal(t, len(c.heard) < many/2, true)
+	c.check(c.granted)
+	equal(t, len(c.heard) > 0 && len(c.heard) < many/2, true)
 	for more := true; more; {
 		more = c.front.Flush(c.now)
 	}
 	equal(t, slices.Index(c.heard, "#2 at 11"), many)
 	equal(t, c.poll.GetFeed().GetSince(), 11)
+	c.check(c.granted)
 	c.ask(set("/a"))
 	equal(t, c.call().Change.Zk.EventsSince, 0)
 }

@@ -10,11 +10,10 @@
 //   - Z5, pages.go: an answer is of one moment, however many calls it takes.
 //   - Z6, rights.go: a watch that may have missed an event for want of a right fires late, or its connection is closed.
 //
-// events.go follows the cell's changes, and watch.go finds whom they concern.
+// events.go follows the cell's changes, and watch.go finds whom they concern. memory.go shares the memory.
 package zk
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -56,7 +55,7 @@ type Outbox interface {
 	Backlogged(id ConnID) bool
 	// Unread reports whether the server has stopped reading from a client that is still connected.
 	Unread(id ConnID) bool
-	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished.
+	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished, or whose principal has.
 	Finished(id ConnID, cost int)
 	// Hangup closes a connection once it has sent what it has, and removes its client from the relay. The error is nil at an ordinary end.
 	Hangup(id ConnID, why error)
@@ -65,8 +64,6 @@ type Outbox interface {
 	Join(id ConnID, who Caller, secret, seen uint64)
 	ToRelay(id ConnID, f *pb.ClientFrame)
 }
-
-var errNoRoom = errors.New("this principal has used its share of the server's memory for requests, replies and watches")
 
 // A Front is the state of one server's ZooKeeper port. It is not safe for concurrent use.
 type Front struct {
@@ -83,7 +80,9 @@ type Front struct {
 	streams  map[streamKey]*stream
 	behind   []*stream // those that have fetched more than they have offered
 
-	held    *share.Pool // bytes of requests, results and events
+	readers map[string][]*conn // by principal, those that wait for room in results
+	results *share.Pool
+	events  *share.Pool // for hits
 	watches *share.Pool
 	cutOff  bool // the relay's last pong said so
 }
@@ -93,7 +92,7 @@ func New(out Outbox, mount string, b budget.Server, nonce func() uint64) *Front 
 	return &Front{
 		out: out, mount: mount, nonce: nonce,
 		conns: map[ConnID]*conn{}, sessions: map[uint64]*conn{}, streams: map[streamKey]*stream{},
-		held: share.NewPool(b.Calls()), watches: share.NewPool(b.Interests()),
+		readers: map[string][]*conn{}, results: share.NewPool(b.Calls()), events: share.NewPool(b.ZooKeeperQueue()), watches: share.NewPool(b.ZooKeeperWatches()),
 	}
 }
 
@@ -162,7 +161,8 @@ func (f *Front) Flush(now clock.Instant) (more bool) {
 		c.advance()
 	}
 	f.ready = f.ready[:0]
-	return len(f.behind) > 0
+	f.admitReaders()
+	return len(f.ready) > 0 || slices.ContainsFunc(f.behind, (*stream).hasRoom)
 }
 
 // Tick sends refused calls again, and closes the connections that cannot be served here. It ends with a Flush.
@@ -174,6 +174,7 @@ func (f *Front) Tick(now clock.Instant) {
 	}
 	f.delayed = nil
 	f.sweep()
+	f.makeRoomForEvents()
 	f.Flush(now)
 }
 
@@ -200,13 +201,13 @@ func (f *Front) sweep() {
 // Stats are a front's figures, for the four-letter commands.
 type Stats struct {
 	Connections, Outstanding, Watches int
-	Bytes                             int    // that are charged for all of those
+	Bytes                             int    // that are charged for results, events and watches
 	Zxid                              uint64 // the highest that a present connection has been sent
 }
 
 // Stats takes time for each connection.
 func (f *Front) Stats() Stats {
-	s := Stats{Connections: len(f.conns), Bytes: f.held.Used() + f.watches.Used()}
+	s := Stats{Connections: len(f.conns), Bytes: f.results.Used() + f.events.Used() + f.watches.Used()}
 	for _, c := range f.ordered {
 		s.Outstanding += len(c.queue)
 		s.Watches += len(c.watches)

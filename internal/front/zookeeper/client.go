@@ -37,11 +37,14 @@ type client struct {
 
 	relayID relay.ClientID // zero until it has one; it belongs to the loop
 
+	room  *room
+	place *place
+
 	mu         sync.Mutex
-	changed    sync.Cond
 	ended      bool
-	unfinished int // the cost of its requests
-	incoming   int // bytes held for the next
+	isStopped  bool // its reader is waiting for room
+	unfinished int  // the cost of its requests
+	incoming   int  // bytes held for the next
 	memory     *fair.Allocation
 	charged    int
 }
@@ -60,18 +63,19 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
 	c := &client{
 		id: zk.ConnID(p.lastID.Add(1)), nc: nc, conn: wire.NewConn(nc, wire.ClientLimits),
-		who: zk.Caller{Principal: hello.Principal, Certified: peer != nil, Addr: addr.AddrPort()},
+		who:  zk.Caller{Principal: hello.Principal, Certified: peer != nil, Addr: addr.AddrPort()},
+		room: p.room, place: newPlace(hello.Principal.Name),
 	}
-	c.changed.L = &c.mu
 	c.conn.Charge(gate.Clients.Memory, wire.OwnerOf(nc, hello))
 	c.memory = gate.Clients.Memory.Take(wire.OwnerOf(nc, hello), 0, func() { go c.end() }) // its caller may hold c.mu
 	defer c.memory.Release()
+	defer c.end()
 	defer context.AfterFunc(ctx, c.end)()
 
 	p.inbox.postInTurn(input{client: c, first: &first})
 	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group}
 	defer turn.end()
-	for in := bufio.NewReaderSize(boundedReader{nc}, readAhead); c.awaitRoom(); {
+	for in := bufio.NewReaderSize(boundedReader{nc}, readAhead); ; {
 		q, err := c.readRequest(ctx, in, turn)
 		if err != nil {
 			break
@@ -108,16 +112,18 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 		return nil, err
 	}
 	size := jute.LengthSize + int(binary.BigEndian.Uint32(head))
+	if size > jute.LengthSize+jute.MaxPacket { // ZooKeeper hangs up too
+		return nil, jute.ErrMalformed
+	}
+	if !c.awaitRoom(size) {
+		return nil, net.ErrClosed
+	}
 	turn.await(ctx, size+jute.PartCost)
 	var packet []byte
-	switch {
-	case size > jute.LengthSize+jute.MaxPacket: // ZooKeeper hangs up too
-		return nil, jute.ErrMalformed
-	case size <= readAhead:
+	if size <= readAhead {
 		packet, err = in.Peek(size)
 		_, _ = in.Discard(len(packet)) // it has them
-	default:
-		c.account(0, size)
+	} else {
 		packet = make([]byte, size)
 		_, err = io.ReadFull(in, packet)
 	}
@@ -153,14 +159,26 @@ func (c *client) finish(cost int) {
 	defer c.mu.Unlock()
 	c.unfinished -= cost
 	c.charge()
-	c.changed.Signal()
+	if c.isStopped {
+		c.place.signal()
+	}
+}
+
+// due returns what is to be charged if so much is held for the next request. It is used under c.mu.
+func (c *client) due(incoming int) int {
+	if c.ended {
+		return 0
+	}
+	return (c.unfinished + incoming) / chargeStep * chargeStep
 }
 
 // charge is used under c.mu.
 func (c *client) charge() {
-	due := (c.unfinished + c.incoming) / chargeStep * chargeStep
-	c.memory.Add(due - c.charged)
-	c.charged = due
+	if due := c.due(c.incoming); due != c.charged {
+		c.memory.Add(due - c.charged)
+		c.room.resize(c.place, due)
+		c.charged = due
+	}
 }
 
 // end stops the reader, which then closes the connection.
@@ -168,23 +186,40 @@ func (c *client) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ended = true
-	c.changed.Signal()
+	c.charge()
+	c.place.signal()
 	_ = c.nc.SetReadDeadline(time.Now()) // fails only if closed already
 }
 
-// awaitRoom reports false if the connection has ended.
-func (c *client) awaitRoom() bool {
+// awaitRoom takes the memory for a packet. It reports false if the connection has ended.
+func (c *client) awaitRoom(size int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unfinished >= window && !c.ended {
-		c.changed.Wait()
+	incoming := size + 2*jute.PartCost // as most requests will cost
+	for !c.ended && !c.takeRoom(incoming) {
+		c.isStopped = true
+		c.mu.Unlock()
+		<-c.place.wake
+		c.mu.Lock()
 	}
+	if c.isStopped {
+		c.isStopped = false
+		c.room.leaveLine(c.place)
+	}
+	c.incoming = incoming
+	c.charge()
 	return !c.ended
+}
+
+// takeRoom is used under c.mu.
+func (c *client) takeRoom(incoming int) bool {
+	due := c.due(incoming)
+	return c.unfinished < window && (due <= c.charged || c.room.tryGrow(c.place, due))
 }
 
 func (c *client) isUnread() bool {
 	c.mu.Lock()
-	isStopped := c.unfinished >= window && !c.ended
+	isStopped := c.isStopped
 	c.mu.Unlock()
 	return isStopped && !c.conn.IsClosed()
 }

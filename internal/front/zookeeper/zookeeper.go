@@ -1,7 +1,7 @@
 // Package zookeeper is the port at which a proxy or a replica speaks ZooKeeper's protocol. It runs a zk.Front against real sockets.
 //
 // Each connection has a goroutine that reads it, and that stops while too much of
-// what it has read is unanswered. One more runs the front, and does the writing.
+// what it has read, or its principal's others have, is unanswered. One more runs the front, and does the writing.
 package zookeeper
 
 import (
@@ -45,6 +45,7 @@ type Config struct {
 type port struct {
 	Config
 	inbox     inbox
+	room      *room
 	duty      *fair.DutyCycle
 	shared    atomic.Bool // several principals are calling
 	lastID    atomic.Uint64
@@ -55,6 +56,7 @@ type port struct {
 // Serve answers at l until ctx ends. Then it closes l and every connection, and waits for them.
 func Serve(ctx context.Context, l net.Listener, cfg Config) {
 	p := &port{Config: cfg, inbox: inbox{wake: make(chan struct{}, 1)}, duty: fair.NewDutyCycle(restFactor), startedAt: time.Now()}
+	p.room = newRoom(cfg.Server.Budget().ZooKeeperQueue())
 	l = cfg.Credentials.Listener(cfg.Server.Gate().Listener(l), trust.Port{Log: cfg.Logger})
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
 

@@ -1,6 +1,7 @@
 package zookeeper_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/front/zookeeper"
@@ -32,10 +35,12 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// alwaysReady keeps a busy machine from changing what the four-letter commands say.
+// alwaysReady keeps a busy machine from changing what the four-letter commands say. It has the smallest proxy's memory.
 type alwaysReady struct{ *replica.Replica }
 
 func (alwaysReady) Ready() error { return nil }
+
+func (alwaysReady) Budget() budget.Server { return budget.Proxy(512 << 20) }
 
 // start returns the addresses of a replica, for ZooKeeper's clients and for its own.
 func start(t *testing.T) (addr, own string) {
@@ -92,7 +97,11 @@ func (c client) receive() *zkpacket.Reader { return c.read(c.read(jute.LengthSiz
 func (c client) expectReply(xid int) *zkpacket.Reader {
 	c.t.Helper()
 	r := c.receive()
-	if got, _, code := r.Header(); got != xid || code != 0 {
+	got, _, code := r.Header()
+	if got == zkpacket.PingXid && got != xid { // a client that is not being read is presumed to ping
+		return c.expectReply(xid)
+	}
+	if got != xid || code != 0 {
 		c.t.Fatalf("got #%d with the code %d, and not #%d", got, code, xid)
 	}
 	return r
@@ -149,6 +158,28 @@ func TestAClientThatDoesNotReadIsHeldBackAndLosesNothing(t *testing.T) {
 	other.expectReply(1)
 	for range whole {
 		c.expectReply(1)
+	}
+}
+
+// Their requests would take 90 MiB.
+func TestBusyClientsAreSlowedAndNotDisconnected(t *testing.T) {
+	addr, _ := start(t)
+	const requests = 4
+	var clients []client
+	for range 100 {
+		clients = append(clients, open(t, addr))
+	}
+	checks := slices.Repeat([]fields{{jute.OpCheck, "/", -1}}, 600)
+	burst := bytes.Repeat(fields{fields{1, zkpacket.Multi(jute.OpMulti, checks...)}.Encode()}.Encode(), requests)
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for _, c := range clients {
+		sending.Go(func() { _, _ = c.Write(burst) }) // if that fails, so does the reading
+	}
+	for _, c := range clients {
+		for range requests {
+			c.expectReply(1)
+		}
 	}
 }
 

@@ -1,0 +1,114 @@
+package zk_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func (r *rig) flushAll() {
+	for more := true; more; {
+		more = r.front.Flush(r.now)
+	}
+}
+
+func TestAHerdOfReadersTakesTurnsAndHoldsUpNoOtherPrincipal(t *testing.T) {
+	r := newRig(t)
+	var herd []*client
+	for range 1000 {
+		c := r.open(named("a"))
+		c.send(get("/a", false))
+		herd = append(herd, c)
+	}
+	equal(t, len(herd[500].calls), 0)
+	other := r.open(named("b"))
+	other.ask(get("/a", false))
+	other.results(1, &pb.ZKResult{})
+	large := &pb.ZKResult{Data: make([]byte, 250_000)}
+	for len(herd) > 0 {
+		n := 0
+		for ; n < len(herd) && len(herd[n].calls) > 0; n++ {
+			herd[n].results(1, large)
+		}
+		equal(t, n > 0 && r.front.Stats().Bytes < 100<<20, true)
+		for _, c := range herd[:n] {
+			c.renew()
+			c.expect("#1 at 1")
+			c.body = nil
+		}
+		herd = herd[n:]
+		r.flushAll()
+	}
+}
+
+func TestOnlyThoseWhoGatherHugeRepliesAreHungUpOn(t *testing.T) {
+	r := newRig(t)
+	modest, greedy := r.open(named("a")), []*client{r.open(named("a")), r.open(named("a")), r.open(named("a"))}
+	for _, c := range r.clients {
+		c.ask(fields{jute.OpGetChildren, "/", false})
+	}
+	page := &pb.ZKResult{Stat: &pb.ZKStat{}, Names: fields{strings.Repeat("x", 1<<20)}.Encode(), Count: 1, Next: "x"}
+	for _, c := range greedy {
+		for i := 0; i < 30 && len(c.calls) > 0; i++ {
+			c.results(1, page)
+		}
+	}
+	greedy[2].expect("hangup")
+	page.Next = ""
+	modest.results(1, page)
+	modest.expect("#1 at 1")
+}
+
+func TestOnlyTheWatcherWhoHoldsTheEventsIsHungUpOn(t *testing.T) {
+	r := newRig(t)
+	sound, frozen := r.watching(fields{jute.OpAddWatch, "/", 1}), r.watching(fields{jute.OpAddWatch, "/", 1})
+	r.pass(timeout * 3 / 5)
+	const many = 10_000
+	sound.ask(get("/a", false))
+	sound.results(11, &pb.ZKResult{})
+	sound.events(10, 11, slices.Repeat([]*pb.ZKEvent{event(11, changed, "/"+strings.Repeat("a", 4000))}, many)...)
+	for range 2 * time.Second / zk.TickEvery {
+		r.pass(zk.TickEvery)
+		if len(sound.calls) > 0 {
+			sound.check(sound.granted)
+		}
+		equal(t, r.front.Stats().Bytes < many*4000, true)
+	}
+	frozen.expect("hangup")
+	equal(t, slices.Index(sound.heard, "#2 at 11"), many)
+	equal(t, len(sound.heard), many+1)
+}
+
+func TestASmallProxyHasRoomForAsManyWatchesAsCachedNames(t *testing.T) {
+	r := newRig(t)
+	r.front = zk.New(r, zk.DefaultMount, budget.Proxy(512<<20), func() uint64 { return 7 })
+	var paths, none []string
+	for i := range 100 {
+		paths = append(paths, fmt.Sprintf("/services/index/shard-%04d", i))
+	}
+	r.watching(get("/a", true))
+	for range 1920 {
+		c := r.open(named("a"))
+		c.ask(fields{jute.OpSetWatches, uint64(10), paths, none, none})
+		c.results(10, slices.Repeat([]*pb.ZKResult{{}}, len(paths))...)
+		c.expect("#1 at 0")
+	}
+}
+
+func TestALongACLMakesAStreamsTurnShorter(t *testing.T) {
+	c := newRig(t).watching(fields{jute.OpAddWatch, "/", 1})
+	closed := event(11, changed, "/a")
+	closed.Acl = pb.Encode(&pb.ZKGrants{Grants: slices.Repeat([]*pb.ZKGrant{{Perms: pb.ZKPermRead, Scheme: "ip", Id: "10.0.0.0/8"}}, 200)})
+	c.events(10, 11, slices.Repeat([]*pb.ZKEvent{closed}, 100)...)
+	equal(t, c.front.Flush(c.now), true)
+	c.flushAll()
+	equal(t, c.poll.Feed.Since, 11)
+	c.expect()
+}
