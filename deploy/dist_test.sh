@@ -96,7 +96,7 @@ beside_the_runbook() {
 	sed s,/usr/bin/,/usr/local/bin/, /usr/lib/systemd/system/bastion-replica.service >/etc/systemd/system/bastion-replica.service
 	touch /usr/local/bin/bastion
 	if dpkg -i bastion_*.deb; then false; fi
-	userdel bastion
+	userdel --force bastion # the other machines' processes have its id
 	groupadd --force bastion
 	ln -sf /usr/bin/bastion /usr/local/bin/bastion
 	dpkg -i bastion_*.deb
