@@ -72,7 +72,7 @@ func (m *model) voteOf(mem *member, r *run, b bid) answer {
 // internal/core/consensus it is weighVote.
 func (m *model) weigh(mem *member, r *run, b bid) answer {
 	admission := mem.lastAdmission(b.admissions)
-	isSure := r.proof == admission || m.vouchHolds(mem, r, b.admissions, b.known)
+	isSure := r.proof == admission
 	switch m.weakened {
 	case anyProvenRun:
 		isSure = r.proof != noProof
@@ -86,7 +86,7 @@ func (m *model) weigh(mem *member, r *run, b bid) answer {
 	if isSure {
 		return sure
 	}
-	return doubtful
+	return m.weighVouch(mem, r, b.admissions, b.known)
 }
 
 // A ballot is one way in which a member can answer a bid.
@@ -153,7 +153,7 @@ func (m *model) winnable(s *state, b bid) bool {
 	useful := b.voters() & (withFaults.answered&^free.answered | withFaults.notLost&^free.notLost | withFaults.sure&^free.sure)
 	for faulty := useful; ; faulty = (faulty - 1) & useful { // every subset
 		t := withFaults.without(^faulty)
-		t = tally{t.sure | free.sure, t.answered | free.answered, t.notLost | free.notLost}
+		t = tally{t.sure | free.sure, t.answered | free.answered, t.notLost | free.notLost, t.current | free.current}
 		if m.quorum(b.configuration, t) && m.tolerates(s, faulty) {
 			return true
 		}
@@ -255,6 +255,9 @@ func (x *expansion) win(e election, winner, slot int) {
 		mem.bad = mem.bad || from.isFault()
 		x.stopOldRuns(mem, from)
 		if !e.tally.notLost.has(i) {
+			if from != nobody {
+				x.recordReport(s, mem, e.term)
+			}
 			continue
 		}
 		x.recordVote(mem, e.term)

@@ -130,9 +130,8 @@ func (m *model) recover(s *state) {
 		mem := &s.members[i]
 		for j := range mem.runs {
 			alone := mem.runs[1-j].role == stopped || m.weakened == copyOutlivesProof
-			if mem.bad && alone && (!mem.destroyed || m.isWhole(s)) && m.honoursVotes(mem, &mem.runs[j]) && m.isCurrent(s, mem, &mem.runs[j]) {
+			if mem.bad && alone && m.honoursVotes(mem, &mem.runs[j]) && m.isCurrent(s, mem, &mem.runs[j]) {
 				mem.bad, mem.votedIn = false, 0
-				mem.destroyed = mem.destroyed && mem.changedBy.count() == 2
 			}
 		}
 	}

@@ -64,6 +64,7 @@ func parseFlags() *options {
 	flag.BoolVar(&o.destroysImages, "destroy", false, "let the operator destroy former members' images, for a change that does not overlap")
 	flag.IntVar(&o.maxSuspensions, "suspensions", 0, "suspensions in all: see suspend.go")
 	flag.IntVar(&o.dead, "dead", 0, "voters that have no run at the start; with -suspensions they begin suspended")
+	flag.IntVar(&o.away, "away", 0, "with -cold and -suspensions: voters that run at the start, but are suspended")
 	flag.BoolVar(&o.copies, "copies", true, "a member's old run may live on beside one on a bad disk")
 	flag.BoolVar(&o.writes, "writes", true, "an entry may admit nobody and change nothing, though it opens no term")
 	flag.BoolVar(&o.onlyExpiredAdmits, "expiredadmits", false, "only a master whose log has expired admits anybody")

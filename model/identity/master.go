@@ -225,11 +225,13 @@ func (m *model) commit(s *state, term uint8) bool {
 func (m *model) acknowledgements(s *state, term uint8, k entry, known entrySet) tally {
 	var t tally
 	record := s.terms[term]
+	lastReturn := m.lastVouchedReturn(s, record.log, known)
 	for i := range m.size {
 		p, admission := s.members[i].progressAt(term), s.members[i].lastAdmission(record.log)
 		holds := p.match >= max(k, admission)
+		vouch := m.weighVouch(&s.members[i], s.members[i].admitted(admission), record.log, known)
 		settled := known.has(admission) || s.members[i].cites(admission, term) || m.weakened == uncommittedAcks ||
-			m.admitsItself(&s.members[i], record.log, admission) || m.vouchHolds(&s.members[i], s.members[i].admitted(admission), record.log, known)
+			m.admitsItself(&s.members[i], record.log, admission) || vouch == sure
 		switch {
 		case holds && settled && p.echoed:
 			t.add(i, sure)
@@ -237,9 +239,11 @@ func (m *model) acknowledgements(s *state, term uint8, k entry, known entrySet) 
 			t.sure |= onlyMember(i)
 		case !p.echoed:
 		case p.lost:
-			t.add(i, lost)
+			if m.excusesLost(admission, lastReturn, k) {
+				t.add(i, lost)
+			}
 		case holds:
-			t.add(i, doubtful)
+			t.add(i, vouch)
 		}
 	}
 	return t

@@ -64,15 +64,9 @@ func (m *model) isOnRecord(s *state, log, prefix entrySet) bool {
 
 // formersThatCount returns the removed members whose bad disks count against the assumption, as all did at version 3.
 // None does once the version is raised, unless fewer than half of the voters were founders by then.
-// But where the operator's word stands in for the overlap, an empty disk under a former member's name does.
-func (m *model) formersThatCount(s *state) (set memberSet) {
+func (m *model) formersThatCount(s *state) memberSet {
 	if m.limit >= 0 && m.limit != requireProof && !s.earlyFormersFree && m.weakened != formerDisksAreFree {
 		return m.removed(s)
 	}
-	for i := range m.size {
-		if s.members[i].destroyed && m.weakened != emptyFormersAreFree {
-			set |= onlyMember(i)
-		}
-	}
-	return set
+	return 0
 }

@@ -30,7 +30,7 @@ type bounds struct {
 	limit                      int // see migration.go
 	maxVouches                 int
 	destroysImages             bool
-	maxSuspensions, dead       int
+	maxSuspensions, dead, away int
 	copies, writes             bool
 	onlyExpiredAdmits          bool
 }
@@ -67,6 +67,9 @@ func (m *model) initial() state {
 		if m.coldStart {
 			mem.bad = i < m.emptyDisks
 			mem.runs[0] = run{role: follower, proof: noProof, lost: mem.bad}
+		}
+		if i >= m.voters-m.away && i < m.voters {
+			mem.suspendedBy = only(0)
 		}
 		if i >= m.voters-m.dead && i < m.voters {
 			mem.runs[0] = run{}

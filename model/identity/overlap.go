@@ -179,11 +179,12 @@ func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(h
 }
 
 // waive leaves out, with -destroy, the sets that the next voters cannot overlap
-// without the suspended, if those sets have a member whose images can be destroyed.
+// without the suspended, if those of a set who stay cannot elect with empty disks in place of the rest.
 func (m *model) waive(sets []memberSet, next, suspended memberSet) (kept []memberSet, word bool) {
 	for _, set := range sets {
 		hasFormer := set&^next != 0 || m.weakened == wordCoversGrowth
-		if m.destroysImages && hasFormer && (set&next&^suspended).count() < overlapNeeded(next) {
+		fewStay := (set&next).count() <= set.count()/2+1 || m.weakened == wordCoversSpareVoter
+		if m.destroysImages && hasFormer && fewStay && (set&next&^suspended).count() < overlapNeeded(next) {
 			word = true
 		} else {
 			kept = append(kept, set)
@@ -200,6 +201,17 @@ func (m *model) destroyFormer(s *state, log entrySet) {
 		}
 	}
 	s.earlyFormersFree = true
+}
+
+// emptied returns the former members under whose names only an empty disk can start. Nobody vouches that such a one is a member,
+// so its answer counts only beside more than a bare majority. Any other empty disk is taken to have been vouched for.
+func (m *model) emptied(s *state) (set memberSet) {
+	for i := range m.size {
+		if s.members[i].destroyed && m.removed(s).has(i) {
+			set |= onlyMember(i)
+		}
+	}
+	return set
 }
 
 // destroy stops a member's runs, and sees to it that none starts on an old disk.

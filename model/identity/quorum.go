@@ -7,14 +7,16 @@ const (
 	silent answer = iota
 	lost
 	doubtful
+	returning // see vouch.go
 	sure
 )
 
 // A tally holds the answers to one election, or for one entry.
 type tally struct {
 	sure memberSet
-	// These two hold only answers that are known to have stood at one moment.
+	// These hold only answers that are known to have stood at one moment.
 	answered, notLost memberSet
+	current           memberSet // the sure and the returning
 }
 
 func (t *tally) add(i int, a answer) {
@@ -24,13 +26,16 @@ func (t *tally) add(i int, a answer) {
 	if a >= doubtful {
 		t.notLost |= onlyMember(i)
 	}
+	if a >= returning {
+		t.current |= onlyMember(i)
+	}
 	if a == sure {
 		t.sure |= onlyMember(i)
 	}
 }
 
 func (t tally) without(members memberSet) tally {
-	return tally{t.sure &^ members, t.answered &^ members, t.notLost &^ members}
+	return tally{t.sure &^ members, t.answered &^ members, t.notLost &^ members, t.current &^ members}
 }
 
 // A configuration is the memberships in which a quorum must hold. There are at
@@ -41,6 +46,7 @@ type configuration struct {
 	excused, muted memberSet // see suspend.go
 	joining        memberSet // see overlap.go
 	expired        bool      // likewise
+	emptied        memberSet // likewise
 	limit          int       // see migration.go
 	mayMissOne     bool      // only for weakenings
 }
@@ -56,6 +62,7 @@ func (m *model) configurationOf(s *state, log, applied entrySet, forElection boo
 	if m.maxChanges > 0 {
 		c.joining = m.joining(s, log)
 		c.expired = m.hasExpired(s, log, forElection)
+		c.emptied = m.emptied(s)
 		c.limit = m.limitOf(s, log)
 	}
 	c.mayMissOne = m.weakened == allButOne
@@ -82,6 +89,13 @@ func (m *model) quorumOf(voters memberSet, c configuration, t tally) bool {
 	majority := voters.count()/2 + 1
 	missing := ((voters | c.joining) &^ t.answered &^ c.excused).count()
 	expired := c.expired && voters.count() > 1 && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
-	everyVoter := majority > c.limit && !expired && (missing == 0 || missing == 1 && c.mayMissOne)
-	return (voters&t.sure).count() >= majority || everyVoter && (voters&t.notLost&^c.muted).count() >= majority
+	heardAll := missing == 0 || missing == 1 && c.mayMissOne
+	if (voters&t.sure).count() >= majority || heardAll && (voters&t.current).count() >= majority {
+		return true
+	}
+	needed := majority
+	if (voters|c.joining)&^c.excused&c.emptied != 0 && m.weakened != emptyDiskIsMember {
+		needed++
+	}
+	return heardAll && majority > c.limit && !expired && (voters&t.notLost&^c.muted).count() >= needed
 }

@@ -33,12 +33,16 @@ func (m *model) excused(s *state, log, applied entrySet) memberSet {
 func (m *model) muted(s *state, log, applied entrySet) memberSet {
 	var set memberSet
 	for i := range m.size {
-		mem := &s.members[i]
-		if by := mem.suspendedBy & log; by != 0 && by.last() >= mem.lastAdmission(applied) && m.weakened != suspendedIsDoubtful {
+		if s.members[i].mayBeSuspended(log, applied) && m.weakened != suspendedIsDoubtful {
 			set |= onlyMember(i)
 		}
 	}
 	return set
+}
+
+func (m *member) mayBeSuspended(log, applied entrySet) bool {
+	by := m.suspendedBy & log
+	return by != 0 && by.last() >= m.lastAdmission(applied)
 }
 
 func (x *expansion) maySuspend(p proposal, i int) bool {

@@ -1,8 +1,9 @@
 package main
 
-// With -vouches, an operator may vouch for a run whose member is not bad. That is all his word means, unless it covers a
-// suspension. He then also says that the voters whose loss made it necessary never return on their disks, and that no other is bad.
-// The lost ones count as bad until the cell is whole again.
+// With -vouches, an operator may vouch for a run whose member is not bad. That is all his word means.
+//
+// A suspended voter that is vouched for is not sure, since the others may still elect without it on a log that excuses it.
+// It helps only if each of them is heard, and either holds its return or is bad until it does.
 
 // vouchings takes every step in which a run is vouched for, with or without a restart just before.
 func (x *expansion) vouchings() {
@@ -16,60 +17,57 @@ func (x *expansion) vouchings() {
 				continue
 			}
 			for seen := range (x.proposed(x.from) & (mem.admittedBy | only(r.log)) &^ (only(r.log) - 1)).all {
-				x.eachLoss(i, seen, func(gone memberSet) {
-					x.vouchFor(step{kind: vouch, member: i, slot: j, from: running + source(j), entry: seen}, gone)
-					x.vouchFor(step{kind: vouch, member: i, slot: j, from: restarted + source(j), entry: seen}, gone)
-				})
+				x.vouchFor(step{kind: vouch, member: i, slot: j, from: running + source(j), entry: seen})
+				x.vouchFor(step{kind: vouch, member: i, slot: j, from: restarted + source(j), entry: seen})
 			}
 		}
 	}
 }
 
-// eachLoss yields each set of voters that may be gone for good when member i is vouched for, having seen a log.
-// If that log has suspended it, they are just enough to leave the others short of a majority.
-func (x *expansion) eachLoss(i int, seen entry, yield func(gone memberSet)) {
-	mem := &x.from.members[i]
-	covered := mem.suspendedBy & (only(seen)<<1 - 1)
-	if covered == 0 || x.weakened == missingVotersReturn {
-		yield(0)
-		return
-	}
-	log := x.entries(x.from, covered.last())
-	voters := x.votersAfter(x.from, log)
-	others := voters &^ x.suspendedIn(x.from, log, log)
-	for gone := others; gone != 0; gone = (gone - 1) & others {
-		if (others&^gone).count() == voters.count()/2 && (x.badMembers(x.from)&^gone == 0 || x.weakened == vouchBesideBadDisk) && x.tolerates(x.from, gone) {
-			yield(gone)
-		}
-	}
-}
-
-func (x *expansion) vouchFor(how step, gone memberSet) {
+func (x *expansion) vouchFor(how step) {
 	s := x.begin()
 	s.vouches++
 	r := s.members[how.member].start(how.from, how.slot)
 	r.proof = noProof
 	r.vouchedFor = only(how.entry)<<1 - 1
-	for i := range x.size {
-		if gone.has(i) {
-			s.members[i].destroy()
-			s.members[i].bad = true
-		}
-	}
 	x.finish(how)
 }
 
-// isWhole reports whether nobody is suspended, and every run has all that is committed.
-func (m *model) isWhole(s *state) bool {
-	committed := m.committed(s, m.terms)
-	for i := range m.size {
-		for _, r := range s.members[i].runs {
-			if r.role != stopped && committed&^m.entries(s, r.log) != 0 {
-				return false
-			}
+// weighVouch returns what the operator's word makes of a run's answer.
+func (m *model) weighVouch(mem *member, r *run, log, applied entrySet) answer {
+	switch {
+	case !m.vouchHolds(mem, r, log, applied):
+		return doubtful
+	case mem.mayBeSuspended(log, applied) && m.weakened != vouchPassesOver:
+		return returning
+	}
+	return sure
+}
+
+// lastVouchedReturn returns the last entry of a master's log that admits a returning run, or zero.
+func (m *model) lastVouchedReturn(s *state, log, known entrySet) (last entry) {
+	for i := 0; i < m.size && s.vouches > 0; i++ {
+		mem := &s.members[i]
+		if e := mem.lastAdmission(log); m.weighVouch(mem, mem.admitted(e), log, known) == returning {
+			last = max(last, e)
 		}
 	}
-	return m.suspendedIn(s, committed, committed) == 0
+	return last
+}
+
+// excusesLost reports whether entry k may be committed without a lost run, given its admission and lastVouchedReturn.
+func (m *model) excusesLost(admission, lastReturn, k entry) bool {
+	follows := admission >= lastReturn || m.weakened == lostProvenBeforeReturn
+	commitsToo := admission <= k || m.weakened == returnCommitsAlone
+	return lastReturn == 0 || follows && commitsToo
+}
+
+// recordReport counts a lost run's answer as its member's vote, since it may let a returning voter elect a master.
+// That matters if the member's first process was running all along, and outlasts this one.
+func (m *model) recordReport(s *state, mem *member, term uint8) {
+	if s.vouches > 0 {
+		m.recordVote(mem, term)
+	}
 }
 
 // vouchHolds reports whether a run was vouched for, and no other run of its member has been admitted since.
@@ -79,11 +77,8 @@ func (m *model) vouchHolds(mem *member, r *run, log, applied entrySet) bool {
 		return false
 	}
 	others := mem.admittedBy & log &^ r.admittedBy &^ r.vouchedFor &^ (only(mem.lastAdmission(applied)) - 1)
-	switch m.weakened {
-	case vouchCoversLaterRuns:
+	if m.weakened == vouchCoversLaterRuns {
 		others &= mem.suspendedBy
-	case vouchOutlivesSuspension:
-		others &^= mem.suspendedBy
 	}
 	return others == 0
 }
