@@ -19,7 +19,7 @@ vouching, the operator's word, the migration from cell version 3, and wider sear
 | A log is as new as its last entry. | A master on an expired log renews it. | A stamp bears a reading from before an entry that is committed. Control: `AnyEntryRenews`. |
 | History begins when the version is raised, or the time before expires. | A member that left earlier and two old disks of five elect. And an old image holds an old program, which knows no expiry. | The founders that remain were voters in every earlier set, and stand for them for ever. Controls: `HistoryBeginsAtRaise`, `UnstampedPastExpires`. |
 | The founders alone stand for that time. | The operator's word for them also waived the voters at the raise. | Both sets are kept. Control: `FoundersAlone`. |
-| The word is always about former members. | A cell that grows from one has none. And an *empty* disk at a former member's address completes its old quorum. | The refusal says whose images. Such an empty disk counts as bad. Controls: `WordCoversGrowth`, `EmptyFormersAreFree`. |
+| The word is always about former members. | A cell that grows from one has none. And an *empty* disk at a former member's address completes its old quorum. | The refusal says whose images. An empty disk has [a rule of its own](vouching.md). Controls: `WordCoversGrowth`, `EmptyDiskIsMember`. |
 
 A log with no stamp is dated by its files, once, and then by a note beside it: every start writes to the files, so the second start of an old image would otherwise look new.
 

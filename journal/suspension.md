@@ -29,7 +29,7 @@ It [leaves out pauses](bugs/paused-master-suspended-a-sound-voter.md), and [outl
 
 - **A true vouch for a suspended voter lost a commit,** in four ways in the model. It lets that voter commit with fewer than a majority of the rest, who may later elect without it.
   The word must also cover that the missing never return on their disks, that no other disk is bad, and that none goes bad until the cell is whole
-  (controls `MissingVotersReturn`, `VouchBesideBadDisk`). The alternative was a salvage, which drops every lock.
+  (controls `MissingVotersReturn`, `VouchBesideBadDisk`). The alternative was a salvage, which drops every lock. [A rule](vouching.md) has since replaced those conditions.
 - **Two of three were suspended at once,** with sound disks (simulator seeds 150000003 and 150001725). Our first guess was that a restart had forgotten that one's return was committed.
   That can happen, so a suspension now carries the commit index. But these seeds failed until the master counted only committed admissions, its own too, before it suspends another.
 - Status asked only for a vouch to be repeated, and hid that another would do (seed 150002675). It now says both.

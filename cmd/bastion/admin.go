@@ -186,7 +186,8 @@ func imagesDestroyedFlag(cmd *cobra.Command, value *bool) {
 }
 
 func (g *globals) vouch() *cobra.Command {
-	return &cobra.Command{
+	var empty bool
+	cmd := &cobra.Command{
 		Use:   "vouch NAME...",
 		Short: "Declare that replicas' disks are current, so that a waiting cell can elect",
 		Long: `Declare that replicas' disks are current, so that a waiting cell can elect.
@@ -195,17 +196,25 @@ A restarted replica cannot know that its disk was not rolled back, so after a re
 whole cell an election needs all of them, but for any that had been silent for a minute. If one
 will not return, or the cell has been off for over a week, 'bastion status' gives the command to run.
 If a disk that you vouch for is in fact an old copy, or a copy of it runs elsewhere, acknowledged
-writes may be lost and a lock may be granted twice. Name only the replicas that status does: to
-vouch for a suspended one also says that the missing will return only on empty disks.`,
+writes may be lost and a lock may be granted twice. Name only the replicas that status does.
+
+A replica on an empty disk cannot know that it has not been removed. If an election depends on
+that, status asks for --empty, which says only that the replicas named are still members.`,
 		Example: "  bastion vouch r1 r2 r3",
 		Args:    argCount(1, math.MaxInt),
 		RunE: func(_ *cobra.Command, names []string) error {
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
-				if err := cell.Vouch(ctx, names...); err != nil {
+				vouch := cell.Vouch
+				if empty {
+					vouch = cell.VouchEmpty
+				}
+				if err := vouch(ctx, names...); err != nil {
 					return err
 				}
 				return g.out.print(map[string][]string{"vouched": names}, fmt.Sprintf("vouched for %d of the replicas\n", len(names)))
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&empty, "empty", false, "declare instead that these replicas, whose disks are empty, have not been removed from the cell")
+	return cmd
 }

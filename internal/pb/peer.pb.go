@@ -225,6 +225,8 @@ type PeerMessage struct {
 	ProofTerm   uint64                  `protobuf:"varint,22,opt,name=proof_term,json=proofTerm,proto3" json:"proof_term,omitempty"`
 	// From a run that is unproven or lost: the members that its operator says the cell has.
 	ConfiguredMembers []string `protobuf:"bytes,23,rep,name=configured_members,json=configuredMembers,proto3" json:"configured_members,omitempty"`
+	// From a run that is lost: its disk is empty and nobody has vouched for it, so it may be a former member's.
+	Anonymous bool `protobuf:"varint,180,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	// These have the meanings of raftpb.Message. But on PRE_VOTE_REPLY, index and log_term name the
 	// last change of membership that the sender has yet to apply, if any. That is used only for status.
 	Term       uint64       `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
@@ -246,7 +248,7 @@ type PeerMessage struct {
 	// On INTRODUCE and its reply.
 	Founding *PeerFounding `protobuf:"bytes,24,opt,name=founding,proto3" json:"founding,omitempty"`
 	// On REFUSAL, TIMEOUT_NOW and RESIGN: why, in words for an operator. On REFUSAL: whether the sender's cell has a master.
-	// On a PRE_VOTE_REPLY that rejects: the vouch that the sender advises, if any.
+	// On a PRE_VOTE_REPLY that rejects: the vouch that the sender advises, or the suspension that it waits on, if any.
 	Reason    string `protobuf:"bytes,25,opt,name=reason,proto3" json:"reason,omitempty"`
 	HasMaster bool   `protobuf:"varint,26,opt,name=has_master,json=hasMaster,proto3" json:"has_master,omitempty"`
 	// On HEARTBEAT: it was sent before, shows only that the master is alive, and needs no reply.
@@ -418,6 +420,13 @@ func (x *PeerMessage) GetConfiguredMembers() []string {
 		return x.ConfiguredMembers
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetAnonymous() bool {
+	if x != nil {
+		return x.Anonymous
+	}
+	return false
 }
 
 func (x *PeerMessage) GetTerm() uint64 {
@@ -1769,7 +1778,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xa2\x10\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xc1\x10\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1784,7 +1793,8 @@ const file_peer_proto_rawDesc = "" +
 	"proofIndex\x12\x1d\n" +
 	"\n" +
 	"proof_term\x18\x16 \x01(\x04R\tproofTerm\x12-\n" +
-	"\x12configured_members\x18\x17 \x03(\tR\x11configuredMembers\x12\x12\n" +
+	"\x12configured_members\x18\x17 \x03(\tR\x11configuredMembers\x12\x1d\n" +
+	"\tanonymous\x18\xb4\x01 \x01(\bR\tanonymous\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x19\n" +
 	"\blog_term\x18\t \x01(\x04R\alogTerm\x12\x16\n" +

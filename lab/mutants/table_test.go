@@ -673,7 +673,7 @@ var table = []mutant{
 	{"rejoin", "it is proven before its admission is committed", catcher{"consensus", "TestDeposedMasterProvesNobody"},
 		edit("rejoin-proveIfAdmitted", " || last.index > commit", "")},
 	{"rejoin", "unproven votes count in full", catcher{"consensus", "TestElectionsAllowForBadDisks"},
-		edit("rejoin-quorum", "count[absent] > 0 || ", "")},
+		never("rejoin-quorum")},
 	{"rejoin", "votes need no confirmation", catcher{"consensus", "TestVotesForgottenInTurnElectNobody"},
 		edit("rejoin-confirm", "e.confirmed[voter] = e.votes[voter]", "e.confirmed = e.votes")},
 	{"rejoin", "a commit by every voter needs no confirmation", catcher{"consensus", "TestAcknowledgementsForgottenInTurnCommitNothing"},

@@ -66,6 +66,32 @@ func TestLoadThroughRebootOfEveryMachine(t *testing.T) {
 	l.finish()
 }
 
+func TestPowerCutWithAnEmptiedOrADamagedDiskOfThree(t *testing.T) {
+	ctx := parallel(t)
+	s := roomy
+	s.size = 3
+	c := startCell(t, s)
+	generation := got(c.dial().Write(ctx, "/file", nil)).ok(t)
+	r := c.replicas[2]
+
+	reboot(c.replicas...)
+	must(t, os.RemoveAll(r.data))
+	start(c.replicas...)
+	c.awaitAdvice("bastion vouch --empty r3")
+	c.command("vouch", "--empty", "r3").exits(t, 0)
+	c.settle()
+
+	// What it sets aside shows whose disk it is, at later starts too.
+	reboot(c.replicas...)
+	must(t, os.WriteFile(r.data+"/STORE", []byte("damage"), 0o600))
+	r.start()
+	eventually(t, "it has set its data aside", func() bool { return strings.Contains(string(got(os.ReadFile(r.log)).ok(t)), "is kept for salvage") })
+	kill(r)
+	start(c.replicas...)
+	c.settle()
+	equal(t, "the file's generation", read(ctx, c.dial().Fetch, "/file").ok(t).Generation, generation)
+}
+
 // The replica does without, and says so.
 func TestReplicaServesWithoutAWitness(t *testing.T) {
 	ctx := parallel(t)

@@ -256,7 +256,7 @@ func (x *expansion) win(e election, winner, slot int) {
 		x.stopOldRuns(mem, from)
 		if !e.tally.notLost.has(i) {
 			if from != nobody {
-				x.recordReport(s, mem, e.term)
+				x.recordReport(mem, e.term)
 			}
 			continue
 		}

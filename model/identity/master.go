@@ -151,7 +151,11 @@ func (x *expansion) proposeChanges(p proposal) {
 		return
 	}
 	x.announceChanges(p, voters)
-	if announcement, stands := x.announcement(x.from, record.log); !stands || x.termOf[announcement] != p.term || announcement > record.commit {
+	announcement, stands := x.announcement(x.from, record.log)
+	if !stands || x.termOf[announcement] != p.term || announcement > record.commit {
+		return
+	}
+	if x.hasReturnSince(x.from, record.log, announcement) && x.weakened != returnAfterAnnouncement {
 		return
 	}
 	x.eachChange(voters, record.log, func(changed memberSet) {
@@ -242,7 +246,7 @@ func (m *model) acknowledgements(s *state, term uint8, k entry, known entrySet) 
 			if m.excusesLost(admission, lastReturn, k) {
 				t.add(i, lost)
 			}
-		case holds:
+		case holds && (admission <= k || m.weakened == doubtfulStaysUnadmitted):
 			t.add(i, vouch)
 		}
 	}

@@ -4,7 +4,7 @@ package main
 //
 //  1. Expiry. The quorum of every voter is not allowed on a log whose last known commit is over a week old.
 //  2. Announcement. A change of voters is first announced. Until the change, or another announcement,
-//     that quorum must also hear the learners who are to become voters.
+//     that quorum must also hear the learners who are to become voters. No suspended voter returns between the two.
 //  3. Overlap. The change is proposed only when the announcement is committed, and when every set of unsuspended
 //     voters of the last week includes at least half of the new voters, all of whom hold the announcement.
 //
@@ -51,6 +51,18 @@ func (m *model) announcement(s *state, log entrySet) (entry, bool) {
 	}
 	e := (s.announcements & log).last()
 	return e, e > (m.changes(s)&log).last() && (m.weakened != termEndsAnnouncement || m.termOf[e] == m.termOf[log.last()])
+}
+
+// hasReturnSince reports whether a log admits a voter that was suspended at one of its entries.
+func (m *model) hasReturnSince(s *state, log entrySet, e entry) bool {
+	prefix := m.entries(s, e)
+	suspended := m.suspendedIn(s, prefix, prefix)
+	for i := range m.size {
+		if suspended.has(i) && s.members[i].lastAdmission(log) > e {
+			return true
+		}
+	}
+	return false
 }
 
 // joining returns the learners that the standing announcement of a log names.

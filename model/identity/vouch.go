@@ -64,8 +64,8 @@ func (m *model) excusesLost(admission, lastReturn, k entry) bool {
 
 // recordReport counts a lost run's answer as its member's vote, since it may let a returning voter elect a master.
 // That matters if the member's first process was running all along, and outlasts this one.
-func (m *model) recordReport(s *state, mem *member, term uint8) {
-	if s.vouches > 0 {
+func (m *model) recordReport(mem *member, term uint8) {
+	if m.maxVouches > 0 {
 		m.recordVote(mem, term)
 	}
 }

@@ -78,14 +78,16 @@ type runInfo struct {
 	proof admission
 	// listed is Config.Listed while it is unproven or lost, and nil afterwards.
 	listed []string
+	// anonymous is set while its disk is empty, unless an operator has said that it is still a member: see vouch.go.
+	anonymous bool
 }
 
 func (c runInfo) equal(other runInfo) bool {
-	return c.run == other.run && c.state == other.state && c.proof == other.proof
+	return c.run == other.run && c.state == other.state && c.proof == other.proof && c.anonymous == other.anonymous
 }
 
 func runInfoOf(msg *pb.PeerMessage) runInfo {
-	c := runInfo{run: msg.FromRun, state: msg.RejoinState, listed: msg.ConfiguredMembers}
+	c := runInfo{run: msg.FromRun, state: msg.RejoinState, listed: msg.ConfiguredMembers, anonymous: msg.Anonymous}
 	if msg.ProofIndex != 0 {
 		c.proof = admission{run: msg.FromRun, index: msg.ProofIndex, term: msg.ProofTerm}
 	}

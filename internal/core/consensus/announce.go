@@ -134,7 +134,7 @@ func overlapError(apart []past, members membership) error {
 	var wait time.Duration
 	waitHelps := true
 	for _, p := range apart {
-		if len(p.among(members)) == len(p.voters) {
+		if p.electsWithoutFormers(members) {
 			whose = "any member's disk, former or present, that has been made so far"
 		}
 		wait = max(wait, p.left)
@@ -149,7 +149,7 @@ func overlapError(apart []past, members membership) error {
 		were += " start those of them that are suspended now, or else"
 	}
 	return fmt.Errorf("old disks could elect a second master after this change: %d of its %d voters must have been voters all along, "+
-		"with no suspension for silence, but at one time only %s stop any former member for good, even on an empty disk, "+
+		"with no suspension for silence, but at one time only %s "+
 		"destroy every image and copy of %s, and then repeat this with --images-destroyed%s",
 		members.overlapNeeded(), members.voters(), were, whose, orWait)
 }

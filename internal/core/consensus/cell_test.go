@@ -28,6 +28,8 @@ type cell struct {
 	replicas []*replica
 	options  FoundOptions // of the founders that are prepared from now on
 	images   Images       // what the operator says with add and remove
+	// The operator vouches for each empty disk as he starts it, which gives it all the say that it can have, unless this is set.
+	leavesEmptyDisks bool
 
 	// These two are for the replicas that are started from now on.
 	atVersionThree bool

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 const (
 	vouchCommand = "bastion vouch"
+
+	suspensionReason = "only a master can end the suspension of"
 
 	// salvageAdvice is the way on for an operator who cannot honestly vouch for a majority.
 	salvageAdvice = "if half of the disks may be old ones, save the best with 'bastion backup --data' and restore that"
@@ -23,9 +26,14 @@ func vouchAdvice(names ...string) string {
 // AdvisesVouch reports whether a Status.Detail names the command with which an operator can end the wait.
 func AdvisesVouch(reason string) bool { return strings.Contains(reason, vouchCommand) }
 
+func blamesSuspension(reason string) bool { return strings.Contains(reason, suspensionReason) }
+
 // explain says why e has not been won, by the first membership in which it lacks a quorum. If there it only
 // awaits a replica with a longer log, it goes on to the later memberships, unless that log may replace them.
 func (e *election) explain() string {
+	if reason := e.reasonOfLongerLog(blamesSuspension); reason != "" && !AdvisesVouch(reason) {
+		return reason // our log may lack that suspension, and lead us to advise a vouch that would not help
+	}
 	memberships := e.log.electorate.memberships
 	lacking := slices.IndexFunc(memberships, func(members membership) bool { return !e.log.electorate.quorumOf(members, e.weighVotes(e.votes)) })
 	for _, members := range memberships[max(lacking, 0):] {
@@ -37,12 +45,17 @@ func (e *election) explain() string {
 		}
 	}
 	// A longer log may show what ours does not, such as that we are suspended.
+	return cmp.Or(e.reasonOfLongerLog(AdvisesVouch), "waiting for a replica with a longer log to campaign")
+}
+
+// reasonOfLongerLog returns the first wanted reason that a voter has given with its rejection, or "".
+func (e *election) reasonOfLongerLog(wanted func(reason string) bool) string {
 	for _, m := range e.log.electorate.voters() {
-		if reason := e.rejections[m.Name].GetReason(); reason != "" {
+		if reason := e.rejections[m.Name].GetReason(); wanted(reason) {
 			return reason
 		}
 	}
-	return "waiting for a replica with a longer log to campaign"
+	return ""
 }
 
 // longerLogsHaveOurMemberships reports whether all who have rejected us await the same change of membership as we do.
@@ -61,9 +74,18 @@ type census struct {
 	unsure    []string // they count once every voter has answered, unless they are stranded
 	stranded  []string // these are among the unsure
 	lost      []string
+	anonymous []string // their disks are empty, and their answers are needed
 	suspended []string // they answer, and are not lost
 	silent    []string // their answers are needed
 	excused   []string // they are silent, and suspended
+}
+
+// worthVouching returns the voters that would count if they were vouched for.
+func (c census) worthVouching() []string {
+	if len(c.silent) > 0 {
+		return c.unsure
+	}
+	return slices.Concat(c.unsure, c.suspended)
 }
 
 func (e *election) censusOf(members membership) census {
@@ -77,6 +99,8 @@ func (e *election) censusOf(members membership) census {
 			isSure = rejection.RejoinState != unproven && rejection.RejoinState != stranded
 		}
 		switch {
+		case m.Learner && answer.GetAnonymous():
+			c.anonymous = append(c.anonymous, m.Name)
 		case m.Learner && (answer != nil || !voters.isAsked(m.ID) || voters.isVoter(m.ID)):
 		case answer == nil && voters.excuses(m.ID):
 			c.excused = append(c.excused, m.Name)
@@ -84,6 +108,9 @@ func (e *election) censusOf(members membership) census {
 			c.silent = append(c.silent, m.Name)
 		case isSure:
 			c.sure++
+		case answer.Anonymous && !voters.excuses(m.ID):
+			c.anonymous = append(c.anonymous, m.Name)
+			fallthrough
 		case answer.RejoinState == lost:
 			c.lost = append(c.lost, m.Name)
 		case voters.mayBeSuspended(m.ID) && rejection == nil:
@@ -121,18 +148,25 @@ func (e *election) explainCensus(members membership) string {
 	case c.sure >= majority:
 	case usable+len(c.suspended) < majority:
 		return fmt.Sprintf("waiting for %s: too few replicas can vote", strings.Join(away, ", "))
+	case usable < majority && len(c.silent) > 0:
+		return fmt.Sprintf("waiting for %s: %s %s, and the others are too few to elect one; "+
+			"start the missing replicas, on empty directories if their disks are lost for good",
+			strings.Join(c.silent, ", "), suspensionReason, strings.Join(c.suspended, ", "))
 	case usable < majority:
-		return startFirst(c.silent) + fmt.Sprintf("only a master can end the suspension of %s, and the others are too few to elect one; "+
-			"if you know that no disk here is an old one, and that the missing replicas will return only on empty disks, %s",
-			strings.Join(c.suspended, ", "), vouchAdvice(slices.Concat(c.unsure, c.suspended)...))
+		return fmt.Sprintf("%s %s, and the others are too few to elect one; if you know that no disk here is an old one, %s",
+			suspensionReason, strings.Join(c.suspended, ", "), vouchAdvice(c.worthVouching()...))
 	case !e.log.electorate.allowsDoubt(members):
 		return startFirst(away) + fmt.Sprintf("too few replicas can show that their disks are current, and %s; %s; if you know that none is an old disk, "+
-			"or was moved from a machine that still has its witness, %s", e.log.electorate.whyNoDoubt(members), salvageAdvice, vouchAdvice(c.unsure...))
+			"or was moved from a machine that still has its witness, %s", e.log.electorate.whyNoDoubt(members), salvageAdvice, vouchAdvice(c.worthVouching()...))
 	case len(c.stranded) > 0:
 		return startFirst(c.silent) + strandedDetail(c.stranded, c.unsure)
 	case len(c.silent) > 0:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
 			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", strings.Join(c.silent, ", "), vouchAdvice(c.unsure...))
+	case len(c.anonymous) > 0 && usable == majority:
+		return fmt.Sprintf("%s started on an empty disk, as a former member might, and the other disks may be old ones from before a removal; "+
+			"if you know that the members are still %v, and that none was removed and added again, %s",
+			strings.Join(c.anonymous, ", "), members, vouchAdvice(append([]string{"--empty"}, c.anonymous...)...))
 	}
 	return ""
 }

@@ -56,6 +56,12 @@ func (p past) overlaps(members membership) bool {
 	return len(p.among(members)) >= members.overlapNeeded()
 }
 
+// electsWithoutFormers reports whether old disks of some members could elect a master in p, beside empty ones for the rest: see vouch.go.
+func (p past) electsWithoutFormers(members membership) bool {
+	staying, bareMajority := len(p.among(members)), len(p.voters)/2+1
+	return staying == len(p.voters) || staying > bareMajority // mutant:vouch-electsWithoutFormers
+}
+
 // includes reports whether p has all of some voters. A later past of those then asks all that p does.
 func (p past) includes(voters []uint64) bool {
 	return !slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(p.voters, id) })

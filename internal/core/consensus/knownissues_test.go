@@ -9,45 +9,6 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func TestKnownIssueVoterThatAVouchPassedOverHelpsAnOldDiskToLoseAWrite(t *testing.T) {
-	c, master, rest := servingCell(t, 3, suspendingSoon)
-	away, passedOver := rest[0], rest[1]
-	old := disksOf(master)
-	away.crash()
-	c.awaitSuspension(master, away)
-	passedOver.crash()
-	away.start()
-	away.awaitDetail(vouchAdvice(away.name))
-	c.check(away.node.Vouch(away.clock()))
-	c.write(c.settle(), 1)
-	clear(c.masters) // the two may choose a term that has been used
-	knownbug.Expect(t, func() error {
-		if c.electsInThePast(old, master, passedOver) {
-			return errors.New("one old disk and a sound one elected a master that lacks a write")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueEmptiedFormerMemberMakesASecondMaster(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
-	former := rest[0]
-	disks := append(disksOf(master, rest[1]), image{})
-	c.replace(master, former)
-	c.images = ImagesDestroyed
-	c.add(master)
-	c.add(master)
-	c.wantVoters(master, 5)
-	c.write(master, 1)
-	c.crash(c.except(master, rest[1], former)...) // or the harness would stop at two masters of one term
-	knownbug.Expect(t, func() error {
-		if c.electsInThePast(disks, master, rest[1], former) {
-			return errors.New("two old disks of five elected a master that lacks a write")
-		}
-		return nil
-	})
-}
-
 func TestKnownIssueFlippedBitInAMembersAddressIsStoredByOthers(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
 	members := master.node.log.position.members

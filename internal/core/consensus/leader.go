@@ -60,7 +60,11 @@ func (ld *leader) proposed(now clock.Instant) {
 // leader is too busy, a later tick tries again. If it reports true, the caller must
 // drain raft, so that the admission is in the electorate before anything more is counted.
 func (ld *leader) admit(now clock.Instant, member uint64, c runInfo) (proposed bool) {
-	if c.run == 0 || c.admittedBy(ld.log.electorate.admissions[member]) || ld.handover != nil {
+	if c.run == 0 || !ld.tracker.needsAdmission(member, c) || ld.handover != nil {
+		return false
+	}
+	// A log that ends in the announcement excuses a suspended voter, which must therefore not help to commit the change.
+	if ld.change != nil && ld.log.electorate.admissions[member].isSuspension() { // mutant:history-admit
 		return false
 	}
 	if !ld.propose(now, tagAdmission, pb.Encode(&pb.PeerAdmission{Member: member, Run: c.run})) {

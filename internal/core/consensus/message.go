@@ -85,8 +85,8 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
 		msg.Commit, msg.CommitTerm = n.log.position.Index, n.log.position.Term
 		msg.Index, msg.LogTerm = n.log.electorate.changeIndex, n.log.electorate.changeTerm
-		if msg.Reject && AdvisesVouch(n.follower.waitReason) {
-			msg.Reason = n.follower.waitReason
+		if reason := n.follower.waitReason; msg.Reject && (AdvisesVouch(reason) || blamesSuspension(reason)) {
+			msg.Reason = reason
 		}
 	case msg.Term == n.follower.master.term:
 		msg.Round = n.follower.master.round

@@ -215,11 +215,14 @@ func (t *progressTracker) isHeldByQuorum(index uint64) bool {
 func (t *progressTracker) weighCopy(m Member, index uint64) support {
 	latest, match := t.latestRun(m)
 	weight := t.weighRun(m)
+	admitted := t.log.electorate.admissions[m.ID].index
+	// If its admission were left to be overwritten, an earlier run that lacks this entry could speak for the member again.
+	commitsAdmission := weight == sure || admitted <= index // mutant:rejoin-weighCopy
 	switch {
-	case weight == absent, match >= max(index, t.log.electorate.admissions[m.ID].index):
+	case weight == absent, match >= max(index, admitted) && commitsAdmission:
 		return weight
-	case latest.state == lost:
-		return excused
+	case latest.state == lost && t.excusesLost(m, index):
+		return latest.weighLoss()
 	}
 	return absent
 }

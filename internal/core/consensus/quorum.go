@@ -88,10 +88,12 @@ func (e *electorate) size() int {
 type support int
 
 const (
-	absent   support = iota
-	excused          // it gives nothing, but reports that its disk is one of the bad ones, or is suspended
-	doubtful         // it comes from a run whose disk may be bad
-	sure             // it comes from the run that is known to speak for the member
+	absent    support = iota
+	anonymous         // it reports that its disk is empty, but may be a former member
+	excused           // it gives nothing, but reports that its disk is one of the bad ones, or is suspended
+	doubtful          // it comes from a run whose disk may be bad
+	returning         // it comes from a suspended voter that is vouched for
+	sure              // it comes from the run that is known to speak for the member
 )
 
 // quorum reports whether the members' support suffices in every membership.
@@ -107,6 +109,7 @@ func (e *electorate) quorum(weigh func(Member) support) bool {
 // quorumOf reports whether a majority of the voters are sure, or else must have sound disks. Any doubtful
 // voter may be among the minority of bad disks, so the second is certain only once every voter has been
 // heard, but for those that are suspended (suspend.go), and with those that are about to join (history.go).
+// vouch.go has the rules for voters that are returning or anonymous.
 func (e *electorate) quorumOf(members membership, weigh func(Member) support) bool {
 	var count [sure + 1]int
 	for _, m := range members {
@@ -114,7 +117,7 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 			continue
 		}
 		weight := weigh(m)
-		if weight == absent && e.excuses(m.ID) { // mutant:suspension-quorumOf
+		if weight < excused && e.excuses(m.ID) { // mutant:suspension-quorumOf
 			weight = excused
 		}
 		count[weight]++
@@ -122,11 +125,20 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 	if count[sure] >= members.majority() {
 		return true
 	}
-	if count[absent] > 0 || count[sure]+count[doubtful] < members.majority() { // mutant:rejoin-quorum
+	for _, m := range e.joining() {
+		count[min(weigh(m), excused)]++ // mutant:history-quorumOf
+	}
+	if count[absent] > 0 { // mutant:rejoin-quorum
 		return false
 	}
-	joinerIsAbsent := slices.ContainsFunc(e.joining(), func(m Member) bool { return weigh(m) == absent }) // mutant:history-quorumOf
-	return !joinerIsAbsent && e.allowsDoubt(members)
+	if count[sure]+count[returning] >= members.majority() {
+		return true
+	}
+	needed := members.majority()
+	if count[anonymous] > 0 { // mutant:vouch-quorumOf
+		needed++
+	}
+	return count[sure]+count[doubtful] >= needed && e.allowsDoubt(members)
 }
 
 // allowsDoubt reports whether members may elect and commit on the answers of every voter, with no sure majority.
@@ -140,12 +152,17 @@ func (e *electorate) allowsDoubt(members membership) bool {
 
 // weighVote returns the worth of a vote from a run of m.
 func (e *electorate) weighVote(m Member, voter runInfo) support {
+	isVouchedFor := voter.state == vouched && !e.admitsAnotherSince(m, voter.proof) // mutant:identity-weighVote
 	switch {
-	case voter.provenBy(e.admissions[m.ID]), voter.state == vouched && !e.admitsAnotherSince(m, voter.proof): // mutant:identity-weighVote
+	case voter.provenBy(e.admissions[m.ID]), isVouchedFor && !e.mayBeSuspended(m.ID): // mutant:vouch-weighVote
 		return sure
+	case isVouchedFor:
+		return returning
 	case voter.state == stranded, e.isSuspect(voter.listed): // mutant:witness-weighVote
 		return absent
-	case voter.state == lost, e.mayBeSuspended(m.ID):
+	case voter.state == lost:
+		return voter.weighLoss()
+	case e.mayBeSuspended(m.ID):
 		return excused
 	}
 	return doubtful

@@ -42,7 +42,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-const maxMachines = 20
+const (
+	maxMachines = 20
+	stormLength = 15 * time.Second
+)
 
 // A storm is a cell under random faults.
 type storm struct {
@@ -57,9 +60,8 @@ type storm struct {
 
 func runStorm(t *testing.T, seed uint64) *cell { return runStormWith(t, seed, 0) }
 
-func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
+func runStormWith(t *testing.T, seed uint64, spared float64, options ...func(*cell)) *cell {
 	size := []int{5, 5, 5, 5, 5, 3, 3, 1}[seed%8]
-	var options []func(*cell)
 	if seed%3 == 0 {
 		options = append(options, atVersionThree)
 	}
@@ -88,7 +90,7 @@ func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
 		faults = append(faults, pick(s, all...))
 	}
 	gap := pick(s, 100*time.Millisecond, 400*time.Millisecond, time.Second)
-	for s.now < 15*time.Second {
+	for s.now < stormLength {
 		s.within(s.upTo(gap), s.load)
 		r := pick(s, s.machines...)
 		s.backups[r] = append(s.backups[r], r.disk)

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -93,40 +92,6 @@ func (r *rejoin) inherit(disk Disk) {
 	last.run, last.proof.run = r.self.run, r.self.run // mutant:witness-inherit-2
 	r.self.runInfo, r.catchUp = last, catchUp{pending: true}
 	r.out.notice("proven: the witness shows that the disk is as the last process left it")
-}
-
-// Vouch takes an operator's word that this replica's disk has forgotten nothing
-// and that no copy of it is running, for a cell that is waiting for replicas that
-// will not return. If the word is wrong, acknowledged writes may be lost.
-func (n *Node) Vouch(now clock.Instant) error {
-	switch refusal := n.refusals.ofThisReplica(now); {
-	case refusal != "":
-		return fmt.Errorf("this replica cannot be vouched for: %s", refusal)
-	case n.log.isFounding():
-		return fmt.Errorf("there is nothing to vouch for yet: %s", n.founder.describe())
-	case n.log.position.Index == 0 || n.self.identity.member == 0:
-		return errors.New("this replica's data is gone, so there is nothing to vouch for: vouch for the others if they are " +
-			"a majority, or else save the best disk with 'bastion backup --data' and restore that")
-	case n.self.state == lost:
-		return errors.New("this replica knows that its disk has lost data, so it cannot be current: vouch for the others if they are " +
-			"a majority, or else save the best disk with 'bastion backup --data' and restore that")
-	}
-	n.rejoin.vouch()
-	return nil
-}
-
-func (r *rejoin) vouch() {
-	r.proving = admission{} // so that the next commit puts a proof in place of the operator's word
-	r.noteEntry(r.log.tail.last(), r.log.tail.lastTerm())
-	vouchedAt := admission{run: r.self.run, index: r.highestSeen.index, term: r.highestSeen.term}
-	r.prove(runInfo{run: r.self.run, state: vouched, proof: vouchedAt}, "an operator vouches for its disk")
-}
-
-// noteEntry notes that an entry exists, so that an operator's word may cover it.
-func (r *rejoin) noteEntry(index, term uint64) {
-	if entry := (admission{index: index, term: term}); entry.isAfter(r.highestSeen) {
-		r.highestSeen = entry
-	}
 }
 
 // strandedDetail says why stranded replicas do not count, and how to end the wait.

@@ -128,6 +128,9 @@ func (r *replica) start() {
 	disk.Witness = r.witness
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
+	if !r.leavesEmptyDisks {
+		r.node.VouchEmpty()
+	}
 	r.node.KeepHistory(!r.atVersionThree)
 	r.beats, r.repeatAt = map[string]*pb.PeerMessage{}, map[string]time.Duration{}
 	r.store, r.more = r.disk.store, true

@@ -31,6 +31,8 @@ type Disk struct {
 	// Damaged means that something once synced may be missing. A torn tail that
 	// was never synced is not damage: a cell with three damaged disks stops.
 	Damaged bool
+	// SetAside means that the directory keeps data of this replica's that could not be used.
+	SetAside bool
 
 	// Witness, unless nil, may show that the disk is as the last run left it.
 	Witness *Witness
@@ -44,6 +46,9 @@ func (d Disk) lost() bool {
 	logMissing := d.HardState.GetTerm() == 0 && d.Position.Index > 1
 	return d.Damaged || storeMissing || logMissing
 }
+
+// isEmpty reports whether d has no state, and no sign that it ever had any.
+func (d Disk) isEmpty() bool { return d.Position.Index == 0 && !d.Damaged && !d.SetAside }
 
 // New starts a replica from its disk. Call Ready next: there are Writes to do.
 func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
@@ -61,6 +66,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 	if err := n.founder.recallIdentity(disk); err != nil {
 		return nil, err
 	}
+	n.self.anonymous = n.self.identity.member == 0 && disk.isEmpty()
 	n.log.recover(disk)
 	n.rejoin.inherit(disk)
 	n.raft = startRaft(n.self, n.log)

@@ -42,6 +42,9 @@ func (n *Node) RemoveMember(now clock.Instant, images consensus.Images, names ..
 // Vouch takes an operator's word that this replica's disk has forgotten nothing.
 func (n *Node) Vouch(now clock.Instant) error { return n.consensus.Vouch(now) }
 
+// VouchEmpty takes an operator's word that this replica is still a member.
+func (n *Node) VouchEmpty() { n.consensus.VouchEmpty() }
+
 // errPending says that a change of members has begun, and is not yet complete.
 var errPending = errors.New("the change has begun: it is complete when the replicas have caught up")
 
@@ -60,7 +63,8 @@ const successorWait = 2 * time.Second
 // So it does for an addition, until a new master has had time to hear whether the cell has been moved.
 func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
 	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
-	if n.serving(now) && !leaves && !r.Vouch && !n.hasLedSince(now, askedAt) {
+	vouches := r.Vouch || r.VouchEmpty
+	if n.serving(now) && !leaves && !vouches && !n.hasLedSince(now, askedAt) {
 		return nil
 	}
 	if r.Add != nil && n.serving(now) && now.Sub(n.electedAt) < n.lists.timeToHearOfMove() {
@@ -99,6 +103,9 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 		return n.halted
 	case r.Vouch:
 		return n.Vouch(now)
+	case r.VouchEmpty:
+		n.VouchEmpty()
+		return nil
 	case !n.serving(now):
 		return consensus.ErrNotMaster
 	case r.Locate:

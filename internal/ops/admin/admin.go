@@ -115,11 +115,20 @@ func (c Cell) Evict(ctx context.Context, session uint64) error {
 // Vouch tells each replica in turn that its disk has forgotten nothing. If that is not
 // so, acknowledged writes may be lost. An error names the replica at which it stopped.
 func (c Cell) Vouch(ctx context.Context, names ...string) error {
+	return c.vouchForEach(ctx, &pb.AdminRequest{Vouch: true}, names)
+}
+
+// VouchEmpty tells each replica in turn that it is still a member, which one on an empty disk cannot know.
+func (c Cell) VouchEmpty(ctx context.Context, names ...string) error {
+	return c.vouchForEach(ctx, &pb.AdminRequest{VouchEmpty: true}, names)
+}
+
+func (c Cell) vouchForEach(ctx context.Context, word *pb.AdminRequest, names []string) error {
 	c.repairing = true
 	// One status serves for them all, since beside a silent address each can take seconds.
 	err := c.retry(ctx, func(status bastion.Status) error {
 		for ; len(names) > 0; names = names[1:] {
-			if err := c.vouch(ctx, status, names[0]); err != nil {
+			if err := c.vouch(ctx, status, names[0], word); err != nil {
 				return err
 			}
 		}
@@ -131,11 +140,11 @@ func (c Cell) Vouch(ctx context.Context, names ...string) error {
 	return err
 }
 
-func (c Cell) vouch(ctx context.Context, status bastion.Status, name string) error {
+func (c Cell) vouch(ctx context.Context, status bastion.Status, name string, word *pb.AdminRequest) error {
 	if statusOf(status, name).Addr == "" && mayBeOutOfDate(status) {
 		return unsentError{pb.Errorf(pb.Code_OVERLOADED, "the server that answered knows no replica %q, but reaches too few others to be sure", name)}
 	}
-	_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
+	_, err := c.ask(ctx, status, name, word)
 	return err
 }
 

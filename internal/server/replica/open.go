@@ -56,7 +56,7 @@ func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.Sta
 // recover loads the disk. If it is damaged, recover sets it aside and starts
 // empty, to catch up from the other replicas (P7).
 func (d *disk) recover() (found consensus.Disk, st *state.State, err error) {
-	defer d.warnOfQuarantine()
+	defer func() { found.SetAside = d.warnOfQuarantine() }()
 	err = storage.RetryBadReads(func() error { // the store does not try again by itself
 		_ = d.unload() // what is loaded has failed already
 		found, st, err = d.load()
@@ -73,12 +73,15 @@ func (d *disk) recover() (found consensus.Disk, st *state.State, err error) {
 	return found, st, err
 }
 
-// warnOfQuarantine reminds the operator of the copies that were set aside, which nothing else removes.
-func (d *disk) warnOfQuarantine() {
-	if size, err := d.dir.QuarantineBytes(); err == nil && size > 0 {
-		d.logger.Warn("data that was set aside is kept for salvage; delete it once the cell is known to have lost nothing",
-			"path", d.dir.QuarantinePath(), "bytes", size)
+// warnOfQuarantine reminds the operator of the copies that were set aside, which nothing else removes. It reports whether there are any.
+func (d *disk) warnOfQuarantine() bool {
+	size, err := d.dir.QuarantineBytes()
+	if err != nil || size == 0 {
+		return false
 	}
+	d.logger.Warn("data that was set aside is kept for salvage; delete it once the cell is known to have lost nothing",
+		"path", d.dir.QuarantinePath(), "bytes", size)
+	return true
 }
 
 // setAside is quarantine for damage that is found at a start.

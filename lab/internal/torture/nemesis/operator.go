@@ -29,6 +29,26 @@ func (n *Nemesis) operate(args ...string) error {
 	return run(slices.Concat([]string{n.Program, "--cell", Addresses(except(n.Members(), n.lent)), "--timeout", commandTimeout.String()}, args))
 }
 
+// vouchForEmptyDisks runs 'bastion vouch --empty' if a status has just asked for it. Nobody ever vouches that a disk is current.
+func (n *Nemesis) vouchForEmptyDisks() {
+	if names := n.emptyDisksAskedFor(); len(names) > 0 {
+		_ = n.operate(append([]string{"vouch", "--empty"}, names...)...) // if it fails, status goes on asking
+	}
+}
+
+func (n *Nemesis) emptyDisksAskedFor() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range n.members {
+		seen := n.statuses[r]
+		_, names, asks := strings.Cut(seen.of(n.names[r]).Detail, "'bastion vouch --empty")
+		if asks && history.Now().Sub(seen.asked) < 2*pollTimeout {
+			return strings.Fields(strings.TrimSuffix(names, "'"))
+		}
+	}
+	return nil
+}
+
 // run runs a command that should succeed.
 func run(argv []string) error {
 	if out, err := cell.Command(argv).CombinedOutput(); err != nil {

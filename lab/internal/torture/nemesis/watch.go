@@ -41,6 +41,11 @@ func (n *Nemesis) Watch(ctx context.Context) {
 			}
 		})
 	}
+	helpers.Go(func() {
+		for sleep(ctx, pollPace) {
+			n.vouchForEmptyDisks()
+		}
+	})
 	for {
 		select {
 		case exit := <-n.Cell.Failed():

@@ -1,0 +1,49 @@
+# What a vouch can do, and whom an empty disk speaks for
+
+## The problem
+
+Two losses that the model had found were closed by asking more of the operator. Independent tests then showed both on the real programs:
+[a vouch for a suspended voter](bugs/vouch-for-a-suspended-voter-loses-a-write.md), and [a former member on an empty disk](bugs/emptied-former-member-makes-a-second-master.md).
+In each, the replicas that go wrong see exactly what they would after an ordinary power cut. So no rule can keep every kind of unattended restart as well.
+
+## A suspended voter
+
+C is suspended, B goes down, and A and C commit on a vouch. B and an old disk of A's later elect, on a log that excuses C.
+
+| option | what happened |
+|---|---|
+| The vouch durably retires B. | Not built. The record would be on A, which is rolled back, and on C, which is not asked. |
+| Reboots beside a suspended voter need a vouch. | That gives up what suspension is for. |
+| C counts only if B is heard, even on an empty disk. | Loses a commit: B is proven by an admission from before C's return, and is then a sound disk that excuses C. Control: `LostProvenBeforeReturn`. |
+| And B is admitted again after the return. | Loses a commit: that admission is overwritten, and B's first disk speaks again. Control: `ReturnCommitsAlone`. |
+| **And both are in one commit.** | Holds. B is an ordinary bad disk until it has the return. |
+
+One wording had to be widened. If B's first process runs all along beside the empty one, B is a copied member, and is bad until it has reached the terms in which the copy *answered*, and not only voted. Otherwise a term has two masters.
+The model no longer needs a vouch to end at a suspension, so the control `VouchOutlivesSuspension` is gone. The code keeps that rule.
+
+## An empty disk
+
+| option | what happened |
+|---|---|
+| Keep a proof of membership off the disk. | Not built. A member that was dead when it was removed keeps its proof. |
+| Refuse such changes outright. | It would block the replacement of two dead voters for nine days. |
+| The refusal always names every member's images. | That is again asking more of the operator. |
+| An empty disk never counts without a vouch. | Simple, but a power cut that costs one disk of five would need a person. |
+| It counts beside three voters that have data. | Wrong, by reasoning: two old disks and a voter that was suspended are three, in a cell that stayed at five. |
+| It counts beside more than a bare majority. | Loses a commit if that many of a past stay, though too few are unsuspended to overlap. Control: `WordCoversSpareVoter`. |
+| **And in just that case the refusal names every member's images,** as it did when all stay. | Holds. |
+
+`vouch --empty` is a word of its own. A plain vouch for the others would do too, but says that their disks are current, which the cell can find out for itself.
+At first a plain `vouch` of an empty replica meant this. But a disk may be replaced between the status and the command, and the weak word would then be taken for the strong.
+
+A directory that has set its data aside counts as its member's, so damage still needs no person. The word about former members' disks covers it.
+
+## What the wider searches found
+
+Two more losses, which need no vouch, and were in `10c139ec`: see [the bug](bugs/suspended-voters-return-could-be-forgotten.md).
+
+## Costs
+
+- When too few replicas are proven, as after a power cut, an empty disk beside a bare majority needs `vouch --empty`: one of three, two of five, or one of five beside a suspended voter.
+- A cell that needs a suspended voter waits until each missing voter answers, so a lost machine must first be replaced by an empty one.
+- A release before this one counts an empty disk as it did, and does not say that its own is empty.
