@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -25,7 +26,6 @@ func takeMovedOnesPath(t *testing.T, cell *testcell.Cell, fill func(path string)
 		}
 	}
 	must(t, cell.Restart(2))
-	awaitWhole(t, cell)
 }
 
 func TestEmptyDirectoryAtAMovedOnesPathDoesNotStrandIt(t *testing.T) {
@@ -33,6 +33,8 @@ func TestEmptyDirectoryAtAMovedOnesPathDoesNotStrandIt(t *testing.T) {
 	abortAll(t, cell)
 	must(t, os.RemoveAll(cell.Configs[1].Dir))
 	takeMovedOnesPath(t, cell, func(string) error { return nil })
+	must(t, admin.Cell{Addrs: cell.Addrs()}.VouchEmpty(t.Context(), cell.Configs[1].Name))
+	awaitWhole(t, cell)
 }
 
 // The old copy was made at that very path, so its mark does not show that it has been anywhere else.
@@ -50,4 +52,5 @@ func TestOldDirectoryAtAMovedOnesPathDoesNotStrandIt(t *testing.T) {
 	abortAll(t, cell)
 	must(t, os.RemoveAll(b.Dir))
 	takeMovedOnesPath(t, cell, func(path string) error { return os.CopyFS(path, os.DirFS(old)) })
+	awaitWhole(t, cell)
 }
