@@ -41,19 +41,27 @@ stem() { sed -E 's/\.[0-9]+$//' <<<$1; } # CELL_NAME; prints it without its inca
 certified() { # prints the cell's name in the certificates, which a restore does not change
   grep -v ^- certs/admin/tls.crt | base64 -d | LC_ALL=C grep -aom1 'bastion://[^/]*' | sed -n '1s,.*/,,p' | grep .
 }
+config_of() { # MACHINE; prints its settings, if it has any, as plain lines
+  local text
+  text=$(on $1 'test ! -e /etc/bastion/replica.yaml || cat /etc/bastion/replica.yaml') || return
+  text=$(LC_ALL=C sed -E '1s/^\xef\xbb\xbf//; s/\r$//; /^(---|\.\.\.|%)/d; s/^["\x27]([a-z-]+)["\x27]/\1/
+    s/^cell-name *:\s*["\x27]?([^"\x27[:space:]]+).*/cell-name: \1/' <<<$text)
+  [[ -z $text ]] || grep -q '^cell-name: .' <<<$text ||
+    { echo "in $1:/etc/bastion/replica.yaml, begin a line with each setting, as in 'cell-name: $CELL'" >&2; return 1; }
+  echo "$text"
+}
 cells_of() { # MACHINE...; prints the cells that they have had, and those that were founded from here, each with where it was found
   local machine folders configured name
   for machine; do
     folders=$(on $machine 'test ! -e /var/lib/bastion || ls /var/lib/bastion') &&
-      configured=$(on $machine 'test ! -e /etc/bastion/replica.yaml || sed -n "s/^cell-name: //p" /etc/bastion/replica.yaml') ||
-      { echo "$machine does not answer" >&2; return 1; }
+      configured=$(config_of $machine) && configured=$(sed -n 's/^cell-name: //p' <<<$configured) ||
+      { echo "$machine does not answer, or its settings cannot be read" >&2; return 1; }
     for name in $(grep -xE "$(stem $CELL)(\.[0-9]+){0,2}" <<<$folders); do echo "$name in $machine:/var/lib/bastion"; done
     [[ -z $configured ]] || echo "$configured in $machine:/etc/bastion/replica.yaml"
   done
   [[ ! -e founded ]] || sed 's/$/ in founded/' founded
 }
 incarnation() { printf '%s\n' .0 "$@" | sed -nE 's/.*\.(0|[1-9][0-9]{0,4})$/\1/p' | awk '$1 <= 32767' | sort -n | tail -1; } # WORD...; the highest
-config_of() { on $1 'test ! -e /etc/bastion/replica.yaml || cat /etc/bastion/replica.yaml'; }
 without() { awk -v keys="^($1) *:" '/^[^-# \t\r]/ { drop = $0 ~ keys } !drop && NF'; } # KEY|KEY...; filters settings, with their indented values
 settings_for() { # MACHINE; prints its own settings, or if it is new those of another replica
   local other settings
@@ -143,7 +151,7 @@ salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, an
   local dirs result=0
   mkdir $1 || return
   for r in $REPLICAS; do
-    dirs=$(on $r "! grep -s ^cell-name: /etc/bastion/replica.yaml | grep -qvx 'cell-name: $CELL' && cd /var/lib/bastion &&
+    dirs=$(settings=$(config_of $r) && ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" && on $r "cd /var/lib/bastion &&
       for dir in $CELL bad.*; do # but for those whose labels can be read, and name another cell
         test \$dir != $CELL && grep -saoE '\"cell\":\"[^\"]+\"' \$dir/BASTION | grep -qvxF '\"cell\":\"$CELL\"' && continue
         ls -d \$dir \$dir/quarantine/* 2>/dev/null || true
@@ -169,13 +177,15 @@ trust_both() {
   [[ ! -e certs.old ]] && { [[ -e certs.new ]] || bastion certs init --dir certs.new --cell-name "$(certified)" --members $(members); } &&
     cat certs.new/authority/tls.crt >>certs/authority/ca.crt && sync certs/authority/ca.crt && share
 }
-reissue_all() { # to each holder that is not revoked; a renewal takes its hosts from the certificate that it finds
-  local list dir role
+reissue_all() { # to each holder that is not revoked, for the time that it has left; a renewal takes its hosts from the certificate that it finds
+  local list dir role expires days
   list=$(bastion certs list) || return
-  while read -r dir role; do
+  while read -r dir role expires; do
+    days=$(( ($(date -ud $expires +%s) - $(date -ud 00:00 +%s)) / 86400 )) || return
+    (( days >= 0 )) || continue
     mkdir -p -m 700 certs.new/${dir##*/} && { [[ ! -e $dir/tls.crt ]] || cp $dir/tls.crt certs.new/${dir##*/}; } &&
-      bastion certs issue --dir certs.new --role $role -- ${dir##*/} || return
-  done < <(awk 'NR > 1 && $3 != "revoked" { print $1, $2 }' <<<$list | sort -u)
+      bastion certs issue --dir certs.new --role $role --days $((days > 0 ? days : 1)) -- ${dir##*/} || return
+  done < <(awk 'NR > 1 && $3 != "revoked" { print $1, $2, $3 }' <<<$list | sort -r | awk '!seen[$1]++')
 }
 issue_from_new() {
   if [[ ! -e certs.old ]]; then

@@ -14,3 +14,6 @@ Each procedure assumed that nothing else had touched the machines.
 | A rollout in Kubernetes deleted a pod while another was down | Its controller heeds no disruption budget | `OnDelete`, and `bastion roll` | `make dist-test` reads the manifest. No cluster has run it. |
 
 **Cost.** An upgrade in Kubernetes takes one more command. After the runbook's upgrade, `dpkg --verify` shows a changed program.
+
+An independent test of these fixes found three faults in them. A quoted `cell-name` looked like another cell, so `data` was reset. A leading `---` ended up in the middle of the file.
+And a certificate of one day was renewed for a year. One function now reads a machine's settings, and a renewal keeps its expiry. The same tests cover them.

@@ -29,7 +29,7 @@ const standIns = `
 		status) echo "${ANSWERS:-$(readlink machines/r1/bastion-replica.pid || echo cell prod)}: master r1" ;;
 		roll) BASTION_SERVER_HOST=r1 BASTION_SERVER_ROLE=replica "${@:5}" && BASTION_SERVER_HOST=p1 BASTION_SERVER_ROLE=proxy "${@:5}" ;;
 		backup) echo backup >$2 ;;
-		certs) [[ $2 != list ]] || printf 'DIRECTORY\ncerts/p1 proxy\n'; [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
+		certs) [[ $2 != list ]] || printf 'DIRECTORY\ncerts/p1 proxy 2999-01-01\n'; [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
 		esac
 	}
 	on() { [[ $1 != "$DOWN" ]] && ssh "root@$1" "$2" || return 255; }

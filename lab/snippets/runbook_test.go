@@ -39,9 +39,10 @@ var scenes = map[string]struct{ before, after string }{
 		until (( $(cat machines/*/log | grep -c reloaded) >= 6 )); do sleep 0.1; done # r5's revocation; two changes in a second are one reload`, `
 		until (( $(cat machines/*/log | grep -c reloaded) >= 12 )); do sleep 0.1; done;` + holderIsWell},
 	"Revoke a certificate": {`bastion certs issue intern; bastion status --certs certs/intern`, `refused --certs certs/intern`},
-	"Replace the authority": {`bastion certs issue contractor; bastion certs issue deputy --role admin; CELL=x.$CELL # the certificates' cell cannot be told from this name`, `
+	"Replace the authority": {`bastion certs issue contractor; bastion certs issue deputy --role admin --days 3; CELL=x.$CELL # the certificates' cell cannot be told from this name`, `
 		CELL=${CELL#x.}
 		bastion backup deputy.backup --certs certs/deputy --timeout 1m; [[ ! -e certs/intern ]] # it keeps its role, and the revoked get nothing
+		[[ $(bastion certs list | awk '/deputy/ { print $3 }' | sort | tail -1) < $(date -ud '5 days' +%F) ]]
 		[[ $(bastion certs revoke contractor | grep -c 'contractor.*revoked') == 2 ]] # the old authority's too, as could have been needed before the last step
 		cat certs/admin/ca.crt >>certs.old/admin/ca.crt
 		refused --certs certs.old/admin;` + holderIsWell},

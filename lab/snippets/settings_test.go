@@ -9,7 +9,7 @@ import (
 
 const ownSettings = `install
 	for r in $REPLICAS; do
-		printf 'cell-name: prod\nmembers:\n  r1: stale:1\n\n  r2: stale:2\nzone: east\ndata: /mnt/prod\nzookeeper: %s:2181' ${IP[$r]} | send_text $r /etc/bastion/replica.yaml
+		printf '\xef\xbb\xbf---\r\ncell-name: "prod" # ours\r\nmembers:\n  r1: stale:1\n\n  r2: stale:2\nzone: east\ndata: /mnt/prod\nzookeeper: %s:2181' ${IP[$r]} | send_text $r /etc/bastion/replica.yaml
 	done
 `
 
@@ -27,7 +27,7 @@ func TestRunbookKeepsAReplicasOwnSettings(t *testing.T) {
 	done := typeIn(t, ownSettings+`ZONE[r6]=west; job Replace a replica
 		for r in r1 r6; do on $r 'cat /etc/bastion/replica.yaml' | sed "s/^/$r has /" >>$DONE; done`)
 	wantDone(t, done, map[string]bool{
-		"r1 has zone: east": true, "r1 has data: /mnt/prod": true, "r1 has zookeeper: 10.0.0.1:2181\n": true, "r1 has members: r1=": true, "stale": false,
+		"r1 has zone: east": true, "r1 has data: /mnt/prod": true, "r1 has zookeeper: 10.0.0.1:2181\n": true, "r1 has members: r1=": true, "stale": false, "has ---": false,
 		"r6 has zone: west": true, "r6 has zone: east": false, "r6 has zookeeper: 10.0.0.6:2181\n": true, "r6 has data: /mnt": false,
 	})
 }
