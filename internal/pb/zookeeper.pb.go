@@ -818,6 +818,7 @@ type ZKResult struct {
 	AmendedNames   []*ZKEvent `protobuf:"bytes,11,rep,name=amended_names,json=amendedNames,proto3" json:"amended_names,omitempty"`        // in order; each has only a kind, and the name as its path
 	AmendedCount   int32      `protobuf:"zigzag32,12,opt,name=amended_count,json=amendedCount,proto3" json:"amended_count,omitempty"`     // of descendants
 	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"` // for a read: the cell's ACLs have let the caller read the same nodes since this one
+	HiddenSince    uint64     `protobuf:"varint,14,opt,name=hidden_since,json=hiddenSince,proto3" json:"hidden_since,omitempty"`          // unless it is zero, for an EXISTS: the cell's ACLs have hidden the node since this revision, or longer
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -939,6 +940,13 @@ func (x *ZKResult) GetAmendedCount() int32 {
 func (x *ZKResult) GetRightsRevision() uint64 {
 	if x != nil {
 		return x.RightsRevision
+	}
+	return 0
+}
+
+func (x *ZKResult) GetHiddenSince() uint64 {
+	if x != nil {
+		return x.HiddenSince
 	}
 	return 0
 }
@@ -1537,7 +1545,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\";\n" +
 	"\tZKResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\"\xb1\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\"\xd4\x03\n" +
 	"\bZKResult\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.bastion.v1.ZKCodeR\x04code\x12\x12\n" +
 	"\x04zxid\x18\x02 \x01(\x04R\x04zxid\x12\x12\n" +
@@ -1552,7 +1560,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	" \x01(\bR\tcontinues\x128\n" +
 	"\ramended_names\x18\v \x03(\v2\x13.bastion.v1.ZKEventR\famendedNames\x12#\n" +
 	"\ramended_count\x18\f \x01(\x11R\famendedCount\x12'\n" +
-	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevisionB\a\n" +
+	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevision\x12!\n" +
+	"\fhidden_since\x18\x0e \x01(\x04R\vhiddenSinceB\a\n" +
 	"\x05_data\"\xb5\x02\n" +
 	"\x06ZKStat\x12\x14\n" +
 	"\x05czxid\x18\x01 \x01(\x04R\x05czxid\x12\x14\n" +

@@ -499,6 +499,11 @@ func (m *ZKResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HiddenSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenSince))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.RightsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RightsRevision))
 		i--
@@ -1259,6 +1264,9 @@ func (m *ZKResult) SizeVT() (n int) {
 	}
 	if m.RightsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RightsRevision))
+	}
+	if m.HiddenSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HiddenSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2947,6 +2955,25 @@ func (m *ZKResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RightsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSince", wireType)
+			}
+			m.HiddenSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

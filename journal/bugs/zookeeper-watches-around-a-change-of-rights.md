@@ -14,8 +14,7 @@ Rule Z6, in `internal/core/zk/rights.go`. Changes of rights travel with the even
 
 A one-time watch whose event ZooKeeper's own ACL hides is still spent in silence. To fire it was tried, and `TestSameAnswersAsZooKeeper` showed that ZooKeeper does not.
 
-A client that reconnects once more without the right gives a zxid that is past the hidden write. It then gets only a lost connection when the right returns: `TestKnownIssueBlindWatchThatMovesAgainDoesNotFire`.
-To hold back its replies' zxids would mend that, but would fire its other watches for changes that they have seen.
+[Two cases were left](blind-zookeeper-watches-slept.md) at first.
 
 ## Test
 

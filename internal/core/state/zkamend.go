@@ -14,6 +14,17 @@ import (
 // maxAmendedBytes keeps a page of names within a frame.
 const maxAmendedBytes = 512 << 10
 
+// A listing of fewChildren costs less to give again than to amend.
+const fewChildren = 32
+
+func amendedBytes(names ...*pb.ZKEvent) (bytes int) {
+	const overhead = 8
+	for _, e := range names {
+		bytes += overhead + len(e.Path)
+	}
+	return bytes
+}
+
 // continueKnown brings what the caller has of a result up to the present, if it can.
 func (rd *zkReader) continueKnown(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) {
 	switch {
@@ -22,7 +33,7 @@ func (rd *zkReader) continueKnown(op *pb.ZKOp, path string, n *node, r *pb.ZKRes
 		r.Continues = n.generation <= op.KnownAt
 	case op.Kind == pb.ZKOp_GET_CHILDREN && n.zk.pzxid <= op.KnownAt:
 		r.Continues = true
-	case op.After != "":
+	case op.After != "", op.Kind == pb.ZKOp_GET_CHILDREN && n.zk.children > fewChildren:
 		r.Continues = rd.amend(op, path, r)
 	}
 }
@@ -42,9 +53,9 @@ func (rd *zkReader) amend(op *pb.ZKOp, path string, r *pb.ZKResult) (ok bool) {
 			switch {
 			case !ok:
 			case op.Kind != pb.ZKOp_COUNT_DESCENDANTS:
-				const overhead = 8
-				r.AmendedNames = append(r.AmendedNames, &pb.ZKEvent{Kind: e.kind, Path: listed})
-				size += overhead + len(listed)
+				amended := &pb.ZKEvent{Kind: e.kind, Path: listed}
+				r.AmendedNames = append(r.AmendedNames, amended)
+				size += amendedBytes(amended)
 			case e.kind == pb.ZKEvent_CREATED:
 				r.AmendedCount++
 			default:
@@ -67,7 +78,7 @@ func (rd *zkReader) inEarlierPages(op *pb.ZKOp, path string, e zkEvent) (listed 
 	dir, base := name.Split(e.path)
 	switch op.Kind {
 	case pb.ZKOp_GET_CHILDREN:
-		return base, dir == path && base <= op.After
+		return base, dir == path && (op.After == "" || base <= op.After)
 	case pb.ZKOp_GET_EPHEMERALS: // a session makes none while it reads (Z3)
 		return unmounted(rd.call.Mount, e.path), e.kind == pb.ZKEvent_DELETED && e.path < op.After
 	default:

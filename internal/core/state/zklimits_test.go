@@ -158,3 +158,21 @@ func TestASetDataOnItsOwnIsTheWorkOfASmallWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeMultiPaysOnceForAnACLThatItsNodesShare(t *testing.T) {
+	c := newZKCellAt(t, 7)
+	acl := zkACL("").grants()
+	for user := range 4 {
+		acl = append(acl, &pb.ZKGrant{Scheme: "x509", Id: fmt.Sprintf("CN=%060d", user)})
+	}
+	c.want("OK", c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/d", Acl: acl})...)
+	var ops []*pb.ZKOp
+	for i := range 2500 {
+		path := fmt.Sprint("/d/", i)
+		c.want("OK", c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: path, Acl: acl})...)
+		ops = append(ops, zkSet(path, nil), zkRemove(path))
+	}
+	for _, r := range c.write(zkMulti(ops...)...) {
+		c.want("OK", r)
+	}
+}

@@ -17,6 +17,9 @@ const ZKLimitsVersion = 6
 // zkOwnerVersion is the cell version from which the cell's ACLs do not keep a session from deleting its own ephemeral node.
 const zkOwnerVersion = 7
 
+// zkSharedACLVersion is the cell version from which a multi pays once for an ACL that its nodes share.
+const zkSharedACLVersion = 7
+
 const (
 	anyVersion = -1
 	maxTTL     = 1<<40 - 1
@@ -31,7 +34,8 @@ var zkSystemPaths = []string{name.Root, "/zookeeper", zkConfigPath, "/zookeeper/
 type zkDraft struct {
 	*draft
 	call     *pb.ZKCall
-	aclBytes int // of the nodes that it has looked at or made
+	aclBytes int // that it has judged or stored; before zkSharedACLVersion, of every node that it has looked at or made
+	verdicts map[zkVerdictKey]bool
 }
 
 // mounted returns the cell's path for one of ZooKeeper's, or "", which no node has, if that would lie outside the mount.
@@ -77,7 +81,7 @@ func (d *zkDraft) find(zkPath string, right int32) (path string, n *node, code p
 	switch {
 	case n == nil:
 		return "", nil, pb.ZKCode_ZK_NO_NODE
-	case !d.state.Access.allowsZK(d.session, d.call, n, right):
+	case !d.state.Access.allows(d.session, n.listFor(right)) || !d.allows(n.zk.acl, right):
 		return "", nil, pb.ZKCode_ZK_NO_AUTH
 	}
 	return path, n, pb.ZKCode_ZK_OK
@@ -88,8 +92,26 @@ func (d *zkDraft) lookUp(zkPath string) (path string, n *node) {
 	if n = d.at(path); !n.isZK() {
 		return path, nil
 	}
-	d.aclBytes += len(n.zk.acl)
+	if d.state.meta.version < zkSharedACLVersion {
+		d.aclBytes += len(n.zk.acl)
+	}
 	return path, n
+}
+
+// allows judges each of ZooKeeper's ACLs once.
+func (d *zkDraft) allows(acl zkACL, right int32) bool {
+	key := zkVerdictKey{acl: acl, rights: right}
+	if verdict, isKnown := d.verdicts[key]; isKnown || acl == "" {
+		return verdict || acl == ""
+	}
+	if d.state.meta.version >= zkSharedACLVersion {
+		d.aclBytes += len(acl)
+	}
+	if d.verdicts == nil {
+		d.verdicts = map[zkVerdictKey]bool{}
+	}
+	d.verdicts[key] = acl.allows(d.call.Identities, right)
+	return d.verdicts[key]
 }
 
 // do drafts a write. It returns the node if the result has a Stat, and ZooKeeper's path of one that it has made.
@@ -177,7 +199,7 @@ func (d *zkDraft) delete(op *pb.ZKOp) pb.ZKCode {
 		return pb.ZKCode_ZK_NO_NODE
 	}
 	mayWrite := func(n *node) bool { return d.state.Access.allows(d.session, n.acl.GetWrite()) || d.mayLetGo(op.Path) }
-	if !mayWrite(parent) || !parent.zk.acl.allows(d.call.Identities, pb.ZKPermDelete) {
+	if !mayWrite(parent) || !d.allows(parent.zk.acl, pb.ZKPermDelete) {
 		return pb.ZKCode_ZK_NO_AUTH
 	}
 	path, n := d.lookUp(op.Path)

@@ -65,6 +65,7 @@ type conn struct {
 	hits         []hit         // the events that may fire those, in order
 	hitsMovedAt  clock.Instant // when there last were none, or one was taken
 	hasBeenBlind bool          // one of its watches
+	blindReadAt  uint64        // the zxid up to which the nodes of those have been read again; a ping makes it zero
 	recheck      recheck
 
 	resultsCharge, eventsCharge share.Charge

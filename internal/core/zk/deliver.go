@@ -18,6 +18,7 @@ import (
 func (c *conn) deliver() {
 	if c.phase == serving && c.owesPong && c.mayAnswer(c.pingedAt) {
 		c.owesPong = false
+		c.blindReadAt = 0
 		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
 	}
 	for c.answered > 0 {
@@ -34,6 +35,9 @@ func (c *conn) deliver() {
 		if !c.fireThrough(moment) { // mutant:Z4-before
 			return
 		}
+		if q.rewatch == nil && !c.awaitBlind(q.zxid) {
+			return
+		}
 		c.queue[0] = nil
 		c.queue = c.queue[1:]
 		c.answered--
@@ -42,8 +46,11 @@ func (c *conn) deliver() {
 	if len(c.queue) == 0 {
 		c.queue = nil // it may have been long
 	}
-	if c.call.request == nil { // mutant:Z4-after
-		c.fireThrough(math.MaxUint64)
+	if c.call.request != nil { // mutant:Z4-after
+		return
+	}
+	if c.fireThrough(math.MaxUint64) {
+		c.awaitBlind(1)
 	}
 }
 

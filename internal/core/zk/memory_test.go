@@ -68,7 +68,10 @@ func TestOnlyThoseWhoGatherHugeRepliesAreHungUpOn(t *testing.T) {
 
 func TestOnlyTheWatcherWhoHoldsTheEventsIsHungUpOn(t *testing.T) {
 	r := newRig(t)
-	sound, frozen := r.watching(fields{jute.OpAddWatch, "/", 1}), r.watching(fields{jute.OpAddWatch, "/", 1})
+	sound, frozen := r.watching(get("/other", true)), r.watching(fields{jute.OpAddWatch, "/", 1})
+	sound.ask(fields{jute.OpAddWatch, "/", 1})
+	sound.results(10, &pb.ZKResult{})
+	sound.expect("#2 at 10")
 	r.pass(timeout * 3 / 5)
 	const many = 10_000
 	sound.ask(get("/a", false))
@@ -82,7 +85,7 @@ func TestOnlyTheWatcherWhoHoldsTheEventsIsHungUpOn(t *testing.T) {
 		equal(t, r.front.Stats().Bytes < many*4000, true)
 	}
 	frozen.expect("hangup")
-	equal(t, slices.Index(sound.heard, "#2 at 11"), many)
+	equal(t, slices.Index(sound.heard, "#3 at 11"), many)
 	equal(t, len(sound.heard), many+1)
 }
 

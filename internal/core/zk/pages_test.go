@@ -101,3 +101,22 @@ func TestLongListsAreOfOneMomentThoughTheyKeepChanging(t *testing.T) {
 	want := slices.Sorted(slices.Values(slices.Concat(own, others)))
 	equal(t, slices.EqualFunc(got, want, func(name, path string) bool { return "/d/"+name == path }), true)
 }
+
+func TestAMultiReadThatEndsInALongListIsAnsweredThoughThatKeepsChanging(t *testing.T) {
+	z := newCell(t)
+	z.multi(z.admin, making("/d"))
+	children := 0
+	grow := func() {
+		children++
+		z.multi(z.admin, making(fmt.Sprintf("/d/%06000d", children)), writing("/d", fmt.Sprint(children)))
+	}
+	for range 300 {
+		grow()
+	}
+	reply := z.askWhile(zkpacket.Multi(jute.OpMultiRead, get("/d", false), fields{jute.OpGetChildren, "/d", false}), grow)
+	reply.Take(9)
+	equal(t, reply.Text(), fmt.Sprint(children))
+	reply.Stat()
+	reply.Take(9)
+	equal(t, len(reply.Texts()), children)
+}

@@ -8,7 +8,7 @@ import (
 
 func TestTheRequestsOfARefusedRunAreJudgedOneByOne(t *testing.T) {
 	c := newRig(t).open(named("a"))
-	c.send(set("/a"), set("/b"), set("/c"))
+	c.ask(set("/a"), set("/b"), set("/c"))
 	refusal := &pb.Error{Code: pb.Code_LIMIT}
 	c.answer(&pb.Reply{Error: refusal})
 	equal(t, len(c.call().GetChange().GetZk().GetOps()), 1)

@@ -4,7 +4,7 @@ package zk
 // every library passes on to its watchers is a lost connection, after which they read again or set their watches again. So (Z6):
 //
 //   - A connection is closed when one of its watches loses its right, or when nodes come into a recursive watch's view or leave it.
-//   - A watch that is set again without the right is kept, but is blind.
+//   - A watch that is set again without the right is kept, but is blind. So is one of addWatch. It still fires when its node goes.
 //   - When the right may have come, the node of a blind watch is read again, and so is one that was absent. Meanwhile the client is sent
 //     nothing. The watch fires if that shows a change. If it does not, a blind one may still have missed some, so the connection is closed.
 
@@ -103,6 +103,24 @@ func (c *conn) takeRight(w *watch, change rightChange, zxid uint64) {
 	case w.unsure != nil:
 		c.recheck.watches = append(c.recheck.watches, w)
 	}
+}
+
+// awaitBlind has the nodes of the blind watches read again, unless that has been done since a zxid. It reports whether there is no such reading.
+// The cell tells of no deletion below a hidden parent, though a reply can show one.
+func (c *conn) awaitBlind(zxid uint64) (isOver bool) {
+	if !c.hasBeenBlind || zxid <= c.blindReadAt { // mutant:Z6-gone
+		return true
+	}
+	c.blindReadAt = zxid
+	c.hasBeenBlind = false
+	for _, w := range c.watches {
+		c.hasBeenBlind = c.hasBeenBlind || w.isBlind
+		if w.isBlind && w.kind.firesOnce() {
+			c.recheck.watches = append(c.recheck.watches, w)
+		}
+	}
+	slices.SortFunc(c.recheck.watches, compareWatches)
+	return c.advanceRecheck()
 }
 
 // takeBlindHit takes an event that a blind watch had the right to. A reading may not show it, for the node may be hidden again.

@@ -309,7 +309,8 @@ func (w *modelWatcher) checkNothingIsOwed() {
 			nearest = path.Dir(nearest)
 		}
 		cameAndWent := watch.kind == "absent" && nearest != watch.path
-		mayWait := w.isHidden(nearest) || w.excused[watch] || cameAndWent
+		isThere := nearest == watch.path
+		mayWait := isThere && (w.isHidden(nearest) || w.excused[watch]) || cameAndWent
 		if owed := w.owed(watch); len(owed) > 0 && (watch.isPersistent() || !mayWait) {
 			w.fail("a reply came while", watch, "was owed", owed)
 		}
@@ -329,7 +330,7 @@ func (w *modelWatcher) watchSomething() {
 	if result == "" {
 		return
 	}
-	if (result == "-102") != w.isHidden(p) {
+	if (result == "-102") != (w.isHidden(p) && !watch.isPersistent()) {
 		w.fail("setting", watch, "gave", result)
 	}
 	if result == "-101" && watch.kind == "data" {
@@ -340,6 +341,7 @@ func (w *modelWatcher) watchSomething() {
 	w.watches[watch] = w.step
 	clear(w.blind)
 	clear(w.excused)
+	w.blind[watch] = w.isHidden(p)
 }
 
 // The tenant never has the right to the mount's root.
@@ -374,19 +376,69 @@ func TestARightThatIsGivenDisturbsNoWatchOfAnotherNode(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBlindWatchThatMovesAgainDoesNotFire(t *testing.T) {
+// movedWatcher returns a client that has set its watch on a node again, and has had a reply since the last write.
+func (z *cell) movedWatcher(path string) *client {
+	c := z.open(named("alice"))
+	var none []string
+	c.ask(fields{jute.OpSetWatches, z.state.ZKRevision(), []string{path}, none, none})
+	z.answerAll(c)
+	c.expect("#1 at 0")
+	return c
+}
+
+func TestABlindWatchThatMovesAgainFiresForJustTheHiddenWrites(t *testing.T) {
+	z := newCell(t)
+	team := func(members string) {
+		z.commit(&pb.Op{Kind: pb.Op_WRITE, Path: "/acl/team", Parents: true, Contents: []byte(members)})
+	}
+	team("alice")
+	z.multi(z.admin, making("/a"), making("/b"))
+	z.setReaders("team", "/b")
+	z.multi(z.admin, writing("/b", "seen"))
+	z.setReaders("", "/a")
+	team("")
+	z.multi(z.admin, writing("/a", "unseen"))
+
+	c := z.movedWatcher("/b")
+	team("alice")
+	z.answerAll(c)
+	c.expect("hangup")
+
+	c = z.movedWatcher("/a")
+	z.setReaders(pb.Everyone, "/a")
+	z.answerAll(c)
+	c.expect("changed /a")
+}
+
+func TestABlindWatchOfAnIdleClientFiresWhenItsNodeHasGone(t *testing.T) {
+	z := newCell(t)
+	z.multi(z.admin, making("/lock"), making("/lock/holder"))
+	z.setReaders("", "/lock", "/lock/holder")
+	c := z.movedWatcher("/lock/holder")
+	z.multi(z.admin, deleting("/lock/holder"))
+	c.ask(ping)
+	z.answerAll(c)
+	c.expect("pong", "deleted /lock/holder")
+}
+
+func TestKnownIssueWatchWhoseRightReturnsAsItMovesDoesNotFire(t *testing.T) {
 	z := newCell(t)
 	z.multi(z.admin, making("/a"))
 	z.setReaders("", "/a")
+	old := z.movedWatcher("/a")
 	z.multi(z.admin, writing("/a", "unseen"))
+	old.ask(get("/", false))
+	z.answerAll(old)
+	var seen uint64
+	_, err := fmt.Sscanf(old.heard[0], "#2 at %d", &seen)
+	equal(t, err, nil)
+	z.front.Disconnect(old.id)
+	z.setReaders(pb.Everyone, "/a")
+
 	c := z.open(named("alice"))
 	var none []string
-	c.ask(fields{jute.OpSetWatches, z.state.ZKRevision(), []string{"/a"}, none, none}) // it has had a reply since the write
+	c.ask(fields{jute.OpSetWatches, seen, []string{"/a"}, none, none})
 	z.answerAll(c)
-	c.expect("#1 at 0")
-	z.setReaders(pb.Everyone, "/a")
-	z.answerAll(c)
-	equal(t, len(c.heard), 1)
 	knownbug.Expect(t, func() error {
 		if c.heard[0] != "changed /a" {
 			return fmt.Errorf("the client got only %q", c.heard)

@@ -74,6 +74,13 @@ func rewatches(all *jute.Watches, cameAfter clock.Instant) (list []*request) {
 	return list
 }
 
+// beforeHiding returns what the client knows of a hidden node. Its replies about others may have taken its zxid past that.
+func (w *rewatch) beforeHiding(now *pb.ZKResult) *rewatch {
+	known := *w
+	known.seen = min(w.seen, cmp.Or(now.HiddenSince, w.seen))
+	return &known
+}
+
 // missed returns the event that the client would have had, given what the node is now, or NONE.
 func (w *rewatch) missed(now *pb.ZKResult) pb.ZKEvent_Kind {
 	exists := now.Code == pb.ZKCode_ZK_OK || now.Code == pb.ZKCode_ZK_NO_AUTH // mutant:Z6-exists
@@ -160,11 +167,11 @@ func (c *conn) settleWatch(q *request) {
 	case now.Code == pb.ZKCode_ZK_NO_NODE && (q.Opcode == jute.OpExists || isAdded):
 		w.isSet = true
 		w.unsure = cmp.Or(w.unsure, &rewatch{kind: w.kind, wasAbsent: true})
-	case now.Code == pb.ZKCode_ZK_NO_AUTH && q.rewatch != nil: // mutant:Z6-blind
+	case now.Code == pb.ZKCode_ZK_NO_AUTH && (q.rewatch != nil || isAdded): // mutant:Z6-blind
 		w.isSet = true
 		w.isBlind = true
 		c.hasBeenBlind = true
-		w.unsure = q.rewatch
+		w.unsure = cmp.Or(q.rewatch, &rewatch{kind: w.kind}).beforeHiding(now)
 	case isAdded:
 		q.Refusal = now.Code
 	}
