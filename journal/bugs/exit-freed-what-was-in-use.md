@@ -15,6 +15,7 @@ Permits and items count as locks do. A barrier's place does not, since it should
 or if a child has ended since the client was opened: `os.system("job &")` leaves only that trace.
 
 Never freeing a lock at exit would be simpler, but the manual promises that a plain script's lock is free when it ends.
+That [proved wrong](exit-freed-a-lock-before-the-flush.md), and the guessing has gone.
 
 ## Test
 

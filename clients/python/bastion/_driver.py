@@ -236,10 +236,10 @@ class Driver:
         self.post(self.session.abandon)
         self.join(deadline)
 
-    def exit(self, work_goes_on: bool) -> None:
+    def exit(self) -> None:
         """Begin to end the session, as the last thing that the program does."""
         self._exiting_thread = threading.get_ident()
-        self.post(lambda: self.session.exit(work_goes_on))
+        self.post(self.session.exit)
 
     def join(self, deadline: int) -> None:
         self.wait(self._on_stop, lambda: self.stopped, deadline)

@@ -7,22 +7,17 @@ import threading
 
 from . import _clock, _threads
 from ._driver import Driver
-from ._work import Work
 
 TIMEOUT = 1.0  # seconds for which an exit waits for the cell
 
-_drivers: dict[Driver, Work] = {}  # in a forked child the parent's stay, so that no finalizer closes their descriptors
+_drivers: set[Driver] = set()  # in a forked child the parent's stay, so that no finalizer closes their descriptors
 _hooked_in: int | None = None  # the process whose exit calls end_sessions
 
 
 def end_at_exit(driver: Driver) -> None:
     global _hooked_in
-
-    def forget() -> None:
-        del _drivers[driver]
-
-    _drivers[driver] = Work()
-    driver.on_finish.append(forget)
+    _drivers.add(driver)
+    driver.on_finish.append(lambda: _drivers.discard(driver))
     if _hooked_in == os.getpid():
         return
     _hooked_in = os.getpid()
@@ -54,12 +49,12 @@ def _end_workers_sessions() -> None:
 
 
 def end_sessions() -> None:
-    drivers = {driver: work for driver, work in _drivers.copy().items() if not driver.forked}
+    drivers = [driver for driver in _drivers.copy() if not driver.forked]
     if not drivers or sys.is_finalizing():  # by when their threads no longer run
         return
     deadline = _clock.deadline(TIMEOUT)
-    for driver, work in drivers.items():
-        driver.exit(work.may_go_on())
+    for driver in drivers:
+        driver.exit()
     for driver in drivers:
         driver.join(deadline)
 

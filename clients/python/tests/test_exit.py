@@ -48,9 +48,13 @@ class ExitTest(unittest.TestCase):
     def holders(self):
         return len(self.client.lock_info(self.path).holders)
 
-    def test_a_program_that_exits_gives_up_its_cache_and_its_lock(self):
-        self.run_program("read().lock(path)")
-        self.assertEqual(self.holders(), 0)
+    def test_a_program_that_exits_with_no_lock_gives_up_its_cache_and_its_session(self):
+        self.run_program("client = read(); client.lock(path).release(); client.create(path + '-alive', ephemeral=True)")
+        self.assertRaises(bastion.NotFound, self.client.fetch, self.path + "-alive")
+
+    def test_a_lock_is_left_to_the_lease_since_files_are_flushed_later(self):
+        self.run_program("read().lock(path); file = open(os.devnull, 'w'); file.write('under the lock')")
+        self.assertEqual(self.holders(), 1)
 
     def test_a_lock_is_left_to_the_lease_if_a_daemon_may_be_working_under_it(self):
         self.run_program("threading.Thread(target=read().lock(path).guard().sleep, daemon=True).start()")
@@ -76,10 +80,10 @@ class ExitTest(unittest.TestCase):
         self.run_program("read().lock(path); os.system('sleep 1 &')")
         self.assertEqual(self.holders(), 1)
 
-    def test_permits_and_items_are_left_to_the_lease_only_if_something_may_be_working_under_them(self):
+    def test_permits_and_items_are_left_to_the_lease_unless_they_were_given_up(self):
         daemon = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
         permit, item = "coord.Semaphore(client, dir, 1).acquire()", "(queue.put(''), queue.take())[1]"
-        cases = (permit, daemon, 1), (item, daemon, 1), (permit, "", 0), (permit + ".release()", daemon, 0), (item + ".done()", daemon, 0)
+        cases = (permit, daemon, 1), (item, daemon, 1), (permit, "", 1), (permit + ".release()", daemon, 0), (item + ".done()", daemon, 0)
         for i, (take, work, is_left) in enumerate(cases):
             with self.subTest(take=take, work=work):
                 self.run_program(

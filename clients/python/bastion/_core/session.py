@@ -53,7 +53,7 @@ class Session:
         self._first_connected = NEVER
         self._closing = False  # it is closed here, and still asking the cell to end it
         self._forgetting = False  # a batch of removals of interest is in flight
-        self._lock_delays: dict[Claim, int] = {}  # of the claims that are granted, and not released
+        self._granted: set[Claim] = set()  # and not released
         self.holds: set[object] = set()  # the ephemeral files that keep others out as a lock does
         self._control = messages.ClientFrame()  # all but requests, for the next flush
         self._fragments: Fragmenter | None = None  # None unless the present server takes them
@@ -279,7 +279,7 @@ class Session:
                 claim.refused = isinstance(result, (errors.Busy, errors.NotFound))
                 done(result)
             elif result.grant:
-                self._lock_delays[claim] = acquire.lock_delay
+                self._granted.add(claim)
                 done(result.grant)
             else:
                 request = messages.Request(await_=messages.Await(claim.acquire.request.id))
@@ -291,7 +291,7 @@ class Session:
 
     def release(self, claim: Claim, done: Callable[[Result], None]) -> None:
         """End a claim, at whatever stage it is. The caller has stopped acting as its holder (L4)."""
-        self._lock_delays.pop(claim, None)
+        self._granted.discard(claim)
         released = errors.Released("the lock has been released")
         if claim.wait:
             self._calls.cancel(claim.wait, released)
@@ -324,14 +324,12 @@ class Session:
         if isinstance(result, messages.Reply):
             self.left_open = False
 
-    def exit(self, work_goes_on: bool) -> None:
+    def exit(self) -> None:
         """End the session of a program that has not closed it.
 
-        Locks and holds that may still protect something are left to the lease and their lock-delays. Only the cache is then given up.
+        Locks and holds are left to the lease, since threads, children and unflushed files outlast this. Only the cache is then given up.
         """
-        locks_needed = any(work_goes_on or delay for delay in self._lock_delays.values())
-        holds_needed = work_goes_on and bool(self.holds)
-        if not (locks_needed or holds_needed) or not self.leases.is_open:
+        if not (self._granted or self.holds) or not self.leases.is_open:
             self.close()
             return
         forgets = self.reader.all_forgets()
