@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -45,6 +47,9 @@ type Op struct {
 	op      *pb.Op
 	invalid string // what it has that would leave a guard untested
 }
+
+// Equal reports whether two steps ask for the same change, under the same guards.
+func (o Op) Equal(other Op) bool { return o.invalid == other.invalid && proto.Equal(o.op, other.op) }
 
 func newOp(kind pb.Op_Kind, path string, data []byte, opts []WriteOption) Op {
 	op := &pb.Op{Kind: kind, Path: path, Contents: bytes.Clone(data)}

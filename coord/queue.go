@@ -3,8 +3,8 @@ package coord
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tallowmere/bastion"
 )
@@ -29,6 +29,9 @@ type Item struct {
 	Data []byte
 
 	dataGeneration uint64
+
+	mu      sync.Mutex
+	inDoubt []*removal // whose outcomes no caller has been told
 }
 
 // Put adds an item, and returns its path.
@@ -86,31 +89,5 @@ func (q Queue) claim(ctx context.Context, path string) (*Item, error) {
 	case err != nil:
 		return nil, err
 	}
-	return &Item{hold, path, f.Bytes(), f.Generation}, nil
-}
-
-// Done removes the item, in one change with any further steps. It fails if the item
-// is no longer the caller's, so of all who ever take an item, only one's steps take effect.
-//
-// An item that has been rewritten since it was taken is put back instead, and Done fails with ErrConflict.
-// After ErrUnknownOutcome the item may still be taken, though Err says ErrReleased: call Done again, or Release.
-func (it *Item) Done(ctx context.Context, steps ...bastion.Op) error {
-	removal := []bastion.Op{it.OpCheck(), bastion.OpDelete(it.path), bastion.OpDelete(it.Path, bastion.IfGeneration(it.dataGeneration))}
-	it.endings.Add(1)
-	_, err := it.client.Commit(ctx, slices.Concat(removal, steps)...)
-	if err != nil && !errors.Is(err, bastion.ErrUnknownOutcome) {
-		it.endings.Add(-1)
-	}
-	if errors.Is(err, bastion.ErrConflict) {
-		it.releaseIfChanged(ctx)
-	}
-	return err
-}
-
-// releaseIfChanged releases an item that can never be done. After any other conflict its consumer may try other steps.
-func (it *Item) releaseIfChanged(ctx context.Context) {
-	_, err := it.client.Commit(ctx, bastion.OpCheck(it.Path, bastion.IfGeneration(it.dataGeneration)))
-	if errors.Is(err, bastion.ErrConflict) {
-		_ = it.Release(ctx) // which goes on
-	}
+	return &Item{Hold: hold, Path: path, Data: f.Bytes(), dataGeneration: f.Generation}, nil
 }

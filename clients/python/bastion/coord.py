@@ -7,14 +7,16 @@ session: after Expired, make another with the client that Client.recover returns
 
 import contextlib
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from . import _barrier, _clock, errors, op
+from ._core import messages
 from ._core.protocol import check_path
+from ._driver import Outcome
 from ._hold import Hold
-from ._recipe import await_children
-from .client import Client
+from ._recipe import await_children, children, out_of_jeopardy
+from .client import Client, _txn
 from .lock import Lock
 from .values import Entry
 
@@ -24,6 +26,7 @@ _ITEM = "item-"
 _TAKEN = "+taken"
 _PERMIT = "permit-of-"
 _TICKET = "+"
+_POLL_TIMEOUT = 10.0  # seconds for which a take that waits for no item waits for the cell
 
 
 @dataclass(frozen=True)
@@ -48,10 +51,18 @@ class Counter:
         return int(digits)
 
 
+class _Removal:
+    """One attempt to remove an item. It goes on after its caller has given up."""
+
+    def __init__(self) -> None:
+        self.answered: Outcome[messages.Reply] = Outcome()
+        self.checked: Outcome[messages.Reply] = Outcome()  # after a conflict: an error unless the item is unchanged
+
+
 class Item(Hold):
     """What Queue.take returns. Call done to remove it, or release to put it back in its place.
 
-    Leaving a with block removes it, unless the block raised or released it.
+    Leaving a with block removes it, unless the block raised, released it, or called done with steps that failed: then it is put back.
     """
 
     def __init__(self, client: Client, path: str, data: bytes, generation: int) -> None:
@@ -59,7 +70,9 @@ class Item(Hold):
         self.path = path
         self.data = data
         self._generation = generation  # of data
-        self._removals: set[object] = set()  # calls of done that may have taken effect, or may yet
+        self._removals: set[_Removal] = set()  # those that may have taken effect, or may yet
+        self._in_doubt: dict[bytes, _Removal] = {}  # by their changes, those whose outcomes no caller has been told
+        self._needs_steps = False
 
     @property
     def held(self) -> bool:
@@ -70,34 +83,59 @@ class Item(Hold):
         """Remove the item, in one change with any further steps. Of all who ever take an item, only one's steps take effect.
 
         An item that has been rewritten since it was taken is put back instead, and this raises Conflict.
-        After UnknownOutcome the item may still be taken, so call this again, or release.
+        After UnknownOutcome the change goes on, and the item may still be taken. Call this again with the same steps,
+        which gives the outcome of that change, or release.
         """
-        deadline, removal = _clock.deadline(timeout), object()
+        driver, deadline = self._driver, _clock.deadline(timeout)
+        self._needs_steps |= bool(steps)
         deletions = op.delete(self._file()[0]), op.delete(self.path, if_generation=self._generation)
-        self._removals.add(removal)
+        txn = _txn((self.op_check(), *deletions, *steps))
+        removal = self._in_doubt.pop(txn.encoded, None) or self._start_removal(txn)
+        is_known = False
         try:
-            self._client.commit(self.op_check(), *deletions, *steps, timeout=timeout)
-        except errors.Error as e:
-            if not isinstance(e, errors.UnknownOutcome):
-                self._removals.discard(removal)
-            if isinstance(e, errors.Conflict) and not self._released:
-                self._release_if_changed(deadline)
+            if not driver.wait(removal.answered.signal, removal.answered.is_set, deadline):
+                is_over = driver.stopped or driver.forked
+                raise driver.no_answer() if is_over else errors.UnknownOutcome("the cell has yet to confirm the removal, which goes on")
+            is_known = not isinstance(removal.answered.result, errors.UnknownOutcome)
+            removal.answered.get()
+        except errors.Conflict:
+            driver.wait(removal.checked.signal, removal.checked.is_set, deadline)
+            if isinstance(removal.checked.result, errors.Error):
+                driver.wait(self._deleted.signal, self._deleted.is_set, deadline)
             raise
-        self._released = True
-        self._driver.post(lambda: self._driver.session.holds.discard(self))
+        finally:
+            if not is_known:
+                self._in_doubt[txn.encoded] = removal
 
-    def _release_if_changed(self, deadline: int) -> None:
-        """Release an item that can never be done. After any other conflict its consumer may try other steps."""
-        with contextlib.suppress(errors.Error):  # the conflict is what the caller must hear
-            try:
-                self._client.commit(op.check(self.path, if_generation=self._generation), timeout=_clock.remaining(deadline))
-            except errors.Conflict:
-                self.release(_clock.remaining(deadline))
+    def _start_removal(self, txn: messages.Txn) -> _Removal:
+        driver, removal = self._driver, _Removal()
+
+        def answered(result: messages.Reply | errors.Error) -> None:
+            if isinstance(result, messages.Reply):
+                self._released = True
+                driver.session.holds.discard(self)
+            elif not isinstance(result, errors.UnknownOutcome):
+                self._removals.discard(removal)
+            if isinstance(result, errors.Conflict):
+                check = _txn((op.check(self.path, if_generation=self._generation),))
+                driver.post(lambda: commit(check, checked))
+            removal.answered.set(result)
+
+        def checked(result: messages.Reply | errors.Error) -> None:
+            if isinstance(result, errors.Error):  # the consumer may try other steps only if the item is known to be unchanged
+                self._start_release()
+            removal.checked.set(result)
+
+        def commit(change: messages.Txn, then: Callable[[messages.Reply | errors.Error], None]) -> None:
+            driver.session.commit(change, then)
+
+        self._removals.add(removal)
+        driver.post(lambda: commit(txn, answered))
+        return removal
 
     def __exit__(self, kind: type[BaseException] | None, *exception: object) -> None:
         try:
-            # After a done whose outcome is unknown, another could remove the item without the first one's steps.
-            is_untouched = not self._released and not self._removals
+            is_untouched = not (self._released or self._removals or self._needs_steps)
             if kind is None and is_untouched and not self._driver.forked:
                 self.done()
         finally:
@@ -120,9 +158,25 @@ class Queue:
         return self.client.create_sequential(f"{self.path}/{_ITEM}", data, parents=True, timeout=timeout)
 
     def take(self, *, timeout: float | None = None) -> Item:
-        """Wait for the oldest item that nobody has, or raise Unavailable after the timeout. If this raises, it leaves none taken."""
+        """Wait for the oldest item that nobody has, or raise Unavailable after the timeout. If this raises, it leaves none taken.
+
+        With a timeout of 0 it takes an item only if one is free now, and waits up to 10 s for the cell's answers.
+        """
+        if timeout == 0:
+            return self._poll(_clock.deadline(_POLL_TIMEOUT))
         deadline = _clock.deadline(timeout)
         return await_children(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
+
+    def _poll(self, deadline: int) -> Item:
+        def attempt() -> Item | None:
+            entries = children(self.client, self.path, deadline)
+            if not any(_free_items(entries)):
+                raise errors.Unavailable(f"no item of {self.path} is free")
+            return self._claim_first(entries, deadline)
+
+        while True:
+            if item := out_of_jeopardy(self.client, deadline, attempt):
+                return item
 
     def _claim_first(self, entries: tuple[Entry, ...], deadline: int) -> Item | None:
         name = next(_free_items(entries), None)

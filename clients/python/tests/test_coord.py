@@ -64,10 +64,49 @@ class CoordTest(unittest.TestCase):
         queue = coord.Queue(self.cell.connect(), "/in-doubt")
         queue.put("a")
         with queue.take() as item:
-            with mock.patch.object(queue.client, "commit", side_effect=bastion.UnknownOutcome("no answer")):
-                self.assertRaises(bastion.UnknownOutcome, item.done, op.add("/in-doubt-done"))
+            with mock.patch.object(queue.client._session, "commit") as commit:  # which is never answered
+                self.assertRaises(bastion.UnknownOutcome, item.done, op.add("/in-doubt-done"), timeout=0.05)
+                eventually(lambda: commit.called)
             self.assertFalse(item.held)
         self.assertEqual(queue.take(timeout=PATIENCE).data, b"a")
+
+    def test_done_puts_back_a_rewritten_item_after_its_timeout(self):
+        queue = coord.Queue(self.cell.connect(), "/rewritten-late")
+        path = queue.put("a")
+        item = queue.take()
+        queue.client.write(path, "b")
+        with mock.patch.object(bastion._clock, "remaining", return_value=0):  # no time is left after the first round trip
+            self.assertRaises(bastion.Conflict, item.done, timeout=PATIENCE)
+        item = queue.take(timeout=PATIENCE)
+        queue.client.write(path, "c")
+        self.assertRaises((bastion.Conflict, bastion.UnknownOutcome), item.done, timeout=0)
+        self.assertEqual(queue.take(timeout=PATIENCE).data, b"c")
+
+    def test_a_repeated_done_gives_the_outcome_of_the_first(self):
+        queue = coord.Queue(self.cell.connect(), "/repeated")
+        queue.put("a")
+        item = queue.take()
+        with mock.patch.object(queue.client._driver, "wait", return_value=False):  # the timeout passes
+            self.assertRaises(bastion.UnknownOutcome, item.done, op.add("/repeated-sum", 1))
+        self.assertRaises(bastion.Conflict, item.done, op.add("/repeated-sum", 2))
+        item.done(op.add("/repeated-sum", 1))
+        self.assertRaises(bastion.Conflict, item.done, op.add("/repeated-sum", 1))
+        self.assertEqual(coord.Counter(queue.client, "/repeated-sum").value(), 1)
+
+    def test_a_block_puts_back_an_item_whose_steps_failed(self):
+        queue = coord.Queue(self.cell.connect(), "/failed-steps")
+        queue.put("a")
+        with queue.take() as item:
+            self.assertRaises(bastion.NotFound, item.done, op.write("/absent/result", "a"))
+        self.assertEqual(queue.client.fetch(item.path).data, b"a")
+        self.assertEqual(queue.take(timeout=PATIENCE).path, item.path)
+
+    def test_a_take_that_does_not_wait_gets_a_free_item(self):
+        queue = coord.Queue(self.cell.connect(), "/polled")
+        self.assertRaises(bastion.Unavailable, queue.take, timeout=0)
+        queue.put("a")
+        self.assertEqual(queue.take(timeout=0).data, b"a")
+        self.assertRaises(bastion.Unavailable, queue.take, timeout=0)
 
     def test_a_hold_that_is_given_up_leaves_no_file(self):
         client = self.cell.connect()

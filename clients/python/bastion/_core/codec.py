@@ -95,9 +95,17 @@ def _encoder(message_type: Any, *without: str) -> Callable[[Any], bytes]:
         else:
             each = f"if value := message.{f.name}"
         as_bytes = _AS_BYTES.get(f.kind, f"_encoder(kind_of_{f.name})(value)")
-        lines.append(f" {each}: parts += {f.tag!r}, {_PARTS[f.wire_type].format(as_bytes)}")
+        parts = "_bool(value)" if f.kind == "bool" else _PARTS[f.wire_type].format(as_bytes)
+        lines.append(f" {each}: parts += {f.tag!r}, {parts}")
     run: Callable[[Any], bytes] = _compile(message_type, [*lines, " return b''.join(parts)"])
     return run
+
+
+def _bool(value: bool) -> bytes:
+    """Refuse other numbers. A server would read them as 1, find the request's checksum wrong, and never answer."""
+    if value not in (False, True):
+        raise TypeError(f"expected True or False, not {value!r:.60}")
+    return b"\1" if value else b"\0"
 
 
 def _varint(n: int) -> bytes:
