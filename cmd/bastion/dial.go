@@ -113,7 +113,7 @@ func withdraw(c *bastion.Client, path, address string) {
 func (conn *connector) untilInterrupted(task func(context.Context, *bastion.Client) error) error {
 	// A session that dies open keeps what it holds, and holds up writes to what it has cached.
 	signal.Ignore(syscall.SIGPIPE)
-	ctx := untilStopped()
+	ctx := untilStopped(syscall.SIGHUP)
 	c, err := conn.dial(ctx)
 	if err == nil {
 		defer closeSession(c)

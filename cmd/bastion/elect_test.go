@@ -3,6 +3,7 @@ package main
 import (
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -56,6 +57,21 @@ func TestElectTellsItsReaderBeforeAnotherLeads(t *testing.T) {
 		t.Errorf("the two leaders said %q", text)
 	}
 	first.wantExit(exitDone)
+}
+
+func TestElectResignsAtAHangup(t *testing.T) {
+	t.Parallel()
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("the command would inherit an ignored SIGHUP")
+	}
+	c := startCell(t, "--session-lease=1m")
+	leader := c.bastion("elect", "/primary", "a:1")
+	leader.stdout.await(t, "leading")
+	leader.signal(syscall.SIGHUP)
+	if out := leader.wantExit(exitDone); !strings.HasSuffix(out, "\nlost\n") {
+		t.Errorf("the leader said %q", out)
+	}
+	c.bastion("leader", "/primary").wantFailure(exitNo, "no leader")
 }
 
 func TestElectResignsWhenItsReaderLeaves(t *testing.T) {

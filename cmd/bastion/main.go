@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -117,9 +118,10 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 }
 
 // untilStopped returns a context that ends when the process is asked to stop.
-// A second request is not caught.
-func untilStopped() context.Context {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+// A second request is not caught. Any other signals count as requests unless they are ignored, as under nohup.
+func untilStopped(others ...os.Signal) context.Context {
+	requests := append(slices.DeleteFunc(others, signal.Ignored), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), requests...)
 	context.AfterFunc(ctx, stop)
 	return ctx
 }

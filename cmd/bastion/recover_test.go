@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
@@ -36,4 +39,27 @@ func TestJoinAndWatchesOutlastTheirSessions(t *testing.T) {
 	member.signal(syscall.SIGTERM)
 	member.wantExit(exitDone)
 	expect.Equal(t, c.bastion("group", "/index").wantExit(exitDone), "b:1\n")
+}
+
+func TestWatchKeepsToItsTimeoutOnlyInItsFirstSession(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m", "--grace=10m")
+	session := expect.That(bastion.Dial(t.Context(), c.Cell)).OK(t)
+	defer session.Close()
+	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
+	defer kill(t, c.Processes[0].PID, syscall.SIGCONT)
+	expect.Eventually(t, "the cell is silent", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := session.Fetch(ctx, "/absent")
+		return ctx.Err() != nil && err != nil
+	})
+
+	g := &globals{conn: &connector{timeout: time.Millisecond}, out: &printer{}}
+	expect.Is(t, g.followInSession(t.Context(), session, "/setting", false, true), bastion.ErrUnavailable)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if err := g.followInSession(ctx, session, "/setting", false, false); ctx.Err() == nil {
+		t.Errorf("in a later session the watch gave up: %v", err)
+	}
 }

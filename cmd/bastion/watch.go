@@ -51,7 +51,7 @@ merged. If it falls too far behind it says so, and prints how the subtree differ
 
 func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wantDir bool) error {
 	follow := func(session *bastion.Client) error {
-		return g.followInSession(ctx, session, path, wantDir && session == c)
+		return g.followInSession(ctx, session, path, wantDir, session == c)
 	}
 	return recipe.InEachSession(ctx, c, follow, reportLostSession)
 }
@@ -63,13 +63,14 @@ func reportLostSession(err error) (goOn bool) {
 
 // followInSession watches both the node and its listing, because the name can change from
 // a file to a directory and back. The watchers end with the session.
-func (g *globals) followInSession(ctx context.Context, c *bastion.Client, path string, wantDir bool) error {
-	nodes, listings, err := g.conn.startWatchers(ctx, c, path)
+func (g *globals) followInSession(ctx context.Context, c *bastion.Client, path string, wantDir, isFirst bool) error {
+	nodes, listings, err := g.conn.startWatchers(ctx, c, path, isFirst)
 	if err != nil {
 		return err
 	}
 	node, open := <-nodes.Events()
-	listsFile := wantDir && node.Exists && !node.File.Dir
+	isFile := node.Exists && !node.File.Dir
+	listsFile := wantDir && isFirst && isFile
 	if listsFile {
 		if _, err := g.conn.describe(ctx, c, node, true); errors.Is(err, bastion.ErrNotDir) { // a ZooKeeper node can be listed
 			return fmt.Errorf("%s: %w; leave out --children", path, bastion.ErrNotDir)
@@ -100,9 +101,13 @@ func (g *globals) followInSession(ctx context.Context, c *bastion.Client, path s
 	return cmp.Or(nodes.Err(), listings.Err())
 }
 
-func (conn *connector) startWatchers(ctx context.Context, c *bastion.Client, path string) (nodes, listings *bastion.Watcher, err error) {
-	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
-	defer cancel()
+// startWatchers keeps to --timeout only in the first session. A watch that has begun outlasts any outage.
+func (conn *connector) startWatchers(ctx context.Context, c *bastion.Client, path string, isFirst bool) (nodes, listings *bastion.Watcher, err error) {
+	if isFirst {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, conn.timeout)
+		defer cancel()
+	}
 	if nodes, err = c.Watch(ctx, path); err != nil {
 		return nil, nil, err
 	}
