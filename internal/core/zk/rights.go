@@ -4,7 +4,7 @@ package zk
 // every library passes on to its watchers is a lost connection, after which they read again or set their watches again. So (Z6):
 //
 //   - A connection is closed when one of its watches loses its right, or when nodes come into a recursive watch's view or leave it.
-//   - A watch that is set again without the right is kept, but is blind. So is one of addWatch. It still fires when its node goes.
+//   - A watch that is set again without the right is kept, but is blind. So is a persistent one that is added so. It is judged when its node goes.
 //   - When the right may have come, the node of a blind watch is read again, and so is one that was absent. Meanwhile the client is sent
 //     nothing. The watch fires if that shows a change. If it does not, a blind one may still have missed some, so the connection is closed.
 

@@ -330,7 +330,7 @@ func (w *modelWatcher) watchSomething() {
 	if result == "" {
 		return
 	}
-	if (result == "-102") != (w.isHidden(p) && !watch.isPersistent()) {
+	if (result == "-102") != (w.isHidden(p) && watch.kind != "persistent") {
 		w.fail("setting", watch, "gave", result)
 	}
 	if result == "-101" && watch.kind == "data" {

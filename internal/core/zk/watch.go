@@ -167,12 +167,12 @@ func (c *conn) settleWatch(q *request) {
 	case now.Code == pb.ZKCode_ZK_NO_NODE && (q.Opcode == jute.OpExists || isAdded):
 		w.isSet = true
 		w.unsure = cmp.Or(w.unsure, &rewatch{kind: w.kind, wasAbsent: true})
-	case now.Code == pb.ZKCode_ZK_NO_AUTH && (q.rewatch != nil || isAdded): // mutant:Z6-blind
+	case now.Code == pb.ZKCode_ZK_NO_AUTH && (q.rewatch != nil || w.kind == persistent): // mutant:Z6-blind
 		w.isSet = true
 		w.isBlind = true
 		c.hasBeenBlind = true
 		w.unsure = cmp.Or(q.rewatch, &rewatch{kind: w.kind}).beforeHiding(now)
-	case isAdded:
+	case isAdded: // a recursive one would say nothing of the nodes below that may be read
 		q.Refusal = now.Code
 	}
 	if isAdded {
