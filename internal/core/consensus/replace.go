@@ -20,7 +20,10 @@ func (n *Node) CheckReplacement(now clock.Instant, old, name string, images Imag
 	}
 	present := n.log.position.members
 	if present.isVoter(name) {
-		return nil // nothing is added, and the removal speaks for itself
+		if present.voters() == n.log.position.founding.founders()+1 {
+			return nil // in a cell that was founded with an even number, a newcomer votes at once
+		}
+		return fmt.Errorf("%s votes already, so it cannot take the place of %s: name a new replica, or use 'bastion member remove'", name, old)
 	}
 	if others := present.without(name).learners(); len(others) > 0 {
 		return fmt.Errorf("%s has been added and has no vote yet, and with a second such replica the cell would grow: "+

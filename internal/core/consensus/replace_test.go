@@ -26,3 +26,10 @@ func TestReplacementIsJudgedBeforeItsLearnerIsAdded(t *testing.T) {
 	}
 	c.check(judge(dead.name, learner.name))
 }
+
+func TestVoterReplacesNobodyInACellThatWouldShrink(t *testing.T) {
+	c, master, rest := servingCell(t, 4)
+	if err := master.node.CheckReplacement(master.clock(), rest[0].name, rest[1].name, ImagesMayExist); !strings.Contains(fmt.Sprint(err), "votes already") {
+		c.fail("got %v", err)
+	}
+}
