@@ -86,7 +86,7 @@ func (g *globals) backUpDirectory(dir string, upTo uint64, file string) error {
 		return admin.Salvage(untilStopped(), dir, upTo, file, p)
 	})
 	if bad, ok := errors.AsType[*admin.EntryError](err); ok {
-		return fmt.Errorf("%w; to save everything before it, add --up-to %d", err, bad.Index-1)
+		return fmt.Errorf("%w; to save what came before the fault, add --up-to %d", err, bad.UpTo)
 	} else if err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Salvaged struct {
 type EntryError struct {
 	Index uint64
 	Cause error
+	// UpTo is the last entry that the failure casts no doubt on, or else the store's own.
+	UpTo uint64
 }
 
 func (e *EntryError) Error() string {
@@ -93,13 +95,18 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 		return Salvaged{}, fmt.Errorf("%s has already saved the effects of log entry %d, and cannot go back to %d; try another replica's directory", dir, r.at.Index, upTo)
 	}
 	last := source.LastEntry()
-	for _, e := range source.EntriesAfter(r.at.Index, r.at.Term) {
+	entries := source.EntriesAfter(r.at.Index, r.at.Term)
+	var leftOut []*raftpb.Entry
+	for i, e := range entries {
 		if upTo != 0 && e.GetIndex() > upTo {
+			leftOut = entries[i:]
 			break
 		}
 		progress.report("applying log entry %d of %d", e.GetIndex(), last.GetIndex())
-		if err := r.apply(e); err != nil {
-			return Salvaged{}, &EntryError{e.GetIndex(), err}
+		if err := r.apply(e); errors.Is(err, errContradicted) {
+			return Salvaged{}, &EntryError{e.GetIndex(), err, max(r.confirmedIndex, r.storedIndex)}
+		} else if err != nil {
+			return Salvaged{}, &EntryError{e.GetIndex(), err, e.GetIndex() - 1}
 		}
 	}
 	result.Term, result.Index, result.LogIndex = r.at.Term, r.at.Index, last.GetIndex()
@@ -107,7 +114,28 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 		result.Warnings = append(result.Warnings, fmt.Sprintf(laterTermWarning, last.GetTerm(), last.GetIndex()))
 	}
 	result.Summary, err = r.save(ctx, source, file, progress)
+	if err == nil && r.isContradictedBy(leftOut) {
+		result.Warnings = append(result.Warnings, contradictedWarning)
+	}
 	return result, err
+}
+
+const contradictedWarning = "SUSPECT: The rest of the log leads from this state to one that a majority did not confirm, so this may be wrong already."
+
+var errContradicted = errors.New("has not left the state that a majority confirmed")
+
+// isContradictedBy reports whether later entries show a wrong sum before they confirm the present state. It uses up the replay.
+func (r *replay) isContradictedBy(later []*raftpb.Entry) bool {
+	present := r.at.Index
+	for _, e := range later {
+		if r.confirmedIndex >= present {
+			break
+		}
+		if err := r.apply(e); err != nil {
+			return errors.Is(err, errContradicted)
+		}
+	}
+	return false
 }
 
 // warningsOf adds to a directory's warnings what audits have found. Each that
@@ -135,9 +163,10 @@ type replay struct {
 	// omitted is the keys in the store that the backup leaves out.
 	omitted [][]byte
 
-	storedIndex uint64          // where it began
-	sums        map[uint64]bool // all that the state has had since
-	hasWrongSum bool            // the store did not add up, so no sum in the log can match
+	storedIndex    uint64          // where it began
+	sums           map[uint64]bool // all that the state has had since
+	confirmedIndex uint64          // the last entry at which the log shows that a majority had the same sum
+	hasWrongSum    bool            // the store did not add up, so no sum in the log can match
 }
 
 func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
@@ -192,8 +221,10 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 	}
 	// An entry's effect depends on the sums before it, so after a wrong one nothing more would be applied.
 	if confirmed := batch.Confirmed; confirmed.GetIndex() > r.storedIndex && !r.sums[confirmed.Sum] { // mutant:V4-salvage
-		return fmt.Errorf("log entry %d has not left the state that a majority confirmed; "+
-			"use the release that wrote the log, or another replica's directory", confirmed.Index)
+		return fmt.Errorf("log entry %d %w; use the release that wrote the log, or another replica's directory", confirmed.Index, errContradicted)
+	}
+	if confirmed := batch.Confirmed; confirmed != nil && r.sums[confirmed.Sum] {
+		r.confirmedIndex = max(r.confirmedIndex, confirmed.Index)
 	}
 	if r.early {
 		r.state.AdaptEarlyEntry(batch)

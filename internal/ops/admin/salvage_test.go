@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -274,5 +275,56 @@ func TestSalvageStopsShortOfAnEntryThatCannotBeApplied(t *testing.T) {
 				t.Errorf("it reports %+v", result)
 			}
 		})
+	}
+}
+
+func TestSalvageKeepsNoContradictedEntryWithoutAWarning(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	disk, backup := crash(ctx, t), filepath.Join(t.TempDir(), "backup")
+	appendEntry := func(confirmed *pb.StateSum) uint64 {
+		index, err := testcell.AppendEntry([]string{disk.cfg.Dir}, pb.Encode(&pb.Batch{Version: version.Cell.Newest, Confirmed: confirmed}))
+		must(t, err)
+		return index
+	}
+	wrong := appendEntry(nil)
+	appendEntry(&pb.StateSum{Index: appendEntry(nil), Sum: 1})
+	isSuspect := func(upTo uint64) bool {
+		result, err := Salvage(ctx, disk.cfg.Dir, upTo, backup, nil)
+		must(t, err)
+		return strings.Contains(fmt.Sprint(result.Warnings), "SUSPECT")
+	}
+	if !isSuspect(wrong) || !isSuspect(wrong+1) {
+		t.Error("an entry that may have gone wrong is kept with no warning")
+	}
+	_, err := Salvage(ctx, disk.cfg.Dir, 0, backup, nil)
+	bad, ok := errors.AsType[*EntryError](err)
+	if !ok || bad.UpTo >= wrong {
+		t.Fatalf("entry %d is in doubt, and the salvage gave %#v", wrong, err)
+	}
+	if isSuspect(bad.UpTo) {
+		t.Errorf("entry %d was confirmed, and yet is suspect", bad.UpTo)
+	}
+}
+
+func TestSalvageOfDataThatWasBeingSetAside(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	disk, backup := crash(ctx, t), filepath.Join(t.TempDir(), "backup")
+	must(t, os.WriteFile(filepath.Join(disk.cfg.Dir, "DISPUTED"), []byte("an audit"), 0o600))
+	whole, err := Salvage(ctx, disk.cfg.Dir, 0, backup, nil)
+	must(t, err)
+	incoming := filepath.Join(disk.cfg.Dir, "quarantine", "incoming")
+	entries, err := os.ReadDir(disk.cfg.Dir)
+	must(t, errors.Join(err, os.MkdirAll(incoming, 0o700)))
+	for _, moved := range entries { // in the order of a replica's own moves
+		must(t, os.Rename(filepath.Join(disk.cfg.Dir, moved.Name()), filepath.Join(incoming, moved.Name())))
+		for _, dir := range []string{disk.cfg.Dir, incoming} {
+			got, err := Salvage(ctx, dir, 0, backup, nil)
+			got.SetAside = whole.SetAside
+			if err != nil || !reflect.DeepEqual(got, whole) {
+				t.Errorf("after the move of %s, %s gave %+v (%v), and not %+v", moved.Name(), dir, got, err, whole)
+			}
+		}
 	}
 }

@@ -23,11 +23,12 @@ type Salvage struct {
 	// Warnings say, for an operator, what is wrong with the directory.
 	Warnings []string
 
-	root folder
-	opts Options
-	lock io.Closer
-	db   *database
-	log  logFragments
+	root     folder
+	incoming folder // has part of the data, if a crash has interrupted a Quarantine
+	opts     Options
+	lock     io.Closer
+	db       *database
+	log      logFragments
 }
 
 // OpenSalvage reads the directory at path. It fails with ErrDamaged only if the Store
@@ -35,7 +36,8 @@ type Salvage struct {
 func OpenSalvage(path string, opts Options) (*Salvage, error) {
 	opts = opts.withDefaults().fitDisk(path)
 	opts.FS, opts.readOnly = unlockedFS{opts.FS}, true
-	s := &Salvage{root: folder{opts.FS, path}, opts: opts}
+	s := &Salvage{root: ownerOfIncoming(folder{opts.FS, path}), opts: opts}
+	s.incoming = (&Dir{root: s.root}).incoming()
 	if _, err := opts.FS.Stat(path); err != nil {
 		return nil, err
 	}
@@ -48,6 +50,22 @@ func OpenSalvage(path string, opts Options) (*Salvage, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// ownerOfIncoming returns the data directory for which f is gathering a copy, or else f.
+func ownerOfIncoming(f folder) folder {
+	if owner := f.sub("..").sub(".."); (&Dir{root: owner}).incoming().path == f.join(".") {
+		return owner
+	}
+	return f
+}
+
+// holderOf returns the folder in which a part of the data is.
+func (s *Salvage) holderOf(name string) folder {
+	if _, err := s.root.fs.Stat(s.incoming.join(name)); err == nil {
+		return s.incoming
+	}
+	return s.root
 }
 
 // ReadIdentity says whose data the directory at path holds. It takes no lock.
@@ -66,7 +84,7 @@ func isUnreadable(err error) bool { return errors.Is(err, ErrDamaged) || errors.
 
 func (s *Salvage) readIdentity() error {
 	var label identityLabel
-	err := s.root.readLabel(identityName, &label)
+	err := s.holderOf(identityName).readLabel(identityName, &label)
 	if isUnreadable(err) {
 		s.warn("It is not known which cell or replica this is: %v.", err)
 		return nil
@@ -79,10 +97,14 @@ func (s *Salvage) readIdentity() error {
 
 // readMarkerFiles passes on what the replica wrote down about its own trouble.
 func (s *Salvage) readMarkerFiles() {
-	if cause, err := s.root.read(causeName); err == nil {
+	if cause, err := s.holderOf(causeName).read(causeName); err == nil {
 		s.warn("This copy was set aside because: %s.", bytes.TrimSpace(cause))
 	}
-	if why, disputed, err := s.root.dispute(); err != nil {
+	why, disputed, err := s.holderOf(disputeName).dispute()
+	if err == nil && !disputed {
+		why, disputed, err = s.holderOf(marksName).dispute()
+	}
+	if err != nil {
 		s.warn("SUSPECT: It is not known whether this state was in dispute: %v.", err)
 	} else if disputed {
 		s.warn("SUSPECT: The replica halted because its state is in dispute: %s.", why)
@@ -91,14 +113,15 @@ func (s *Salvage) readMarkerFiles() {
 
 func (s *Salvage) openStore() error {
 	var label liveStoreLabel
-	err := s.root.readLabel(liveStoreName, &label)
+	err := s.holderOf(liveStoreName).readLabel(liveStoreName, &label)
 	if isUnreadable(err) {
 		label.ID, err = s.guessLiveStore(err)
 	}
 	if err != nil {
 		return err
 	}
-	if s.db, err = openDatabase(s.root.sub(storeName(label.ID)), s.opts, false); err != nil {
+	name := storeName(label.ID)
+	if s.db, err = openDatabase(s.holderOf(name).sub(name), s.opts, false); err != nil {
 		return err
 	}
 	if err := s.db.acquire(); err != nil {
@@ -115,7 +138,8 @@ func (s *Salvage) guessLiveStore(cause error) (oldest uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, name := range names {
+	moved, _ := s.incoming.list() // what cannot be listed cannot be used
+	for _, name := range append(names, moved...) {
 		if id, ok := parseStoreName(name); ok && (oldest == 0 || id < oldest) {
 			oldest = id
 		}
@@ -128,8 +152,9 @@ func (s *Salvage) guessLiveStore(cause error) (oldest uint64, err error) {
 }
 
 func (s *Salvage) readLog() error {
-	s.log.format = formatOfLog(s.root)
-	r := recovery{dir: s.root.sub(logName), format: s.log.format}
+	holder := s.holderOf(logName)
+	s.log.format = formatOfLog(holder)
+	r := recovery{dir: holder.sub(logName), format: s.log.format}
 	err := inOrder(r.list, r.readSecret, r.replay, r.trim)
 	switch {
 	case errors.Is(err, os.ErrPermission):
