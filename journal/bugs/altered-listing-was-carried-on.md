@@ -25,5 +25,5 @@ Each update now takes time in proportion to the listing:
 
 | children | Go | Python |
 |---|---|---|
-| 1,000 | 4 µs | 0.2 ms |
-| a million | 6 ms | 0.4 s, beside the 0.06 s that it took to copy them |
+| 1,000 | 3 µs | 0.2 ms |
+| a million | 7 ms | 0.4 s, beside the 0.06 s that it took to copy them |

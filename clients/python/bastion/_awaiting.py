@@ -1,6 +1,9 @@
 """The driver's waits, for a task. The driver's thread wakes the event loop, so a wait takes no thread."""
 
 import asyncio
+import contextlib
+import weakref
+from collections import deque
 from collections.abc import Callable
 from concurrent import futures
 from typing import TypeVar
@@ -13,22 +16,47 @@ from ._driver import MAX_WAIT, Driver, Outcome, Signal
 T = TypeVar("T")
 
 
+class _Loop:
+    """Wakes any number of one event loop's tasks with one system call."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self.due: deque[asyncio.Event] = deque()
+
+    def wake(self) -> None:
+        with contextlib.suppress(RuntimeError):  # it is closed
+            self._loop.call_soon_threadsafe(self._set_due)
+
+    def _set_due(self) -> None:
+        while self.due:
+            self.due.popleft().set()
+
+
+_loops: weakref.WeakValueDictionary[int, _Loop] = weakref.WeakValueDictionary()  # by id, while any of its tasks waits
+
+
 class _Task:
     """A Waiter."""
 
-    def __init__(self) -> None:
+    def __init__(self, driver: Driver) -> None:
         self.loop = asyncio.get_running_loop()
         self.woken = asyncio.Event()
+        self._driver = driver
+        self._waker = _loops.get(id(self.loop)) or _loops.setdefault(id(self.loop), _Loop(self.loop))
 
     def release(self) -> None:
-        self.loop.call_soon_threadsafe(self.woken.set)
+        self._waker.due.append(self.woken)
+        if self._driver.is_current_thread:
+            self._driver.after_step.add(self._waker.wake)
+        else:
+            self._waker.wake()
 
 
 async def wait(driver: Driver, signal: Signal, ready: Callable[[], object], deadline: int, poll: float = MAX_WAIT) -> None:
     """Like Driver.wait."""
     if ready():
         return
-    task = _Task()
+    task = _Task(driver)
     try:
         signal.waiters.add(task)
         driver._on_stop.waiters.add(task)

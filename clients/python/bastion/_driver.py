@@ -9,10 +9,14 @@ Two things are read without waiting for the driver: the Status, which is replace
 which counts only if no step overlapped it. Both are judged by a fresh reading of the clock, so they are
 right even if the driver's thread has not run for a long time.
 
+A renewal waits for nothing else. A step does a bounded amount of what is posted, and reads no file and calls no handler of logs.
+Each system call gives up the interpreter's lock, which a busy program is slow to give back, so event loops are woken only after a step has sent.
+
 A fork leaves a real thread behind, but copies a green one, such as eventlet's. The copy has the parent's
 socket, so it must stop without a word. Were it to acknowledge an invalidation, the parent's cache would be stale.
 """
 
+import contextlib
 import copy
 import logging
 import os
@@ -23,7 +27,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
-from . import _clock, _threads, errors
+from . import _clock, _log, _threads, errors
 from ._core.addresses import AddressBook
 from ._core.cache import Answer
 from ._core.calls import Call
@@ -34,14 +38,15 @@ from ._core.session import Session
 from ._link import Link, Transport
 from ._waker import Waker
 
-log = logging.getLogger("bastion")
-
 T = TypeVar("T")
 
 # The longest that any thread waits without looking at the clock, in seconds. Timers stand
 # still while the machine sleeps, and on Windows a wait for a lock cannot be interrupted.
 MAX_WAIT = 1.0
 
+MAX_STEP_ACTIONS = 1000  # of those that are posted
+
+_driver_threads: set[tuple[int, int, int]] = set()  # as _this_thread names them
 _forks = 0  # between the process that first imported this module and this one
 
 
@@ -57,6 +62,19 @@ if hasattr(os, "register_at_fork"):
 def _this_process() -> tuple[int, int]:
     # A fork by C code may run no hook, and a descendant may be given its ancestor's pid. One or the other will tell.
     return os.getpid(), _forks
+
+
+def _this_thread() -> tuple[int, int, int]:
+    return *_this_process(), threading.get_ident()
+
+
+def may_wait() -> bool:
+    """This is false on a driver's thread, where the garbage collector may run any of the application's finalizers."""
+    return _this_thread() not in _driver_threads
+
+
+def _cannot_wait() -> errors.Error:
+    return errors.ClaimInDoubt("the garbage collector made this call on the thread that renews a session, so it goes on with nobody waiting")
 
 
 class Waiter(Protocol):
@@ -121,6 +139,8 @@ class Driver:
         self.changed = Signal()  # the status, or the connector's refusal
         self.stopped = False  # there will be no more steps
         self.on_finish: list[Callable[[], None]] = []  # called once its descriptors are closed
+        self.after_step: set[Callable[[], None]] = set()  # each is called once, when the present step has sent
+        self._thread: int | None = None
         self._on_stop = Signal()
         self._exiting_thread: int | None = None
         self._process = _this_process()
@@ -128,20 +148,24 @@ class Driver:
         self._posted: deque[Callable[[], None]] = deque()
         self._may_sleep = False  # while it is false, the driver will look at what is posted before it next waits
 
-        self._waker = Waker()
-        self._selector = selectors.DefaultSelector()
-        self._selector.register(self._waker.reader, selectors.EVENT_READ)
-
-        rand = random.SystemRandom()
+        rand = random.Random()  # which the system seeds. SystemRandom would make a system call for each number.
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
         self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None, lease=lease)
-        self.link = Link(self.session, self.connector, transport, self._selector, lambda: self.post(lambda: None))
+        self._resources = contextlib.ExitStack()
         try:
-            _threads.start(self._run, "bastion")
-        except RuntimeError as e:
-            self._selector.close()
-            self._waker.close()
-            raise errors.LimitExceeded(f"a client needs a thread: {e}") from e
+            self._start(transport)
+        except (OSError, RuntimeError) as e:
+            self._resources.close()
+            raise errors.LimitExceeded(f"a client needs a thread and some descriptors: {e}") from e
+
+    def _start(self, transport: Transport) -> None:
+        self._waker = self._resources.enter_context(contextlib.closing(Waker()))
+        self._selector = self._resources.enter_context(selectors.DefaultSelector())
+        self._selector.register(self._waker.reader, selectors.EVENT_READ)
+        if transport.credentials:
+            self._resources.callback(transport.credentials.keep_reading())
+        self.link = Link(self.session, self.connector, transport, self._selector, lambda: self.post(lambda: None))
+        _threads.start(self._run, "bastion")
 
     # For any thread.
 
@@ -149,6 +173,10 @@ class Driver:
     def forked(self) -> bool:
         """Whether this is a copy of the driver in a child process, where nothing of the session may be used."""
         return self._process != _this_process()
+
+    @property
+    def is_current_thread(self) -> bool:
+        return self._thread == threading.get_ident()
 
     def state(self, status: Status | None = None) -> State:
         return State.CLOSED if self.forked else (status or self.status).state_at(_clock.now())
@@ -176,6 +204,8 @@ class Driver:
 
     def wait(self, signal: Signal, ready: Callable[[], object], deadline: int, poll: float = MAX_WAIT) -> bool:
         """Wait until something is ready, the deadline comes, or there will be no more steps. Report whether it is ready."""
+        if not may_wait() and self.left_to_wait(ready, deadline) > 0:
+            raise _cannot_wait()
         waiter = threading.Lock()
         waiter.acquire()
         try:
@@ -222,6 +252,9 @@ class Driver:
     def call(self, outcome: Outcome[T], start: Callable[[], Call | None], deadline: int) -> T:
         """Start a call in a step and wait for its outcome. At the deadline, or if the wait is interrupted, cancel it."""
         begin, cancel = self.cancellable(start)
+        if not may_wait():
+            self.post(begin)
+            raise _cannot_wait()
         try:
             self.post(begin)
             if self.wait(outcome.signal, outcome.is_set, deadline):
@@ -250,31 +283,39 @@ class Driver:
         old, leases = self.status, self.session.leases
         doubts = old.doubts + (leases.state is not State.SAFE)
         self.status = Status(leases.state, leases.session_until, leases.granted, old.serial + 1, doubts)
-        # Nothing is logged at a close. It may come from a signal handler, whose thread may hold the log's mutex.
         if leases.state is not old.state and leases.state is not State.CLOSED:
             level = logging.INFO if leases.state is State.SAFE else logging.WARNING
-            log.log(level, "session %d is now in state %s", self.session.id, leases.state.value)
+            _log.add(level, "session %d is now in state %s", self.session.id, leases.state.value)
         self.changed.notify()
 
     def _run(self) -> None:
+        self._thread = threading.get_ident()
+        _driver_threads.add(_this_thread())
         try:
             while not self.session.finished and not self.forked:
                 due = max(min(self.session.deadline(), self.connector.deadline(), self.link.deadline()), self.session.leases.now)
                 self._step(due, self._select(due))
-        except BaseException:
-            log.exception("the client has failed, and gives up its session")
+        except BaseException:  # noqa: BLE001 - it is logged
+            _log.logger.exception("the client has failed, and gives up its session")
             self._steps |= 1  # there are no more cache hits
             self.status = self.status._replace(state=State.EXPIRED)
             self.session.abandon(State.EXPIRED)
         finally:
             if not self.forked:
                 self.link.close()
-                self._selector.close()
-                self._waker.close()
+                self._resources.close()
                 for action in self.on_finish:
                     action()
             self.stopped = True
             self._on_stop.notify()
+            self._wake_others()
+            self._thread = None
+            _driver_threads.discard(_this_thread())
+
+    def _wake_others(self) -> None:
+        while self.after_step:
+            self.after_step.pop()()
+        _log.pass_on()
 
     def _select(self, due: int) -> bool:
         """Wait for a reason to take a step, and report whether the waker was one."""
@@ -288,7 +329,7 @@ class Driver:
             return
         if was_woken:  # a call in vain would give up the interpreter's lock, and then wait for it
             self._waker.drain()
-        actions = [self._posted.popleft() for _ in range(len(self._posted))]
+        actions = [self._posted.popleft() for _ in range(min(len(self._posted), MAX_STEP_ACTIONS))]
         frames = self.link.read()
         # The clock is read after all that the step will handle has arrived. With an earlier reading a process
         # that was paused just here could serve a hit past its lease (P5), or miss that the lease had lapsed (C6).
@@ -303,7 +344,7 @@ class Driver:
             action()
         if not self.forked:
             self.link.resume_attempts()
-        if self.forked:  # while the step was logging, which lets other green threads run
+        if self.forked:  # while the step let other green threads run
             return
         silent = self.session.tick()
         if silent:
@@ -313,3 +354,4 @@ class Driver:
 
         if self.link.refusal:
             self.changed.notify()
+        self._wake_others()

@@ -5,7 +5,7 @@ import os
 import sys
 import threading
 
-from . import _clock, _threads
+from . import _clock, _log, _threads
 from ._driver import Driver
 
 TIMEOUT = 1.0  # seconds for which an exit waits for the cell
@@ -50,13 +50,14 @@ def _end_workers_sessions() -> None:
 
 def end_sessions() -> None:
     drivers = [driver for driver in _drivers.copy() if not driver.forked]
-    if not drivers or sys.is_finalizing():  # by when their threads no longer run
+    if sys.is_finalizing():  # by when their threads no longer run
         return
     deadline = _clock.deadline(TIMEOUT)
     for driver in drivers:
         driver.exit()
     for driver in drivers:
         driver.join(deadline)
+    _log.await_handled(_clock.remaining(deadline) or 0)
 
 
 def _applications_threads() -> list[threading.Thread]:

@@ -6,7 +6,7 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import _hosts, _tls, errors
+from . import _hosts, _log, _tls, errors
 from ._connection import Connection, Dialer, call_dialer, open_connection
 from ._core import codec, messages
 from ._core.address import split_address
@@ -15,8 +15,6 @@ from ._core.pace import Attempt, Verb
 from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
 from ._steps import Steps, Wait
-
-log = logging.getLogger("bastion")
 
 # A server checks what a hello says has been seen of the cell (R2). For so long that stands, though the client has since seen more.
 FRESH_HELLO = 4 * SECOND
@@ -48,7 +46,6 @@ class Link:
         # Attempts, and names that are being looked up, oldest first. The selector has the sockets of each Wait.
         self._tasks: dict[Attempt | str, tuple[Steps[None], Wait]] = {}
         self._answered: dict[Attempt, Connection] = {}  # that the connector has yet to use or close
-        self._news: list[str] = []  # to log
         self._connection: Connection | None = None
         self._has_session = False  # as the connector knows it
         self._unreachable: list[str] = []  # as of the latest frame
@@ -156,7 +153,7 @@ class Link:
         is_outdated = attempt.hello and attempt.hello.seen < self._connector.book.seen and now - attempt.since > FRESH_HELLO
         if isinstance(outcome, Exception):
             self._connector.failed(now, attempt, outcome)
-            self._news.append(f"cannot connect to {attempt.address}: {outcome}")
+            _log.add(logging.INFO, "cannot connect to %s: %s", attempt.address, outcome)
         elif is_outdated:
             outcome.close()
             self._connector.failed(now, attempt, ConnectionError("the server answered a hello that is out of date"))
@@ -175,8 +172,6 @@ class Link:
                     self._selector.register(sock, wait.event)
                 self._tasks[key] = steps, wait
         self._act()
-        while self._news:  # last, since logging lets a green thread fork
-            log.info("%s", self._news.pop(0))
 
     def _unregister(self, wait: Wait) -> None:
         for sock in wait.socks:
@@ -197,7 +192,7 @@ class Link:
         self.reconnects += self._session.secret != 0
         self._session.connected(connection.welcome.takes_fragments)
         self._look_up_ahead()
-        self._news.append(f"connected to {connection.address}")
+        _log.add(logging.INFO, "connected to %s", connection.address)
 
     def _look_up_ahead(self) -> None:
         if not self._transport.dialer:  # the application's dialer has its own idea of names
@@ -205,7 +200,7 @@ class Link:
 
     def hang_up(self, reason: str) -> None:
         if self._connection:
-            log.info("left %s: %s", self._connection.address, reason)
+            _log.add(logging.INFO, "left %s: %s", self._connection.address, reason)
         self._close_connection()
         self._session.disconnected()
         self._connector.disconnected(self._session.leases.now)

@@ -9,14 +9,15 @@ import re
 import selectors
 import socket
 import ssl
+import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib import parse
 
-from . import errors
+from . import _threads, errors
 from ._core.endpoints import Untrusted
 from ._steps import Steps, when_ready
 
@@ -31,7 +32,7 @@ class Credentials:
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self._directory = Path(directory).absolute()
-        self._read_at = time.monotonic()
+        self._reviewed_at = time.monotonic()
         try:
             self._bundle = _Bundle(self._directory, self._read())
         except (OSError, ValueError) as e:
@@ -40,16 +41,27 @@ class Credentials:
     def _read(self) -> dict[str, str]:
         return {name: _read_text(self._directory / name) for name in _FILES}
 
+    def keep_reading(self) -> Callable[[], None]:
+        """Read the files now, and again at each review, on a thread that no renewal waits for. Return a function that ends that."""
+        stopped = threading.Event()
+
+        def run() -> None:
+            while not stopped.wait(REVIEW_INTERVAL):
+                self._reload()
+
+        self._reload()
+        _threads.start(run, "bastion-credentials")
+        return stopped.set
+
     def secure(self, sock: socket.socket, timeout: float) -> Steps[ssl.SSLSocket]:
         """Do a handshake, and return the connection if the other end is a server of our cell."""
-        self._reload()
         return self._bundle.secure(sock, timeout)
 
     def review(self, sock: socket.socket) -> None:
         """Raise ConnectionError if a connection's server may have been revoked since the handshake, or has expired."""
         assert isinstance(sock, ssl.SSLSocket)
-        if time.monotonic() - self._read_at >= REVIEW_INTERVAL:
-            self._reload()
+        if time.monotonic() - self._reviewed_at >= REVIEW_INTERVAL:
+            self._reviewed_at = time.monotonic()
             certificate = sock.getpeercert()
             if certificate and time.time() > ssl.cert_time_to_seconds(str(certificate["notAfter"])):
                 raise ConnectionError("its certificate has expired")
@@ -57,7 +69,6 @@ class Credentials:
             raise ConnectionError("the credentials have changed, so the server must be verified again")
 
     def _reload(self) -> None:
-        self._read_at = time.monotonic()
         try:
             files = self._read()
             if files != self._bundle.files:

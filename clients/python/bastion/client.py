@@ -13,7 +13,7 @@ from ._core.cache import Answer
 from ._core.lease import State
 from ._core.listing import Progress
 from ._core.protocol import MAX_OPS, MAX_REQUEST, NEVER, SECOND, check_path, listing_name
-from ._driver import Driver, Outcome
+from ._driver import Driver, Outcome, may_wait
 from ._link import Transport
 from ._recovery import Recovery
 from .feed import Feed, Tree, _read_tree
@@ -417,12 +417,16 @@ class Client:
 
     def _end_session(self, timeout: float | None) -> None:
         driver = self._driver
+        tells_cell = timeout is None or timeout > 0
+        if tells_cell and not may_wait():
+            driver.post(self._session.close)
+            raise errors.Unavailable("a finalizer cannot wait for the cell to confirm the close, which goes on")
         try:
-            if timeout is None or timeout > 0:
+            if tells_cell:
                 driver.post(self._session.close)
                 driver.join(_clock.deadline(timeout))
         finally:
-            # The driver may be waiting to log, for a mutex that this thread held when a signal interrupted it.
+            # A finalizer on the driver's thread may be waiting for a mutex that this thread held when a signal interrupted it.
             driver.abandon(_clock.deadline(STOP_TIMEOUT))
         if (self._session.left_open or not driver.stopped) and not driver.forked:
             raise errors.Unavailable("the cell did not confirm the close, so the session lasts until its lease runs out")

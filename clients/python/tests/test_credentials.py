@@ -5,13 +5,15 @@ import shutil
 import ssl
 import subprocess
 import tempfile
+import threading
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import bastion
 from bastion import _tls
 
-from .cell import PROGRAM, needs_cell
+from .cell import PROGRAM, Cell, eventually, needs_cell
 
 CASES = Path(__file__).parent / "../../../internal/net/trust/testdata/directories.json"
 
@@ -24,6 +26,18 @@ class CredentialsTest(unittest.TestCase):
         argv = [PROGRAM, "certs", "init", f"--dir={folder.name}/certs", "--cell-name=prod", "--members=r1=127.0.0.1:1"]
         subprocess.run(argv, check=True, capture_output=True)
         return Path(folder.name, "certs", "admin")
+
+    def test_the_thread_that_renews_reads_no_file(self):
+        client, readers, read = Cell(self.addCleanup, "--replicas=1", "--tls").connect(), [], _tls._read_text
+
+        def note_reader(path):
+            readers.append(threading.current_thread().name)
+            return read(path)
+
+        with mock.patch.object(_tls, "_read_text", note_reader):
+            client._driver.post(lambda: client._driver.link.hang_up("for the test"))
+            eventually(lambda: readers and client.stats.reconnects)
+        self.assertNotIn("bastion", readers)
 
     def test_directories_are_read_as_every_client_reads_them(self):
         issued, other = self.issue(), self.issue()

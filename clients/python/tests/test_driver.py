@@ -452,6 +452,69 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(copies, [claim] * len(copies))  # it may have been sent again, but there is no other
         self.assertEqual(change.release, claim[0])
 
+    def test_a_finalizer_on_the_drivers_thread_waits_for_nothing_and_its_changes_go_on(self):
+        def holding():
+            with self.lock:
+                try:
+                    yield
+                finally:
+                    self.client.write("/last", b"")
+
+        generator, raised = holding(), queue.Queue()
+        next(generator)
+
+        def collect():
+            try:
+                generator.close()
+            except bastion.Error as e:
+                raised.put(e)
+
+        self.addCleanup(setattr, self.client._driver, "stopped", True)  # or a driver that waits for itself would never end
+        self.addCleanup(self.client._driver.abandon, _clock.deadline(PATIENCE))
+        self.client._driver.post(collect)
+        self.assertIsInstance(raised.get(timeout=PATIENCE), bastion.UnknownOutcome)
+        self.assertEqual(self.cell.changes.get(timeout=PATIENCE).txn.ops[0].path, "/last")
+        eventually(lambda: self.cell.changes.get(timeout=PATIENCE).release)
+
+    def test_a_keep_alive_does_not_wait_for_all_that_is_posted(self):
+        driver, thaw, sent = self.client._driver, self.freeze_driver(), queue.Queue()
+        driver.post(lambda: setattr(self, "slept", 390))  # as if the backlog took so long
+        for _ in range(5000):
+            driver.post(lambda: None)
+        before = driver.session.leases.last_keep_alive
+        driver.post(lambda: sent.put(driver.session.leases.last_keep_alive - before))
+        thaw.set()
+        self.assertGreater(sent.get(timeout=PATIENCE), 300 * SECOND)
+
+    def test_a_step_wakes_an_event_loop_once_for_all_its_tasks(self):
+        async def main():
+            guards = [self.lock.guard() for _ in range(100)]
+            tasks = [asyncio.create_task(aio.Guard(guard).sleep()) for guard in guards]
+            await asyncio.sleep(0)
+            loop = asyncio.get_running_loop()
+            with mock.patch.object(loop, "call_soon_threadsafe", wraps=loop.call_soon_threadsafe) as wake:
+                self.client._driver.post(self.client._driver.changed.notify)
+                self.sync()
+                self.sync()
+            self.assertEqual(wake.call_count, 1)
+            self.lock._start_release()
+            self.assertEqual(await asyncio.gather(*tasks), [False] * len(tasks))
+
+        asyncio.run(main())
+
+    def test_a_handler_of_logs_that_blocks_holds_up_no_renewal(self):
+        output, log = io.StringIO(), logging.getLogger("bastion")
+        handler = logging.StreamHandler(output)
+        log.addHandler(handler)
+        self.addCleanup(log.removeHandler, handler)
+        self.addCleanup(log.setLevel, log.level)
+        log.setLevel(logging.WARNING)
+        with handler.lock:
+            self.slept = 1200
+            self.sync()
+            self.cell.keep_alives.get(timeout=PATIENCE)
+        eventually(lambda: "jeopardy" in output.getvalue())
+
     def test_a_bug_in_the_driver_ends_the_session(self):
         with self.assertLogs("bastion", "ERROR"):
             self.client._driver.post(lambda: 1 / 0)

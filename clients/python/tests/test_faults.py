@@ -111,6 +111,7 @@ class FaultTest(unittest.TestCase):
             os.kill(proxy["pid"], signal.SIGTERM)
             eventually(lambda: client.stats.reconnects)
             client.check(lock.sequencer)
+            bastion._log.await_handled(PATIENCE)
         self.assertTrue(guard.held)
         self.assertFalse(
             [line for line in logs.output if "left" in line and "silent" not in line], "it should have moved before it was cut off"

@@ -4,7 +4,6 @@ import asyncio
 import threading
 import time
 import unittest
-from collections.abc import Callable, Iterator
 from unittest import mock
 
 import bastion
@@ -72,39 +71,3 @@ class KnownIssuesTest(unittest.TestCase):
                 thread.join(PATIENCE)
         with knownbug.expect(self):
             self.assertLess(len(left), calls)
-
-    def test_known_issue_a_collected_generator_stops_the_renewals(self) -> None:
-        client = self.cell.connect()
-        driver = client._driver
-
-        def holding() -> Iterator[None]:
-            with client.lock("/lock", create=True):
-                yield
-
-        generator = holding()
-        next(generator)
-        collected, rescued = threading.Event(), threading.Event()
-        wait = driver.wait
-
-        def collect() -> None:
-            """Do what the collector may do on any thread, on the one that renews."""
-            try:
-                generator.close()
-            except InterruptedError:
-                pass
-            finally:
-                collected.set()
-
-        def wait_until_rescued(signal: object, ready: Callable[[], object], deadline: int, poll: float = 0.01) -> bool:
-            is_ready = wait(signal, lambda: ready() or rescued.is_set(), deadline, poll)
-            if rescued.is_set():
-                raise InterruptedError
-            return is_ready
-
-        with mock.patch.object(driver, "wait", wait_until_rescued):
-            driver.post(collect)
-            goes_on = collected.wait(1)
-            rescued.set()
-            self.assertTrue(collected.wait(PATIENCE))
-        with knownbug.expect(self):
-            self.assertTrue(goes_on)
