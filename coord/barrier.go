@@ -4,7 +4,8 @@ package coord
 //
 //   - Each call of Wait has a ticket, which is sequential and ephemeral. The first so many parties with tickets are a round.
 //   - A ticket outlasts a caller that is killed or cut off. So once a round is full, each of its parties makes a
-//     confirmation, which names the round's last ticket. All who confirm were waiting when that ticket was made.
+//     confirmation, which names the newest ticket of them all. All who confirm were waiting when that was made.
+//     A party that has come back behind others confirms its earlier ticket.
 //   - The gate holds the last ticket that may pass. Whoever sees that every party has confirmed writes it.
 //
 // A party deletes its confirmations before Wait returns nil. So a ticket that has passed and is still confirmed
@@ -73,33 +74,38 @@ func (b Barrier) Wait(ctx context.Context, party string) error {
 type waiter struct {
 	Barrier
 	party            string
-	place            *Hold // the ticket's file
+	hold             *Hold // the ticket's file
 	ticket           string
+	round            string // the last ticket of the full round that its party was last seen in
 	mayHaveConfirmed bool
 }
 
 func (w *waiter) takeTicket(ctx context.Context) (err error) {
 	prefix := w.party + ticketSeparator
-	w.place, err = newHold(ctx, w.Client, "", bastion.OpCreateSequential(w.file(prefix), nil, bastion.Ephemeral(), bastion.Parents()))
+	w.hold, err = newHold(ctx, w.Client, "", bastion.OpCreateSequential(w.file(prefix), nil, bastion.Ephemeral(), bastion.Parents()))
 	if err == nil {
-		w.ticket = strings.TrimPrefix(path.Base(w.place.path), prefix)
+		w.ticket = strings.TrimPrefix(path.Base(w.hold.path), prefix)
 	}
 	return err
 }
 
 func (w *waiter) mayPass(s barrierState) bool {
-	return w.ticket <= s.passed || len(s.unheardPasses(w.party)) > 0
+	roundHasPassed := w.round != "" && w.round == s.passed // though the earlier ticket that it confirmed may have gone
+	return w.ticket <= s.passed || roundHasPassed || len(s.unheardPasses(w.party)) > 0
 }
 
 // advance does all that the waiter can do for its round, and returns the state that it then finds.
 func (w *waiter) advance(ctx context.Context) (barrierState, error) {
 	for {
 		s, err := w.read(ctx)
-		switch {
-		case err != nil, w.mayPass(s), w.ticket > s.last:
+		place := s.placeInRound(w.party, w.ticket)
+		if err != nil || w.mayPass(s) || place == "" {
 			return s, err
-		case !s.hasConfirmed(w.ticket):
-			err = w.confirm(ctx, s)
+		}
+		w.round = s.last
+		switch {
+		case !s.hasConfirmed(place):
+			err = w.confirm(ctx, s, place)
 		case s.confirmedParties() == w.Parties:
 			_, err = w.Client.Write(ctx, w.file(gateName), []byte(s.last), bastion.IfGeneration(s.generation))
 		default:
@@ -112,19 +118,22 @@ func (w *waiter) advance(ctx context.Context) (barrierState, error) {
 }
 
 // confirm replaces the waiter's confirmation. The guard keeps a late one from looking like a pass that nobody heard of.
-func (w *waiter) confirm(ctx context.Context, s barrierState) error {
-	if w.ticket == s.last { // one party of a round is enough to tidy up
+func (w *waiter) confirm(ctx context.Context, s barrierState, place string) error {
+	if w.ticket == s.newest { // one party of a round is enough to tidy up
 		if err := w.remove(ctx, s.orphans()); err != nil {
 			return err
 		}
 	}
 	steps := []bastion.Op{bastion.OpCheck(w.file(gateName), bastion.IfGeneration(s.generation))}
-	if earlier, ok := s.confirmations[w.ticket]; ok {
+	if earlier, ok := s.confirmations[place]; ok {
 		steps = append(steps, bastion.OpDelete(w.file(earlier)))
 	}
-	_, err := w.Client.Commit(ctx, append(steps, bastion.OpCreate(w.file(s.confirmationName(w.ticket)), nil))...)
+	_, err := w.Client.Commit(ctx, append(steps, bastion.OpCreate(w.file(s.confirmationName(place)), nil))...)
 	if err == nil || errors.Is(err, bastion.ErrUnknownOutcome) {
 		w.mayHaveConfirmed = true
+	}
+	if errors.Is(err, bastion.ErrExists) || errors.Is(err, bastion.ErrNotFound) {
+		return bastion.ErrConflict // with another call of the same party
 	}
 	return err
 }
@@ -143,14 +152,14 @@ func (w *waiter) pass(ctx context.Context, s barrierState) error {
 			_, _ = w.Client.Delete(ctx, w.file(party+ticketSeparator+ticket)) // if it is another session's, it goes with that
 		}
 	}
-	_ = w.place.Release(ctx) // which goes on, and has the others look at the gate again
+	_ = w.hold.Release(ctx) // which goes on, and has the others look at the gate again
 	return nil
 }
 
 // giveUp begins to withdraw the waiter, and returns the error of its call.
 func (w *waiter) giveUp(ctx context.Context, cause error) error {
 	if !w.mayHaveConfirmed {
-		_ = w.place.Release(ctx) // which goes on
+		_ = w.hold.Release(ctx) // which goes on
 		return cause
 	}
 	go w.withdraw(context.WithoutCancel(ctx))
@@ -168,7 +177,7 @@ func (w *waiter) withdraw(ctx context.Context) {
 		return err == nil, err
 	})
 	if err != nil {
-		_ = w.place.Release(ctx) // it fails only if the session has ended
+		_ = w.hold.Release(ctx) // it fails only if the session has ended
 	}
 }
 
@@ -178,7 +187,7 @@ func (w *waiter) deleteUnlessPassed(ctx context.Context) error {
 		if err != nil || w.ticket <= s.passed {
 			return err
 		}
-		_, err = w.Client.Commit(ctx, bastion.OpWrite(w.file(gateName), []byte(s.passed), bastion.IfGeneration(s.generation)), bastion.OpDelete(w.place.path))
+		_, err = w.Client.Commit(ctx, bastion.OpWrite(w.file(gateName), []byte(s.passed), bastion.IfGeneration(s.generation)), bastion.OpDelete(w.hold.path))
 		if err == nil {
 			delete(s.partyOf, w.ticket)
 			return w.remove(ctx, s.orphans())

@@ -88,6 +88,23 @@ func TestARoundWaitsForAPartyThatIsRestarted(t *testing.T) {
 	expectHeld(t, b, "b")
 }
 
+func TestAPartyThatComesBackBehindOthersTakesItsOldPlace(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, b := cell.Context(), barrierOf(2, cell.Dial())
+	ticketOfKilled(t, cell)
+	second := startWaiting(ctx, b, "b")
+	awaitChildren(t, cell, 3)
+	third := startWaiting(ctx, b, "c")
+	awaitChildren(t, cell, 4)
+	expect.Is(t, b.Wait(ctx, "a"), nil)
+	expect.Is(t, <-second, nil)
+	expect.Equal(t, len(third), 0)
+	expect.Is(t, b.Wait(ctx, "d"), nil)
+	expect.Is(t, <-third, nil)
+	expectHeld(t, b, "a")
+}
+
 func TestAPartyThatWasCountedUnawaresPassesOnce(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t)

@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-// A ticket's file is PARTY+TICKET, and a confirmation's is confirmed.TICKET.LAST.GENERATION.
+// A ticket's file is PARTY+TICKET, and a confirmation's is confirmed.TICKET.NEWEST.GENERATION.
 // The latter has no "+", so a client that knows nothing of confirmations takes none for a ticket.
 const (
 	ticketSeparator    = "+"
@@ -24,6 +24,7 @@ type barrierState struct {
 	passed        string            // the last ticket that may pass
 	generation    uint64            // of the gate
 	last          string            // the last ticket of the next round, or "" if that is not full
+	newest        string            // the newest ticket of any party in that round, which may be after last
 	partyOf       map[string]string // by ticket
 	confirmations map[string]string // their files' names, by ticket
 }
@@ -50,26 +51,40 @@ func (b Barrier) read(ctx context.Context) (barrierState, error) {
 			s.confirmations[ticket] = e.Name
 		}
 	}
-	s.last = s.lastOfRound(b.Parties)
+	s.last, s.newest = s.nextRound(b.Parties)
 	return s, nil
 }
 
-func (s barrierState) lastOfRound(parties int) (last string) {
-	round := map[string]bool{}
+func (s barrierState) nextRound(parties int) (last, newest string) {
+	round, hasEnded := map[string]bool{}, false
 	for _, ticket := range slices.Sorted(maps.Keys(s.partyOf)) {
-		if ticket <= s.passed {
-			continue
-		}
-		round[s.partyOf[ticket]] = true
-		if len(round) == parties {
-			last = ticket
+		switch party := s.partyOf[ticket]; {
+		case ticket <= s.passed:
+		case len(round) == parties && !round[party]:
+			hasEnded = true
+		default:
+			round[party] = true
+			newest = ticket
+			if len(round) == parties && !hasEnded {
+				last = ticket
+			}
 		}
 	}
-	return last
+	return last, newest
+}
+
+// placeInRound returns the ticket that a caller is to confirm: its own, or an earlier one of its party. It is "" if there is none.
+func (s barrierState) placeInRound(party, own string) (place string) {
+	for ticket, owner := range s.partyOf {
+		if owner == party && s.passed < ticket && ticket <= min(own, s.last) {
+			place = max(place, ticket)
+		}
+	}
+	return place
 }
 
 func (s barrierState) confirmationName(ticket string) string {
-	return fmt.Sprintf("%s%s.%s.%d", confirmationPrefix, ticket, s.last, s.generation)
+	return fmt.Sprintf("%s%s.%s.%d", confirmationPrefix, ticket, s.newest, s.generation)
 }
 
 // hasConfirmed reports whether a ticket is confirmed for the next round as it now stands.

@@ -15,11 +15,13 @@ An ephemeral file shows that a session is alive, not that a call is waiting. And
 
 ## Fix
 
-Once a round is full, each party confirms it, naming its last ticket. The gate opens when all have. All were then waiting when that ticket was made, however late their messages are.
+Once a round is full, each party confirms it, naming the newest of their tickets. The gate opens when all have. All were then waiting when that ticket was made, however late their messages are.
 A call that fails after it may have confirmed says `ErrUnknownOutcome`. If its round passes, the party's next call passes in its place. `coord/barrier.go` has the protocol, and `_barrier.py` follows it.
 
 A hold that is given up with its change made or on its way says `ErrUnknownOutcome` too. So does Python's `campaign`, which raised a plain `Unavailable` with its address published.
 The barrier's writes are tried again at a quota, as `Lead`'s are.
+
+At first a caller confirmed only its own ticket. An independent test then kept a round shut, by restarting a killed party behind a later one. Now such a caller confirms its party's earlier ticket.
 
 These were considered, and not built:
 

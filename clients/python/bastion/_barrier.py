@@ -35,18 +35,29 @@ class _State:
                 self.party_of[ticket] = party
             elif entry.name.startswith(_CONFIRMATION):
                 self.confirmations[entry.name.split(".")[1]] = entry.name
-        self.last = self._last_of_round(parties)  # the last ticket of the next round, or "" if that is not full
+        self.last = ""  # the last ticket of the next round, if that is full
+        self.newest = ""  # the newest ticket of any party in that round, which may be after last
+        self._find_round(parties)
 
-    def _last_of_round(self, parties: int) -> str:
-        last, in_round = "", set()
+    def _find_round(self, parties: int) -> None:
+        in_round: set[str] = set()
+        has_ended = False
         for ticket in sorted(ticket for ticket in self.party_of if ticket > self.passed):
+            if len(in_round) == parties and self.party_of[ticket] not in in_round:
+                has_ended = True
+                continue
             in_round.add(self.party_of[ticket])
-            if len(in_round) == parties:
-                last = ticket
-        return last
+            self.newest = ticket
+            if len(in_round) == parties and not has_ended:
+                self.last = ticket
+
+    def place_in_round(self, party: str, own: str) -> str:
+        """Return the ticket that a caller is to confirm: its own, or an earlier one of its party. It is "" if there is none."""
+        tickets = (ticket for ticket, owner in self.party_of.items() if owner == party)
+        return max((ticket for ticket in tickets if self.passed < ticket <= min(own, self.last)), default="")
 
     def confirmation_name(self, ticket: str) -> str:
-        return f"{_CONFIRMATION}{ticket}.{self.last}.{self.generation}"
+        return f"{_CONFIRMATION}{ticket}.{self.newest}.{self.generation}"
 
     def has_confirmed(self, ticket: str) -> bool:
         """Whether a ticket is confirmed for the next round as it now stands."""
@@ -73,6 +84,7 @@ class Waiter:
         self._party = party
         self._place = _Place(client)
         self._ticket = ""
+        self._round: str | None = None  # the last ticket of the full round that its party was last seen in
         self._may_have_confirmed = False
 
     def wait(self, deadline: int) -> None:
@@ -108,33 +120,37 @@ class Waiter:
         """Do all that can be done for the round, and return the state if the caller may pass."""
         while True:
             state = self._read(deadline)
-            if self._ticket <= state.passed or state.unheard_passes(self._party):
+            round_has_passed = self._round == state.passed  # though the earlier ticket that it confirmed may have gone
+            if self._ticket <= state.passed or round_has_passed or state.unheard_passes(self._party):
                 return state
-            if self._ticket > state.last:
+            place = state.place_in_round(self._party, self._ticket)
+            if not place:
                 return None
+            self._round = state.last
             with contextlib.suppress(errors.Conflict):
-                if not state.has_confirmed(self._ticket):
-                    self._confirm(state, deadline)
+                if not state.has_confirmed(place):
+                    self._confirm(state, place, deadline)
                 elif state.confirmed_parties() == self._parties:
                     self._client.write(self._gate, state.last, if_generation=state.generation, timeout=_clock.remaining(deadline))
                 else:
                     return None
 
-    def _confirm(self, state: _State, deadline: int) -> None:
+    def _confirm(self, state: _State, place: str, deadline: int) -> None:
         """Replace the confirmation. The guard keeps a late one from looking like a pass that nobody heard of."""
-        if self._ticket == state.last:  # one party of a round is enough to tidy up
+        if self._ticket == state.newest:  # one party of a round is enough to tidy up
             self._remove(state.orphans(), deadline)
         steps = [op.check(self._gate, if_generation=state.generation)]
-        if earlier := state.confirmations.get(self._ticket):
+        if earlier := state.confirmations.get(place):
             steps.append(op.delete(f"{self._path}/{earlier}"))
-        steps.append(op.create(f"{self._path}/{state.confirmation_name(self._ticket)}"))
+        steps.append(op.create(f"{self._path}/{state.confirmation_name(place)}"))
         had_confirmed = self._may_have_confirmed
         self._may_have_confirmed = True  # before the call, which may be interrupted
         try:
             self._client.commit(*steps, timeout=_clock.remaining(deadline))
         except errors.Error as e:
             self._may_have_confirmed = had_confirmed or isinstance(e, errors.UnknownOutcome)
-            raise
+            if not isinstance(e, (errors.Exists, errors.NotFound)):  # or else another call of the same party was quicker
+                raise
 
     def _remove_earlier_tickets(self, state: _State, deadline: int) -> None:
         for ticket, party in state.party_of.items():

@@ -148,6 +148,17 @@ class CoordTest(unittest.TestCase):
         for party in "ab":
             self.assertRaises(TIMED_OUT, barrier.wait, party, timeout=0.2)
 
+    def test_a_party_that_comes_back_behind_others_takes_its_old_place(self):
+        client = self.cell.connect()
+        barrier = coord.Barrier(client, "/behind", 2)
+        client.create_sequential("/behind/a+", parents=True, ephemeral=True)
+        with ThreadPoolExecutor(1) as pool:
+            b = pool.submit(barrier.wait, "b", timeout=PATIENCE)
+            eventually(lambda: len(client.list("/behind").names) == 3)
+            client.create_sequential("/behind/c+", ephemeral=True)
+            barrier.wait("a", timeout=PATIENCE)
+            b.result()
+
     def test_a_party_that_has_confirmed_gives_up_in_doubt_and_withdraws(self):
         client = self.cell.connect()
         dead = client.create_sequential("/withdraws/a+", parents=True, ephemeral=True)

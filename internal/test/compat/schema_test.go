@@ -114,7 +114,8 @@ var formerNames = map[string]string{
 	"Welcome.no_master":              "adrift",
 }
 
-// madeOptional lists the fields that were recorded without presence. A caller with that schema sends the same bytes, and they mean the same.
+// madeOptional lists the fields that were recorded without presence. Code that was generated from that schema sends the same bytes,
+// and they mean the same. It never sends an empty value, which is now refused.
 var madeOptional = []string{"CommitRequest.if_held", "DeleteRequest.if_held", "WriteRequest.if_held", "Op.if_instance", "Op.if_acl_generation", "Acquire.if_instance"}
 
 // currentPath returns the name of a message, field, enum or value, after those that enclose it.
