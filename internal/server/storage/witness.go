@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,6 +50,7 @@ type WitnessFile struct {
 
 	dataTree   fileTree // in which the data directory is
 	wasChanged bool
+	faulted    atomic.Bool // the file has missed a store
 }
 
 // noteDataTree records dataTree. That also says that a directory has named the file, so it must follow the mark: see VacateWitness.
@@ -61,7 +63,11 @@ func (w *WitnessFile) noteDataTree() {
 }
 
 // InPlace reports whether the file is still where the next process will look for it, and would be believed.
-func (w *WitnessFile) InPlace() bool { return w.isAt([]byte(w.file.Name())) && w.isSealed() }
+func (w *WitnessFile) InPlace() bool {
+	info, err := w.file.Stat()
+	isWhole := err == nil && info.Size() >= int64(len(w.mapping)) && !w.faulted.Load()
+	return isWhole && w.isAt([]byte(w.file.Name())) && w.isSealed()
+}
 
 // WasChanged reports whether the words were discarded only because something had touched the file since its last process.
 func (w *WitnessFile) WasChanged() bool { return w.wasChanged }
@@ -97,9 +103,27 @@ func (w *WitnessFile) slotOf(word int) int {
 
 // set reads first, which maps the page if it has been swapped out. To do that by a write would change the ctime.
 func (w *WitnessFile) set(slot int, value uint64) {
-	if w.slots[slot].Load() != value {
-		w.slots[slot].Store(value)
-	}
+	w.useMapping(func() {
+		if w.slots[slot].Load() != value {
+			w.slots[slot].Store(value)
+		}
+	})
+}
+
+// useMapping runs access, which faults if somebody has truncated the file. That breaks the seal, so no later
+// process believes what is left. This one goes on with its copy of the words, and finds the file out of place.
+func (w *WitnessFile) useMapping(access func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			w.faulted.Store(true)
+		default:
+			panic(cause)
+		}
+	}()
+	access()
 }
 
 // DefaultWitnessDir returns the folder in which this user's witness files are kept, unless another is chosen.

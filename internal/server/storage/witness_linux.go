@@ -249,17 +249,24 @@ func (w *WitnessFile) attach(dataPath string, words int) error {
 	if err := w.mapSlots(words+noteSlots, sealed); err != nil {
 		return err
 	}
+	w.words = make([]uint64, words)
+	w.useMapping(func() { w.readWords(label, sealed) })
+	if w.faulted.Load() {
+		clear(w.words) // only some may have been read
+	}
+	return w.seal()
+}
+
+func (w *WitnessFile) readWords(label []byte, sealed bool) {
 	labelled := bytes.Equal(w.mapping[:witnessLabelSize], label)
 	w.wasChanged = labelled && !sealed
 	if !sealed || !labelled {
 		clear(w.mapping) // first, so that the right label is never found over the wrong words // mutant:witness-attach
 		copy(w.mapping, label)
 	}
-	w.words = make([]uint64, words)
 	for word := range w.words {
 		w.words[word] = w.slots[w.slotOf(word)].Load()
 	}
-	return w.seal()
 }
 
 // mapSlots allocates the file's pages, so that a full tmpfs is an error here and not a signal later.
@@ -301,7 +308,7 @@ func (w *WitnessFile) isSealed() bool {
 	var seal [8]byte
 	if _, err := w.file.ReadAt(seal[:], int64(witnessLabelSize+8*(w.noteAt+sealSlot))); errors.Is(err, io.EOF) {
 		// An earlier release made it, and its proof must outlast the upgrade. A copy shows if its mtime was kept, as backups keep it.
-		return stat.Ctim == stat.Mtim
+		return stat.Ctim == stat.Mtim && stat.Size >= int64(witnessLabelSize+8*w.noteAt)
 	}
 	return binary.NativeEndian.Uint64(seal[:]) == uint64(stat.Ctim.Nano())
 }

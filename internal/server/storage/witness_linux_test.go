@@ -205,3 +205,26 @@ func TestWitnessFileOfADirectoryThatCannotBeSeenIsKept(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTruncatedWitnessIsSurvivedAndNotBelieved(t *testing.T) {
+	for _, size := range []int64{0, witnessLabelSize, witnessLabelSize + 8} {
+		s := newWitnessSite(t)
+		w := s.open(s.data)
+		w.Store(0, 7)
+		s.must(os.Truncate(s.file, size))
+		if w.InPlace() {
+			t.Errorf("at %d bytes it is said to be in place", size)
+		}
+		w.Store(3, 8)
+		if w.Load(0) != 7 || w.Load(3) != 8 {
+			t.Errorf("at %d bytes its process has lost a word", size)
+		}
+		s.must(w.Close())
+
+		next := s.open(s.data)
+		if next.Load(0) != 0 {
+			t.Errorf("at %d bytes the next process believes what is left", size)
+		}
+		s.must(next.Close())
+	}
+}
