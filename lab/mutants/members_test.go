@@ -62,6 +62,8 @@ func init() {
 			edit("rejoin-weighCopy", "admitted <= index", "true")},
 		{"history", "a voter returns between an announcement and its change", catcher{"consensus", "TestNobodyReturnsBetweenAnAnnouncementAndItsChange"},
 			never("history-admit")},
+		{"V4", "altered members are proposed", catcher{"consensus", "TestAlteredMembersAreNotProposed"},
+			edit("V4-proposeMembers", "err != nil", "false")},
 		{"history", "an empty disk answers for a former member", catcher{"consensus", "TestEmptiedFormerMemberHelpsNoOldDisks"},
 			never("vouch-quorumOf")},
 		{"history", "the refusal names too few images", catcher{"consensus", "TestRefusalNamesEveryImageIfMoreThanABareMajorityStay"},

@@ -14,11 +14,12 @@ const maxAncestors = 32
 
 // WithAncestors returns the founding position of a cell that is restored from a backup with that lineage.
 func (p Position) WithAncestors(lineage []uint64) Position {
-	p.ancestors = slices.Clone(lineage)
+	next := p
+	next.ancestors = slices.Clone(lineage)
 	if excess := len(lineage) - maxAncestors; excess > 0 {
-		p.ancestors = slices.Delete(p.ancestors, 1, 1+excess)
+		next.ancestors = slices.Delete(next.ancestors, 1, 1+excess)
 	}
-	return p
+	return next.sealed(p)
 }
 
 // Lineage returns the ids of the ancestors of a marshalled position's cell, oldest first, and then its own.

@@ -52,10 +52,11 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 		next.admissions, next.grownTo = p.admissions.of(next.members), p.grownToAfter()
 		next.history = p.historyAfter(next)
 	case len(e.Data) == 0:
+		return next, nil, nil
 	case e.Data[0] == tagData:
-		data = e.Data[1:]
+		return next, e.Data[1:], nil
 	case e.Data[0] == tagChecksummed:
-		data = checksummedData(e)
+		return next, checksummedData(e), nil
 	case e.Data[0] == tagLease:
 		next.lease, err = decodeLeaseTerms(e.Data[1:])
 	case e.Data[0] == tagAdmission:
@@ -66,7 +67,7 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 	default:
 		err = ErrUnknownEntry
 	}
-	return next, data, err
+	return next.sealed(p), nil, err
 }
 
 func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }

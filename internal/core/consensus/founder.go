@@ -44,7 +44,7 @@ func (f *founder) recallIdentity(disk Disk) error {
 		f.self.identity.member = founderID(f.cfg.Name)
 	}
 	if complete := foundingFrom(saved.Founding); f.log.isFounding() && complete.cell() != 0 && f.ownFounding().agrees(complete) {
-		f.log.position.founding = complete
+		f.log.position = f.log.position.withFounding(complete)
 	}
 	stored := f.log.position.founding.cell()
 	if stored != 0 && saved.Cell != 0 && stored != saved.Cell {
@@ -123,7 +123,7 @@ func (f *founder) handleIntroductionReply(now clock.Instant, msg *pb.PeerMessage
 	if cell != 0 && f.self.identity.cell != 0 && cell != f.self.identity.cell {
 		return // our log belongs to another cell than our store, which must not serve either
 	}
-	f.log.position.founding = known
+	f.log.position = f.log.position.withFounding(known)
 	if cell == 0 {
 		return
 	}

@@ -86,7 +86,13 @@ func (o FoundOptions) Found(members []Member, self string, nonce, contents uint6
 	if !o.Date.IsZero() {
 		at.history.stamp = o.Date.UnixNano()
 	}
-	return at, nil
+	return at.sealed(Position{}), nil
+}
+
+func (p Position) withFounding(f founding) Position {
+	next := p
+	next.founding = f
+	return next.sealed(p)
 }
 
 // founderID returns a founder's id as a member. That need only be unique within

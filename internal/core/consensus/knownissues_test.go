@@ -9,21 +9,6 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func TestKnownIssueFlippedBitInAMembersAddressIsStoredByOthers(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
-	members := master.node.log.position.members
-	flipped := rest[0].name + ":3"
-	members[members.find(rest[0].name)].Addr = flipped
-	c.add(master)
-	c.settle()
-	knownbug.Expect(t, func() error {
-		if stored := rest[1].store.at.members; stored[stored.find(rest[0].name)].Addr == flipped {
-			return fmt.Errorf("a follower has stored %v", stored)
-		}
-		return nil
-	})
-}
-
 func TestKnownIssueFollowerWithAHungDiskStaysReady(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
 	hung := rest[0]

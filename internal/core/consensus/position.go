@@ -25,6 +25,8 @@ type Position struct {
 	admissions admissions
 	history    history
 	lease      leaseTerms
+
+	seal uint64 // see seal.go
 }
 
 // Members returns the cell's replicas as of p, sorted by name.
@@ -67,7 +69,7 @@ func ParsePosition(b []byte) (Position, error) {
 	if at.founding.cell() == 0 && (at.Index > 1 || len(at.founding.nonces) != len(members)) {
 		return Position{}, errors.New("malformed log position: it does not say how its cell was founded")
 	}
-	return at, nil
+	return at.sealed(Position{}), nil
 }
 
 // leaseTerms is what the log says about the master lease at some entry.

@@ -200,7 +200,11 @@ func (ld *leader) proposeMembers(now clock.Instant, members membership) error {
 	if err := members.check(); err != nil {
 		return err
 	}
-	if ld.raft.ProposeConfChange(encodeMembership(ld.raft.self.term, members)) != nil {
+	change := encodeMembership(ld.raft.self.term, members)
+	if err := ld.log.position.Check(); err != nil { // mutant:V4-proposeMembers
+		return err
+	}
+	if ld.raft.ProposeConfChange(change) != nil {
 		return ErrBusy
 	}
 	ld.proposed(now)

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -36,4 +38,22 @@ func TestMasterWithAnAlteredBitServesNothingAndIsRepaired(t *testing.T) {
 		t.Errorf("its disk would be set aside for %v", first.damage)
 	}
 	first.damage = nil
+}
+
+func TestReplicaWithAnAlteredMemberStopsAndKeepsItsDisk(t *testing.T) {
+	c := newCellOf(t, 1)
+	r, addr := c.replicas[0], []byte("z:1")
+	at, err := consensus.Found([]consensus.Member{{Name: r.name, Addr: unsafe.String(&addr[0], len(addr))}}, r.name, 1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.node, err = node.New(c.now, node.Config{Consensus: consensus.Config{Name: r.name}}, consensus.Disk{Position: at}, r.state, r); err != nil {
+		t.Fatal(err)
+	}
+	addr[2] ^= 2
+	c.run(10 * time.Millisecond)
+	if !errors.Is(r.damage, consensus.ErrAlteredPosition) || !errors.Is(r.damage, node.ErrFaultInMemory) {
+		t.Errorf("it stopped with %v", r.damage)
+	}
+	r.damage = nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -37,10 +38,10 @@ func (n *Node) diverge(now clock.Instant, cause error) {
 	}
 }
 
-// stopIfDamaged reports whether one of the state's own checks has failed, and if so diverges.
+// stopIfDamaged reports whether a check of the state or of the members has failed, and if so diverges.
 // Call it before anything that the state has said leaves the node.
 func (n *Node) stopIfDamaged(now clock.Instant) bool {
-	damage := n.state.Damage()
+	damage := cmp.Or(n.state.Damage(), n.consensus.Position().Check())
 	if damage != nil {
 		n.diverge(now, fmt.Errorf("%w: %w", ErrFaultInMemory, damage))
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -71,7 +72,11 @@ func (dw *diskWriter) save(s node.Save) error {
 	if err := dw.disk.dir.RaiseVersion(s.Version); err != nil {
 		return err
 	}
-	err := dw.disk.store.Save(s.Position.Marshal(), s.Position.Index, slices.Collect(s.Changes.Records()))
+	position := s.Position.Marshal()
+	if err := s.Position.Check(); err != nil {
+		return fmt.Errorf("%w: %w", node.ErrFaultInMemory, err)
+	}
+	err := dw.disk.store.Save(position, s.Position.Index, slices.Collect(s.Changes.Records()))
 	if err == nil && s.Flush {
 		dw.disk.store.Flush()
 	}
