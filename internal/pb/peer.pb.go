@@ -227,6 +227,8 @@ type PeerMessage struct {
 	ConfiguredMembers []string `protobuf:"bytes,23,rep,name=configured_members,json=configuredMembers,proto3" json:"configured_members,omitempty"`
 	// From a run that is lost: its disk is empty and nobody has vouched for it, so it may be a former member's.
 	Anonymous bool `protobuf:"varint,180,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
+	// On PONG: the sender's time of day.
+	UnixSeconds *int64 `protobuf:"varint,181,opt,name=unix_seconds,json=unixSeconds,proto3,oneof" json:"unix_seconds,omitempty"`
 	// These have the meanings of raftpb.Message. But on PRE_VOTE_REPLY, index and log_term name the
 	// last change of membership that the sender has yet to apply, if any. That is used only for status.
 	Term       uint64       `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
@@ -427,6 +429,13 @@ func (x *PeerMessage) GetAnonymous() bool {
 		return x.Anonymous
 	}
 	return false
+}
+
+func (x *PeerMessage) GetUnixSeconds() int64 {
+	if x != nil && x.UnixSeconds != nil {
+		return *x.UnixSeconds
+	}
+	return 0
 }
 
 func (x *PeerMessage) GetTerm() uint64 {
@@ -1778,7 +1787,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xc1\x10\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xfb\x10\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1794,7 +1803,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"proof_term\x18\x16 \x01(\x04R\tproofTerm\x12-\n" +
 	"\x12configured_members\x18\x17 \x03(\tR\x11configuredMembers\x12\x1d\n" +
-	"\tanonymous\x18\xb4\x01 \x01(\bR\tanonymous\x12\x12\n" +
+	"\tanonymous\x18\xb4\x01 \x01(\bR\tanonymous\x12'\n" +
+	"\funix_seconds\x18\xb5\x01 \x01(\x03H\x00R\vunixSeconds\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x19\n" +
 	"\blog_term\x18\t \x01(\x04R\alogTerm\x12\x16\n" +
@@ -1878,7 +1888,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
 	"\aVOUCHED\x10\x03\x12\f\n" +
-	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"7\n" +
+	"\bSTRANDED\x10\x04B\x0f\n" +
+	"\r_unix_secondsJ\x04\b\x0f\x10\x10J\x04\bd\x10e\"7\n" +
 	"\vPeerLaggard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"G\n" +
@@ -2042,6 +2053,7 @@ func file_peer_proto_init() {
 	file_frame_proto_init()
 	file_log_proto_init()
 	file_request_proto_init()
+	file_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -49,6 +49,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixSeconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnixSeconds))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Anonymous {
 		i--
 		if m.Anonymous {
@@ -1712,6 +1719,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Anonymous {
 		n += 3
 	}
+	if m.UnixSeconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnixSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3303,6 +3313,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Anonymous = bool(v != 0)
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixSeconds", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnixSeconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

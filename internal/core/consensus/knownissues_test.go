@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -39,23 +38,5 @@ func TestKnownIssueVotersThatCannotHearEachOtherCountAsSpare(t *testing.T) {
 			return fmt.Errorf("%d were said to be spare, but one failure stopped the cell", spare)
 		}
 		return nil
-	})
-}
-
-func TestKnownIssueOneWrongWallClockMakesEveryLogExpire(t *testing.T) {
-	c, master, rest := servingCell(t, 3)
-	wrong := rest[0]
-	wrong.wallError = 3 * day
-	c.check(master.node.HandOver(master.clock(), wrong.name, nil))
-	c.await("it is master", wrong.holdsLease)
-	c.run(3 * time.Second)
-	wrong.wallError = 0
-	c.cutPower(c.replicas...)
-	knownbug.Expect(t, func() error {
-		if c.within(10*time.Second, c.hasMaster) {
-			return nil
-		}
-		master.awaitDetail(expiryReason)
-		return errors.New(master.status().Detail)
 	})
 }

@@ -104,12 +104,13 @@ func (n *Node) Receiving(now clock.Instant, name string) {
 func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 	switch {
 	case IsPing(msg):
-		if pong := Pong(msg, n.self.identity.cell); pong != nil && msg.To == n.cfg.Name {
+		if pong := Pong(msg, n.self.identity.cell, n.cfg.TimeOfDay()); pong != nil && msg.To == n.cfg.Name {
 			n.out.send(pong)
 		}
 		return
 	case msg.GetKind() == pb.PeerMessage_PONG:
 		n.peers.handlePong(now, msg)
+		n.peers.compareWallClocks(now, msg)
 		n.follower.timer.backoff.notePong(now, msg.From)
 		return
 	case msg.GetKind() == pb.PeerMessage_PROBE_REPLY:

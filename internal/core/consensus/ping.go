@@ -31,13 +31,15 @@ func IsPing(msg *pb.PeerMessage) bool {
 // It needs no Node, so that the caller can answer as soon as a ping arrives. The round
 // trip then shows a slow network or a starved process, but not a long queue of work,
 // which any other master would have too. The caller may add a delay that no load can cause.
-func Pong(ping *pb.PeerMessage, cell uint64) *pb.PeerMessage {
+func Pong(ping *pb.PeerMessage, cell uint64, timeOfDay time.Time) *pb.PeerMessage {
 	if ping.Cell != cell {
 		return nil
 	}
 	pong := &pb.PeerMessage{Kind: pb.PeerMessage_PONG, From: ping.To, To: ping.From, ToRun: ping.FromRun, Round: ping.Round}
 	if ping.Kind == pb.PeerMessage_PROBE {
 		pong.Kind, pong.Padding = pb.PeerMessage_PROBE_REPLY, padding[:min(len(ping.Padding), len(padding))]
+	} else {
+		pong.UnixSeconds = new(timeOfDay.Unix())
 	}
 	return pong
 }
@@ -49,6 +51,8 @@ type path struct {
 	unanswered []clock.Instant // when the pings since that one were sent, oldest first
 
 	recent [64]time.Duration // the last round trips, newest first; zero where there have been too few
+
+	skew skew // see wallclock.go
 
 	member     uint64        // the id that has the name
 	silentFrom time.Duration // on the listening clock: see silence.go

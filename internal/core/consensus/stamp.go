@@ -56,7 +56,9 @@ func (ld *leader) stampIfDue(now clock.Instant) (proposed bool) {
 	if !ld.serving(now) || !ld.keepsHistory() || ld.change != nil {
 		return false
 	}
-	return now >= ld.stamps.dueAt && ld.stamp(now, nil)
+	// A log that has expired under a serving master bears a reading from before its clock jumped, or was corrected.
+	isMisdated := now.Sub(ld.stamps.lastAt) > ld.cfg.ElectionTimeout && ld.log.commit >= ld.stamps.index && ld.log.electorate.hasExpired()
+	return (now >= ld.stamps.dueAt || isMisdated) && ld.stamp(now, nil)
 }
 
 // stamp proposes a stamp, which announces that some learners are to become voters. The leader must be serving.
@@ -65,7 +67,7 @@ func (ld *leader) stamp(now clock.Instant, joining []uint64) (proposed bool) {
 	if ld.log.commit >= s.index { // mutant:history-stamp
 		s.confirmed = s.reading
 	}
-	reading := ld.cfg.TimeOfDay().UnixNano()
+	reading := ld.log.calendar.now().UnixNano()
 	entry := &pb.PeerStamp{
 		UnixNanos:    s.confirmed,
 		ElapsedNanos: int64(min(now.Sub(s.lastAt), ld.cfg.scaled(maxStampElapsed))) * ld.cfg.CalendarSpeed,
@@ -87,7 +89,11 @@ type calendar struct {
 	cfg *Config
 	// lastCommit stands in for the stamp while the log has had none: see raftLog.dateUnstamped.
 	lastCommit int64
+	// correction is zero unless this machine's clock has been found to be days wrong: see wallclock.go.
+	correction time.Duration
 }
+
+func (c *calendar) now() time.Time { return c.cfg.TimeOfDay().Add(c.correction) }
 
 // lastCommit returns about when the last entry that the log knows to be committed was proposed.
 func (e *electorate) lastCommit() time.Time {
@@ -99,7 +105,7 @@ func (e *electorate) lastCommit() time.Time {
 
 // hasExpired also reports true of a log from the future, since this machine's clock may have gone back with its disk.
 func (e *electorate) hasExpired() bool {
-	age := e.calendar.cfg.TimeOfDay().Sub(e.lastCommit())
+	age := e.calendar.now().Sub(e.lastCommit())
 	return age > logLifetime || age < -2*wallClockError // mutant:history-hasExpired
 }
 
@@ -110,7 +116,7 @@ func SaysExpired(detail string) bool { return strings.Contains(detail, expiryRea
 
 func (e *electorate) describeExpiry() string {
 	when := "over a week ago"
-	if e.lastCommit().After(e.calendar.cfg.TimeOfDay()) {
+	if e.lastCommit().After(e.calendar.now()) {
 		when = "in the future"
 	}
 	return fmt.Sprintf("this disk was last written on %s, which by this machine's clock is %s, %s",

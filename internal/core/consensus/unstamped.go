@@ -79,7 +79,7 @@ func (l *raftLog) dateUnstamped() {
 	if l.position.history.begun {
 		return
 	}
-	if now := l.calendar.cfg.TimeOfDay(); now.Sub(l.electorate.lastCommit()).Abs() > time.Hour {
+	if now := l.calendar.now(); now.Sub(l.electorate.lastCommit()).Abs() > time.Hour {
 		l.calendar.lastCommit = now.UnixNano()
 		l.write(Write{Meta: l.meta(), Sync: true})
 	}

@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The replica with the wrong clock is master when the power fails, and has the longest log.
+func TestOneWrongWallClockMakesNoLogExpire(t *testing.T) {
+	for _, wallError := range []time.Duration{3 * day, 30 * day, -8 * day, -20000 * day} {
+		for _, isPutRight := range []bool{false, true} {
+			t.Run(fmt.Sprint(wallError, isPutRight), func(t *testing.T) {
+				c, master, rest := servingCell(t, 3)
+				wrong := rest[0]
+				wrong.wallError = wallError
+				c.run(2 * pingEvery)
+				c.check(master.node.HandOver(master.clock(), wrong.name, nil))
+				c.await("it is master", wrong.holdsLease)
+				c.run(3 * time.Second)
+				c.crash(c.except(wrong)...)
+				wrong.propose()
+				c.run(20 * time.Millisecond)
+				if isPutRight {
+					wrong.wallError = 0
+				}
+				c.cutPower(c.replicas...)
+				c.check(c.checkServes())
+			})
+		}
+	}
+}
+
+// The clock jumps just as it is read for a stamp, before any pong has shown that.
+func TestStampOfAClockThatHasJustJumpedIsReplacedAtOnce(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	wrong := rest[0]
+	wrong.wallError = 3 * day
+	c.check(master.node.HandOver(master.clock(), wrong.name, nil))
+	c.await("it is master", wrong.holdsLease)
+	c.run(3 * time.Second)
+	wrong.wallError = 0
+	c.cutPower(c.replicas...)
+	c.check(c.checkServes())
+}
+
+func TestClocksThatBootWrongDoNotOutvoteARightOne(t *testing.T) {
+	c, _, rest := servingCell(t, 3)
+	c.crash(c.replicas...)
+	for _, r := range rest {
+		r.wallError = -20000 * day
+	}
+	c.start(c.replicas...)
+	c.check(c.checkServes())
+}
+
+func TestWallClocksThatAreRightToADayAreNotCorrected(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	c.timeOff = 5 * day // so that the slow ones are nearer to the last commit
+	master.wallError = wallClockError
+	for _, r := range rest {
+		r.wallError = -wallClockError
+	}
+	c.run(2 * pingEvery)
+	c.never("the master went by the others", func() bool { return !master.node.log.calendar.now().Equal(master.timeOfDay()) })
+}
