@@ -53,12 +53,14 @@ func (m *model) announcement(s *state, log entrySet) (entry, bool) {
 	return e, e > (m.changes(s)&log).last() && (m.weakened != termEndsAnnouncement || m.termOf[e] == m.termOf[log.last()])
 }
 
-// hasReturnSince reports whether a log admits a voter that was suspended at one of its entries.
+// hasReturnSince reports whether a log admits a voter that was suspended at one of its entries, or later.
 func (m *model) hasReturnSince(s *state, log entrySet, e entry) bool {
 	prefix := m.entries(s, e)
 	suspended := m.suspendedIn(s, prefix, prefix)
 	for i := range m.size {
-		if suspended.has(i) && s.members[i].lastAdmission(log) > e {
+		mem := &s.members[i]
+		wasSuspended := suspended.has(i) || mem.suspendedBy&log&^prefix != 0
+		if wasSuspended && mem.admittedBy&^mem.suspendedBy&log&^prefix != 0 {
 			return true
 		}
 	}

@@ -208,12 +208,21 @@ func TestVotesForgottenInTurnElectNobody(t *testing.T) {
 
 // The same with a deposed master's entry, which the model found: the three who
 // have elected another take turns to be rolled back, acknowledge it, and be repaired.
+// Or two of them are emptied instead, and report that.
 func TestAcknowledgementsForgottenInTurnCommitNothing(t *testing.T) {
+	forgetAcknowledgementsInTurn(t, 0)
+	forgetAcknowledgementsInTurn(t, 2)
+}
+
+func forgetAcknowledgementsInTurn(t *testing.T, emptied int) {
 	c, deposed, rest := servingCell(t, 5)
 	supporter, others := rest[0], rest[1:]
 	old := map[*replica]image{}
 	for _, r := range others {
 		old[r] = r.disk
+	}
+	for _, r := range others[len(others)-emptied:] {
+		old[r] = image{}
 	}
 	deposed.tickAt += time.Hour // so that it stays master
 	supporter.tickAt += time.Hour
@@ -232,7 +241,8 @@ func TestAcknowledgementsForgottenInTurnCommitNothing(t *testing.T) {
 		r.restartWith(old[r])
 		c.await(r.name+" acknowledges", func() bool {
 			deposed.input(deposed.node.raft.Tick) // a heartbeat
-			return deposed.node.leader.tracker.followers[r.name].match == deposed.node.leader.last
+			f := deposed.node.leader.tracker.followers[r.name]
+			return f.match == deposed.node.leader.last || f.state == lost
 		})
 		c.run(10 * time.Millisecond)
 		c.split(deposed)
