@@ -1,7 +1,7 @@
 # ZooKeeper's ACLs at the other ports
 
-A node that only ZooKeeper's ACL closes can be read through any other port. `TestKnownIssueZooKeepersACLKeepsNothingFromOtherPorts` shows it.
-This is a design. It has been neither modelled nor built.
+A node that only ZooKeeper's ACL closed could be read through any other port. The rule against that is A5, and `model/rights.pml` is its model.
+Nothing here was measured; the options were judged by what they can get wrong.
 
 ## Who passes
 
@@ -16,21 +16,13 @@ Caches, shared reads and shared feeds go by the principal. So the verdict must d
 
 Administrators pass, so in the clear nothing changes. The grant must have ZooKeeper's right to read, for contents and for listings alike.
 
-## What must change
+## Choices
 
-1. `PermitRead`, `MayReadNear`, revalidation and `OpCheck` judge both ACLs. `OpCheck` is part of an entry, and so needs a cell version.
-2. An answer for a node that is not open to `world` is never shared between principals, and its name is never treated as popular.
-3. A `setACL` or import that changes who may read raises the node's `aclGeneration` and listing version, and `zkTouches` names both answers. It then waits for cachers, as A2 requires. That changes records, and so needs a cell version too.
-4. The rise to that version takes rights away. It must make every session but the administrators' revalidate, as dropping `*` from a list does, and end feeds that would cross it.
-5. A `readGuard` has, for each such node, the principals that its ACL admits. The same change is recorded as `ACL_SET` and moves `readersSet`, so that feeds and mirrors need no new rule. An ACL may have 4 KiB and a path 32 levels, so guards should refer to those sets and not copy them.
-
-To judge reads alone, with no version, would be quick. But a cache would go on serving a node after `setACL` had returned, and a mirror would keep a stale copy in silence.
-
-## The model
-
-Add a second way to lose a right to the model of caches, with a proxy that shares answers. No read may succeed once the `setACL`, or the rise, has returned.
-Controls that must fail: no invalidation at `setACL`; sharing by the cell's list alone; no revalidation at the rise. Then add `setACL` and imports to `TestFeedsAndWatchesUnderRandomChangesOfRights`.
-
-## The upgrade step
-
-Before the rise, give each ordinary reader of a protected node an `x509` grant.
+| question | chosen | not chosen |
+|---|---|---|
+| From when? | Cell version 7, since a `setACL` must raise the node's versions to invalidate it. | To judge reads at once. A cache would go on serving a node after `setACL` had returned, and a mirror would keep a stale copy in silence. |
+| Copies from before the rise | The master revokes everyone, and raises the version once that has been acknowledged. Meanwhile only ZooKeeper's nodes are kept out of caches. | To skip that in a cell with no mount: one may be on its way through the log. |
+| Feeds from before the rise | The rise draws a revision, which no tenant's feed crosses. | To treat it as a change to a list, which would disconnect every ZooKeeper watcher. |
+| A change's guard | The node's ACL is copied, if it names a principal. So are those above it, up to 512 bytes each. A longer one is referred to by its generation, and a feed that can no longer find it is told `MISSED`. | To copy all: a small write could then take 128 KiB of the record. A table of past ACLs, which needs a hash at each write and a life of its own. |
+| Shared reads | No change. The first design had one, but proxies share only within a principal. | |
+| Writes | No change. Other ports can only set the cell's ACL and take Bastion's lock, which the cell's ACL guards and ZooKeeper's clients do not share. | |

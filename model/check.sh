@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml, job.pml, cache.pml, wide.pml, notice.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
+# Checks the models: lease.pml, session.pml, job.pml, cache.pml, wide.pml, notice.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -41,6 +41,7 @@ check_effects() {
 check_lease() { check_with_spin "$@"; }
 check_session() { check_with_spin "$@"; }
 check_notice() { check_with_spin "$@"; }
+check_rights() { check_with_spin "$@"; }
 check_job() { check_with_spin "$@"; }
 check_zookeeper() { check_with_spin "$@"; }
 # Breadth first, because its states are all within a few dozen steps, but a depth-first search goes millions deep.
@@ -55,7 +56,7 @@ check_with_spin() {
 	quick) optimise=-O2 megabytes=1500 slots=23 ;;
 	*) optimise=-O2 megabytes=12000 slots=26 ;;
 	esac
-	if [[ $tier == broken && ($model == cache || $model == wide || $model == notice || $model == zookeeper) ]]; then
+	if [[ $tier == broken && ($model == cache || $model == wide || $model == notice || $model == rights || $model == zookeeper) ]]; then
 		optimise=-O0
 	fi
 	spin "${@/#/-D}" -a "$model.pml" >report || return

@@ -491,7 +491,7 @@ var table = []mutant{
 	{"A2", "a client acknowledges a loss and keeps its cache", script("acl_revoke_list"),
 		skip("A2-invalidate")},
 	{"A2", "those who have lost the right are told of changes", script("acl_revoke_node"),
-		edit("A2-Cachers", "it.access.allows(sess, readers) && ", "(true || it.access.allows(sess, readers)) && ")},
+		edit("A2-Cachers", "it.access.isReader(sess, readers) && ", "(true || it.access.isReader(sess, readers)) && ")},
 
 	{"A3", "a waiter that has lost the right is granted", script("acl_locks"),
 		edit("A3-mayBeGranted", "return lt.access.permitLock(sess, toWrite, path) == nil", "return true")},

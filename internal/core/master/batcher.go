@@ -209,10 +209,6 @@ func (b *batcher) raiseVersion(to uint32) {
 	}
 }
 
-// RaiseVersion has the next entry, and all after it, carry a higher cell version.
-// The caller has seen that every member supports it (V1).
-func (m *Master) RaiseVersion(to uint32) { m.batcher.raiseVersion(to) }
-
 // SetConfirmed says what sum a majority has last confirmed, and at which index, for entries to carry (V4).
 func (m *Master) SetConfirmed(index, sum uint64) {
 	m.batcher.confirmedIndex = index

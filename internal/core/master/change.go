@@ -29,6 +29,7 @@ type change struct {
 	checksum uint32 // of its request, if the client gave one
 
 	accepted, enqueued clock.Instant
+	raisesTo           uint32 // the cell version that waits for it, or zero: see raise.go
 
 	// Admission sets these. They are zero for the master's own commands.
 	principal string
@@ -130,7 +131,7 @@ func (m *Master) invalidate(ch *change, touches []string) {
 		m.agenda.unbegun = append(m.agenda.unbegun, unbegunChange{ch, touches})
 		return
 	}
-	if len(touches) > 0 && m.state.WritesBlocked() { // R1 // mutant:R1-invalidate
+	if ch.raisesTo == 0 && len(touches) > 0 && m.state.WritesBlocked() { // R1 // mutant:R1-invalidate
 		m.restore.hold(ch)
 		return
 	}
@@ -161,6 +162,7 @@ func (m *Master) proceed(r *ready) {
 // enqueue takes a change that waits for no cacher to the log, as soon as it has its turn.
 func (m *Master) enqueue(ch *change) {
 	ch.enqueued = m.now
+	m.batcher.raiseVersion(ch.raisesTo)
 	m.batcher.add(m.scheduler.add(m.now, ch))
 }
 

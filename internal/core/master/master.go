@@ -76,6 +76,7 @@ type Master struct {
 	prefetch prefetcher
 
 	isReaping bool // see reap
+	isRaising bool // see RaiseVersion
 
 	shards      *shard.Set
 	shardConfig Shards

@@ -10,16 +10,17 @@ import (
 
 // Each node has three ACL names, and they alone decide who may read it, write
 // it and change the names (A1). That a name is absent is no secret, so no
-// answer depends on the ACL of any node but its own. list.go has the rest.
+// answer depends on the ACL of any node but its own. list.go has the rest, and zkreaders.go what ZooKeeper's ACLs add.
 
 // AccessControl decides what a session may do to a node. It keeps the ACL lists, parsed from their files in the tree.
 type AccessControl struct {
+	meta  *cellMeta
 	tree  *tree
 	lists map[string]*aclList // by ACL name; one for each file in pb.ListDir
 }
 
-func newAccessControl(tree *tree) AccessControl {
-	return AccessControl{tree: tree, lists: map[string]*aclList{}}
+func newAccessControl(meta *cellMeta, tree *tree) AccessControl {
+	return AccessControl{meta: meta, tree: tree, lists: map[string]*aclList{}}
 }
 
 // A permission is one of the three things that an ACL gives.
@@ -55,6 +56,9 @@ func (ac *AccessControl) listWith(aclName string, sess *Session) *aclList {
 func (ac *AccessControl) permit(sess *Session, r permission, path string, n *node) *pb.Error {
 	aclName := r.list(n.acl)
 	if ac.allows(sess, aclName) {
+		if r.verb == toRead.verb {
+			return ac.permitByZK(sess, path, n)
+		}
 		return nil
 	}
 	who := "administrators"
@@ -68,11 +72,14 @@ func (ac *AccessControl) permit(sess *Session, r permission, path string, n *nod
 // thanks to a list, the path of that list is returned.
 func (ac *AccessControl) PermitRead(sess *Session, of Lookup) (list string, err *pb.Error) {
 	n := of.node()
-	if sess.Admin() || n == nil || n.acl.GetRead() == pb.Everyone {
+	if sess.Admin() || n == nil {
 		return "", nil
 	}
+	if n.acl.GetRead() == pb.Everyone {
+		return "", ac.permitByZK(sess, of.path, n)
+	}
 	if l := ac.listWith(n.acl.GetRead(), sess); l != nil {
-		return l.path, nil
+		return l.path, ac.permitByZK(sess, of.path, n)
 	}
 	return "", ac.permit(sess, toRead, of.path, n)
 }
@@ -96,12 +103,12 @@ func (ac *AccessControl) permitLock(sess *Session, r permission, path string) *p
 	return ac.permit(sess, r, path, ac.tree.find(path))
 }
 
-// readers returns the ACL name of those who may read a name.
+// readers returns those of a name: see zkReadersMark.
 func (ac *AccessControl) readers(of string) string {
 	path, _ := name.Parse(of)
 	if n := ac.tree.get(path); n != nil {
 		ac.tree.verify(path, n)
-		return n.acl.GetRead()
+		return n.readers()
 	}
 	return pb.Everyone
 }
@@ -189,5 +196,5 @@ func (ac *AccessControl) MayReadNear(sess *Session, of string) bool {
 		path, _ = name.Split(path)
 	}
 	n := ac.tree.get(path)
-	return n != nil && ac.allows(sess, n.acl.GetRead())
+	return n != nil && ac.isReader(sess, n.readers())
 }

@@ -35,7 +35,7 @@ func (it *InterestTable) IsCacher(sess *Session, of string) bool {
 		return sess.cachesByList() && (principal == pb.Everyone || sess.Principal() == principal) // mutant:A2-IsCacher
 	}
 	_, isInterested := sess.findTopic(it.topics.find(of))
-	return isInterested && it.access.allows(sess, it.access.readers(of))
+	return isInterested && it.access.isReader(sess, it.access.readers(of))
 }
 
 // maxWideReaders keeps a wide invalidation small.
@@ -46,7 +46,7 @@ func (it *InterestTable) WideScope(of string) *pb.Wide {
 	if principal, ok := RevokedPrincipal(of); ok {
 		return &pb.Wide{Principal: principal} // mutant:A2-WideScope
 	}
-	aclName := it.access.readers(of)
+	aclName := aclNameIn(it.access.readers(of))
 	if aclName == pb.Everyone {
 		return &pb.Wide{}
 	}
@@ -93,7 +93,7 @@ func (it *InterestTable) Cachers(of string) iter.Seq[*Session] {
 	readers := it.access.readers(of)
 	return func(yield func(*Session) bool) {
 		for sess := range it.Sessions(of) {
-			if it.access.allows(sess, readers) && !yield(sess) { // mutant:A2-Cachers
+			if it.access.isReader(sess, readers) && !yield(sess) { // mutant:A2-Cachers
 				return
 			}
 		}

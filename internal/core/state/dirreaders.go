@@ -25,12 +25,12 @@ func (s *dirReadersSlot) has(dir string) bool {
 	return int(s.pathLen) == len(dir) && len(dir) <= len(s.path) && string(s.path[:len(dir)]) == dir && s.seal == s.computeSeal(dir)
 }
 
-// zkReadersSeal lets a ZooKeeper node's readers be checked (S5) without its own ACL, which can take kilobytes.
+// zkReadersSeal lets a ZooKeeper node's readers be checked (S5) without all of its own ACL, which can take kilobytes.
 func zkReadersSeal(instance uint64, readers string) uint16 {
 	return uint16(derivedChecksum.number(instance).text(readers).end())
 }
 
-// readersOf returns the ACL name for reading a node, and whether there is one. It writes nothing, so shards may call it.
+// readersOf returns the briefReaders of a node, and whether there is one. It writes nothing, so shards may call it.
 func (t *tree) readersOf(path string) (readers string, ok bool) {
 	p := t.nodes.find(path)
 	return t.readersIn(path, p), p != nil
@@ -47,10 +47,12 @@ func (t *tree) readersIn(path string, p packedNode) string {
 		return n.acl.GetRead()
 	}
 	acl, err := t.nodes.aclIn(p)
-	if err != nil || p.extras().readersSeal != zkReadersSeal(p.header().instance, acl.GetRead()) {
+	audience, own := aclInZnode(p.znode())
+	readers := briefReaders(acl.GetRead(), audience, own, p.extras().aclGeneration)
+	if err != nil || p.extras().readersSeal != zkReadersSeal(p.header().instance, readers) {
 		t.corruption.report("the readers of %q are altered", path)
 	}
-	return acl.GetRead()
+	return readers
 }
 
 // rememberReadersOf is readersOf for a directory, and an entry that is being applied.
@@ -77,7 +79,7 @@ func (c *dirReaders) noteReplaced(path string, old, n *node) {
 	if old == nil || !old.hasListing() {
 		return
 	}
-	if !old.sameInstance(n) || old.aclGeneration != n.aclGeneration { // mutant:A1-dirReaders
+	if !old.sameInstance(n) || old.aclGeneration != n.aclGeneration || old.zkACL() != n.zkACL() { // mutant:A1-dirReaders
 		*c.slot(path) = dirReadersSlot{}
 	}
 }

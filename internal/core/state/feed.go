@@ -123,8 +123,8 @@ func (p *feedPager) addChanges() *pb.Error {
 
 // addChange adds what the subscriber sees of an entry, if anything. It reports whether one change can say that.
 func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
-	saw, sees := p.passes(e.before), p.passes(e.after)
-	if !p.addUnreadable(revision, e.path, !saw && p.lists(e.before), !sees && p.lists(e.after)) {
+	saw, sees := p.passes(e.path, e.before), p.passes(e.path, e.after)
+	if !p.addUnreadable(revision, e.path, !saw && p.lists(e.path, e.before), !sees && p.lists(e.path, e.after)) || p.isUnsure {
 		return false
 	}
 	if !saw && !sees {

@@ -67,13 +67,13 @@ func newGuardWriter(d *draft, links []byte) guardWriter {
 // guards returns those of a path from before the draft was made, and from after.
 func (w *guardWriter) guards(e edit) (before, after linkRef) {
 	if e.old != nil {
-		before = w.ownLink(e.path, e.old.acl.GetRead(), true)
+		before = w.ownLink(e.path, e.old.readers(), true)
 	}
-	if e.old.sameInstance(e.next) && len(w.draft.edits.all) == 1 && e.old.acl == e.next.acl { // a plain write
+	if e.old.sameInstance(e.next) && len(w.draft.edits.all) == 1 && e.old.aclGeneration == e.next.aclGeneration { // a plain write
 		return before, before
 	}
 	if e.next != nil {
-		after = w.ownLink(e.path, e.next.acl.GetRead(), false)
+		after = w.ownLink(e.path, e.next.readers(), false)
 	}
 	return before, after
 }
@@ -146,11 +146,11 @@ func (w *guardWriter) readersOf(dir string, isBefore bool) string {
 			return n.acl.GetRead()
 		}
 		readers, _ := w.draft.state.tree.readersOf(dir)
-		return readers
+		return aclNameIn(readers)
 	}
 	if isBefore {
 		if e := w.draft.edits.find(dir); e != nil && e.old != nil {
-			return e.old.acl.GetRead()
+			return e.old.readers()
 		}
 	}
 	return w.draft.state.tree.rememberReadersOf(dir)

@@ -193,7 +193,7 @@ func (s *State) recordForFeeds(d *draft) {
 		case e.next.aclGeneration != d.revision:
 			continue // only its listing has changed
 		}
-		if e.old.sameInstance(e.next) && e.old.acl.GetRead() != e.next.acl.GetRead() {
+		if e.old.sameInstance(e.next) && e.next.aclGeneration == d.revision && e.old.readers() != e.next.readers() {
 			s.feed.rights.readersSet = d.revision
 		}
 		b = append(appendText(b, e.path), byte(kind))

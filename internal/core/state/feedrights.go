@@ -27,6 +27,7 @@ const (
 type rightsHistory struct {
 	readersSet   uint64 // on any node
 	zkReadersSet uint64 // on any of ZooKeeper's
+	zkACLsBound  uint64 // the cell rose to ZKReadersVersion
 	anyList      uint64 // gained or lost a principal
 	joined, left listMoves
 }
@@ -80,9 +81,9 @@ func (h *rightsHistory) noteList(before, after *aclList, revision uint64) {
 	note(&h.joined, after, before) // mutant:A1-feed-joined
 }
 
-// listsChangedAfter reports whether a session's rights may differ from those at a revision, for a change to some list.
+// listsChangedAfter reports whether a session's rights may differ from those at a revision, for a change to some list or to the rules.
 func (h *rightsHistory) listsChangedAfter(sess *Session, revision uint64) bool {
-	return max(h.joined.last(sess), h.left.last(sess)) > revision
+	return !sess.Admin() && max(h.joined.last(sess), h.left.last(sess), h.zkACLsBound) > revision
 }
 
 // A subscriber is a session, with the root of a subtree that it has been permitted to read. It is good until the next Apply.
@@ -93,16 +94,31 @@ type subscriber struct {
 
 	unlistable map[string]string // what highestUnlistable has said
 	work       int               // so far, in the unit of a feed's
+	isUnsure   bool              // it has been refused for want of an ACL that is no longer in the tree
 }
 
-// mayRead reports whether an ACL name allows the subscriber.
+// mayRead reports whether the subscriber is among some readers.
 func (sub *subscriber) mayRead(readers string) bool {
 	sub.work += len(readers) / aclNameBytesPerWork
-	return sub.access.allows(sub.session, readers)
+	return sub.access.isReader(sub.session, readers)
+}
+
+// mayReadAt is mayRead for the readers that a path has had, which may refer to its node's ACL.
+func (sub *subscriber) mayReadAt(path, readers string) bool {
+	aclName, acl, _ := strings.Cut(readers, zkReadersMark)
+	if !strings.HasPrefix(acl, zkACLReference) || !sub.access.isBoundByZK(sub.session) {
+		return sub.mayRead(readers)
+	}
+	sub.work += lookupWork * (1 + len(path)/lookupBytes)
+	if n := sub.access.tree.find(path); n != nil && n.zkACL().orReference(n.aclGeneration) == zkACL(acl) {
+		return sub.mayRead(n.readers())
+	}
+	sub.isUnsure = sub.isUnsure || sub.mayRead(aclName)
+	return false
 }
 
 // passes reports whether there is a node behind a guard, and the subscriber may see it.
-func (sub *subscriber) passes(g readGuard) bool {
+func (sub *subscriber) passes(path string, g readGuard) bool {
 	isAbove := false // the node's own link is paid for with its change
 	for pathLen, readers := range g.all {
 		if pathLen < len(sub.root) {
@@ -111,7 +127,7 @@ func (sub *subscriber) passes(g readGuard) bool {
 		if isAbove {
 			sub.work++
 		}
-		if !sub.mayRead(readers) { // mutant:A1-feed
+		if !sub.mayReadAt(path[:pathLen], readers) { // mutant:A1-feed
 			return false
 		}
 		isAbove = true
@@ -120,18 +136,18 @@ func (sub *subscriber) passes(g readGuard) bool {
 }
 
 // lists reports whether there is a node behind a guard, and the subscriber may see the directory that has it.
-func (sub *subscriber) lists(g readGuard) bool {
+func (sub *subscriber) lists(path string, g readGuard) bool {
 	if g.first == noLink {
 		return false
 	}
 	above := g.above()
-	return above.first == noLink || sub.passes(above)
+	return above.first == noLink || sub.passes(path, above)
 }
 
 // sees takes a node that is in the tree, or nil.
 func (sub *subscriber) sees(path string, n *node) bool {
 	dir, _ := name.Split(path)
-	return n != nil && sub.mayRead(n.acl.GetRead()) && sub.highestUnlistable(dir) == ""
+	return n != nil && sub.mayRead(n.readers()) && sub.highestUnlistable(dir) == ""
 }
 
 // seesNear is sees for the node at a path or, if that is absent, the nearest above it.
@@ -147,7 +163,7 @@ func (sub *subscriber) isRefusedAt(path string) bool {
 	}
 	sub.work += lookupWork * (1 + len(path)/lookupBytes)
 	readers, ok := sub.access.tree.readersOf(path)
-	return ok && !sub.mayRead(readers)
+	return ok && !sub.mayReadAt(path, readers)
 }
 
 // highestUnlistable returns the first node that may not be read on the way from below the root down to a directory, or "". That need not exist.

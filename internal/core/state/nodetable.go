@@ -99,7 +99,7 @@ func (t *nodeTable) pack(path string, n *node, old packedNode, lock idleLock) (a
 		extras.author = n.author.slot
 	}
 	if n.zk != nil {
-		extras.readersSeal = zkReadersSeal(n.instance, n.acl.GetRead())
+		extras.readersSeal = zkReadersSeal(n.instance, briefReaders(n.acl.GetRead(), n.zk.acl.audience(), n.zk.acl, n.aclGeneration))
 	}
 	var acl []byte
 	switch {

@@ -119,6 +119,14 @@ func (p packedNode) fill(h *packedHeader, extras packedExtras, times stamps, pat
 	copy(p[h.aclAt():], acl)
 }
 
+// asBytes returns bytes that must not be changed.
+func asBytes(s string) []byte {
+	if s == "" {
+		return nil
+	}
+	return unsafe.Slice(unsafe.StringData(s), len(s))
+}
+
 // asString returns a string that is good for as long as the bytes do not change.
 func asString(b []byte) string {
 	if len(b) == 0 {

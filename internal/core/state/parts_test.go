@@ -116,7 +116,7 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 
 func TestLockTableGrantsInOrderOfArrival(t *testing.T) {
 	changes, tr := newChangeSet(), newBareTree()
-	meta, access, accounts := newCellMeta(&corruption{}, &changes), newAccessControl(&tr), newAccountTable(&corruption{}, &changes)
+	meta, access, accounts := newCellMeta(&corruption{}, &changes), newAccessControl(&cellMeta{}, &tr), newAccountTable(&corruption{}, &changes)
 	sessions := newSessionTable(&changes, &meta, &accounts)
 	locks := newLockTable(&changes, &meta, &tr, &access, &accounts, &sessions)
 	locks.beginEntry()

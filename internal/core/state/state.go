@@ -60,7 +60,7 @@ func NewWith(limits ContentsLimits) *State {
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
 	s.feed.limit = max(limits.Changes, minFeedBytes)
 	s.zkEvents.limit = max(limits.Changes/zkEventsDivisor, minFeedBytes)
-	s.Access = newAccessControl(&s.tree)
+	s.Access = newAccessControl(&s.meta, &s.tree)
 	s.Accounts = newAccountTable(&s.corruption, &s.changes)
 	s.resetSessions()
 

@@ -90,12 +90,7 @@ func (n *node) clone() *node {
 }
 
 // sharedContents returns the contents as bytes that must not be changed. They are good for as long as the node is.
-func (n *node) sharedContents() []byte {
-	if n.contents == "" {
-		return nil
-	}
-	return unsafe.Slice(unsafe.StringData(n.contents), len(n.contents))
-}
+func (n *node) sharedContents() []byte { return asBytes(n.contents) }
 
 // reseal returns the checksum that it has sealed the node with.
 func (n *node) reseal(path string) uint64 {

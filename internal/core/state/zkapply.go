@@ -204,7 +204,7 @@ func (s *State) commitZK(d *draft, c *pb.Command, out *Outcome) (ok bool) {
 
 func (it *InterestTable) hasNone(of string) bool { return it.topics.find(of) == noTopic }
 
-// zkTouches is Touches for a ZKCall. It makes no draft, and so misses sequential names, which a Redo then finds.
+// zkTouches is Touches for a ZKCall. It makes no draft, and so misses sequential names and changes of readers, which a Redo then finds.
 func (s *State) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
 	isMounted := call.Attach && s.tree.has(call.Mount)
 	if (s.meta.writesBlocked || s.meta.locksBlocked) && !isMounted { // mutant:R1-zkTouches

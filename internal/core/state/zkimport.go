@@ -58,7 +58,7 @@ func (d *draft) importZK(op *pb.Op) *pb.Error {
 	d.setZKData(op.Path, n, from.Data)
 	stampOf := func(ms int64) stamp { return stamp(min(max(ms, 1), maxStamp)) }
 	n.stamps = stamps{created: stampOf(from.Stat.GetCtime()), modified: stampOf(from.Stat.GetMtime())}
-	n.zk.acl = acl
+	d.setZKACL(n, acl)
 	n.zk.version = from.Stat.GetVersion()
 	n.zk.aversion = from.Stat.GetAversion()
 	if d.countsImports() {

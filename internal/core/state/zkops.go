@@ -255,7 +255,7 @@ func (d *zkDraft) setACL(op *pb.ZKOp) (*node, pb.ZKCode) {
 		return nil, pb.ZKCode_ZK_BAD_VERSION
 	}
 	n := d.changeZnode(path)
-	n.zk.acl = acl
+	d.setZKACL(n, acl)
 	n.zk.aversion++
 	return n, pb.ZKCode_ZK_OK
 }

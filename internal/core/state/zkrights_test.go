@@ -1,12 +1,9 @@
 package state
 
 import (
-	"bytes"
-	"errors"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestAFeedSaysWhenAZooKeeperNodesChildrenComeOrGo(t *testing.T) {
@@ -36,21 +33,4 @@ func TestAHolderThatHasLostItsRightCanDeleteOnlyItsOwnNode(t *testing.T) {
 		}
 		alice.want("NO_AUTH NO_AUTH NO_AUTH "+own, alice.write(zkRemove("/kept"), zkRemove("/other"), zkSet("/own", nil), zkRemove("/own"))...)
 	}
-}
-
-func TestKnownIssueZooKeepersACLKeepsNothingFromOtherPorts(t *testing.T) {
-	root := newZKCell(t)
-	onlyBob := []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "bob:hash"}}
-	root.want("OK", root.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/secret", Data: []byte("the plan"), Acl: onlyBob})...)
-	alice := root.open(principals[1])
-	alice.want("NO_AUTH", alice.read(pb.ZKOp_GET_DATA, "/secret"))
-	knownbug.Expect(t, func() error {
-		sess := root.Session(alice.token)
-		_, refusal := root.Access.PermitRead(sess, root.Lookup("/zk/secret"))
-		page, _, _ := root.Feed(sess, &pb.Feed{Path: testMount, Scan: testMount}, 0)
-		if refusal == nil || bytes.Contains(page.GetNodes(), []byte("the plan")) {
-			return errors.New("an ordinary client may read the node, or is given it with its subtree")
-		}
-		return nil
-	})
 }

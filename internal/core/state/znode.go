@@ -61,6 +61,9 @@ const (
 	idleFromFlag
 )
 
+// The highest two bits of the flags are the zkAudience.
+const audienceShift = 6
+
 // imported packs the fields that only an import sets.
 func (z *znode) imported() uint64 { return uint64(z.origin)<<32 | uint64(z.awaited) }
 
@@ -69,7 +72,7 @@ func (z *znode) appendTo(b []byte) []byte {
 	if z == nil {
 		return b
 	}
-	var flags byte
+	flags := byte(z.acl.audience()) << audienceShift
 	if z.nullData {
 		flags |= nullDataFlag
 	}
@@ -97,6 +100,18 @@ func (z *znode) packedSize() int {
 		return znodeBytes + idleFromBytes + len(z.acl)
 	}
 	return znodeBytes + len(z.acl)
+}
+
+// aclInZnode takes what appendTo made, and shares its memory.
+func aclInZnode(packed []byte) (zkAudience, zkACL) {
+	if len(packed) < znodeBytes {
+		return noPrincipal, ""
+	}
+	flags, acl := packed[znodeBytes-1], packed[znodeBytes:]
+	if flags&idleFromFlag != 0 {
+		acl = acl[min(idleFromBytes, len(acl)):]
+	}
+	return zkAudience(flags >> audienceShift), zkACL(asString(acl))
 }
 
 // unpackZnode undoes appendTo, and shares no memory with the item.
