@@ -47,6 +47,7 @@ mtype = {
 	NoEarlierInNote,  /* a handover forgets those earlier contacts */
 	BacklogEndsGrace, /* KeepAlives that come through one proxy for a whole lease end a grace period */
 	VouchesUnread,    /* a proxy does not say that it has left the client unread */
+	OwnClockOnly,     /* a master looks for breaks only on its own clock, which may stop */
 	ShortestGrace,    /* a successor assumes the shortest grace period */
 	GraceWithinLease, /* after a failover a session's own grace period runs beside its lease, and not after it */
 	ToldCellsGrace,   /* the client is told of the cell's grace period, and so is still looking when its own has ended */
@@ -142,6 +143,9 @@ inline renewLate(via) { keepAlive(via); restarted = true }
 
 /* Table.NoteUnread. A proxy has left the client's frames unread, within its lease. */
 inline leaveUnread() { owed = true; troubled = true; cutOff = cutOff || !broken(VouchesUnread) }
+
+/* streakTable.compareClocks. The master was away with its clock stopped, within the lease, and its proxy's next answer says so. */
+inline stopClock() { owed = true; troubled = true; cutOff = cutOff || !broken(OwnClockOnly) }
 
 /* contacts.hear, or its absence, for proxy p. */
 inline hear() {
@@ -246,6 +250,7 @@ active proctype cell() {
 	:: d_step { LATE && !expired && silent[0] < BREAK_AFTER -> renewLate(0) }
 	:: d_step { LATE && !expired && silent[1] < BREAK_AFTER -> renewLate(1) }
 	:: d_step { !expired && age < lease -> leaveUnread() }
+	:: d_step { !expired && age < lease -> stopClock() }
 	:: atomic { !expired -> handOver() }
 	:: d_step { !expired -> failOver() }
 	:: d_step { !expired -> spared = max(spared, 2); troubled = true } /* a stall, or others overflow a note */

@@ -42,6 +42,10 @@ type Uplink struct {
 	// As in its LinkClaim. It comes with keep_alives and with echo.
 	ProxyId uint64 `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
 	Echo    bool   `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"` // the answer to a Report from the master: the two can reach each other both ways
+	// With echo, so that a master can tell if its own clock has stopped.
+	ReportSentAt int64 `protobuf:"varint,30,opt,name=report_sent_at,json=reportSentAt,proto3" json:"report_sent_at,omitempty"` // the sent_at of the Report that is answered
+	EchoedAt     int64 `protobuf:"varint,31,opt,name=echoed_at,json=echoedAt,proto3" json:"echoed_at,omitempty"`               // on the proxy's clock
+	LastEchoedAt int64 `protobuf:"varint,32,opt,name=last_echoed_at,json=lastEchoedAt,proto3" json:"last_echoed_at,omitempty"` // likewise, of its answer before, to whichever master
 	// Sessions whose frames the proxy has left unread for a while. Their silence is not their own, whatever echo says.
 	Unread []uint64 `protobuf:"fixed64,29,rep,packed,name=unread,proto3" json:"unread,omitempty"`
 	// The proxy's id again, on every batch for the master, if it tracks what its clients may cache and so takes wide invalidations (C10).
@@ -178,6 +182,27 @@ func (x *Uplink) GetEcho() bool {
 		return x.Echo
 	}
 	return false
+}
+
+func (x *Uplink) GetReportSentAt() int64 {
+	if x != nil {
+		return x.ReportSentAt
+	}
+	return 0
+}
+
+func (x *Uplink) GetEchoedAt() int64 {
+	if x != nil {
+		return x.EchoedAt
+	}
+	return 0
+}
+
+func (x *Uplink) GetLastEchoedAt() int64 {
+	if x != nil {
+		return x.LastEchoedAt
+	}
+	return 0
 }
 
 func (x *Uplink) GetUnread() []uint64 {
@@ -562,6 +587,7 @@ type Report struct {
 	Backlogged    bool     `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	AwaitsVouch   bool     `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // its status asks for 'bastion vouch'
 	History       *History `protobuf:"bytes,90,opt,name=history,proto3" json:"history,omitempty"`                             // while it is master
+	SentAt        int64    `protobuf:"varint,91,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`                // on the replica's clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +690,13 @@ func (x *Report) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Report) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
 }
 
 // A History says which revisions a cell has issued: see internal/core/state/history.go.
@@ -1448,7 +1481,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xdd\x05\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc6\x06\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1464,7 +1497,10 @@ const file_link_proto_rawDesc = "" +
 	"\tlocations\x18\b \x03(\v2\x1b.bastion.v1.SessionLocationR\tlocations\x12\x14\n" +
 	"\x05reads\x18\t \x01(\bR\x05reads\x12\x19\n" +
 	"\bproxy_id\x18\x16 \x01(\x06R\aproxyId\x12\x12\n" +
-	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x16\n" +
+	"\x04echo\x18\x17 \x01(\bR\x04echo\x12$\n" +
+	"\x0ereport_sent_at\x18\x1e \x01(\x03R\freportSentAt\x12\x1b\n" +
+	"\techoed_at\x18\x1f \x01(\x03R\bechoedAt\x12$\n" +
+	"\x0elast_echoed_at\x18  \x01(\x03R\flastEchoedAt\x12\x16\n" +
 	"\x06unread\x18\x1d \x03(\x06R\x06unread\x12\x18\n" +
 	"\atracker\x18\x18 \x01(\x06R\atracker\x12\x1b\n" +
 	"\tlast_wide\x18\x19 \x01(\x04R\blastWide\x12\x18\n" +
@@ -1503,7 +1539,7 @@ const file_link_proto_rawDesc = "" +
 	"\tThrottled\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
-	"principals\"\xf9\x02\n" +
+	"principals\"\x92\x03\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -1518,7 +1554,8 @@ const file_link_proto_rawDesc = "" +
 	"backlogged\x18F \x01(\bR\n" +
 	"backlogged\x12!\n" +
 	"\fawaits_vouch\x18P \x01(\bR\vawaitsVouch\x12-\n" +
-	"\ahistory\x18Z \x01(\v2\x13.bastion.v1.HistoryR\ahistory\"9\n" +
+	"\ahistory\x18Z \x01(\v2\x13.bastion.v1.HistoryR\ahistory\x12\x17\n" +
+	"\asent_at\x18[ \x01(\x03R\x06sentAt\"9\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04gaps\x18\x02 \x03(\x04R\x04gaps\">\n" +

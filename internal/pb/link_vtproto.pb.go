@@ -103,6 +103,27 @@ func (m *Uplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.LastEchoedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEchoedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.EchoedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ReportSentAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportSentAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Unread) > 0 {
 		for iNdEx := len(m.Unread) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -637,6 +658,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SentAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAt))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -1627,6 +1655,15 @@ func (m *Uplink) SizeVT() (n int) {
 	if len(m.Unread) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Unread)*8)) + len(m.Unread)*8
 	}
+	if m.ReportSentAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportSentAt))
+	}
+	if m.EchoedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedAt))
+	}
+	if m.LastEchoedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastEchoedAt))
+	}
 	if m.Ping {
 		n += 3
 	}
@@ -1813,6 +1850,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SentAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2653,6 +2693,63 @@ func (m *Uplink) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportSentAt", wireType)
+			}
+			m.ReportSentAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportSentAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedAt", wireType)
+			}
+			m.EchoedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEchoedAt", wireType)
+			}
+			m.LastEchoedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEchoedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 0 {
@@ -3968,6 +4065,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAt", wireType)
+			}
+			m.SentAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

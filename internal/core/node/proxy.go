@@ -134,6 +134,7 @@ func (n *Node) report(now clock.Instant) {
 	for _, p := range n.proxies.links {
 		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed, Backlogged: backlogged}
 		report.History = history
+		report.SentAt = int64(now)
 		report.AwaitsVouch = awaitsVouch
 		report.Ancestors = n.consensus.Ancestors()
 		n.out.ToProxy(p.link, &pb.Downlink{Report: report})

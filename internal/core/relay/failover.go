@@ -43,13 +43,17 @@ func (r *Relay) takeReport(name string, report *pb.Report) {
 	r.follow()
 	r.cell.learnMembers(name, r.uplink.master, report)
 	r.answerStatus()
-	r.echo(name)
+	r.echo(name, report)
 }
 
 // echo answers the master's heartbeat. It goes after the KeepAlives that a new master is sent again.
-func (r *Relay) echo(to string) {
+func (r *Relay) echo(to string, report *pb.Report) {
 	if to == r.uplink.master && r.id != 0 && r.latest >= r.freezes.muteUntil {
-		r.toMaster(&pb.Uplink{Epoch: r.uplink.epoch, ProxyId: r.id, Echo: true})
+		r.toMaster(&pb.Uplink{
+			Epoch: r.uplink.epoch, ProxyId: r.id, Echo: true,
+			ReportSentAt: report.SentAt, EchoedAt: int64(r.latest), LastEchoedAt: int64(r.echoedAt),
+		})
+		r.echoedAt = r.latest
 	}
 }
 

@@ -56,6 +56,7 @@ type Relay struct {
 	balancer balancer
 	busy     busyDetector
 	freezes  freezeMeter
+	echoedAt clock.Instant // when it last answered a master's heartbeat
 	stats    Stats
 }
 

@@ -1,7 +1,5 @@
 package sim
 
-import "time"
-
 // stopClock pauses a replica's whole machine, as a live migration does: its clock then goes on from where it was.
 // That is outside the bound on drift. Only a cell whose masters poll is promised to bear it (L1).
 func (f *processFaults) stopClock() {
@@ -16,9 +14,7 @@ func (f *processFaults) stopClock() {
 		missed := r.clockAt(f.now).Sub(max(stoppedAt, r.machine.read))
 		r.origin = r.origin.Add(-missed)
 		r.alarmAt = 0
-		if f.world.master() == r {
-			r.ledger.overlookSilence(r.status.Epoch, missed)
-		} else if r.status.Epoch != 0 {
+		if f.world.master() != r && r.status.Epoch != 0 {
 			f.reach(WokeWithOldClock)
 		}
 	})
@@ -26,18 +22,6 @@ func (f *processFaults) stopClock() {
 	for _, p := range f.world.proxies {
 		if p.host == r {
 			p.pause(atOnce, d)
-		}
-	}
-}
-
-// overlookSilence is the one allowance for a stopped clock. A master cannot know that its proxies were out of
-// reach for the time that it missed, so that earns no session a grace period. Their leases are still owed in full.
-func (l *ledger) overlookSilence(epoch uint64, missed time.Duration) {
-	for _, h := range l.contacts {
-		for ; h != nil; h = h.earlier {
-			if h.epoch == epoch {
-				h.reachedUntil += missed
-			}
 		}
 	}
 }

@@ -26,6 +26,7 @@ type Streak struct {
 	proxy       link.ProxyKey
 	heardAt     clock.Instant // its last answer
 	leasesUntil atomic.Int64  // the end of the last session lease that was granted through it
+	lastEcho    echoTimes
 }
 
 // noteLease takes the end of a session lease that was granted through the streak. Shards call it side by side.
@@ -78,14 +79,15 @@ func (t *streakTable) with(now clock.Instant, proxy link.ProxyKey) *Streak {
 	return brokenBefore(now) // mutant:contact-with
 }
 
-// hear takes a proxy's answer, which is all that can begin a streak.
-func (t *streakTable) hear(now clock.Instant, proxy link.ProxyKey) {
+// hear takes a proxy's answer, which is all that can begin a streak, and returns its streak.
+func (t *streakTable) hear(now clock.Instant, proxy link.ProxyKey) *Streak {
 	if c := t.unbroken(now, proxy); c != nil {
 		c.heardAt = now
-		return
+		return c
 	}
 	t.current = slices.DeleteFunc(t.current, func(c *Streak) bool { return t.isBroken(now, c.heardAt) })
 	t.current = append(t.current, &Streak{proxy: proxy, heardAt: now})
+	return t.current[len(t.current)-1]
 }
 
 // receive takes any batch from a link, and returns its proxy's streak if the batch has KeepAlives.
@@ -99,7 +101,8 @@ func (t *streakTable) receive(now clock.Instant, l *link.Link, up *pb.Uplink) *S
 		}
 	}
 	if up.Echo || l.ProxyID == 0 { // mutant:contact-receive
-		t.hear(now, l.Proxy())
+		t.compareClocks(now, l.Proxy(), up)
+		t.hear(now, l.Proxy()).lastEcho = echoTimes{clock.Instant(up.ReportSentAt), clock.Instant(up.EchoedAt)}
 	}
 	if len(up.KeepAlives.GetSessions()) == 0 {
 		return nil

@@ -1,0 +1,25 @@
+# A master's stopped clock earned its sessions no grace period
+
+## How it showed
+
+Found by the simulator, which was then made to overlook it.
+
+## Cause
+
+The master measured breaks in a proxy's answers only on its own clock. It took a client that was waiting to dial again for one that had fallen silent.
+
+## Fix
+
+Each answer has a reading of the proxy's clock, and a gap on either clock breaks the streak (`lease/stoppedclock.go`).
+If that gap is longer than all the time that the master has counted since it sent the earlier heartbeat, its clock has stopped, and every streak breaks. That covers the proxy inside the master's own process.
+
+We considered having a proxy stay mute after any long gap, which needs no new field. But sessions that were opened just after each failover would then have had grace periods that they had not earned.
+
+## Test
+
+`TestStopOfTheMastersClockEarnsAGracePeriod`, `TestLateAnswerOfAnotherProxyIsNotTakenForAStoppedClock`, and the control `OwnClockOnly` in `model/session.pml`. The simulator no longer overlooks a stop.
+
+## Cost
+
+About 40 bytes for each heartbeat and its answer. The master knows only from the first answer after it wakes, so a lease that had less than that left can still end with no grace period.
+A sole replica with no proxy has no other clock to go by.
