@@ -22,9 +22,13 @@ type cellView struct {
 	// Neither of these is changed in place, since a Welcome shares them.
 	formerProxies []string // see roster.go
 	ancestors     []uint64 // the ids of the cells that this one was restored from
+
+	cellAt map[string]uint64 // by replica, the cell in its last report, even a foreign one
 }
 
-func newCellView() cellView { return cellView{reports: map[string]*pb.Report{}} }
+func newCellView() cellView {
+	return cellView{reports: map[string]*pb.Report{}, cellAt: map[string]uint64{}}
+}
 
 // setID forgets whatever may have come from another cell.
 func (v *cellView) setID(id, presumed uint64) {
@@ -42,6 +46,11 @@ func (v *cellView) shownID() uint64 { return cmp.Or(v.id, v.presumed) }
 // isForeign reports whether a report is known to come from another cell of the same name.
 func (v *cellView) isForeign(report *pb.Report) bool {
 	return v.shownID() != 0 && report.CellId != 0 && report.CellId != v.shownID()
+}
+
+// leadsElsewhere reports whether the link to a replica is known to end in a cell other than the one that the relay has joined.
+func (v *cellView) leadsElsewhere(name string) bool {
+	return v.id != 0 && v.cellAt[name] != 0 && v.cellAt[name] != v.id
 }
 
 // isUnverified reports whether a report comes from a cell that may or may not be this one.

@@ -10,12 +10,18 @@ import (
 // FromReplica takes a batch from a replica. A master that has since been
 // replaced checked its lease before it sent, so its word on leases is passed on too.
 func (r *Relay) FromReplica(name string, d *pb.Downlink) {
+	if d.Report != nil {
+		r.cell.cellAt[name] = d.Report.CellId
+	}
 	if d.Report != nil && r.cell.isForeign(d.Report) {
 		r.LinkDown(name)
 		return
 	}
 	if d.Report != nil {
 		r.takeReport(name, d.Report)
+	}
+	if r.cell.leadsElsewhere(name) {
+		return // its revisions, epochs and answers mean nothing here (P13)
 	}
 	r.past.note(d.Epoch, d.Revision) // mutant:R2-note
 	r.deliverLeases(d)

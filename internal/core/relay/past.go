@@ -16,6 +16,7 @@ type pastSeen struct {
 	revision uint64  // the highest that any answer has rested on
 	epoch    uint64  // the highest in which one has
 	gaps     pb.Gaps // of the newest master, if there is one
+	reached  uint64  // that master's revision. A gap beyond it is only planned.
 	refused  string  // the master that lacks revision, if any
 	skipped  bool    // it has gone on without that revision. Otherwise it may merely not know that it has been replaced.
 
@@ -49,6 +50,7 @@ func wentBack(revision uint64, who string) string {
 func (r *Relay) vetMaster(master string, epoch uint64) (string, uint64) {
 	history := r.cell.reports[master].GetHistory()
 	gaps := pb.Gaps(history.GetGaps())
+	r.past.reached = history.GetRevision()
 	// A report is older than the answers that follow it, so only a new master's revision can be compared.
 	isNew := master != r.uplink.master || epoch != r.uplink.epoch
 	isBehind := isNew && history != nil && history.Revision < r.past.revision // mutant:R2-behind
@@ -99,6 +101,9 @@ func (r *Relay) TakeTurnedAway() []ClientID {
 // only lost the relay's own, the client is not at fault, and the error is that of a server which cannot take it.
 func (r *Relay) WentBack(seenByClient uint64) *pb.Error {
 	switch {
+	case r.past.gaps.Has(seenByClient) && seenByClient > r.past.reached:
+		// Only a master that commits its gap shows that it has no successor, whose revisions may lie there.
+		return pb.Errorf(pb.Code_OVERLOADED, "this client has seen revision %d, which this server's master lacks; that may have been replaced", seenByClient)
 	case r.past.gaps.Has(seenByClient):
 		return pb.Errorf(pb.Code_INVALID, "%s", wentBack(seenByClient, "client"))
 	case r.past.skipped:

@@ -93,3 +93,31 @@ func TestRelayPassesOnNothingForAClientThatSawALostPast(t *testing.T) {
 		t.Errorf("the client is sent %v", w.last)
 	}
 }
+
+// The master may have been replaced, by one whose earlier wall clock has it draw revisions within that gap.
+func TestClientIsRefusedForGoodOnlyByAGapThatIsCommitted(t *testing.T) {
+	w, gaps := newRecorder(0), pb.Gaps{}.With(110, 999)
+	w.announceHistory("r1", 5, 110, gaps)
+	if err := w.WentBack(500); err.GetCode() != pb.Code_OVERLOADED {
+		t.Errorf("while the gap is planned, the client is told %v", err)
+	}
+	w.announceHistory("r1", 5, 1000, gaps)
+	if err := w.WentBack(500); err.GetCode() != pb.Code_INVALID {
+		t.Errorf("once it is committed, the client is told %v", err)
+	}
+}
+
+func TestRelayTakesNothingFromAnotherCellsMaster(t *testing.T) {
+	w := newRecorder(1)
+	w.BelongTo(7)
+	w.ask(0, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	w.FromReplica("r1", &pb.Downlink{Report: &pb.Report{CellId: 8, Status: &pb.ReplicaStatus{Epoch: 9}}})
+	replies := []*pb.Replies{{Reply: &pb.Reply{}, Clients: []uint64{0}, Ids: []uint64{1}}}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 9, Revision: 5000, Replies: replies})
+	if len(w.last.GetReplies()) > 0 {
+		t.Errorf("the client was sent %v", w.last)
+	}
+	if w.announceHistory("r1", 2, 100, nil); w.Master() != "r1" {
+		t.Errorf("it does not follow its own master, and says %q", w.past.describe())
+	}
+}
