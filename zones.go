@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -36,15 +37,15 @@ func zonesOf(s *pb.CellStatus) []ZoneStatus {
 
 	var zones []ZoneStatus
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		lost := 0
-		for _, voter := range s.FitVoters {
+		var lost uint32 // a bit for each
+		for i, voter := range s.FitVoters {
 			if zoneOf[voter] == name || zoneOf[voter] == "" {
-				lost++
+				lost |= 1 << i
 			}
 		}
 		zone := byName[name]
 		zone.Name = name
-		zone.Survivable = len(s.FitVoters) > 0 && lost <= int(s.Spare)
+		zone.Survivable = len(s.FitVoters) > 0 && bits.OnesCount32(lost) <= int(s.Spare) || slices.Contains(s.SurvivableLosses, lost)
 		zones = append(zones, zone)
 	}
 	return zones

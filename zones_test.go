@@ -33,3 +33,13 @@ func TestWhichZonesCanBeLost(t *testing.T) {
 		}
 	}
 }
+
+func TestZonesThatCanBeLostWhileALinkIsCut(t *testing.T) {
+	s := &pb.CellStatus{FitVoters: strings.Split("12345", ""), SurvivableLosses: []uint32{0b00011, 0b01100}}
+	for i, zone := range "aabbc" {
+		s.Replicas = append(s.Replicas, &pb.ReplicaStatus{Name: s.FitVoters[i], Zone: string(zone)})
+	}
+	if z := zonesOf(s); !z[0].Survivable || !z[1].Survivable || z[2].Survivable {
+		t.Errorf("the zones are %+v", z)
+	}
+}

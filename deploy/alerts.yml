@@ -32,13 +32,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
 
       - alert: BastionNoSpareReplica
-        expr: max by (job) (bastion_spare_replicas) == 0
+        expr: min by (job) (bastion_spare_replicas) == 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.job }} stops if one more replica fails."
 
       - alert: BastionZoneIsCritical
+        # All go by the master's word, but one that cannot reach a replica does not know its zone.
         expr: max by (job, zone_lost) (bastion_zone_loss_survivable) == 0
         for: 10m
         labels: {severity: ticket}
@@ -46,11 +47,33 @@ groups:
           summary: "{{ $labels.job }} would not survive the loss of zone {{ $labels.zone_lost }}."
 
       - alert: BastionReplicaOut
-        expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven|behind|refused"})
+        # A process that cannot reach a replica which others can is no witness against it.
+        expr: >
+          max by (job, replica) (
+            bastion_replica_state{state=~"unproven|behind|refused"}
+            or (bastion_replica_state{state="unreachable"}
+              unless on (job, replica) (bastion_replica_state{state!="unreachable"} and on (job, instance) bastion_has_master == 1)))
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Replica {{ $labels.replica }} is unreachable or has not caught up."
+
+      - alert: BastionLinkDown
+        expr: >
+          max by (job, instance, replica) (
+            bastion_replica_state{state="unreachable"} and on (job, instance) bastion_has_master == 1
+            and on (job, replica) (bastion_replica_state{state!="unreachable"} and on (job, instance) bastion_has_master == 1))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach replica {{ $labels.replica }}, though others can."
+
+      - alert: BastionNotReady
+        expr: bastion_ready == 0 and on (job) bastion_has_master == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot serve clients, though its cell has a master. Its /readyz says why."
 
       - alert: BastionReplicaHalted
         expr: max by (job, replica) (bastion_replica_state{state="halted"})
@@ -190,11 +213,10 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
 
       - alert: BastionSessionMemoryHigh
-        # The pool is 2 GiB or twice the cap in memory, and two thirds of the cap on disk. One principal alone stops caching at 57%.
+        # One principal alone stops caching at 57% of a pool.
         expr: >
-          max by (job) (bastion_session_memory_bytes) > 2^30
-          or max by (job) (bastion_session_memory_bytes) > max by (job) (bastion_cap_bytes{resource="memory"})
-          or max by (job) (bastion_session_disk_bytes) > max by (job) (bastion_cap_bytes{resource="disk"}) / 3
+          max by (job) (bastion_session_memory_bytes) > min by (job) (bastion_session_pool_bytes{resource="memory"}) / 2
+          or max by (job) (bastion_session_disk_bytes) > min by (job) (bastion_session_pool_bytes{resource="disk"}) / 2
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -312,7 +312,9 @@ tests:
     input_series:
       - {series: 'bastion_session_memory_bytes{job="c", instance="a"}', values: 9e8x20 1.2e9x39}
       - {series: 'bastion_session_memory_bytes{job="small", instance="a"}', values: 4e8x20 6e8x39}
-      - {series: 'bastion_cap_bytes{job="small", instance="a", resource="memory"}', values: 5e8x59}
+      - {series: 'bastion_cap_bytes{job="small", instance="a", resource="memory"}', values: 7.5e8x59}
+      - {series: 'bastion_session_pool_bytes{job="small", instance="a", resource="memory"}', values: 1e9x59}
+      - {series: 'bastion_session_pool_bytes{job="c", instance="a", resource="memory"}', values: 2147483648x59}
     alert_rule_test:
       - {alertname: BastionSessionMemoryHigh, eval_time: 20m}
       - alertname: BastionSessionMemoryHigh

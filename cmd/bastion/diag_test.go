@@ -5,6 +5,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 type holders struct {
@@ -62,6 +64,18 @@ func TestHostileNamesCannotDriveATerminal(t *testing.T) {
 	for name, want := range map[string]string{"/plain é": "/plain é", "/a\x1b[2J": `"/a\x1b[2J"`, "/a\tb": `"/a\tb"`, "/\u202eb": `"/\u202eb"`} {
 		if got := printable(name); got != want {
 			t.Errorf("shown(%q) = %s, want %s", name, got, want)
+		}
+	}
+}
+
+func TestSlowShowsWaitsThatNameNoCacher(t *testing.T) {
+	text := slowWritesText(&pb.SlowWrites{
+		Current: []*pb.SlowWrite{{Name: "/now", Proxies: []string{"a:1"}}},
+		Recent:  []*pb.SlowWrite{{Name: "/lately", Proxies: []string{"b:1"}}, {Name: "/under-an-older-master"}},
+	})
+	for _, want := range []string{"/now", "proxy a:1", "/lately", "proxy b:1", "/under-an-older-master"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
 		}
 	}
 }

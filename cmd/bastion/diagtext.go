@@ -106,6 +106,9 @@ func slowWritesText(h *pb.SlowWrites) string {
 		if now.MoreSilent {
 			lead += " or more"
 		}
+		for _, addr := range now.Proxies {
+			current = append(current, fmt.Sprintf("%s\t%s\t%d\t-\t%s\t-", printable(now.Name), formatSeconds(now.WaitedSeconds), now.Changes, proxyColumns(addr)))
+		}
 		for _, c := range now.Cachers {
 			current, lead = append(current, lead+"\t"+sessionColumns(c.Session)+"\t"+formatSeconds(c.LapsesInSeconds)), "\t\t\t"
 		}
@@ -115,14 +118,27 @@ func slowWritesText(h *pb.SlowWrites) string {
 		if past.Lapsed {
 			outcome = "never answered"
 		}
-		for _, c := range past.Cachers {
-			recent = append(recent, fmt.Sprintf("%s\t%s\t%d\t%s ago\t%s\t%s",
-				printable(past.Name), formatSeconds(past.WaitedSeconds), past.Changes, formatSeconds(past.EndedSecondsAgo), sessionColumns(c.Session), outcome))
-		}
+		recent = append(recent, fmt.Sprintf("%s\t%s\t%d\t%s ago\t%s\t%s",
+			printable(past.Name), formatSeconds(past.WaitedSeconds), past.Changes, formatSeconds(past.EndedSecondsAgo), lastAwaitedColumns(past), outcome))
 	}
 	return fmt.Sprintf("changes waiting: %d for cachers, %d for the log\n", h.ChangesWaitingForCachers, h.ChangesWaitingForLog) +
 		section("HELD UP NOW\tFOR\tCHANGES\tSILENT\t"+sessionHeading+"\tAT MOST ANOTHER", current, 0) + lineIf(h.MoreCurrent, "and more, held up for less long") +
 		section("HELD UP LATELY\tFOR\tCHANGES\tUNTIL\t"+sessionHeading+"\tWHICH", recent, 0) + lineIf(h.MoreRecent, "and more before those")
+}
+
+// proxyColumns stand in for sessionColumns where a write waits for all of one server's clients.
+func proxyColumns(addr string) string {
+	if addr == "" {
+		return "-\t-\ta replica, or a proxy with no address"
+	}
+	return "-\t-\tproxy " + printable(addr)
+}
+
+func lastAwaitedColumns(past *pb.SlowWrite) string {
+	if len(past.Cachers) > 0 {
+		return sessionColumns(past.Cachers[0].Session)
+	}
+	return proxyColumns(cmp.Or(past.Proxies...))
 }
 
 func lineIf(isSo bool, line string) string {

@@ -777,8 +777,11 @@ type SlowWrite struct {
 	Cachers         []*SlowWrite_Cacher    `protobuf:"bytes,5,rep,name=cachers,proto3" json:"cachers,omitempty"`                          // some of them; once it is over, the last that was waited for
 	EndedSecondsAgo float64                `protobuf:"fixed64,6,opt,name=ended_seconds_ago,json=endedSecondsAgo,proto3" json:"ended_seconds_ago,omitempty"`
 	Lapsed          bool                   `protobuf:"varint,7,opt,name=lapsed,proto3" json:"lapsed,omitempty"` // that last one never answered
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If the cachers were too many to list: the addresses of the proxies that have not acknowledged, or of the last that was waited for.
+	// One is empty if it is not known, as for a replica's own.
+	Proxies       []string `protobuf:"bytes,9,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlowWrite) Reset() {
@@ -865,6 +868,13 @@ func (x *SlowWrite) GetLapsed() bool {
 		return x.Lapsed
 	}
 	return false
+}
+
+func (x *SlowWrite) GetProxies() []string {
+	if x != nil {
+		return x.Proxies
+	}
+	return nil
 }
 
 // Busiest is estimated from a sample of about the last ten seconds. Reads are
@@ -1264,7 +1274,7 @@ const file_question_proto_rawDesc = "" +
 	"\x06recent\x18\x04 \x03(\v2\x15.bastion.v1.SlowWriteR\x06recent\x12!\n" +
 	"\fmore_current\x18\x05 \x01(\bR\vmoreCurrent\x12\x1f\n" +
 	"\vmore_recent\x18\x06 \x01(\bR\n" +
-	"moreRecent\"\x81\x03\n" +
+	"moreRecent\"\x9b\x03\n" +
 	"\tSlowWrite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x18\n" +
@@ -1274,7 +1284,8 @@ const file_question_proto_rawDesc = "" +
 	"moreSilent\x126\n" +
 	"\acachers\x18\x05 \x03(\v2\x1c.bastion.v1.SlowWrite.CacherR\acachers\x12*\n" +
 	"\x11ended_seconds_ago\x18\x06 \x01(\x01R\x0fendedSecondsAgo\x12\x16\n" +
-	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x1aj\n" +
+	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
+	"\aproxies\x18\t \x03(\tR\aproxies\x1aj\n" +
 	"\x06Cacher\x124\n" +
 	"\asession\x18\x01 \x01(\v2\x1a.bastion.v1.SessionSummaryR\asession\x12*\n" +
 	"\x11lapses_in_seconds\x18\x02 \x01(\x01R\x0flapsesInSeconds\"\xd0\x02\n" +

@@ -826,6 +826,15 @@ func (m *SlowWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Proxies) > 0 {
+		for iNdEx := len(m.Proxies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Proxies[iNdEx])
+			copy(dAtA[i:], m.Proxies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Proxies[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.MoreSilent {
 		i--
 		if m.MoreSilent {
@@ -1474,6 +1483,12 @@ func (m *SlowWrite) SizeVT() (n int) {
 	}
 	if m.MoreSilent {
 		n += 2
+	}
+	if len(m.Proxies) > 0 {
+		for _, s := range m.Proxies {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3657,6 +3672,38 @@ func (m *SlowWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MoreSilent = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proxies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Proxies = append(m.Proxies, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

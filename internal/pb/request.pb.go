@@ -2967,19 +2967,20 @@ func (x *Usage) GetInterests() uint64 {
 }
 
 type CellStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Master        string                 `protobuf:"bytes,1,opt,name=master,proto3" json:"master,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Proxies       []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`                          // the master's; 0 if there is none
-	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                    // those of all the replicas
-	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                     // the highest cell version that a replica reports
-	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                // the master's
-	FitVoters     []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // the master's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Master           string                 `protobuf:"bytes,1,opt,name=master,proto3" json:"master,omitempty"`
+	Epoch            uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sessions         uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Replicas         []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Proxies          []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	Spare            uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`                                                       // the master's; 0 if there is none
+	Refusals         []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                                                 // those of all the replicas
+	Version          uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                                                  // the highest cell version that a replica reports
+	Succession       string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                                             // the master's
+	FitVoters        []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"`                              // the master's
+	SurvivableLosses []uint32               `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"` // the master's
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -3082,6 +3083,13 @@ func (x *CellStatus) GetFitVoters() []string {
 	return nil
 }
 
+func (x *CellStatus) GetSurvivableLosses() []uint32 {
+	if x != nil {
+		return x.SurvivableLosses
+	}
+	return nil
+}
+
 // ProxyStatus is what a proxy that stands alone says of itself.
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3168,25 +3176,27 @@ func (x *ProxyStatus) GetRun() uint64 {
 }
 
 type ReplicaStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
-	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Applied       uint64                 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
-	Sessions      uint64                 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                       // not zero while it is master
-	Spare         uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"`                       // while it is master: how many more replicas can fail
-	LogBytes      uint64                 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // of the log that it keeps in memory
-	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                 // why it has lately refused other replicas, or been refused by them
-	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                  // the cell version as of the last entry that it applied
-	Program       *Program               `protobuf:"bytes,31,opt,name=program,proto3" json:"program,omitempty"`
-	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                // while it is master: when and why it took over from another
-	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                            // empty if it names none
-	FitVoters     []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // while it is master: those that spare counts
-	Run           uint64                 `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"`                            // drawn when its process started
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Addr       string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	State      string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Applied    uint64                 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Detail     string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Sessions   uint64                 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                       // not zero while it is master
+	Spare      uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"`                       // while it is master: how many more replicas can fail
+	LogBytes   uint64                 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // of the log that it keeps in memory
+	Refusals   []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                 // why it has lately refused other replicas, or been refused by them
+	Version    uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                  // the cell version as of the last entry that it applied
+	Program    *Program               `protobuf:"bytes,31,opt,name=program,proto3" json:"program,omitempty"`
+	Succession string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                // while it is master: when and why it took over from another
+	Zone       string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                            // empty if it names none
+	FitVoters  []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // while it is master: those that spare counts
+	// While some of those cannot hear each other: the losses of over spare of them that the cell would survive. Bit i stands for fit_voters[i].
+	SurvivableLosses []uint32 `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"`
+	Run              uint64   `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"` // drawn when its process started
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -3320,6 +3330,13 @@ func (x *ReplicaStatus) GetZone() string {
 func (x *ReplicaStatus) GetFitVoters() []string {
 	if x != nil {
 		return x.FitVoters
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetSurvivableLosses() []uint32 {
+	if x != nil {
+		return x.SurvivableLosses
 	}
 	return nil
 }
@@ -3802,7 +3819,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xcb\x02\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xf8\x02\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -3817,14 +3834,15 @@ const file_request_proto_rawDesc = "" +
 	"succession\x182 \x01(\tR\n" +
 	"succession\x12\x1d\n" +
 	"\n" +
-	"fit_voters\x18G \x03(\tR\tfitVoters\"\x89\x01\n" +
+	"fit_voters\x18G \x03(\tR\tfitVoters\x12+\n" +
+	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\"\x89\x01\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x10\n" +
 	"\x03via\x18( \x01(\tR\x03via\x12\x10\n" +
-	"\x03run\x181 \x01(\x06R\x03run\"\xae\x03\n" +
+	"\x03run\x181 \x01(\x06R\x03run\"\xdb\x03\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -3843,7 +3861,8 @@ const file_request_proto_rawDesc = "" +
 	"succession\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"fit_voters\x18G \x03(\tR\tfitVoters\x12\x10\n" +
+	"fit_voters\x18G \x03(\tR\tfitVoters\x12+\n" +
+	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\x12\x10\n" +
 	"\x03run\x181 \x01(\x06R\x03run\"q\n" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +

@@ -13,7 +13,7 @@ import (
 type Role string
 
 // The roles. A follower or candidate that is not proven is Unproven. One that has inherited
-// its proof is Behind until it has caught up with a master, and so is any that has much to apply.
+// its proof is Behind until it has caught up with a master, and so is any that has much to apply, or whose disk is stuck.
 // One that a working cell will not take for the member that it claims to be is Refused.
 const (
 	Master    Role = "master"
@@ -27,6 +27,9 @@ const (
 // maxUnapplied is how many committed entries a ready replica may have yet to apply: about a quarter
 // of a second's work at worst. Until it has applied them it cannot confirm a master's answers (V4).
 const maxUnapplied = 8 * maxApplyEntries
+
+// hungAfter is how long a write to the log may take before its replica says that it is behind.
+const hungAfter = 5 * time.Second
 
 // IsReady reports whether a replica in this role counts in its cell, and has caught up.
 func (r Role) IsReady() bool { return r == Master || r == Follower || r == Candidate }
@@ -50,6 +53,8 @@ type Status struct {
 	Spare int
 	// FitVoters are those that Spare counts.
 	FitVoters []string
+	// SurvivableLosses are the sets of more than Spare of those that could fail all the same, with a bit for each: see margin.go.
+	SurvivableLosses []uint32
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession
 }
@@ -71,7 +76,7 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Detail, s.Succession = n.leader.describe(now), n.leader.succession()
 		s.FitVoters = n.leader.tracker.fitVoters(now, n.log.position.members)
 		if !n.leader.tracker.hearsDoubt(now) {
-			s.Spare = max(n.leader.tracker.spare(now, n.log.position.members), 0)
+			s.Spare, s.SurvivableLosses = n.leader.tracker.margin(s.FitVoters)
 		}
 	case n.log.isFounding():
 		s.Detail = n.founder.describe()
@@ -85,7 +90,7 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Role, s.Detail = Refused, refusal
 	case !n.rejoin.isProven():
 		s.Role = Unproven
-	case n.rejoin.catchUp.pending, n.log.isApplying():
+	case n.rejoin.catchUp.pending, n.log.isApplying(), n.log.storeIsBehind(), n.log.writes.oldestWait(now) >= hungAfter:
 		s.Role = Behind
 	case n.election != nil:
 		s.Role = Candidate
@@ -137,6 +142,8 @@ func (f *follower) describe(now clock.Instant, r *rejoin) string {
 		return "waiting to hear from a master"
 	case f.log.storeIsBehind():
 		return "its store is stuck, and its log is full"
+	case master != "" && f.log.writes.oldestWait(now) >= hungAfter:
+		return fmt.Sprintf("its disk is hung: a write to its log has not ended in %v", hungAfter)
 	case master != "" && f.log.writes.took > f.cfg.normalDelay():
 		return fmt.Sprintf("its disk is slow: the last sync took %v", f.log.writes.took.Round(time.Millisecond))
 	}
@@ -164,6 +171,7 @@ func (ld *leader) describe(now clock.Instant) string {
 			parts = append(parts, slow)
 		}
 	}
+	parts = append(parts, ld.tracker.describeCuts(now)...)
 	if err := ld.checkPromotion(now); err != nil {
 		parts = append(parts, "the learners have no votes, and 'bastion member add' must be repeated: "+err.Error())
 	}

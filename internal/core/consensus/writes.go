@@ -126,3 +126,13 @@ func (q *writeQueue) lag(now clock.Instant, commit uint64) time.Duration {
 func (q *writeQueue) hasNoneBefore(t clock.Instant) bool {
 	return len(q.pending) == 0 || q.pending[0].queued >= max(t, 1)
 }
+
+// oldestWait returns for how long any entries or vote have been waiting for the disk.
+func (q *writeQueue) oldestWait(now clock.Instant) time.Duration {
+	for i := range q.pending {
+		if queued := q.pending[i].queued; queued != 0 {
+			return now.Sub(queued)
+		}
+	}
+	return 0
+}

@@ -34,6 +34,8 @@ type diagnostics struct {
 	slow      []pastSlowWrite // oldest first
 	slowCount int             // with those that have been dropped from it
 	questions int             // in this turn
+
+	proxyAddrs map[uint64]string // by id
 }
 
 func newDiagnostics(now clock.Instant, epoch uint64, st *state.State, sessions *lease.Table) *diagnostics {

@@ -122,7 +122,7 @@ func (iv *invalidator) countEnd(now clock.Instant, inv *invalidation, last *stat
 		iv.stats.InvalidationsTimedOut++
 	}
 	if took := now.Sub(inv.began); took >= slowAfter {
-		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.Message.Name, took, len(inv.blocked), last, timedOut})
+		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.Message.Name, took, len(inv.blocked), last, timedOut, inv.wide.Awaited()})
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	maxNamed      = 8  // cachers for each
 	// maxCounted bounds the cachers of one invalidation that a question looks at.
 	maxCounted = 1 << 15
+	// maxProxyAddrs bounds those that are remembered. Past it all are forgotten, and the living soon announce themselves again.
+	maxProxyAddrs = 4096
 )
 
 // A slowInvalidation is one that has just ended, after slowAfter or more.
@@ -26,6 +28,7 @@ type slowInvalidation struct {
 	changes  int            // that waited for it
 	last     *state.Session // the last cacher that it waited for; nil if no proxy has said
 	timedOut bool           // that one never acknowledged
+	proxies  []uint64       // the last that it waited for, if it was wide
 }
 
 // A pastSlowWrite is a slowInvalidation as an operator is told of it.
@@ -36,6 +39,7 @@ type pastSlowWrite struct {
 
 func (d *diagnostics) noteSlow(now clock.Instant, s slowInvalidation) {
 	h := &pb.SlowWrite{Name: s.name, WaitedSeconds: seconds(s.took), Changes: uint32(s.changes), Lapsed: s.timedOut}
+	h.Proxies = d.addrsOf(s.proxies)
 	if s.last != nil {
 		h.Cachers = []*pb.SlowWrite_Cacher{{Session: d.summary(now, s.last)}}
 	}
@@ -59,7 +63,7 @@ func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.
 	for _, h := range slices.Backward(d.slow) {
 		found.Recent = append(found.Recent, &pb.SlowWrite{
 			Name: h.Name, WaitedSeconds: h.WaitedSeconds, Changes: h.Changes, Cachers: h.Cachers, Lapsed: h.Lapsed,
-			EndedSecondsAgo: seconds(now.Sub(h.ended)),
+			EndedSecondsAgo: seconds(now.Sub(h.ended)), Proxies: h.Proxies,
 		})
 	}
 	return found
@@ -67,6 +71,7 @@ func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.
 
 func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWrite {
 	h := &pb.SlowWrite{Name: inv.Message.Name, WaitedSeconds: seconds(now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
+	h.Proxies = d.addrsOf(inv.wide.Awaited())
 	h.MoreSilent = len(inv.Cachers) > maxCounted
 	// From the end, where there is always one that has not answered.
 	for _, c := range slices.Backward(inv.Cachers[max(len(inv.Cachers)-maxCounted, 0):]) {
@@ -79,4 +84,19 @@ func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWr
 		}
 	}
 	return h
+}
+
+// NameProxy takes the address that a proxy has announced. It outlasts the link, as a wait for that proxy can.
+func (m *Master) NameProxy(id uint64, addr string) {
+	if m.diag.proxyAddrs == nil || len(m.diag.proxyAddrs) >= maxProxyAddrs {
+		m.diag.proxyAddrs = map[uint64]string{}
+	}
+	m.diag.proxyAddrs[id] = addr
+}
+
+func (d *diagnostics) addrsOf(proxies []uint64) (addrs []string) {
+	for _, id := range proxies[:min(len(proxies), maxNamed)] {
+		addrs = append(addrs, d.proxyAddrs[id])
+	}
+	return addrs
 }

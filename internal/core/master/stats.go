@@ -60,6 +60,11 @@ func (m *Master) Backlog() Backlog {
 	return Backlog{len(m.invalidator.active), m.changes.Len(), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
 }
 
+// SessionPools returns the most that all sessions may take: see memory.go.
+func (m *Master) SessionPools() (memory, disk int) {
+	return m.admission.memory.memory.size, m.admission.memory.disk.size
+}
+
 // countRetry takes the reason for which a change must be sent again.
 func (r *statsRecorder) countRetry(why *pb.Error) {
 	if why == errDisksBehind {

@@ -99,3 +99,25 @@ func TestNoRosterIsLoggedBelowVersion4(t *testing.T) {
 		t.Errorf("the first entry is %v: %v", &first, err)
 	}
 }
+
+func TestSlowWritesNameTheProxyThatAWideInvalidationAwaits(t *testing.T) {
+	c := newPopularCell(t)
+	const hung = master.LinkID(9)
+	c.master.LinkUp(c.now, hung)
+	c.master.NameProxy(9, "hung:1")
+	keepAlive := &pb.KeepAlives{Sessions: []uint64{pb.Token(c.clients[0].session.Secret(), administrator)}, Stamps: []int64{1}}
+	c.master.Receive(c.now, hung, &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, Tracked: true, KeepAlives: keepAlive})
+	c.advance(10 * time.Millisecond)
+	c.write("/f")
+	ask := func() *pb.SlowWrites {
+		return c.question(administrator, &pb.Question{SlowWrites: true}).Diagnostics.SlowWrites
+	}
+	namesIt := func(w *pb.SlowWrite) bool { return w.Name == "/f" && slices.Equal(w.Proxies, []string{"hung:1"}) }
+	if slow := ask(); !slices.ContainsFunc(slow.Current, namesIt) {
+		t.Errorf("while the write waits: %v", slow)
+	}
+	c.advance(5 * time.Second)
+	if slow := ask(); !slices.ContainsFunc(slow.Recent, namesIt) {
+		t.Errorf("afterwards: %v", slow)
+	}
+}

@@ -18,6 +18,7 @@ type Metrics struct {
 	Cap          state.Footprint // that a majority of the voters have room for
 	Stats        master.Stats    // of all its terms as master
 	Backlog      master.Backlog
+	SessionPools state.Footprint // zero unless it is master
 
 	Disagreements uint64 // audits in which it received a hash other than its own
 	AwaitsVouch   bool   // see consensus.Status
@@ -36,6 +37,7 @@ func (n *Node) Metrics(now clock.Instant) Metrics {
 	v.Cap = n.state.FileCap(n.spaces.ofCell(n.consensus, n.state).Cap)
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()
+		v.SessionPools.Memory, v.SessionPools.Disk = n.master.SessionPools()
 	}
 	return v
 }

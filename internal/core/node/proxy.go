@@ -54,6 +54,9 @@ func (n *Node) FromProxyScreened(now clock.Instant, link master.LinkID, up maste
 		n.LinkDown(older)
 	case up.Proxy != nil:
 		n.proxies.takeAnnouncement(now, p, up.Proxy)
+		if n.master != nil && p.claim != nil {
+			n.master.NameProxy(p.claim.Proxy, p.status.GetAddr())
+		}
 	default:
 		n.proxies.takeProbe(now, p, up.Probe)
 	}

@@ -27,6 +27,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(cs.Spare)
 		status.FitVoters = cs.FitVoters
+		status.SurvivableLosses = cs.SurvivableLosses
 	}
 	if s := cs.Succession; s.Predecessor != "" {
 		status.Succession = fmt.Sprintf("%s took over %v ago: %s", status.Name, now.Sub(s.At).Round(time.Second), s.Reason)

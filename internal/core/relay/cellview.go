@@ -131,6 +131,7 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 				status.Master, status.Epoch, status.Sessions = a.Name, epoch, report.Status.Sessions
 				status.Spare, status.Succession = report.Status.Spare, report.Status.Succession
 				status.FitVoters = report.Status.FitVoters
+				status.SurvivableLosses = report.Status.SurvivableLosses
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)

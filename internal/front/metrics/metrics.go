@@ -169,6 +169,11 @@ func (out scrape) replica(v *replica.Metrics) {
 	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)
 	gauge(out, "session_memory_bytes", "The weight of all sessions, with their interests, claims and remembered results.", v.Size.SessionMemory)
 	gauge(out, "session_disk_bytes", "The most that those can take in the store.", v.Size.SessionDisk)
+	if v.Master {
+		const poolHelp = "The most that all sessions may take. Only the master knows."
+		gauge(out, "session_pool_bytes", poolHelp, v.SessionPools.Memory, "resource", "memory")
+		gauge(out, "session_pool_bytes", poolHelp, v.SessionPools.Disk, "resource", "disk")
+	}
 }
 
 func (out scrape) space(v *replica.Metrics) {

@@ -44,6 +44,7 @@ type Table struct {
 type Invalidation struct {
 	fanout  *pb.Fanout
 	awaited []proxy // it has ended once this is empty
+	last    uint64  // the id of the proxy that it last stopped waiting for
 
 	// Lapsed says that it waited for a lease to end. Silent is then the token of that session, if a proxy has said which.
 	Lapsed bool
@@ -55,6 +56,20 @@ func (inv *Invalidation) Message() *pb.Invalidation { return inv.fanout.Invalida
 
 // IsOpen reports whether a change must still wait for the invalidation, which may be nil.
 func (inv *Invalidation) IsOpen() bool { return inv != nil && len(inv.awaited) > 0 }
+
+// Awaited returns the ids of the proxies that the invalidation, which may be nil, waits for; or once it has ended, that of the last.
+func (inv *Invalidation) Awaited() (ids []uint64) {
+	if inv == nil {
+		return nil
+	}
+	if !inv.IsOpen() {
+		return []uint64{inv.last}
+	}
+	for _, p := range inv.awaited {
+		ids = append(ids, p.id)
+	}
+	return ids
+}
 
 // New returns the table of a new master, whose predecessors' cache leases may run until a given
 // time. The roster is the last that the previous epoch has in the log, or nil if that is not known.
@@ -131,6 +146,9 @@ func (t *Table) Acknowledge(up *pb.Uplink) (ended []*Invalidation) {
 }
 
 func (t *Table) stopWaiting(inv *Invalidation, isDone func(proxy) bool) {
+	if i := slices.IndexFunc(inv.awaited, isDone); i >= 0 {
+		inv.last = inv.awaited[i].id
+	}
 	inv.awaited = slices.DeleteFunc(inv.awaited, isDone)
 	t.anyEnded = t.anyEnded || !inv.IsOpen()
 }

@@ -62,8 +62,9 @@ function proxies(list) {
 }
 
 function slowWrites(holdups, current) {
-  const row = (h, cacher, when, outcome) => [when, fileLink(h.name), lasting(h.waited_seconds), count(h.changes), ...sessionCells(cacher.session), outcome];
-  const now = current.flatMap(h => h.cachers.slice(0, 1).map(c => row(h, c, pill("now", "warn"),
+  const proxyCells = h => [`proxy ${h.proxies?.[0] || "with no known address"}`, ...sessionHeadings.slice(1).map(() => "")];
+  const row = (h, cacher, when, outcome) => [when, fileLink(h.name), lasting(h.waited_seconds), count(h.changes), ...(cacher ? sessionCells(cacher.session) : proxyCells(h)), outcome];
+  const now = current.flatMap(h => h.proxies?.length ? [row(h, null, pill("now", "warn"), "silent")] : h.cachers.slice(0, 1).map(c => row(h, c, pill("now", "warn"),
     `${h.silent > 1 || h.more_silent ? `silent, with ${h.more_silent ? "at least " : ""}${plural(h.silent - 1, "other")}` : "silent"}; lapses in ${lasting(c.lapses_in_seconds)}`)));
   const past = holdups.recent.map(h => row(h, h.cachers[0], quiet(`${lasting(Math.max(Math.round(h.ended_seconds_ago), 1))} ago`),
     quiet(h.lapsed ? "never answered" : "answered late")));
