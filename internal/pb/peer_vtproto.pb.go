@@ -68,6 +68,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.CountsSilences {
+		i--
+		if m.CountsSilences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Silences) > 0 {
 		for iNdEx := len(m.Silences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Silences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1716,6 +1728,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CountsSilences {
+		n += 3
+	}
 	if m.Anonymous {
 		n += 3
 	}
@@ -3293,6 +3308,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsSilences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsSilences = bool(v != 0)
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Anonymous", wireType)

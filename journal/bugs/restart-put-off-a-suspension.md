@@ -19,4 +19,6 @@ They are durations, so no clocks are compared. To keep them on disk would also c
 
 ## Cost
 
-About 20 bytes in each heartbeat and reply for each silent member. A replica of an earlier release tells no counts, so beside one a change of master begins the 50 s again.
+About 20 bytes in each heartbeat and reply for each silent member.
+A replica of an earlier release tells no counts. At first we took that for a count of zero, and an independent test found that a handover in an upgrade then began the 50 s again.
+A master now leaves such a replica out (`TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension`).

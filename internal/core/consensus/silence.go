@@ -74,7 +74,7 @@ func (ld *leader) silenceOf(now clock.Instant, f *progress) time.Duration {
 	}
 	least := ld.peers.silences(now).of(f.id)
 	for _, other := range ld.tracker.followers {
-		if other.reported && ld.tracker.answers(now, other) {
+		if other.reported && other.countsSilences && ld.tracker.answers(now, other) {
 			least = min(least, other.silences.of(f.id))
 		}
 	}

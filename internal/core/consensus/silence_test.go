@@ -121,3 +121,22 @@ func TestKnownIssueRestartOfEveryProcessAtOncePutsOffASuspension(t *testing.T) {
 		return nil
 	})
 }
+
+func TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingAfter(8*time.Second))
+	dead, upgraded := rest[0], rest[1]
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if m.From != upgraded.name {
+			m.Silences = nil
+			m.CountsSilences = false
+		}
+		return false
+	}
+	dead.crash()
+	c.run(5 * time.Second)
+	c.check(master.node.HandOver(master.clock(), upgraded.name, nil))
+	c.run(4 * time.Second)
+	if !upgraded.hasSuspension(dead) {
+		c.fail("the wait began again")
+	}
+}
