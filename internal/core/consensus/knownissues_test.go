@@ -1,8 +1,0 @@
-package consensus
-
-import (
-	"testing"
-	"time"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
-)
