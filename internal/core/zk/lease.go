@@ -4,8 +4,8 @@ package zk
 // until two thirds of one have passed since the last packet that it received. So its server counts for it (Z1):
 //
 //   - The session's lease is its timeout and some slack, and it has no grace period.
-//   - It is renewed only if the client has been heard since it last was, or if an answer is ready and too little is left
-//     to send it. Some clients say nothing while they await an answer. An event renews nothing, or a dead client would stay.
+//   - It is renewed only if the client has been heard since it last was, or if an answer is ready and cannot
+//     otherwise be sent. Some clients say nothing while they await an answer. An event renews nothing, or a dead client would stay.
 //   - The client is sent nothing, not even a pong, unless the lease will outlast the belief that the packet gives it.
 //   - Our clock may have stopped for a while, and then the lease seems longer than it is. So each packet waits for the master's word
 //     on what is left, which must have been asked for after the packet's cause came. That is a renewal, or a check, which renews nothing.
@@ -162,16 +162,17 @@ func (c *conn) renew() {
 // mayAnswer reports whether a greeting, a pong or a reply may be sent now. If not, it asks for what that lacks.
 func (c *conn) mayAnswer(cameAfter clock.Instant) bool {
 	l, now := &c.lease, c.front.now
+	isCheckSlow := c.leaseCheck.request != nil && now.Sub(c.leaseCheck.startedAt) > goodFor // a busy master renews first
 	switch {
 	case l.allowsSending(now, cameAfter), c.isGivenUp && l.outlastsBelief(now, l.until):
 		c.isSending = true
 		return true
-	case l.waitingFrom == 0 && l.outlastsBelief(now, l.until):
+	case l.waitingFrom == 0 && l.outlastsBelief(now, l.until) && !isCheckSlow:
 		c.checkLease(cameAfter)
 	default:
 		c.renew() // mutant:Z1-owed
-		c.wakeAtTick()
 	}
+	c.wakeAtTick()
 	return false
 }
 

@@ -96,6 +96,17 @@ func TestTheReplyToASlowCallWaitsForTheMastersWordAgain(t *testing.T) {
 	c.expect("hangup")
 }
 
+func TestAReplyDoesNotWaitForACheckThatIsRefused(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(set("/a"))
+	c.pass(time.Second)
+	c.results(1, &pb.ZKResult{Zxid: 1})
+	c.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}})
+	c.pass(time.Second / 2)
+	c.renew()
+	c.expect("#1 at 1")
+}
+
 // The C library sends no ping while it awaits a reply.
 func TestAClientThatOnlyAwaitsItsRepliesGetsThem(t *testing.T) {
 	c := newRig(t).open(named("a"))
