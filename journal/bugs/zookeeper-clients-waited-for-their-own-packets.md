@@ -10,6 +10,9 @@ beside a half-open connection or after an outage. A client with 2,000 held write
 **Fix.** While a greeting, a pong or a reply is ready and the lease does not allow it, the server renews, again each second if need be.
 While it has stopped reading a client that takes its replies, it presumes a ping four times in each timeout.
 
+An independent test of that fix found that a dead client, with a thousand writes slowed by a quota, was renewed for each reply. So answers now get one renewal until the client is heard or takes a backlog
+(`TestASilentClientIsRenewedOnceForItsRepliesUnlessItTakesThem`), and no ping is presumed once TCP is retransmitting.
+
 **Tests.** `TestAClientThatOnlyAwaitsItsRepliesGetsThem`, `TestAClientThatMovesIsGreetedThoughARenewalIsLostOrLate`, `TestAPongWaitsForAnOutageAndNoLonger` and `TestAClientIsNotSilentWhileTheServerDoesNotReadIt`.
 
 **Cost.** If a client freezes with a call that takes over a third of its timeout, or with requests that have yet to be read, its timeout counts from the end of that.

@@ -13,6 +13,8 @@ A stream offers no more events until some are sent. If the connection that holds
 An ACL is judged once for each event and connection, and counts towards the turn. The pool for watches is four times as large.
 
 With one pool, waiting would deadlock: requests wait for their replies, which wait for the stream. A first version did deadlock, since the later pages of listings waited for room that the earlier ones held.
+An independent test then found that clients which were cut off within a packet kept their room, and held up sound writers for 42 s.
+So the room leaves out a client that is slow to send a packet or to take its replies (`TestClientsThatStopWithinAPacketHoldUpNoOther`).
 
 **Tests.** Those in `zk/memory_test.go`, `TestBusyClientsAreSlowedAndNotDisconnected` and `TestReadersWaitForRoomInTurnAndOnlyBehindTheirOwnPrincipal`.
 

@@ -107,7 +107,7 @@ func (c *conn) dispatch() {
 			c.answered++
 		case class == closing:
 			c.start(&c.call, &pb.Request{Change: pb.ZKClose(c.attachment)})
-		case c.front.out.Backlogged(c.id):
+		case c.isBacklogged():
 			c.wakeAtTick()
 			return
 		case !c.mayAsk(q):
@@ -119,6 +119,16 @@ func (c *conn) dispatch() {
 			c.startRun(class)
 		}
 	}
+}
+
+// isBacklogged also notes the end of a backlog, which shows that the client is alive.
+func (c *conn) isBacklogged() bool {
+	was := c.wasBacklogged
+	c.wasBacklogged = c.front.out.Backlogged(c.id)
+	if was && !c.wasBacklogged {
+		c.lease.noteLife()
+	}
+	return c.wasBacklogged
 }
 
 func (q *request) endsConnection() bool {

@@ -47,6 +47,7 @@ type conn struct {
 	leaseCheck     call
 	eventCameAfter clock.Instant // the lease's stamp when an event began to wait for it, or zero
 	isSending      bool          // the lease has allowed a packet in this advance, and events may go with that
+	wasBacklogged  bool          // when it last had a call to send
 	isGivenUp      bool          // the client has closed its session, so no renewal will come
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 

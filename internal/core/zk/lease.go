@@ -4,7 +4,7 @@ package zk
 // until two thirds of one have passed since the last packet that it received. So its server counts for it (Z1):
 //
 //   - The session's lease is its timeout and some slack, and it has no grace period.
-//   - It is renewed only if the client has been heard since it last was, or if an answer is ready and cannot
+//   - It is renewed only if the client has been heard since it last was, or once if an answer is ready and cannot
 //     otherwise be sent. Some clients say nothing while they await an answer. An event renews nothing, or a dead client would stay.
 //   - The client is sent nothing, not even a pong, unless the lease will outlast the belief that the packet gives it.
 //   - Our clock may have stopped for a while, and then the lease seems longer than it is. So each packet waits for the master's word
@@ -57,6 +57,9 @@ type lease struct {
 	askedAt     clock.Instant // of the last KeepAlive, or of the Open
 	waitingFrom clock.Instant // since when one has been unanswered, or zero
 
+	// A client that has died may have left many slow requests. So its answers get one renewal, until it is heard or is seen to take them.
+	isForAnswer, hasHadAnswer bool
+
 	stamp          clock.Instant // of the last KeepAlive or check; each has a higher one
 	renewal, check confirmation  // the latest of each
 }
@@ -69,6 +72,16 @@ type confirmation struct {
 
 func confirm(askedAt clock.Instant, left time.Duration) confirmation {
 	return confirmation{askedAt, askedAt.Add(clock.LessDrift(left)), clock.Never} // mutant:Z1-extend
+}
+
+func (l *lease) hear() {
+	l.heard = true
+	l.noteLife()
+}
+
+func (l *lease) noteLife() {
+	l.isForAnswer = false
+	l.hasHadAnswer = false
 }
 
 func (l *lease) noteArrivals(now clock.Instant) {
@@ -166,10 +179,12 @@ func (c *conn) mayAnswer(cameAfter clock.Instant) bool {
 	switch {
 	case l.allowsSending(now, cameAfter), c.isGivenUp && l.outlastsBelief(now, l.until):
 		c.isSending = true
+		l.hasHadAnswer = l.isForAnswer
 		return true
-	case l.waitingFrom == 0 && l.outlastsBelief(now, l.until) && !isCheckSlow:
+	case l.waitingFrom == 0 && l.outlastsBelief(now, l.until) && (!isCheckSlow || l.hasHadAnswer):
 		c.checkLease(cameAfter)
-	default:
+	case !l.hasHadAnswer:
+		l.isForAnswer = l.isForAnswer || l.waitingFrom == 0
 		c.renew() // mutant:Z1-owed
 	}
 	c.wakeAtTick()
@@ -223,7 +238,7 @@ func (c *conn) takePing() {
 		c.pingedAt = c.lease.stamp
 	}
 	c.owesPong = true
-	c.lease.heard = true
+	c.lease.hear()
 }
 
 // presumePing acts for a client whose pings are not being read, unless that is because it takes no replies (L5).

@@ -122,6 +122,23 @@ func TestAClientThatOnlyAwaitsItsRepliesGetsThem(t *testing.T) {
 	c.expect("#1 at 1")
 }
 
+func TestASilentClientIsRenewedOnceForItsRepliesUnlessItTakesThem(t *testing.T) {
+	for _, takesReplies := range []bool{false, true} {
+		c := newRig(t).open(named("a"))
+		c.ask(set("/a"), get("/a", false), set("/a"))
+		for i := range 2 {
+			c.pass(timeout * 3 / 5)
+			c.backlogged = takesReplies
+			c.results(1, &pb.ZKResult{Zxid: 1})
+			equal(t, len(c.keepAlives) > 0, i == 0 || takesReplies)
+			if i == 0 {
+				c.renew()
+			}
+			c.backlogged = false
+		}
+	}
+}
+
 func TestAClientThatMovesIsGreetedThoughARenewalIsLostOrLate(t *testing.T) {
 	r := newRig(t)
 	old := r.open(named("a"))

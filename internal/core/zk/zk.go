@@ -108,7 +108,7 @@ func (f *Front) Connect(now clock.Instant, id ConnID, who Caller, first jute.Con
 // FromClient takes any later packet.
 func (f *Front) FromClient(id ConnID, q *jute.Request) {
 	if c := f.conns[id]; c != nil {
-		c.lease.heard = true
+		c.lease.hear()
 		c.enqueue(q)
 		c.wake()
 	}

@@ -26,6 +26,8 @@ const (
 	window = 1 << 20
 	// chargeStep is the step in which memory is charged, so that a connection with light traffic never takes the pool's lock.
 	chargeStep = 16 << 10
+	// slowPacket is how long a packet may take to arrive, and still keep other clients out of the room.
+	slowPacket = 250 * time.Millisecond
 )
 
 // A client is a connection that has begun to speak the protocol.
@@ -47,6 +49,10 @@ type client struct {
 	incoming   int  // bytes held for the next
 	memory     *fair.Allocation
 	charged    int
+
+	// While we wait for the client, what it holds is left out of the room, or one that has died would hold up the others.
+	// It stays charged to memory, which evicts whoever holds the most.
+	isSlowToSend, isSlowToRead bool
 }
 
 // serve reads one connection to its end.
@@ -124,8 +130,7 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 		packet, err = in.Peek(size)
 		_, _ = in.Discard(len(packet)) // it has them
 	} else {
-		packet = make([]byte, size)
-		_, err = io.ReadFull(in, packet)
+		packet, err = c.readLarge(in, size)
 	}
 	if err != nil {
 		return nil, err
@@ -143,6 +148,40 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 	}
 	c.account(q.Cost, heldByTLS)
 	return q, nil
+}
+
+func (c *client) readLarge(in io.Reader, size int) ([]byte, error) {
+	isMarked := make(chan struct{})
+	timer := time.AfterFunc(slowPacket, func() {
+		c.setSlow(&c.isSlowToSend, true)
+		close(isMarked)
+	})
+	packet := make([]byte, size)
+	_, err := io.ReadFull(in, packet)
+	if !timer.Stop() {
+		<-isMarked
+		c.setSlow(&c.isSlowToSend, false)
+	}
+	return packet, err
+}
+
+// setSlow takes one of the client's two flags.
+func (c *client) setSlow(flag *bool, isSlow bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if *flag != isSlow {
+		*flag = isSlow
+		c.resizePlace()
+	}
+}
+
+// resizePlace is used under c.mu.
+func (c *client) resizePlace() {
+	if c.isSlowToSend || c.isSlowToRead {
+		c.room.resize(c.place, 0)
+	} else {
+		c.room.resize(c.place, c.charged)
+	}
 }
 
 // account adds to the cost of the unfinished requests, and says what is held for the next.
@@ -176,8 +215,8 @@ func (c *client) due(incoming int) int {
 func (c *client) charge() {
 	if due := c.due(c.incoming); due != c.charged {
 		c.memory.Add(due - c.charged)
-		c.room.resize(c.place, due)
 		c.charged = due
+		c.resizePlace()
 	}
 }
 
@@ -221,7 +260,7 @@ func (c *client) isUnread() bool {
 	c.mu.Lock()
 	isStopped := c.isStopped
 	c.mu.Unlock()
-	return isStopped && !c.conn.IsClosed()
+	return isStopped && !c.conn.Unreachable()
 }
 
 // A boundedReader keeps TLS from gathering bytes that yield no data.

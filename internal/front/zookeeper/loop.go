@@ -123,7 +123,13 @@ func (l *loop) ToClient(id zk.ConnID, packet []byte) {
 	l.packets.Send(l.clients[id].conn, wire.Raw(packet), false)
 }
 
-func (l *loop) Backlogged(id zk.ConnID) bool    { return l.clients[id].conn.Queued() >= window }
+func (l *loop) Backlogged(id zk.ConnID) bool {
+	c := l.clients[id]
+	isBacklogged := c.conn.Queued() >= window
+	c.setSlow(&c.isSlowToRead, isBacklogged)
+	return isBacklogged
+}
+
 func (l *loop) Unread(id zk.ConnID) bool        { return l.clients[id].isUnread() }
 func (l *loop) Finished(id zk.ConnID, cost int) { l.clients[id].finish(cost) }
 

@@ -183,6 +183,25 @@ func TestBusyClientsAreSlowedAndNotDisconnected(t *testing.T) {
 	}
 }
 
+func TestClientsThatStopWithinAPacketHoldUpNoOther(t *testing.T) {
+	addr, _ := start(t)
+	packet := fields{fields{1, jute.OpSetData, "/", strings.Repeat("x", 1_000_000), -1}.Encode()}.Encode()
+	var stopped []client
+	for range 40 {
+		c := open(t, addr)
+		_, err := c.Write(packet[:1000])
+		check(t, err)
+		stopped = append(stopped, c)
+	}
+	sound := open(t, addr)
+	_, err := sound.Write(packet)
+	check(t, err)
+	sound.expectReply(1)
+	_, err = stopped[0].Write(packet[1000:])
+	check(t, err)
+	stopped[0].expectReply(1)
+}
+
 func TestAnOrdinaryClientCannotClaimAnIdentity(t *testing.T) {
 	call := &pb.ZKCall{Mount: zk.DefaultMount, Identities: []*pb.ZKIdentity{{Scheme: "super"}}}
 	expectOnlyForThePort(t, &pb.Request{Id: 1, ZkRead: call})

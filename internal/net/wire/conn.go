@@ -273,8 +273,10 @@ func (c *Conn) Unread() bool { return c.socket != nil && c.socket.unread() }
 // A Decoder is what a frame is read into: a message.
 type Decoder interface{ UnmarshalVT([]byte) error }
 
-// IsClosed reports whether the connection has been closed, or has failed.
-func (c *Conn) IsClosed() bool { return c.cause(nil) != nil }
+// Unreachable reports whether the connection has ended, or the peer's machine is overdue in acknowledging what it was sent.
+func (c *Conn) Unreachable() bool {
+	return c.cause(nil) != nil || c.socket != nil && c.socket.isRetransmitting()
+}
 
 // cause returns why the connection was closed, if that is why reading failed.
 func (c *Conn) cause(err error) error {

@@ -166,6 +166,14 @@ func (s *socket) inFlight(writing bool) (yes bool) {
 	return yes
 }
 
+func (s *socket) isRetransmitting() (yes bool) {
+	s.inspect(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		yes = err == nil && info.Retransmits > 0
+	})
+	return yes
+}
+
 // acknowledgeNow has the kernel send any acknowledgement that it is putting off.
 func (s *socket) acknowledgeNow() {
 	s.inspect(func(fd int) {
