@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -47,6 +47,9 @@ func (s Summary) Lineage() []uint64 { return consensus.Lineage([]byte(s.position
 // The file appears whole and verified, or not at all, unless it is Standard. Only the wait for the
 // first byte is bounded by start; the rest ends with ctx or a stalled stream.
 func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
+	start, cancel := context.WithCancel(start)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
 	var source call
 	var cell string
 	tried := map[string]bool{}
@@ -54,9 +57,9 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 		master, at, err := c.open(start, status, status.Master, &pb.AdminRequest{Locate: true})
 		if err == nil {
 			_ = master.Close()
-			from := backupSource(status, tried)
-			if master.isDetour { // then the followers may be out of reach
-				from = status.Master
+			from := status.Master
+			if !master.isDetour { // or else the followers are likely to be out of reach
+				from = c.backupSource(start, status, tried)
 			}
 			cell, tried[from] = status.Cell, true
 			source, _, err = c.open(start, status, from, &pb.AdminRequest{Backup: at.Index})
@@ -94,20 +97,34 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 }
 
 // backupSource prefers a follower: the master's outgoing bytes are scarce. A follower may be behind
-// or in doubt, so once all have been tried it is the master's turn, and then they are tried afresh.
-func backupSource(status bastion.Status, tried map[string]bool) string {
-	var followers []string
+// or in doubt, so once all that answer have been tried it is the master's turn, and then they are tried afresh.
+func (c Cell) backupSource(ctx context.Context, status bastion.Status, tried map[string]bool) string {
+	ctx, cancel := context.WithTimeout(ctx, followersTurn)
+	defer cancel()
+	answered := make(chan string, len(status.Replicas))
+	var calls sync.WaitGroup
 	for _, r := range status.Replicas {
-		if r.State == "follower" && !tried[r.Name] {
-			followers = append(followers, r.Name)
+		if r.State != "follower" || tried[r.Name] {
+			continue
 		}
+		calls.Go(func() {
+			if found := c.reach(ctx, status, r); found.err == nil {
+				_ = found.Close()
+				answered <- r.Name
+				cancel()
+			}
+		})
 	}
-	if len(followers) == 0 {
+	calls.Wait()
+	if len(answered) == 0 {
 		clear(tried)
 		return status.Master
 	}
-	return followers[rand.N(len(followers))]
+	return <-answered
 }
+
+// followersTurn is how long a backup waits for any follower to answer a greeting.
+const followersTurn = 5 * headStart
 
 // save writes a backup of a snapshot, and verifies it.
 func save(file, cell string, snapshot io.Reader, progress Progress) (Summary, error) {

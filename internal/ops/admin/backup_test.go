@@ -2,15 +2,19 @@ package admin
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
@@ -38,5 +42,35 @@ func TestBackupWhoseSourceFailsBlamesTheCell(t *testing.T) {
 	_, err = receive(filepath.Join(file, "no", "folder"), summary.Cell, bytes.NewReader(snapshot), nil)
 	if err == nil || errors.Is(err, bastion.ErrUnavailable) {
 		t.Errorf("for a file that cannot be made, the error is %v", err)
+	}
+}
+
+// silentAddr returns an address at which connections are never answered.
+func silentAddr(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { must(t, l.Close()) })
+	return l.Addr().String()
+}
+
+func TestBackupThatAwaitsAMasterCanBeInterrupted(t *testing.T) {
+	t.Parallel()
+	start := withLongTimeout(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := Cell{Addrs: silentAddr(t)}.Backup(ctx, start, filepath.Join(t.TempDir(), "backup"))
+	if err == nil || start.Err() != nil {
+		t.Errorf("it ended with %v, and its timeout with %v", err, start.Err())
+	}
+}
+
+func TestBackupAsksNoFollowerThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	status := bastion.Status{Cell: "test", Master: "r0", Replicas: []bastion.ReplicaStatus{
+		{Name: "r1", State: "follower", Addr: silentAddr(t)},
+		{Name: "r2", State: "follower", Addr: silentAddr(t)},
+	}}
+	if from := (Cell{}).backupSource(withLongTimeout(t), status, map[string]bool{}); from != status.Master {
+		t.Errorf("it would wait %v for %s", wire.CallTimeout, from)
 	}
 }
