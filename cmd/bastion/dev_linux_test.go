@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -77,6 +78,32 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 	c.start()
 	c.wantWithinPorts()
 	c.wantValue("/a", "killed")
+}
+
+func TestDevStartsAwayFromItsWitnesses(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--replicas=3", "--proxies=0")
+	c.bastion("put", "/a", "kept").wantExit(0)
+	c.dev.signal(syscall.SIGTERM)
+	c.dev.wantExit(0)
+
+	c.container = []string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs tmpfs /dev/shm && exec "$@"`, "-"}
+	if err := exec.Command("unshare", append(c.container[1:], "true")...).Run(); err != nil {
+		t.Skip("no mount namespace can be made:", err)
+	}
+	c.start("--replicas=3", "--proxies=0")
+	c.wantValue("/a", "kept")
+}
+
+func TestDevStartsWithoutTheMembersThatWereRemoved(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--replicas=5")
+	c.bastion("put", "/a", "kept").wantExit(0)
+	c.bastion("member", "remove", "r4", "r5").wantExit(0)
+	c.dev.signal(syscall.SIGTERM)
+	c.dev.wantExit(0)
+	c.start()
+	c.wantValue("/a", "kept")
 }
 
 func TestDevLeavesRestartsToArgv(t *testing.T) {

@@ -142,11 +142,12 @@ func kill(t *testing.T, pid int, sig syscall.Signal) {
 // A cell is a running bastion dev, with short leases.
 type cell struct {
 	devcell.Manifest
-	t        *testing.T
-	dev      *process
-	dir      string
-	port     int
-	launcher []string // what runs its clients, such as env(1)
+	t         *testing.T
+	dev       *process
+	dir       string
+	port      int
+	launcher  []string // what runs its clients, such as env(1)
+	container []string // what runs dev
 }
 
 // startCell starts a cell of one replica, unless flags say otherwise.
@@ -158,10 +159,10 @@ func startCell(t *testing.T, flags ...string) *cell {
 }
 
 func (c *cell) launch(flags ...string) *process {
-	return start(c.t, append([]string{
+	return start(c.t, slices.Concat(c.container, []string{
 		"bastion", "dev", "--dir", c.dir, "--port", strconv.Itoa(c.port),
 		"--session-lease=3s", "--cache-lease=500ms", "--grace=2s",
-	}, flags...)...)
+	}, flags)...)
 }
 
 func (c *cell) start(flags ...string) {

@@ -94,9 +94,14 @@ func (r *rejoin) inherit(disk Disk) {
 	r.out.notice("proven: the witness shows that the disk is as the last process left it")
 }
 
+const strandedReason = "started away from a witness that may still hold a proof"
+
+// SaysStranded reports whether a Status.Detail asks for a vouch because a witness has been left behind.
+func SaysStranded(detail string) bool { return strings.Contains(detail, strandedReason) }
+
 // strandedDetail says why stranded replicas do not count, and how to end the wait.
 func strandedDetail(names []string, vouchFor []string) string {
-	return fmt.Sprintf("%s started away from a witness that may still hold a proof, and cannot count until a master admits them; "+
+	return fmt.Sprintf("%s "+strandedReason+", and cannot count until a master admits them; "+
 		"with no master, %s; if you know that those witnesses are gone and that no disk is an old one, %s",
 		strings.Join(names, ", "), salvageAdvice, vouchAdvice(vouchFor...))
 }

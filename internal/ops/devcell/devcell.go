@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -130,7 +131,7 @@ func awaitCell(ctx context.Context, deadline time.Time, m Manifest, f *superviso
 				return fmt.Errorf("%s did not start (%v): %s", c.name, c.cmd.ProcessState, c.lastLogLine())
 			}
 		case <-slow:
-			vouchIfExpired(ctx, m, log)
+			vouchIfNeeded(ctx, m, log)
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
@@ -144,7 +145,7 @@ func answers(ctx context.Context, m Manifest) error {
 		return err
 	}
 	for _, p := range m.Processes {
-		if err := v.isReady(ctx, m.URL(p), p); err != nil {
+		if err := v.isReady(ctx, m.URL(p), p); err != nil && !v.wasRemoved(ctx, m, p) {
 			return err
 		}
 	}
@@ -153,6 +154,22 @@ func answers(ctx context.Context, m Manifest) error {
 		return err
 	}
 	return c.Shutdown(ctx)
+}
+
+// wasRemoved reports whether a process is a replica that the cell is serving without. It will never be ready.
+func (v prober) wasRemoved(ctx context.Context, m Manifest, p Process) bool {
+	if p.Role != "replica" {
+		return false
+	}
+	for _, other := range m.Processes {
+		if v.isReady(ctx, m.URL(other), other) != nil {
+			continue
+		}
+		status, err := bastion.FetchStatus(ctx, other.Addr, v.options...)
+		isMember := slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == p.Name })
+		return err == nil && status.Master != "" && !isMember
+	}
+	return false
 }
 
 func (v prober) isReady(ctx context.Context, url string, p Process) error {
