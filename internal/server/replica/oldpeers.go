@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -15,7 +17,11 @@ const sharedVersion = 3
 // Above it, the other can only be on an old or empty disk.
 func (r *Replica) refuseOld() *pb.Error {
 	const format = "%s has data of cell version %d, and so works with no replica of an earlier release; %s"
-	switch v := r.status.Load().GetVersion(); {
+	v := r.status.Load().GetVersion()
+	if v != 0 && v < sharedVersion {
+		v = max(v, r.loggedVersion) // only a master can tell us that those entries are committed
+	}
+	switch {
 	case v == 0 || v == sharedVersion: // mutant:V3-refuseOld
 		return nil
 	case v < sharedVersion:
@@ -23,4 +29,23 @@ func (r *Replica) refuseOld() *pb.Error {
 	default:
 		return pb.Errorf(pb.Code_INVALID, format, r.cfg.Name, v, "upgrade that one")
 	}
+}
+
+// versionOfLog returns the highest cell version in the entries that the store has yet to apply, or 0.
+func versionOfLog(found consensus.Disk) (highest uint32) {
+	at := found.Position
+	for _, e := range found.Entries {
+		if e.GetIndex() != at.Index+1 {
+			continue
+		}
+		next, entry, err := at.Replay(e)
+		if err != nil {
+			break // it is reported when it is applied
+		}
+		at = next
+		if batch, err := state.DecodeEntry(entry.Data); err == nil {
+			highest = max(highest, batch.Version)
+		}
+	}
+	return highest
 }

@@ -60,6 +60,8 @@ type Replica struct {
 	cell     atomic.Uint64 // its id, once known
 	metrics  atomic.Pointer[Metrics]
 
+	loggedVersion uint32 // versionOfLog at the start, if the store was then below sharedVersion
+
 	// Only the loop uses these.
 	node      *node.Node
 	links     map[master.LinkID]*wire.Conn
@@ -124,6 +126,9 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 		return err
 	}
 	found, st, err := r.disk.recoverWitnessed(r.cfg)
+	if err == nil && found.Position.Index > 0 && st.Version() < sharedVersion {
+		r.loggedVersion = versionOfLog(found)
+	}
 	var dispute error
 	if err == nil {
 		dispute, err = r.disk.recordedDispute()

@@ -192,6 +192,14 @@ func TestOldPeersAreHeardOnlyAtVersionThree(t *testing.T) {
 	wantAnswer(alone, "stop every replica")
 	check(t, r.Abort())
 
+	raised := releasedCell(t, "a02c09d").Configs[0] // and it crashed before its store had the raise
+	_, err = testcell.AppendEntry([]string{raised.Dir}, pb.Encode(&pb.Batch{Version: 3}))
+	check(t, err)
+	r, err = replica.Start(raised)
+	check(t, err)
+	wantAnswer(raised, "")
+	check(t, r.Abort())
+
 	for v, refusal := range map[uint32]string{3: "", 4: "upgrade that one"} {
 		cfg := singleReplica(t, "recorded")
 		unzip(t, filepath.Join("testdata", fmt.Sprint("cell-", v), "directory.zip"), cfg.Dir)
