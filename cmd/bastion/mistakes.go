@@ -14,7 +14,8 @@ import (
 )
 
 func explainFlag(cmd *cobra.Command, err error) error {
-	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
+	_, isMalformed := errors.AsType[*pflag.InvalidSyntaxError](err) // as is a value in PEM
+	if unknown, ok := errors.AsType[*pflag.NotExistError](err); isMalformed || ok && unknown.GetSpecifiedShortnames() != "" {
 		return usageError(cmd, err.Error()+"; put -- before an argument that begins with a dash")
 	}
 	if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok {

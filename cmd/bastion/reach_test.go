@@ -52,16 +52,17 @@ func TestCommonMistakesAreToldTheirCure(t *testing.T) {
 	plain, secure := startCell(t), startCell(t, "--tls")
 	web, secureWeb := " --cell "+plain.Processes[0].HTTP, " --cell "+secure.Processes[0].HTTP
 	for line, cure := range map[string]string{
-		"ls" + web:                                     "HTTP port",
-		"ls" + secureWeb:                               "not one for HTTP",
-		"ls --certs " + secure.Certs + secureWeb:       "HTTP port",
-		"handover --certs " + secure.Certs + secureWeb: "HTTP port",
-		"ls --certs " + filepath.Dir(secure.Certs):     "one holder's directory",
-		"ls --certs " + secure.Certs + "/tls.crt":      "the directory that holds this file",
-		"put /n -5":                "put -- before",
-		"quota set a --bytes 10MB": "no sign or unit",
-		"proxy --listen 7400":      "one host and its port",
-		"proxy --listen " + plain.Cell + " --http " + plain.Cell:                             "a port of its own",
+		"ls" + web:                                               "HTTP port",
+		"ls" + secureWeb:                                         "not one for HTTP",
+		"ls --certs " + secure.Certs + secureWeb:                 "HTTP port",
+		"handover --certs " + secure.Certs + secureWeb:           "HTTP port",
+		"ls --certs " + filepath.Dir(secure.Certs):               "one holder's directory",
+		"ls --certs " + secure.Certs + "/tls.crt":                "the directory that holds this file",
+		"put /n -----BEGIN":                                      "put -- before",
+		"put /n -5":                                              "put -- before",
+		"quota set a --bytes 10MB":                               "no sign or unit",
+		"proxy --listen 7400":                                    "one host and its port",
+		"proxy --listen " + plain.Cell + " --http " + plain.Cell: "a port of its own",
 		"certs issue p1 --role proxy --host a.test:7410 --dir " + filepath.Dir(secure.Certs): "no scheme or port",
 	} {
 		defer plain.bastion(append(strings.Fields(line), "--timeout=3s")...).stderr.await(t, cure)

@@ -46,6 +46,11 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 			return nil, err
 		}
 	}
+	if s.Version() >= listMarkVersion {
+		if err := checkListMarks(ops); err != nil {
+			return nil, err
+		}
+	}
 	d := s.newDraft(sess)
 	for _, op := range ops {
 		if err := d.do(op); err != nil {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -57,6 +58,24 @@ func parseList(path string, n *node) *aclList {
 		}
 	}
 	return l
+}
+
+// listMarkVersion is the cell version from which checkListMarks applies.
+const listMarkVersion = 7
+
+// checkListMarks refuses a list in which a byte order mark would be read as part of the first name.
+func checkListMarks(ops []*pb.Op) *pb.Error {
+	for _, op := range ops {
+		text, isMarked := bytes.CutPrefix(op.Contents, []byte("\ufeff"))
+		if !isMarked || !writesList(op) {
+			continue
+		}
+		line, _, _ := bytes.Cut(text, []byte("\n"))
+		if first := bytes.TrimSpace(line); len(first) > 0 && first[0] != '#' {
+			return pb.Errorf(pb.Code_INVALID, "%s begins with a byte order mark, which would shut out its first name; save it without", op.Path)
+		}
+	}
+	return nil
 }
 
 func (l *aclList) has(principal string) bool {

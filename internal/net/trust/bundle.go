@@ -77,9 +77,20 @@ func parseBundle(f files) (b *bundle, err error) {
 		b.secretID = b.secret.id()
 	}
 	if err := b.parseOwn(); err != nil {
-		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
+		return nil, f.blame(err)
 	}
 	return b, nil
+}
+
+// blame names the file that keeps the holder's certificate from being used.
+func (f files) blame(err error) error {
+	switch key := f[KeyFile]; {
+	case strings.Contains(key, "ENCRYPTED PRIVATE KEY-"), strings.Contains(key, "Proc-Type: 4,ENCRYPTED"):
+		return fmt.Errorf("%s is encrypted; give a key with no passphrase", KeyFile)
+	case !strings.Contains(key, "PRIVATE KEY-"):
+		return fmt.Errorf("%s holds no private key in PEM", KeyFile)
+	}
+	return fmt.Errorf("%s: %w", CertificateFile, err)
 }
 
 // alsoRevoking returns a bundle that heeds another RevokedFile too, or b itself if that adds nothing.

@@ -144,13 +144,16 @@ func TestABadReloadChangesNothing(t *testing.T) {
 func TestLoadSaysWhatIsWrong(t *testing.T) {
 	c, other := newCell(t), newCell(t)
 	other.issue("client", "alice", time.Hour)
+	encrypted := string(pem.EncodeToMemory(&pem.Block{Type: "ENCRYPTED PRIVATE KEY", Bytes: []byte("ciphertext")}))
 	for want, spoil := range map[string]func(){
-		"no such file":      func() { os.Remove(c.Dir("alice") + "/tls.key") },
-		"expired":           func() { c.issue("client", "alice", -time.Minute) },
-		"unknown authority": func() { c.write("alice", trust.AuthorityFile, other.read("alice", trust.AuthorityFile)) },
-		"no certificate":    func() { c.write("alice", trust.AuthorityFile, "") },
-		"serial number":     func() { c.write("alice", trust.RevokedFile, "# a comment\n\nmallory\n") },
-		"been revoked":      func() { c.write("alice", trust.RevokedFile, "00"+c.issue("client", "alice", time.Hour).Serial) },
+		"tls.key is encrypted": func() { c.write("alice", trust.KeyFile, encrypted) },
+		"tls.key holds no":     func() { c.write("alice", trust.KeyFile, "text") },
+		"no such file":         func() { os.Remove(c.Dir("alice") + "/tls.key") },
+		"expired":              func() { c.issue("client", "alice", -time.Minute) },
+		"unknown authority":    func() { c.write("alice", trust.AuthorityFile, other.read("alice", trust.AuthorityFile)) },
+		"no certificate":       func() { c.write("alice", trust.AuthorityFile, "") },
+		"serial number":        func() { c.write("alice", trust.RevokedFile, "# a comment\n\nmallory\n") },
+		"been revoked":         func() { c.write("alice", trust.RevokedFile, "00"+c.issue("client", "alice", time.Hour).Serial) },
 	} {
 		c.issue("client", "alice", time.Hour)
 		spoil()
