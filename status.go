@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -14,16 +15,17 @@ import (
 
 // Status is a cell's health, as one proxy or replica sees it.
 type Status struct {
-	Cell     string
-	CellID   string // tells apart cells of one name; empty if the server that was asked has yet to join one
-	Master   string // empty if there is none, or if that server cannot tell which cell is its own
-	Epoch    uint64 // rises with each new master
-	Sessions uint64
-	Spare    int // how many more replicas can fail before the cell stops; one that is unproven has failed
-	Version  int // the cell's, which an operator raises after an upgrade; 0 if no replica knows it yet
-	Replicas []ReplicaStatus
-	Proxies  []ProxyStatus // those that stand alone, by address
-	Zones    []ZoneStatus  // those that any replica or proxy names, by name
+	Cell      string
+	CellID    string // tells apart cells of one name; empty if the server that was asked has yet to join one
+	AddressID string // the id to give in addresses: unlike a restored cell's CellID, it outlasts the restore of an older backup
+	Master    string // empty if there is none, or if that server cannot tell which cell is its own
+	Epoch     uint64 // rises with each new master
+	Sessions  uint64
+	Spare     int // how many more replicas can fail before the cell stops; one that is unproven has failed
+	Version   int // the cell's, which an operator raises after an upgrade; 0 if no replica knows it yet
+	Replicas  []ReplicaStatus
+	Proxies   []ProxyStatus // those that stand alone, by address
+	Zones     []ZoneStatus  // those that any replica or proxy names, by name
 	// Refusals tells of replicas that are not who they claim to be, such as one
 	// that was removed, and what to do about each.
 	Refusals []string
@@ -137,6 +139,7 @@ func fetchStatus(ctx context.Context, conn *wire.Conn, welcome *pb.Welcome) (Sta
 	status.Succession = s.Succession
 	if id := welcome.CellId; id != 0 {
 		status.CellID = pb.CellID(id)
+		status.AddressID = pb.CellID(address.LastingID(welcome))
 	}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{

@@ -80,7 +80,7 @@ func addressOf(s bastion.Status) string {
 	if s.CellID == "" {
 		return ""
 	}
-	cell := address.Cell{Identity: address.Identity(s.CellID)}
+	cell := address.Cell{Identity: address.Identity(s.AddressID)}
 	for _, r := range s.Replicas {
 		cell.Addrs = append(cell.Addrs, r.Addr)
 	}

@@ -65,8 +65,9 @@ func (i Identity) Matches(w *pb.Welcome) bool {
 // IsID reports whether it has the form of an id.
 func (i Identity) IsID() bool { return len(i) == 16 && pb.ParseCellID(string(i)) != 0 }
 
-// IsIDOf reports whether this is the id of a server's cell, or of one that it was restored from.
+// IsIDOf reports whether this is the id of a server's cell, or of one whose place it has taken by a restore.
 func (i Identity) IsIDOf(w *pb.Welcome) bool {
 	is := func(id uint64) bool { return id != 0 && strings.EqualFold(string(i), pb.CellID(id)) }
-	return is(w.CellId) || slices.ContainsFunc(w.Ancestors, is)
+	isSucceeded := i.IsID() && succeeds(w, pb.ParseCellID(string(i)))
+	return is(w.CellId) || slices.ContainsFunc(w.Ancestors, is) || isSucceeded
 }

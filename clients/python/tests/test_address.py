@@ -60,3 +60,12 @@ class AddressTest(unittest.TestCase):
             census.end_round(targets)
         self.assertEqual(meant(), {world["use"]} - {0}, world["name"])
         self.assertEqual(bool(census.doubt()), not world["use"], world["name"])
+
+
+class RestoreTest(unittest.TestCase):
+    def test_the_id_of_a_restore_means_only_later_cells(self):
+        first = (1 << 64) - 3  # so that the sums wrap
+        second_restore = parse_cell(f"{first + 2:016x}@host:1")
+        for incarnation, matches in (0, False), (1, False), (2, True), (100, True), (32767, True), (32768, False):
+            server = m.Welcome(cell_id=1 << 40, ancestors=[first, (first + incarnation) % (1 << 64)])
+            self.assertEqual(second_restore.has_id_of(server), matches, incarnation)

@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxAncestors bounds what every report and greeting carries. The first cell's id is always kept.
-const maxAncestors = 32
+// maxAncestors bounds what every report and greeting carries. The first cell's id is always kept. A restore adds two.
+const maxAncestors = 64
 
 // WithAncestors returns the founding position of a cell that is restored from a backup with that lineage.
 func (p Position) WithAncestors(lineage []uint64) Position {

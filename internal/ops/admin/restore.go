@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/replica"
@@ -57,7 +58,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 		if err := checkStopped(summary, cfg, how.Credentials); err != nil { // mutant:R1-stopped
 			return summary, err
 		}
-		cfg.Ancestors = summary.Lineage()
+		cfg.Ancestors = address.WithIncarnation(summary.Lineage(), how.Incarnation)
 	}
 	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)

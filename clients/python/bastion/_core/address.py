@@ -23,8 +23,18 @@ class Cell(NamedTuple):
         return self.identity in ("", welcome.cell) or self.has_id_of(welcome)
 
     def has_id_of(self, welcome: messages.Welcome) -> bool:
-        """Report whether this names a server's cell by its id, or by that of a cell that it was restored from."""
-        return any(cell_id and self.identity.lower() == f"{cell_id:016x}" for cell_id in (welcome.cell_id, *welcome.ancestors))
+        """Report whether this names a server's cell by its id, or by that of a cell whose place it has taken by a restore."""
+        if not re.fullmatch("[0-9a-fA-F]{16}", self.identity) or not (cell_id := int(self.identity, 16)):
+            return False
+        return cell_id in (welcome.cell_id, *welcome.ancestors) or _succeeds(welcome.ancestors, cell_id)
+
+
+def _succeeds(ancestors: list[int], cell_id: int) -> bool:
+    """Report whether an id is that of an earlier restore in the same line. See incarnation.go in internal/address."""
+    if not ancestors:
+        return False
+    given, own = ((other - ancestors[0]) % (1 << 64) for other in (cell_id, ancestors[-1]))
+    return given <= own < 1 << 15
 
 
 def parse_cell(cell: str | Iterable[str]) -> Cell:

@@ -4,19 +4,16 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/expect"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
-func TestKnownIssueAddressFromStatusDiesAtASecondRestore(t *testing.T) {
+func TestAddressFromStatusOutlastsASecondRestore(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
@@ -36,17 +33,5 @@ func TestKnownIssueAddressFromStatusDiesAtASecondRestore(t *testing.T) {
 	}
 	printed := addressOf(restore(1))
 	restore(2)
-	knownbug.Expect(t, func() error {
-		for patience := time.Second; ; patience *= 2 { // until a starved server has been heard
-			briefly, cancel := context.WithTimeout(t.Context(), patience)
-			_, err := bastion.FetchStatus(briefly, printed)
-			cancel()
-			if err == nil || strings.Contains(err.Error(), `cell "restored-2"`) {
-				return err
-			}
-			if patience > testcell.Timeout {
-				t.Fatal(err)
-			}
-		}
-	})
+	expect.Equal(t, expect.That(bastion.FetchStatus(ctx, printed)).OK(t).Cell, "restored-2")
 }
