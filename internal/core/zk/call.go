@@ -247,7 +247,18 @@ func (c *conn) takeError(err *pb.Error) {
 		c.queue[c.answered].Refusal = code
 		c.answered++
 		c.call = call{}
+		c.refuseRestOfRun(code)
 	default:
 		c.close(err)
+	}
+}
+
+// refuseRestOfRun lets a run's refusal stand for its remaining writes, once one has been refused alone.
+// Refusals have a low rate, so to ask for each would hold up its deletions, and the end of a dead client's session.
+func (c *conn) refuseRestOfRun(code pb.ZKCode) {
+	for _, q := range c.queue[c.answered:] {
+		if q.goesAlone && q.class() == write && !pb.OnlyDeletes(q.Ops) {
+			q.Refusal = code
+		}
 	}
 }
