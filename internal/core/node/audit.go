@@ -16,11 +16,11 @@ package node
 //	most share its own                     it goes on
 //
 // Below cell version 4 there are no sums, so a majority may all be copies of one wrong state.
-// A replica that is outvoted there halts.
+// There copies weigh less (marks.go), and a replica that is outvoted halts.
 //
 // A doubt ends when more digests of that audit tip the balance. If the sums differed, it also ends when
-// a majority share this replica's at a later audit. It ends with a snapshot or a restart too,
-// which derive the tables afresh from a confirmed state.
+// a majority share this replica's at a later audit. It ends with a snapshot too and, from cell version 4, with a restart,
+// which derive the tables afresh from a confirmed state. Below that version a tour of the audits ends it.
 
 import (
 	"errors"
@@ -38,8 +38,9 @@ import (
 // audit tells the others what we made of the audit in an entry.
 func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
 	hash := n.state.Audit(a) // which moves the audits' cursor, and so changes the sum
+	n.audits.lacksSums = !n.usesPolls()
 	digest := &pb.PeerDigest{
-		Index: e.Index, Hash: hash, Sum: n.sum(), Copied: !n.usesPolls(), // mutant:V4-audit
+		Index: e.Index, Hash: hash, Sum: n.sum(), Copied: n.marks().Copied, // mutant:V4-audit
 		Program: n.audits.program, Space: n.spaces.report(n.consensus.LogRoom()),
 		HoldsVersionFor: int64(n.raiser.holdsFor(now)),
 	}
@@ -59,7 +60,7 @@ func (n *Node) doubt() error {
 	const format = `this replica's state is in doubt: %s; see "A replica has halted" in docs/runbook.md`
 	switch {
 	case n.audits.inDoubt():
-		return fmt.Errorf(format, n.audits.describeDoubt()+"; start any missing replicas")
+		return fmt.Errorf(format, n.audits.marks().Doubt.String()+"; start any missing replicas")
 	case n.sums.isContradicted():
 		return fmt.Errorf(format, fmt.Sprintf("log entry %d has not left it as it was found to be before; "+
 			"if the release is new, go back to the last one", n.sums.expected.index))
@@ -93,6 +94,8 @@ func (n *Node) broadcast(d *pb.PeerDigest) {
 func (as *auditor) addOwn(id uint64, digest *pb.PeerDigest, voters []consensus.Member, a *pb.Audit, st *state.State) error {
 	record := as.at(digest.Index)
 	record.own, record.voters = digest, voters
+	record.progress = as.progress
+	record.lacksSums = as.lacksSums
 	as.last = record
 	record.digests[memberKey{as.name, id}] = digest
 	as.advance(a, st)
@@ -122,18 +125,20 @@ func (as *auditor) evaluate(a *auditRecord) error {
 		a.counted = true
 		as.disagreements++
 	}
-	ours, rival, unheard := a.sides(as.program)
+	ours, rival, largest, unheard := a.sides(as.program)
 	majority := len(a.voters)/2 + 1
+	isOutweighed := rival.weight() >= max(ours.weight(), 1)
+	isOutvoted := isOutweighed && rival.holders >= majority
 	switch {
-	case rival.holders >= majority && !rival.runsOurProgram:
+	case isOutvoted && !rival.runsOurProgram:
 		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that run another release (%v)", ErrDisputed, a.own.Index, a)
-	case rival.holders >= majority && a.own.Copied: // mutant:V4-outvotedByCopies
+	case isOutvoted && a.lacksSums: // mutant:V4-outvotedByCopies
 		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that may be copies of one state (%v)", ErrDisputed, a.own.Index, a)
-	case rival.holders >= majority:
+	case isOutvoted:
 		return fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a)
-	case max(ours.holders, rival.holders)+unheard < majority: // mutant:V4-evaluate
+	case largest+unheard < majority: // mutant:V4-evaluate
 		return as.haltCell(a.own.Index, a.String())
-	case rival.holders >= max(ours.holders, 1):
+	case isOutweighed:
 		as.raiseDoubt(a)
 		return nil
 	}
@@ -141,6 +146,12 @@ func (as *auditor) evaluate(a *auditRecord) error {
 	if ours.holders >= majority {
 		as.agreedAt = max(as.agreedAt, a.own.Index)
 		maps.DeleteFunc(as.doubts, func(_ uint64, doubt *auditRecord) bool { return as.isSettled(doubt) })
+	}
+	switch {
+	case !a.lacksSums && ours.holders >= majority: // a sum covers the whole state
+		as.recall(Marks{})
+	case ours.originals >= majority, ours.holders == len(a.voters): // or a cell of copies could never be confirmed
+		as.confirm(a)
 	}
 	return nil
 }

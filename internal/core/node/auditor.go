@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -35,6 +34,13 @@ type auditor struct {
 	resignAt clock.Instant           // when a master that is in doubt hands over
 	agreedAt uint64                  // the index of the newest audit in which a majority had our digest
 
+	// These are for cell versions below 4: see marks.go.
+	lacksSums bool // as of the last audit
+	copied    bool
+	oldDoubt  Doubt // from before this run, so that its digests are gone
+	confirmed confirmedRun
+	progress  progress
+
 	last        *auditRecord // of the last audit that it applied, if any
 	lastSession uint64       // the ID of the last session that was audited, or noSession
 
@@ -55,10 +61,12 @@ func keyOf(m consensus.Member) memberKey { return memberKey{m.Name, m.ID} }
 
 // An auditRecord holds the digests of one audit. Others' may come before we have applied it.
 type auditRecord struct {
-	digests map[memberKey]*pb.PeerDigest // ours included
-	own     *pb.PeerDigest               // nil until we have applied it
-	voters  []consensus.Member           // as they were then
-	counted bool                         // in disagreements
+	digests   map[memberKey]*pb.PeerDigest // ours included
+	own       *pb.PeerDigest               // nil until we have applied it
+	voters    []consensus.Member           // as they were then
+	progress  progress                     // before it
+	lacksSums bool
+	counted   bool // in disagreements
 }
 
 func newAuditor(name string, program *pb.Program, resignAfter time.Duration) auditor {
@@ -80,7 +88,7 @@ func (as *auditor) at(index uint64) *auditRecord {
 	return as.records[index]
 }
 
-func (as *auditor) inDoubt() bool { return len(as.doubts) > 0 }
+func (as *auditor) inDoubt() bool { return len(as.doubts) > 0 || as.oldDoubt.Index != 0 }
 
 // raiseDoubt keeps only the first maxAudits doubts. Later ones will come again as the audits go round.
 func (as *auditor) raiseDoubt(a *auditRecord) {
@@ -99,22 +107,8 @@ func (as *auditor) isSettled(a *auditRecord) bool {
 	return a.own.Index < as.agreedAt
 }
 
-func (as *auditor) describeDoubt() string {
-	newest := slices.Max(slices.Collect(maps.Keys(as.doubts)))
-	return fmt.Sprintf("at log entry %d the hashes are %v", newest, as.doubts[newest])
-}
-
 // lastDiffered reports whether the last audit that this replica applied has shown some disagreement.
 func (as *auditor) lastDiffered() bool { return as.last != nil && as.last.counted }
-
-// advance notes how far through the sessions an audit that has just been applied to st has come.
-func (as *auditor) advance(a *pb.Audit, st *state.State) {
-	for _, token := range a.Sessions {
-		if sess := st.Session(token); sess != nil {
-			as.lastSession = sess.ID
-		}
-	}
-}
 
 // nextToRepeat returns each of the audits that differed in turn, or nil if there is none.
 // Even if we have no doubt about one, another replica may be in doubt for want of our digest.
@@ -135,7 +129,9 @@ func (as *auditor) nextToRepeat() *auditRecord {
 }
 
 // forget is for when a snapshot has replaced the state that was audited.
-func (as *auditor) forget() {
+func (as *auditor) forget(isCopy bool) {
+	as.recall(Marks{Copied: isCopy})
+	as.confirmed = confirmedRun{}
 	clear(as.records)
 	clear(as.doubts)
 	as.lastSession = noSession // as master it would otherwise skip those between the cell's place and its old one
@@ -172,11 +168,15 @@ func (a *auditRecord) differs() bool {
 // A side is the voters that share an opinion in one audit.
 type side struct {
 	holders        int
+	originals      int  // the holders that are not copies
 	runsOurProgram bool // one of them does
 }
 
-// sides returns the side that shares our opinion, the largest other side, and how many voters have sent no digest.
-func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, unheard int) {
+// weight counts all the copies of a state as one opinion at most, since they may have had one source.
+func (s side) weight() int { return max(s.originals, min(s.holders, 1)) }
+
+// sides returns the side that shares our opinion, the weightiest other side, the number of holders on the largest side, and how many voters have sent no digest.
+func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, largest, unheard int) {
 	byOpinion := map[uint64]side{}
 	for _, voter := range a.voters {
 		d := a.digests[keyOf(voter)]
@@ -186,13 +186,17 @@ func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, unheard i
 		}
 		s := byOpinion[opinionOf(d)]
 		s.holders++
+		if !d.Copied { // mutant:V4-originals
+			s.originals++
+		}
+		largest = max(largest, s.holders)
 		s.runsOurProgram = s.runsOurProgram || proto.Equal(d.Program, ourProgram) // mutant:V4-sides
 		byOpinion[opinionOf(d)] = s
-		if opinionOf(d) != opinionOf(a.own) && s.holders > rival.holders {
+		if opinionOf(d) != opinionOf(a.own) && cmp.Or(s.weight()-rival.weight(), s.holders-rival.holders) > 0 {
 			rival = s
 		}
 	}
-	return byOpinion[opinionOf(a.own)], rival, unheard
+	return byOpinion[opinionOf(a.own)], rival, largest, unheard
 }
 
 // String lists each replica's opinion, so that an operator can see who agrees with whom.

@@ -28,6 +28,7 @@ func (as *auditor) hear(index uint64, opinions string) (err error) {
 			d.Sum = uint64(unicode.ToUpper(opinion))
 		}
 		if i == 0 {
+			as.lacksSums = d.Copied
 			err = as.addOwn(voters[0].ID, d, voters, &pb.Audit{}, state.New())
 		} else if opinion != '.' {
 			err = errors.Join(err, as.add(keyOf(voters[i]), d))

@@ -13,7 +13,8 @@ func (n *Node) Written(now clock.Instant, w consensus.Write) {
 		n.state, n.incoming, n.saves.savedIndex = n.incoming, nil, w.Reset.Index
 		n.saves.loadedIndex = w.Reset.Index
 		n.saves.isConfirmed = false
-		n.audits.forget()
+		n.audits.forget(!n.usesPolls())
+		n.saves.marks = n.marks()
 		n.sums.reset(stateSum{w.Reset.Index, n.sum()})
 	}
 	n.consensus.Written(now, w)
@@ -26,10 +27,10 @@ func (n *Node) save(now clock.Instant) {
 		return // the position may be past entries that were not applied
 	}
 	s := &n.saves
-	if n.incoming == nil && !s.saving && s.due(now, n.state) {
+	if n.incoming == nil && !s.saving && s.due(now, n.state, n.marks()) {
 		n.stopShards()
 		if n.state.PrepareChanges() { // if it has not finished, the next call goes on
-			s.begin(now, n.state, n.consensus.Position(), n.sums.indexOf(n.sum()))
+			s.begin(now, n.state, n.consensus.Position(), n.sums.indexOf(n.sum()), n.marks())
 		}
 	}
 	if n.stopIfDamaged(now) {

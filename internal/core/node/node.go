@@ -35,6 +35,8 @@ type Config struct {
 	TimeOfDay func() time.Time
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
+	// Marks are those that the disk holds: see Save.
+	Marks Marks
 
 	AlwaysWideFrom, FanoutRate, SessionMemory int // see master.Config
 
@@ -72,6 +74,9 @@ type Save struct {
 	Version  uint32 // the cell version there
 	Changes  state.Changes
 	Flush    bool // start to make it durable
+	// Marks, unless nil, are to be made durable first, for the next start's Config. Below cell version 4 the
+	// caller must also mark a snapshot as a copy before it installs that, and drop the doubt only afterwards.
+	Marks *Marks
 }
 
 // Node is one replica. It is not safe for concurrent use.
@@ -126,9 +131,10 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 		raiser:  raiser{startedAt: now, after: cmp.Or(cfg.RaiseAfter, DefaultRaiseAfter)},
 		fetches: fetcher{timeout: min(fetchTimeouts*cfg.Consensus.ElectionTimeout, maxFetchWait)},
 		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
-		saves:   saver{savedIndex: disk.Position.Index, loadedIndex: disk.Position.Index},
+		saves:   saver{savedIndex: disk.Position.Index, loadedIndex: disk.Position.Index, marks: cfg.Marks},
 		sums:    sumHistory{record: out.RecordSum},
 	}
+	n.audits.recall(cfg.Marks)
 	n.sums.expected.index, n.sums.expected.sum = disk.Witness.LastSum()
 	n.sums.reset(stateSum{disk.Position.Index, n.sum()})
 	return n, nil

@@ -43,6 +43,7 @@ type replica struct {
 	store     map[string][]byte
 	saved     uint64             // the index that the store has reached
 	position  consensus.Position // likewise
+	marks     node.Marks
 	witness   consensus.PrivateMemory
 	logging   *consensus.Witness // this run's
 	log       consensus.Disk     // but for the Position
@@ -183,6 +184,7 @@ func (r *replica) Write(w consensus.Write) {
 		}
 		if w.Install {
 			r.state, r.position = r.incoming, *w.Reset
+			r.marks = node.Marks{Copied: r.state.Version() < state.SumVersion}
 		}
 		r.node.Written(r.now, w)
 	}
@@ -192,6 +194,9 @@ func (r *replica) Write(w consensus.Write) {
 func (r *replica) Save(s node.Save) {
 	if r.savesHang {
 		return
+	}
+	if s.Marks != nil {
+		r.marks = *s.Marks
 	}
 	if s.Flush {
 		r.flushes++

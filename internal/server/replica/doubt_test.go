@@ -42,16 +42,6 @@ func writeOldDoubt(t *testing.T, dir string) {
 	must(t, os.WriteFile(filepath.Join(dir, "MARKS"), label, 0o600))
 }
 
-func TestDoubtOfAnEarlierReleaseOutlivesTheUpgrade(t *testing.T) {
-	_, cell, _ := start(t, replica.Config{})
-	must(t, cell.Replicas[2].Close())
-	writeOldDoubt(t, cell.Configs[2].Dir)
-	must(t, cell.Restart(2))
-	if err := cell.Replicas[2].Ready(); err == nil || !strings.Contains(err.Error(), "in doubt (a doubt)") {
-		t.Errorf("after a restart it says %v", err)
-	}
-}
-
 func TestWrongStoreIsNotBackedUp(t *testing.T) {
 	ctx, cell := startFive(t)
 	c, err := bastion.Dial(ctx, cell.Addrs())

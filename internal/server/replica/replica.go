@@ -149,6 +149,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Zone:        r.cfg.Zone,
 			RaiseAfter:  r.cfg.RaiseAfter,
 			Disputed:    dispute,
+			Marks:       r.disk.marks,
 			Shards:      master.Shards{Count: r.shards.Shards(), Runner: r.shards},
 		}, found, st, effects{r})
 	}

@@ -22,25 +22,10 @@ func (d *Dir) MarkDisputed(why string) error {
 // Disputed reports whether the directory has been marked, and why.
 func (d *Dir) Disputed() (why string, disputed bool, err error) { return d.root.dispute() }
 
-// marksName is the label in which earlier releases noted, among other things, that an audit had
-// left the state in doubt. Nothing would now end such a doubt, so it counts as a dispute.
-const marksName = "MARKS"
-
 func (f folder) dispute() (why string, disputed bool, err error) {
-	if _, err := f.fs.Stat(f.join(disputeName)); !errors.Is(err, os.ErrNotExist) {
-		text, err := f.read(disputeName)
-		return strings.TrimSpace(string(text)), true, err
-	}
-	if _, err := f.fs.Stat(f.join(marksName)); errors.Is(err, os.ErrNotExist) {
+	if _, err := f.fs.Stat(f.join(disputeName)); errors.Is(err, os.ErrNotExist) {
 		return "", false, nil
 	}
-	var marks struct{ Doubt struct{ Hashes string } }
-	err = f.readLabel(marksName, &marks)
-	if errors.Is(err, ErrDamaged) {
-		return err.Error(), true, nil
-	}
-	if err != nil || marks.Doubt.Hashes == "" {
-		return "", false, err
-	}
-	return "the file " + marksName + " says that an audit left this one in doubt (" + marks.Doubt.Hashes + ")", true, nil
+	text, err := f.read(disputeName)
+	return strings.TrimSpace(string(text)), true, err
 }

@@ -22,3 +22,10 @@ func (d *Dir) RaiseVersion(to uint32) error {
 	d.version = to
 	return nil
 }
+
+// Version returns the cell version that the directory's label states.
+func (d *Dir) Version() uint32 {
+	d.relabelling.Lock()
+	defer d.relabelling.Unlock()
+	return d.version
+}
