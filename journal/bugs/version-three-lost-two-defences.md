@@ -7,7 +7,7 @@
 **Cause.** The marks that told of copies and doubts were deleted when sums replaced them, but sums begin at version 4.
 
 **Fix.** Below version 4 the marks are kept again, in the file that `b30bd03c` reads (`node/marks.go`). An outvoted replica still halts there and keeps its data, since `10c139ec` made copies without marking them. The first confirmed save at version 4 clears the marks.
-A doubt that `b30bd03c` saved is again a doubt, which audits can end, and no longer a dispute.
+A doubt that `b30bd03c` saved is again a doubt, which audits can end, and no longer a dispute. The alert `BastionOldCellVersion` tells of a cell that stays at version 3.
 
 **Tests.** Those of `b30bd03c` are back: `TestCopiesOfAWrongStateDoNotOutvoteTheRightOnes` and `TestDoubtOutlivesARestart`, each with a mutant, and the rest of `marks_test.go`.
 
