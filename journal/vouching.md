@@ -36,7 +36,15 @@ The model no longer needs a vouch to end at a suspension, so the control `VouchO
 `vouch --empty` is a word of its own. A plain vouch for the others would do too, but says that their disks are current, which the cell can find out for itself.
 At first a plain `vouch` of an empty replica meant this. But a disk may be replaced between the status and the command, and the weak word would then be taken for the strong.
 
-A directory that has set its data aside counts as its member's, so damage still needs no person. The word about former members' disks covers it.
+A directory that has set a cell's state aside counts as its member's, so damage needs no person unless it is to the directory's label. The word about former members' disks covers it.
+
+## What an independent test of the first version found
+
+| find | now | test |
+|---|---|---|
+| A bad byte on a former member's empty disk made it count, since anything that was set aside did. | Only a copy whose label has reached a cell's version counts. | `TestOnlyADirectoryThatHadJoinedHasQuarantinedState` |
+| A former member that ran `10c139ec` counted, since it never said that it was empty. | A lost replica must say that it is *not* anonymous. | `TestLostReplicaOfAnEarlierReleaseIsAnonymous` |
+| A lost voter whose new machine had another address could not be heard, so no vouch helped. | It is sought where `--members` has it. | `TestVoterThatTheCellCannotDoWithoutIsSoughtAtItsListedAddress` |
 
 ## What the wider searches found
 
@@ -46,4 +54,4 @@ Two more losses, which need no vouch, and were in `10c139ec`: see [the bug](bugs
 
 - When too few replicas are proven, as after a power cut, an empty disk beside a bare majority needs `vouch --empty`: one of three, two of five, or one of five beside a suspended voter.
 - A cell that needs a suspended voter waits until each missing voter answers, so a lost machine must first be replaced by an empty one.
-- A release before this one counts an empty disk as it did, and does not say that its own is empty.
+- A candidate that runs an earlier release counts an empty disk as it did. A lost replica of such a release is always anonymous, and must be upgraded to take `vouch --empty`.

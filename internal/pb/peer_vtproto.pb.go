@@ -49,16 +49,9 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnixSeconds != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnixSeconds))
+	if m.Identified {
 		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.Anonymous {
-		i--
-		if m.Anonymous {
+		if m.Identified {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -66,7 +59,14 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0xb0
+	}
+	if m.UnixSeconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnixSeconds))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.CountsSilences {
 		i--
@@ -1731,11 +1731,11 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.CountsSilences {
 		n += 3
 	}
-	if m.Anonymous {
-		n += 3
-	}
 	if m.UnixSeconds != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnixSeconds))
+	}
+	if m.Identified {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3328,26 +3328,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CountsSilences = bool(v != 0)
-		case 180:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Anonymous", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Anonymous = bool(v != 0)
 		case 181:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixSeconds", wireType)
@@ -3368,6 +3348,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnixSeconds = &v
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Identified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,7 @@
 
 **Cause.** An empty disk answers as whichever member it is asked as, and that completed the old membership's quorum of every voter.
 
-**Fix.** It says that it is empty, and then counts only beside more than a bare majority, or after `bastion vouch --empty`: see [vouching](../vouching.md). Former members need not stay stopped.
+**Fix.** It counts only beside more than a bare majority, or after `bastion vouch --empty`: see [vouching](../vouching.md). Former members need not stay stopped.
 
 **Tests.** `TestEmptiedFormerMemberHelpsNoOldDisks` and `TestRefusalNamesEveryImageIfMoreThanABareMajorityStay`, each with a mutant. `TestRandomFaultsWithAnonymousDisks` and `TestPowerCutWithAnEmptiedOrADamagedDiskOfThree` follow the advice.
 The older scenarios and the simulator give the word for each empty disk as it starts, so that none passes merely because such a disk has less say. Torture gives it when status asks.

@@ -87,7 +87,8 @@ func (c runInfo) equal(other runInfo) bool {
 }
 
 func runInfoOf(msg *pb.PeerMessage) runInfo {
-	c := runInfo{run: msg.FromRun, state: msg.RejoinState, listed: msg.ConfiguredMembers, anonymous: msg.Anonymous}
+	c := runInfo{run: msg.FromRun, state: msg.RejoinState, listed: msg.ConfiguredMembers}
+	c.anonymous = c.state == lost && !msg.Identified // an earlier release never says
 	if msg.ProofIndex != 0 {
 		c.proof = admission{run: msg.FromRun, index: msg.ProofIndex, term: msg.ProofTerm}
 	}

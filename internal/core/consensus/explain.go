@@ -98,8 +98,9 @@ func (e *election) censusOf(members membership) census {
 			answer = rejection
 			isSure = rejection.RejoinState != unproven && rejection.RejoinState != stranded
 		}
+		isAnonymous := answer != nil && runInfoOf(answer).anonymous
 		switch {
-		case m.Learner && answer.GetAnonymous():
+		case m.Learner && isAnonymous:
 			c.anonymous = append(c.anonymous, m.Name)
 		case m.Learner && (answer != nil || !voters.isAsked(m.ID) || voters.isVoter(m.ID)):
 		case answer == nil && voters.excuses(m.ID):
@@ -108,7 +109,7 @@ func (e *election) censusOf(members membership) census {
 			c.silent = append(c.silent, m.Name)
 		case isSure:
 			c.sure++
-		case answer.Anonymous && !voters.excuses(m.ID):
+		case isAnonymous && !voters.excuses(m.ID):
 			c.anonymous = append(c.anonymous, m.Name)
 			fallthrough
 		case answer.RejoinState == lost:

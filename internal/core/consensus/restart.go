@@ -31,7 +31,7 @@ type Disk struct {
 	// Damaged means that something once synced may be missing. A torn tail that
 	// was never synced is not damage: a cell with three damaged disks stops.
 	Damaged bool
-	// SetAside means that the directory keeps data of this replica's that could not be used.
+	// SetAside means that the directory keeps a cell's data that could not be used.
 	SetAside bool
 
 	// Witness, unless nil, may show that the disk is as the last run left it.
@@ -48,7 +48,7 @@ func (d Disk) lost() bool {
 }
 
 // isEmpty reports whether d has no state, and no sign that it ever had any.
-func (d Disk) isEmpty() bool { return d.Position.Index == 0 && !d.Damaged && !d.SetAside }
+func (d Disk) isEmpty() bool { return d.Position.Index == 0 && !d.SetAside }
 
 // New starts a replica from its disk. Call Ready next: there are Writes to do.
 func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {

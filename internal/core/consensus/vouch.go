@@ -63,6 +63,11 @@ func (r *rejoin) noteEntry(index, term uint64) {
 	}
 }
 
+// CannotDoWithout reports whether a voter is silent, and the cell needs a suspended one, so that no vouch can end the wait.
+func (n *Node) CannotDoWithout(now clock.Instant, name string) bool {
+	return blamesSuspension(n.follower.waitReason) && name != n.cfg.Name && !n.peers.paths.answers(now, name)
+}
+
 // weighLoss returns the worth of a lost run's answer.
 func (c runInfo) weighLoss() support {
 	if c.anonymous {

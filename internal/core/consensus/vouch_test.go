@@ -165,6 +165,12 @@ func TestEmptyDiskHelpsNoBareMajorityToCommit(t *testing.T) {
 	c.never("it committed", func() bool { return master.node.log.commit > before })
 }
 
+func TestLostReplicaOfAnEarlierReleaseIsAnonymous(t *testing.T) {
+	if got := runInfoOf(&pb.PeerMessage{FromRun: 1, RejoinState: lost}).weighLoss(); got != anonymous {
+		t.Errorf("its answer has the weight %d", got)
+	}
+}
+
 func TestEmptyDisksNeedAVouchOnlyBesideABareMajority(t *testing.T) {
 	for _, cut := range []struct {
 		size, emptied int

@@ -11,7 +11,10 @@ package node
 // Until a move is logged every replica goes by each address that has such support, so that one which has kept
 // its own address can be elected by those that have not.
 //
-// A replica goes by its own list only while the log has its address wrong (see Replicas). So a
+// A cell that needs a suspended voter must hear every other, even one whose machine is gone (consensus/vouch.go).
+// So a replica then looks for a silent voter where its own list has it. That is only to elect a master, and logs nothing.
+//
+// Otherwise a replica goes by its own list only while the log has its address wrong (see Replicas). So a
 // move is logged whole or not at all: those that it moves must find every other member in the log.
 
 import (
@@ -38,6 +41,8 @@ type addressLists struct {
 	own  []*pb.Address // its list, less what forgetReplaced has dropped
 
 	meant map[string]uint64 // the id of each member that has been seen in the log at the address that own has for it
+
+	sought map[memberKey]string // where this replica looks for each voter that the cell could not do without
 
 	byMember map[string]addressList
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
@@ -137,6 +142,19 @@ func (l *addressLists) forgetReplaced(members []consensus.Member) {
 	}
 }
 
+// seek updates sought. A voter is sought at its listed address until that is logged, or it says that it has not moved.
+func (l *addressLists) seek(now clock.Instant, members []consensus.Member, isNeeded func(name string) bool) {
+	sought := map[memberKey]string{}
+	for _, m := range members {
+		listed := cmp.Or(pb.FindAddress(l.own, m.Name).GetAddr(), m.Addr)
+		mayHaveMoved := listed != m.Addr && now >= l.stays[m.Name]
+		if mayHaveMoved && (l.sought[keyOf(m)] != "" || isNeeded(m.Name)) {
+			sought[keyOf(m)] = listed
+		}
+	}
+	l.sought = sought
+}
+
 // isWorthSending reports whether this replica's list differs from the log, or another's has this replica at the wrong address.
 func (l *addressLists) isWorthSending(now clock.Instant, members []consensus.Member) bool {
 	own := pb.FindAddress(l.own, l.name).GetAddr()
@@ -163,6 +181,7 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	l.dueAt = now.Add(listEvery)
 	members := c.Position().Members()
 	l.forgetReplaced(members)
+	l.seek(now, members, func(name string) bool { return c.CannotDoWithout(now, name) })
 	l.sending = l.isWorthSending(now, members)
 	for _, m := range members {
 		switch {

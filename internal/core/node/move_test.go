@@ -119,3 +119,31 @@ func TestReplicasThatHaveJustStartedGiveAMemberTimeToSayThatItStays(t *testing.T
 		t.Error("the member was never moved")
 	}
 }
+
+// One of three is suspended, and returns when the machine of another is gone. That one can be heard only at a new address.
+func TestVoterThatTheCellCannotDoWithoutIsSoughtAtItsListedAddress(t *testing.T) {
+	t.Parallel()
+	c, away := newCellWith(t, 3, 0, listMovingC...), ""
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.Addresses != nil || m.From == away || m.To == away {
+			return nil
+		}
+		return m
+	}
+	survivor := c.replicas[0]
+	c.awaitMaster()
+	away = "c"
+	if c.run(5 * time.Second); survivor.addressOfC() != "c:1" {
+		t.Fatal("it is sought though the cell has a master")
+	}
+	away = ""
+	c.run(time.Second)
+	away = "b"
+	c.run(55 * time.Second)
+	survivor.paused, away = true, "c"
+	c.run(3 * time.Second)
+	survivor.paused = false
+	if c.run(5 * time.Second); survivor.addressOfC() != "c:2" {
+		t.Errorf("it is not sought, though the status is %v", survivor.node.Status(c.now))
+	}
+}

@@ -74,7 +74,7 @@ func (n *Node) Replicas() []*pb.Address {
 	}
 	replicas := make([]*pb.Address, len(members))
 	for i, m := range members {
-		replicas[i] = &pb.Address{Name: m.Name, Addr: cmp.Or(n.lists.unlogged[m.Name], m.Addr)}
+		replicas[i] = &pb.Address{Name: m.Name, Addr: cmp.Or(n.lists.unlogged[m.Name], n.lists.sought[keyOf(m)], m.Addr)}
 	}
 	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
 	hasMoved := func(m consensus.Member) bool { return m.Name == n.cfg.Consensus.Name && m.Addr != given(m.Name) }

@@ -58,7 +58,7 @@ func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.Sta
 // recover loads the disk. If it is damaged, recover sets it aside and starts
 // empty, to catch up from the other replicas (P7).
 func (d *disk) recover() (found consensus.Disk, st *state.State, err error) {
-	defer func() { found.SetAside = d.warnOfQuarantine() }()
+	defer d.warnOfQuarantine()
 	err = storage.RetryBadReads(func() error { // the store does not try again by itself
 		_ = d.unload() // what is loaded has failed already
 		found, st, err = d.load()
@@ -75,15 +75,14 @@ func (d *disk) recover() (found consensus.Disk, st *state.State, err error) {
 	return found, st, err
 }
 
-// warnOfQuarantine reminds the operator of the copies that were set aside, which nothing else removes. It reports whether there are any.
-func (d *disk) warnOfQuarantine() bool {
+// warnOfQuarantine reminds the operator of the copies that were set aside, which nothing else removes.
+func (d *disk) warnOfQuarantine() {
 	size, err := d.dir.QuarantineBytes()
 	if err != nil || size == 0 {
-		return false
+		return
 	}
 	d.logger.Warn("data that was set aside is kept for salvage; delete it once the cell is known to have lost nothing",
 		"path", d.dir.QuarantinePath(), "bytes", size)
-	return true
 }
 
 // setAside is quarantine for damage that is found at a start.
@@ -124,6 +123,7 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 	}
 	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
 	found.Modified = modified
+	found.SetAside = d.dir.HasQuarantinedState()
 	found.Position, err = consensus.ParsePosition(at.Data)
 	return found, st, err
 }

@@ -15,6 +15,8 @@ import (
 	"os"
 	"slices"
 	"strconv"
+
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -88,6 +90,17 @@ func (d *Dir) QuarantinePath() string { return d.root.join(quarantineName) }
 // QuarantineBytes returns how much room those copies take. It may be called
 // beside any other method.
 func (d *Dir) QuarantineBytes() (int64, error) { return d.root.sub(quarantineName).size(anyName) }
+
+// HasQuarantinedState reports whether one of those copies is known to have held a cell's state.
+// No cell runs at the version that the label of a new directory states.
+func (d *Dir) HasQuarantinedState() bool {
+	quarantine := d.root.sub(quarantineName)
+	names, _ := quarantine.list() // what cannot be read shows nothing
+	return slices.ContainsFunc(names, func(name string) bool {
+		var label identityLabel
+		return quarantine.sub(name).readLabel(identityName, &label) == nil && label.Version > version.Cell.Oldest
+	})
+}
 
 // QuarantinedCopies returns the paths of the copies that were set aside in the data directory at path.
 func QuarantinedCopies(path string, opts Options) ([]string, error) {
