@@ -286,3 +286,24 @@ func TestAQueueServesEachItemOnceAndInOrderThoughItsImportKeepsStopping(t *testi
 		t.Errorf("an import over the queue, once its first item was done, gave %v", err)
 	}
 }
+
+func TestANewItemOfAnotherPrefixIsNotTakenForAFinishedOne(t *testing.T) {
+	s := newSite(t)
+	for i, prefix := range []string{"/from/low-", "/from/high-"} {
+		s.do(bastion.OpCreateSequential(prefix, nil, bastion.Parents()))
+		if _, err := s.export("/from").Import(s.ctx, s.admin, "/to", Options{}, quiet); err != nil || len(s.read("/to")) != 2+i {
+			t.Fatalf("with %s: %v", prefix, err)
+		}
+	}
+}
+
+func TestTheDirectoryOfListsGetsTheExportsACL(t *testing.T) {
+	s, open := newSite(t), bastion.ACL{Read: bastion.Everyone}
+	s.do(bastion.OpSetACL("/", open), bastion.OpSetACL("/acl", open), bastion.OpSetACL("/acl/team", open))
+	e := s.export("/")
+	s.do(bastion.OpDelete("/acl/team"), bastion.OpDelete("/acl/others"), bastion.OpDelete("/acl"))
+	must(e.Import(s.ctx, s.admin, "/", Options{}, quiet))
+	if got := s.read("/acl"); got[""].ACL != open || got["/team"].ACL != open || got["/others"].ACL == open {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"path"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -73,16 +72,16 @@ func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 
 // checkNoneFinished refuses an item that is absent though a later one is there, for it must have been there too.
 func (p *planner) checkNoneFinished(nodes []line) error {
-	absent := map[string]string{} // an item of each directory
+	absent := map[string]string{} // an item of each sequence
 	for _, l := range nodes {
-		dir, _ := name.Split(l.Path)
+		prefix := sequentialEnd.ReplaceAllString(l.Path, "")
 		switch _, exists := p.Tree.Get(l.Path); {
 		case !l.isItem, p.Tree.IsUnreadable(l.Path):
 		case !exists:
-			absent[dir] = l.Path
-		case absent[dir] != "":
+			absent[prefix] = l.Path
+		case absent[prefix] != "":
 			return pb.Errorf(pb.Code_CONFLICT, "the sequential file %s has gone though later ones of the export are there, so a queue would serve it twice; "+
-				"take the finished ones out of the export, or import to another path", absent[dir])
+				"take the finished ones out of the export, or import to another path", absent[prefix])
 		}
 	}
 	return nil

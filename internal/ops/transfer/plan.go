@@ -160,6 +160,9 @@ func (p *planner) create(l line) error {
 	if err != nil {
 		return err
 	}
+	if l.Path == bastion.ListDir { // it begins as the administrators' own, whatever the root's ACL is
+		dir = &planned{acl: &acl{}, aclGeneration: dir.aclGeneration, rehearsal: dir.rehearsal}
+	}
 	inherits := l.ACL == nil || mayGuard && l.suits(dir.acl)
 	b := p.batchFor(l)
 	if inherits && mayGuard {

@@ -3,7 +3,7 @@ package zkimport
 // Between two imports a node may be deleted on either side, as a queue's item is once it is finished. Neither deletion may be undone.
 
 import (
-	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -18,17 +18,23 @@ const (
 	sequenceDigits = 10
 	// maxNamed is how many nodes an error names.
 	maxNamed = 20
-	// rootOrigin is that of an import's root, and no node's mark.
+	// rootOrigin is that of an import's root, and no source's mark.
 	rootOrigin = 2
 )
 
-// markOf returns the origin of a node's children, which is never zero. The roots of all ZooKeepers are alike, and are told apart by their addresses.
-func (t *Tree) markOf(n *node) uint32 {
-	identity := fmt.Sprint(n.stat.Czxid, n.stat.Ctime)
-	if n.stat.Ctime == 0 {
-		identity = t.servers
+// mark returns the origin of the nodes that are copied from the tree's address. It is odd.
+func (t *Tree) mark() uint32 { return uint32(xxhash.Sum64String(t.servers+t.chroot)) | 1 }
+
+// marksOf returns the origins that copies of the source have, and first the one for new copies. A ZooKeeper has no
+// identity, and many addresses. But a node with the same path and time of creation shows that an origin is this one's.
+func (p *planner) marksOf(t *Tree) []uint32 {
+	marks := map[uint32]bool{}
+	for at, old := range p.nodes {
+		if n := p.source[at]; old.isCopyOf(n) && n.stat.Ctime != 0 && old.zk.Origin%2 == 1 {
+			marks[old.zk.Origin] = true
+		}
 	}
-	return uint32(xxhash.Sum64String(identity)) | 1
+	return append(slices.Sorted(maps.Keys(marks)), t.mark())
 }
 
 // wasIssued reports whether a path has a sequential name that a parent's counter has passed.
@@ -38,7 +44,7 @@ func wasIssued(path string, created int32) bool {
 }
 
 func (p *planner) checkFinished(t *Tree) error {
-	if stale := p.deletedAtSource(t); len(stale) > 0 {
+	if stale := p.deletedAtSource(); len(stale) > 0 {
 		return pb.Errorf(pb.Code_CONFLICT, "%d nodes of an earlier import have since been deleted in the ZooKeeper, and an import deletes nothing; "+
 			"delete them here with a ZooKeeper client, and import again: %s", len(stale), p.some(stale))
 	}
@@ -50,7 +56,7 @@ func (p *planner) checkFinished(t *Tree) error {
 }
 
 // deletedAtSource returns the nodes that came from the source, and that it now lacks.
-func (p *planner) deletedAtSource(t *Tree) (paths []string) {
+func (p *planner) deletedAtSource() (paths []string) {
 	for at, old := range p.nodes {
 		parent := p.source[path.Dir(at)]
 		if parent == nil || p.source[at] != nil || old.stat.Ephemeral {
@@ -58,7 +64,7 @@ func (p *planner) deletedAtSource(t *Tree) (paths []string) {
 		}
 		above := p.nodes[path.Dir(at)]
 		isUnmarked := above.isCopyOf(parent) && above.zk.Origin == 0 // it was copied below cell version 7
-		if old.zk.Origin == t.markOf(parent) || isUnmarked && wasIssued(at, parent.created()) {
+		if slices.Contains(p.marks, old.zk.Origin) || isUnmarked && wasIssued(at, parent.created()) {
 			paths = append(paths, at)
 		}
 	}

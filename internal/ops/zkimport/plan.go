@@ -24,6 +24,7 @@ type planner struct {
 	source  map[string]*node  // by the cell's paths
 	awaited map[string]uint32 // how many children each node is to gain
 	acls    map[string][]byte // what each node that is planned will have, encoded
+	marks   []uint32          // see marksOf
 
 	mayReplaceReapable bool // the cell has shown that it can
 }
@@ -42,6 +43,7 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 			p.awaited[path.Dir(at)]++
 		}
 	}
+	p.marks = p.marksOf(t)
 	if err := p.checkFinished(t); err != nil {
 		return nil, err
 	}
@@ -50,7 +52,7 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 	for _, n := range t.nodes {
 		at, origin := path.Join(to.root, n.path), uint32(rootOrigin)
 		if at != to.root {
-			origin = t.markOf(p.source[path.Dir(at)])
+			origin = p.marks[0]
 		}
 		op, err := p.operation(at, n, origin)
 		if err != nil {

@@ -28,7 +28,7 @@ func must[T any](v T, err error) T {
 var open = zk.WorldACL(zk.PermAll)
 
 func randomTree(r *rand.Rand, ctime int64) *Tree {
-	t := &Tree{nodes: []*node{{path: "/"}}}
+	t := &Tree{servers: fmt.Sprint("zk", ctime), nodes: []*node{{path: "/"}}}
 	for i := 0; i < len(t.nodes); i++ {
 		n := t.nodes[i]
 		n.data = [][]byte{nil, {}, []byte("x"), []byte("y")}[r.IntN(4)]
@@ -159,11 +159,32 @@ func TestTheNodesOfOneZooKeeperAreNotTakenForThoseThatAnotherHasDeleted(t *testi
 	first, second := &Tree{servers: "first", nodes: root}, &Tree{servers: "second", nodes: root}
 	to := &Destination{mount: "/zk", root: "/zk", nodes: map[string]*existing{
 		"/zk":     {&pb.Stat{Created: 1}, &pb.ZKNodeRecord{Origin: rootOrigin}},
-		"/zk/app": {&pb.Stat{}, &pb.ZKNodeRecord{Origin: first.markOf(root[0])}},
+		"/zk/app": {&pb.Stat{}, &pb.ZKNodeRecord{Origin: first.mark()}},
 	}}
 	for _, source := range []*Tree{first, second} {
 		if _, err := source.Plan(to, transfer.Options{}); (err != nil) != (source == first) {
 			t.Errorf("from the %s: %v", source.servers, err)
+		}
+	}
+}
+
+func TestANodeThatTheSourceHasDeletedIsFoundAtAnyAddressAndUnderANewParent(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	at := func(path string, ctime int64) *node {
+		return &node{path: path, acl: open, stat: &zk.Stat{Czxid: ctime, Ctime: ctime, Mtime: ctime}}
+	}
+	first := &Tree{servers: "a", nodes: []*node{at("/", 0), at("/kept", 5), at("/q", 6), at("/q/item", 7)}}
+	for mount, second := range map[string]*Tree{
+		"/remade": {servers: "a", nodes: []*node{at("/", 0), at("/kept", 8), at("/q", 9)}},
+		"/moved":  {servers: "b", nodes: []*node{at("/", 0), at("/kept", 5)}},
+		"/both":   {servers: "b", nodes: []*node{at("/", 0), at("/kept", 5), at("/q", 9)}},
+	} {
+		plan := func(source *Tree) ([]*pb.Txn, error) {
+			return source.Plan(must(Survey(t.Context(), c, mount, mount, func(int) {})), transfer.Options{Overwrite: true})
+		}
+		must(transfer.Commit(t.Context(), c, must(plan(first))[0].Ops))
+		if _, err := plan(second); !errors.Is(err, bastion.ErrConflict) || !strings.Contains(err.Error(), "/q") {
+			t.Errorf("%s: got %v", mount, err)
 		}
 	}
 }

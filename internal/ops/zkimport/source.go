@@ -97,6 +97,7 @@ func (s *Source) Close() { s.conn.Close() }
 // A Tree is what was read of a Source.
 type Tree struct {
 	servers    string
+	chroot     string
 	nodes      []*node // parents first
 	Ephemerals int     // that were left out
 }
@@ -115,7 +116,7 @@ func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
 	if err := s.catchUp(); err != nil {
 		return nil, err
 	}
-	tree := &Tree{servers: s.servers}
+	tree := &Tree{servers: s.servers, chroot: s.root}
 	for left := []*node{{path: "/"}}; len(left) > 0; progress(len(tree.nodes)) {
 		part := left[:min(len(left), atOnce*atOnce)]
 		left = left[len(part):]
