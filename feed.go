@@ -22,7 +22,7 @@ type Tree struct {
 	Unreadable int
 
 	nodes      map[string]*session.Node
-	unreadable map[string]bool
+	unreadable map[string]uint64
 }
 
 func treeOf(read *session.TreeRead) Tree {
@@ -30,7 +30,7 @@ func treeOf(read *session.TreeRead) Tree {
 }
 
 // IsUnreadable reports whether a path is that of one of the Unreadable nodes.
-func (t Tree) IsUnreadable(path string) bool { return t.unreadable[path] }
+func (t Tree) IsUnreadable(path string) bool { return t.unreadable[path] != 0 }
 
 // Len returns the number of nodes, the root included. It is zero if the root is absent.
 func (t Tree) Len() int { return len(t.nodes) }
@@ -133,7 +133,7 @@ func (c *Client) readTree(ctx context.Context, path string, o treeOptions) (*ses
 		}
 		switch {
 		case errors.Is(err, ErrMissed):
-			read = session.NewTreeRead(path, o.statOnly)
+			read = read.Afresh()
 		case err != nil:
 			return nil, err
 		case o.progress != nil:

@@ -65,12 +65,11 @@ var errMirrorClosed = kind(pb.Code_CLOSED, "the mirror is closed")
 
 func (m *Mirror) follow() {
 	defer close(m.ended)
-	for {
-		if _, err := m.advance(m.life, true); err != nil {
-			m.end(err)
-			return
-		}
+	var err error
+	for isCurrent := true; err == nil; {
+		isCurrent, err = m.advance(m.life, isCurrent) // one that is behind catches up by net changes
 	}
+	m.end(err)
 }
 
 // advance takes one reply's changes, and reports whether the master had no more.
@@ -78,6 +77,7 @@ func (m *Mirror) advance(ctx context.Context, wait bool) (isCurrent bool, err er
 	m.mu.RLock()
 	from, place := m.tree, m.tree.Feed
 	m.mu.RUnlock()
+	place.IsNet = true
 	changes, err := m.client.nextChanges(ctx, &place, wait)
 	if errors.Is(err, ErrMissed) {
 		return false, m.replace(ctx, from)

@@ -17,6 +17,9 @@ const (
 )
 
 func (f *Feed) validate() *Error {
+	if f.Net && f.Wait { // a proxy would share its page with those who need every change
+		return Errorf(Code_INVALID, "a feed of net changes cannot wait")
+	}
 	if err := CheckPath(f.Path); err != nil || f.Scan == "" {
 		return err
 	}

@@ -1371,9 +1371,11 @@ type Feed struct {
 	Wait     bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`   // hold the answer, for a second at most, while there is no change
 	StatOnly bool                   `protobuf:"varint,5,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
 	// With scan: a proxy may give the page that another was given in the last second. Wait says so too, but is refused with scan.
-	MayLag        bool `protobuf:"varint,6,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
-	ZkRecords     bool `protobuf:"varint,7,opt,name=zk_records,json=zkRecords,proto3" json:"zk_records,omitempty"` // for administrators, and not with may_lag: the scan is to give each ZooKeeper node's zk_record
-	ZkEvents      bool `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"`   // path is a mount, and the changes are to be ZKEvents; from cell version 5
+	MayLag    bool `protobuf:"varint,6,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
+	ZkRecords bool `protobuf:"varint,7,opt,name=zk_records,json=zkRecords,proto3" json:"zk_records,omitempty"` // for administrators, and not with may_lag: the scan is to give each ZooKeeper node's zk_record
+	// The caller keeps only the tree, so a page may leave out a change that a later one in it supersedes. Not with wait.
+	Net           bool `protobuf:"varint,8,opt,name=net,proto3" json:"net,omitempty"`
+	ZkEvents      bool `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // path is a mount, and the changes are to be ZKEvents; from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1455,13 @@ func (x *Feed) GetMayLag() bool {
 func (x *Feed) GetZkRecords() bool {
 	if x != nil {
 		return x.ZkRecords
+	}
+	return false
+}
+
+func (x *Feed) GetNet() bool {
+	if x != nil {
+		return x.Net
 	}
 	return false
 }
@@ -1671,8 +1680,9 @@ type FeedChange struct {
 	Kind          FeedChange_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.FeedChange_Kind" json:"kind,omitempty"`
 	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`                 // in a page's nodes they are left out if they are not in memory, and must be read
-	ZkRecord      []byte                 `protobuf:"bytes,6,opt,name=zk_record,json=zkRecord,proto3" json:"zk_record,omitempty"` // an encoded ZKNodeRecord, if the Feed asked for it
+	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`                           // in a page's nodes they are left out if they are not in memory, and must be read
+	ZkRecord      []byte                 `protobuf:"bytes,6,opt,name=zk_record,json=zkRecord,proto3" json:"zk_record,omitempty"`           // an encoded ZKNodeRecord, if the Feed asked for it
+	WithSubtree   bool                   `protobuf:"varint,7,opt,name=with_subtree,json=withSubtree,proto3" json:"with_subtree,omitempty"` // of a DELETED, if the Feed has net and not may_lag: all that was below the path goes too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1757,13 @@ func (x *FeedChange) GetZkRecord() []byte {
 		return x.ZkRecord
 	}
 	return nil
+}
+
+func (x *FeedChange) GetWithSubtree() bool {
+	if x != nil {
+		return x.WithSubtree
+	}
+	return false
 }
 
 // Revalidate asks which of a cache's entries have not changed. It is answered at once.
@@ -3651,7 +3668,7 @@ const file_request_proto_rawDesc = "" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
-	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xca\x01\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xdc\x01\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x12\n" +
@@ -3660,7 +3677,8 @@ const file_request_proto_rawDesc = "" +
 	"\tstat_only\x18\x05 \x01(\bR\bstatOnly\x12\x17\n" +
 	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x1d\n" +
 	"\n" +
-	"zk_records\x18\a \x01(\bR\tzkRecords\x12\x1b\n" +
+	"zk_records\x18\a \x01(\bR\tzkRecords\x12\x10\n" +
+	"\x03net\x18\b \x01(\bR\x03net\x12\x1b\n" +
 	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
 	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xce\x01\n" +
@@ -3679,7 +3697,7 @@ const file_request_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\x126\n" +
 	"\n" +
 	"unreadable\x18\x02 \x03(\v2\x16.bastion.v1.FeedChangeR\n" +
-	"unreadable\"\x88\x02\n" +
+	"unreadable\"\xab\x02\n" +
 	"\n" +
 	"FeedChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12/\n" +
@@ -3687,7 +3705,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12$\n" +
 	"\x04stat\x18\x04 \x01(\v2\x10.bastion.v1.StatR\x04stat\x12\x1a\n" +
 	"\bcontents\x18\x05 \x01(\fR\bcontents\x12\x1b\n" +
-	"\tzk_record\x18\x06 \x01(\fR\bzkRecord\":\n" +
+	"\tzk_record\x18\x06 \x01(\fR\bzkRecord\x12!\n" +
+	"\fwith_subtree\x18\a \x01(\bR\vwithSubtree\":\n" +
 	"\x04Kind\x12\v\n" +
 	"\aCREATED\x10\x00\x12\v\n" +
 	"\aWRITTEN\x10\x01\x12\v\n" +

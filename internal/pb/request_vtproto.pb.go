@@ -1094,6 +1094,16 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Net {
+		i--
+		if m.Net {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ZkRecords {
 		i--
 		if m.ZkRecords {
@@ -1372,6 +1382,16 @@ func (m *FeedChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithSubtree {
+		i--
+		if m.WithSubtree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.ZkRecord) > 0 {
 		i -= len(m.ZkRecord)
@@ -3513,6 +3533,9 @@ func (m *Feed) SizeVT() (n int) {
 	if m.ZkRecords {
 		n += 2
 	}
+	if m.Net {
+		n += 2
+	}
 	if m.ZkEvents {
 		n += 3
 	}
@@ -3622,6 +3645,9 @@ func (m *FeedChange) SizeVT() (n int) {
 	l = len(m.ZkRecord)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WithSubtree {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7159,6 +7185,26 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ZkRecords = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Net", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Net = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ZkEvents", wireType)
@@ -7846,6 +7892,26 @@ func (m *FeedChange) UnmarshalVT(dAtA []byte) error {
 				m.ZkRecord = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithSubtree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithSubtree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

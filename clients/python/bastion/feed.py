@@ -154,7 +154,7 @@ def _read_tree(driver: Driver, path: str, stat_only: bool, deadline: int) -> Tre
         try:
             read.take_page(_ask(driver, read.next_page(), deadline))
         except errors.Missed:
-            read = TreeRead(path, stat_only)
+            read = TreeRead(path, stat_only, shared=False)
         lacking = list(read.lacking)
         for first in range(0, len(lacking), FILLERS):
             _fill(driver, read, lacking[first : first + FILLERS], deadline)

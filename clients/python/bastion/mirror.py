@@ -59,15 +59,16 @@ class Mirror:
 
     def _follow(self) -> None:
         try:
+            is_current = True
             while not self._error:
-                self._advance(True, NEVER)
+                is_current = self._advance(is_current, NEVER)  # one that is behind catches up by net changes
         except errors.Error as e:
             self._error = self._error or e
 
     def _advance(self, wait: bool, deadline: int) -> bool:
         """Take one reply's changes, and report whether the master had no more."""
         tree = self._tree
-        feed = messages.Feed(tree.path, tree.revision, wait=wait, stat_only=tree.stat_only)
+        feed = messages.Feed(tree.path, tree.revision, wait=wait, stat_only=tree.stat_only, net=not wait)
         try:
             advance = take(_ask(self._driver, feed, deadline), feed.since)
         except errors.Missed:

@@ -56,6 +56,17 @@ class PagesTest(unittest.TestCase):
             read.take_page(reply(messages.FeedPage(since, through, next=following)))
         self.assertTrue(read.is_whole)
 
+    def test_a_deleted_subtree_loses_only_what_came_before(self) -> None:
+        def made(path: str, at: int) -> messages.FeedChange:
+            return messages.FeedChange(at, path=path, stat=messages.Stat(instance=at))
+
+        read = TreeRead("/d", False, shared=False)
+        read.take_page(reply(messages.FeedPage(5, 5, nodes=encoded(made("/d/e/old", 2), made("/d/ee", 2)), next="/d/z")))
+        self.assertEqual(read.next_page(), messages.Feed("/d", 5, "/d/z", net=True))
+        closed = messages.FeedChange(7, bastion.ChangeKind.DELETED.value, "/d/e", with_subtree=True)
+        read.advance(Advance([closed, made("/d/e/new", 9)], 9, False, [made("/d/e/secret", 6), made("/d/e/newer", 9)]))
+        self.assertEqual((sorted(read.nodes), list(read.unreadable)), (["/d/e/new", "/d/ee"], ["/d/e/newer"]))
+
 
 @needs_cell
 class FeedTest(unittest.TestCase):

@@ -4,7 +4,7 @@ import random
 import unittest
 
 from bastion import State, errors
-from bastion._core import codec
+from bastion._core import checksums, codec
 from bastion._core import messages as m
 from bastion._core.protocol import MILLISECOND, SECOND, Code
 from bastion._core.session import Session
@@ -91,6 +91,18 @@ class SessionTest(unittest.TestCase):
 
 
 class Leases(SessionTest):
+    def test_no_tree_is_read_in_jeopardy(self) -> None:
+        feed, page = m.Feed("/", scan="/"), m.FeedPage(5, 5)
+        page.checksum = checksums.of_page(feed, page)
+        self.step(self.session.poll, m.Request(feed=feed), self.results.append)
+        request = self.sent()
+        self.wait(13)
+        self.reply(request, feed=m.FeedPages([page]))
+        self.assertResults()
+        self.renew()
+        self.reply(self.sent(), feed=m.FeedPages([page]))
+        self.assertResults(m.Reply)
+
     def test_the_first_lease_counts_from_the_first_connection(self):
         self.frames = []
         self.session = Session(self.now, random.Random(1), lambda: None, cache_bytes=0)

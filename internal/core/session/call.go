@@ -225,7 +225,7 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 		return true
 	case r.Error.GetShed() && c.request.Timeout > 0 && !c.mayHaveArrived():
 		t.shed(c)
-	case code == pb.Code_OVERLOADED:
+	case code == pb.Code_OVERLOADED, r.Feed != nil && t.lease.state == Jeopardy: // no read is answered then (P5)
 		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
 		t.retryLater(c)
 	case c.listing != nil && r.Answer != nil:

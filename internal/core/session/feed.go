@@ -4,9 +4,12 @@ package session
 // of its own for a new connection or a new master. master/feed/README.md has the design.
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -16,6 +19,7 @@ var errNoFeeds = pb.Errorf(pb.Code_INVALID, "the proxy is of a release that cann
 type Feed struct {
 	Path     string
 	StatOnly bool
+	IsNet    bool   // its owner keeps only the tree, so a call that does not wait may skip what is superseded
 	Revision uint64 // every change through it has been given; zero for the revision of the first answer
 	IsBehind bool   // the master had gone further when it made the last page
 }
@@ -23,7 +27,7 @@ type Feed struct {
 // NextChanges asks for the changes after a feed's revision, and moves that on. They are whole revisions, in order.
 // There may be none, even if it waits. A call that fails leaves the feed as it was. In jeopardy it waits.
 func (s *Session) NextChanges(now clock.Instant, f *Feed, wait bool, done func(Page, error)) *Call {
-	return s.AskFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait}, func(r *pb.Reply, err error) {
+	return s.AskFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait, Net: f.IsNet && !wait}, func(r *pb.Reply, err error) {
 		if err != nil {
 			done(Page{}, err)
 			return
@@ -98,17 +102,26 @@ func changesAfter(revision uint64, changes []*pb.FeedChange) []*pb.FeedChange {
 type TreeRead struct {
 	Feed
 	Nodes      map[string]*Node
-	Unreadable map[string]bool // the nodes that may not be read, in directories that may
-	Unnamed    int             // more of those, which a master of an earlier release has only counted
+	Unreadable map[string]uint64 // the nodes that may not be read, in directories that may, and a revision at which each was so
+	Unnamed    int               // more of those, which a master of an earlier release has only counted
 
 	scan    string          // empty once every node has been seen
 	lacking map[string]bool // the nodes whose contents have yet to come
 	atLeast uint64          // that revision, once it has begun again
+
+	isUnshared bool // see Afresh
 }
 
 // NewTreeRead begins one.
 func NewTreeRead(path string, statOnly bool) *TreeRead {
-	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, Unreadable: map[string]bool{}, scan: path, lacking: map[string]bool{}}
+	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, Unreadable: map[string]uint64{}, scan: path, lacking: map[string]bool{}}
+}
+
+// Afresh begins a reading in place of one that has missed changes. Its pages are not shared, so they can delete subtrees.
+func (t *TreeRead) Afresh() *TreeRead {
+	next := NewTreeRead(t.Path, t.StatOnly)
+	next.isUnshared = true
+	return next
 }
 
 // IsWhole reports whether Nodes is the subtree as of the Feed's revision.
@@ -119,16 +132,22 @@ func (t *TreeRead) IsWhole() bool {
 
 // NextPage reads on, and gives the paths of the files that came without their contents.
 func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []string, err error)) *Call {
-	return s.AskFeed(now, &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan, MayLag: t.atLeast != 0}, func(r *pb.Reply, err error) {
+	return s.AskFeed(now, t.NextRequest(), func(r *pb.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(t.takePage(r.Feed.GetPages()))
+		done(t.TakePage(r.Feed.GetPages()))
 	})
 }
 
-func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) {
+// NextRequest and TakePage are the two halves of NextPage.
+func (t *TreeRead) NextRequest() *pb.Feed {
+	return &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan, MayLag: t.atLeast != 0 && t.scan != "", Net: true}
+}
+
+// TakePage takes the reply to a NextRequest.
+func (t *TreeRead) TakePage(pages []*pb.FeedPage) (lacking []string, err error) {
 	if len(pages) > 1 {
 		return nil, errSenseless(t.Path)
 	}
@@ -136,7 +155,7 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 	if err != nil {
 		return nil, err
 	}
-	if t.scan == t.Path && page.Next != "" && t.atLeast == 0 {
+	if isFirstOfMany := t.scan == t.Path && page.Next != ""; isFirstOfMany && t.atLeast == 0 && !t.isUnshared {
 		t.atLeast = t.Revision
 		t.Revision = 0
 		return nil, nil
@@ -152,6 +171,7 @@ func (t *TreeRead) takePage(pages []*pb.FeedPage) (lacking []string, err error) 
 			lacking = append(lacking, c.Path)
 		}
 	}
+	t.deleteSubtrees(page.Changes)
 	return lacking, nil
 }
 
@@ -163,7 +183,32 @@ func (t *TreeRead) Advance(page Page, through uint64) {
 			t.apply(c)
 		}
 	}
+	t.deleteSubtrees(changesAfter(t.Revision, page.Changes))
 	t.Revision = max(t.Revision, through)
+}
+
+// deleteSubtrees completes some changes that have been applied, in one pass. What came after a deletion stays.
+func (t *TreeRead) deleteSubtrees(changes []*pb.FeedChange) {
+	deletedAt := map[string]uint64{}
+	for _, c := range changes {
+		if c.WithSubtree {
+			deletedAt[c.Path] = c.Revision
+		}
+	}
+	if len(deletedAt) == 0 {
+		return
+	}
+	hasGone := func(path string, cameAt uint64) bool {
+		for path != name.Root {
+			if path, _ = name.Split(path); cameAt < deletedAt[path] {
+				return true
+			}
+		}
+		return false
+	}
+	maps.DeleteFunc(t.Unreadable, hasGone)
+	maps.DeleteFunc(t.Nodes, func(path string, n *Node) bool { return hasGone(path, n.Instance) })
+	maps.DeleteFunc(t.lacking, func(path string, _ bool) bool { return t.Nodes[path] == nil })
 }
 
 func (t *TreeRead) noteUnreadable(changes []*pb.FeedChange) {
@@ -171,7 +216,7 @@ func (t *TreeRead) noteUnreadable(changes []*pb.FeedChange) {
 		if c.Kind == pb.FeedChange_DELETED {
 			delete(t.Unreadable, c.Path)
 		} else {
-			t.Unreadable[c.Path] = true
+			t.Unreadable[c.Path] = cmp.Or(c.Revision, t.Revision)
 		}
 	}
 }

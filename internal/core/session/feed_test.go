@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -91,5 +92,21 @@ func TestATreeOfSharedPagesIsNoOlderThanItsOwnFirst(t *testing.T) {
 	}
 	if paths := slices.Sorted(maps.Keys(read.Nodes)); !read.IsWhole() || !slices.Equal(paths, []string{"/a", "/f", "/z"}) {
 		t.Errorf("it has %v at revision %d", paths, read.Revision)
+	}
+}
+
+func TestNoTreeIsReadInJeopardy(t *testing.T) {
+	c, tree := open(0), session.NewTreeRead("/", false)
+	isAnswered := false
+	c.NextPage(c.now, tree, func([]string, error) { isAnswered = true })
+	c.now = askedAt.Add(sessionLease)
+	if c.feed(t, pageOf(10, 10)); isAnswered {
+		t.Fatal("the reading ended in jeopardy")
+	}
+	c.renew()
+	c.now = c.now.Add(time.Second)
+	c.Tick(c.now)
+	if c.feed(t, pageOf(10, 10)); !isAnswered || !tree.IsWhole() {
+		t.Error("the reading did not end with the jeopardy")
 	}
 }

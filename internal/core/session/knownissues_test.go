@@ -10,23 +10,6 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func TestKnownIssueTreeIsReadInJeopardy(t *testing.T) {
-	c, tree := open(0), session.NewTreeRead("/", false)
-	isAnswered := false
-	c.NextPage(c.now, tree, func(_ []string, err error) { isAnswered = err == nil })
-	c.now = askedAt.Add(sessionLease)
-	c.feed(t, pageOf(10, 10))
-	if err := c.Err(c.now); !errors.Is(err, session.ErrJeopardy) {
-		t.Fatalf("past its lease the session says %v", err)
-	}
-	knownbug.Expect(t, func() error {
-		if isAnswered && tree.IsWhole() {
-			return errors.New("the reading ended in jeopardy")
-		}
-		return nil
-	})
-}
-
 // The master answers an evicted session's calls, but none of its KeepAlives.
 func TestKnownIssueEvictedClientsCachedReadHangs(t *testing.T) {
 	c := open(1 << 20)

@@ -23,7 +23,10 @@ func missed(f *pb.Feed, why string) *pb.Error {
 	return pb.Errorf(pb.Code_MISSED, "the changes to %s after revision %d cannot be given: %s; read the subtree again", f.Path, f.Since, why)
 }
 
-const rightsChanged = "the right to read them has changed"
+const (
+	rightsChanged = "the right to read them has changed"
+	tooLarge      = "a transaction is too large to send"
+)
 
 // A feedPager makes one page.
 type feedPager struct {
@@ -34,6 +37,9 @@ type feedPager struct {
 
 	stat pb.Stat // of the change at hand
 	acl  pb.ACL
+
+	net          latestChanges
+	hasWithdrawn bool // see withdraw
 }
 
 // Feed answers one, and returns its work. The caller may know that the subtree had no change from the Feed's revision through a later one.
@@ -58,7 +64,11 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 		return nil, 0, missed(f, rightsChanged)
 	}
 	p := feedPager{subscriber: subscriber{access: &s.Access, session: sess, root: f.Path}, state: s, feed: f, page: page}
-	if err := p.addChanges(); err != nil {
+	addChanges := p.addChanges
+	if f.Net {
+		addChanges = p.addNetChanges
+	}
+	if err := addChanges(); err != nil {
 		return nil, p.work, err
 	}
 	page.More = page.Through < s.meta.revision
@@ -98,19 +108,15 @@ func (p *feedPager) addChanges() *pb.Error {
 	s, page := p.state, p.page
 	for r := range s.feed.after(page.Through, s.tree.subtreeID(p.root), &s.corruption) {
 		whole := len(page.Changes)
-		p.work += len(r) / feedBytesPerWork
-		for e := range r.entries {
-			p.work++
-			if name.IsWithin(e.path, p.root) && !p.addChange(r.number(), e) {
-				return missed(p.feed, rightsChanged)
-			}
+		if err := p.addRevision(r); err != nil {
+			return err
 		}
 		if whole > 0 && len(page.Changes) > pb.FeedPageBytes {
 			page.Changes = page.Changes[:whole]
 			return nil
 		}
 		if len(page.Changes) > pb.MaxFeedPage {
-			return missed(p.feed, "a transaction is too large to send")
+			return missed(p.feed, tooLarge)
 		}
 		page.Through = r.number()
 		if p.work >= maxFeedWork {
@@ -118,6 +124,17 @@ func (p *feedPager) addChanges() *pb.Error {
 		}
 	}
 	page.Through = s.meta.revision
+	return nil
+}
+
+func (p *feedPager) addRevision(r sealedRevision) *pb.Error {
+	p.work += len(r) / feedBytesPerWork
+	for e := range r.entries {
+		p.work++
+		if name.IsWithin(e.path, p.root) && !p.addChange(r.number(), e) {
+			return missed(p.feed, rightsChanged)
+		}
+	}
 	return nil
 }
 
@@ -137,9 +154,12 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 	}
 	switch {
 	case p.state.feed.rights.readersSet > revision && !p.seesNear(e.path): // mutant:A1-feed-withdrawn
-		return false
+		dir, _ := name.Split(e.path)
+		return p.withdraw() && (p.highestUnlistable(dir) != "" || p.deleteSubtree(revision, e.path))
 	case saw != sees && e.kind != pb.FeedChange_CREATED && e.guardsOthers(): // all below it comes or goes too // mutant:P14-directory
-		return false
+		return saw && p.deleteSubtree(revision, e.path)
+	case !sees && p.hasWithdrawn: // the deletions that emptied it may have been left out
+		return p.deleteSubtree(revision, e.path)
 	case !sees:
 		c = pb.FeedChange{Revision: revision, Kind: pb.FeedChange_DELETED, Path: e.path}
 	case !saw:
@@ -150,7 +170,11 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 	} else if len(c.Contents) != int(c.Stat.GetSize()) {
 		return false
 	}
-	p.page.Changes = c.AppendTo(p.page.Changes)
+	if p.feed.Net {
+		p.net.add(&c)
+	} else {
+		p.page.Changes = c.AppendTo(p.page.Changes)
+	}
 	return true
 }
 
@@ -159,8 +183,8 @@ func (p *feedPager) addUnreadable(revision uint64, path string, was, is bool) (o
 	if was == is {
 		return true
 	}
-	if dir, _ := name.Split(path); p.state.feed.rights.readersSet > revision && !p.seesNear(dir) {
-		return false
+	if dir, _ := name.Split(path); p.state.feed.rights.readersSet > revision && p.highestUnlistable(dir) != "" {
+		return p.withdraw()
 	}
 	c := pb.FeedChange{Revision: revision, Path: path}
 	if was {
@@ -229,7 +253,11 @@ func (p *feedPager) hiddenStretchOf(k childKey) (_ hiddenStretch, ok bool) {
 
 // hasRoomFor reports whether the page has. If not, the next begins at that path.
 func (p *feedPager) hasRoomFor(path string) bool {
-	if len(p.page.Changes)+len(p.page.Nodes) > pb.FeedPageBytes || p.work >= maxFeedWork {
+	room := pb.FeedPageBytes - len(p.page.Changes)
+	if p.feed.Net {
+		room = min(pb.FeedPageBytes, room+netPageBytes)
+	}
+	if len(p.page.Nodes) > room || p.work >= maxFeedWork {
 		p.page.Next = strings.Clone(path)
 	}
 	return p.page.Next == ""
@@ -255,7 +283,7 @@ func (p *feedPager) addNode(path string) (more bool) {
 	if p.feed.ZkRecords && n.isZK() && p.session.Admin() {
 		c.ZkRecord = pb.Encode(n.zk.record())
 	}
-	if !p.feed.StatOnly {
+	if fits := len(p.page.Changes)+len(p.page.Nodes)+n.size() <= pb.MaxFeedPage; fits && !p.feed.StatOnly {
 		p.state.tree.verifyContents(path, n)
 		c.Contents = n.sharedContents()
 		p.work += n.size() / feedBytesPerWork // if they have spilled, the client reads them before the next page

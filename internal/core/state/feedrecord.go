@@ -210,12 +210,12 @@ func (s *State) recordForFeeds(d *draft) {
 	s.feed.linksScratch = w.links
 }
 
-// zkParentNode marks, in the record alone, a ZooKeeper node that has children. Its Stat is a file's.
-const zkParentNode childKind = 1 << 7
+// parentNode marks, in the record alone, a directory or a ZooKeeper node that has children.
+const parentNode childKind = 1 << 7
 
 // guardsOthers reports whether the entry leaves a node whose ACL decides who sees nodes below it.
 func (e feedEntry) guardsOthers() bool {
-	return len(e.node) > 0 && childKind(e.node[0])&(dirChild|zkParentNode) != 0
+	return len(e.node) > 0 && childKind(e.node[0])&parentNode != 0
 }
 
 // appendNode takes a node that may be nil. It leaves out contents that are neither new nor sure to be in memory.
@@ -227,8 +227,8 @@ func appendNode(b []byte, n *node, kind pb.FeedChange_Kind) []byte {
 	if !n.dir {
 		own &^= dirChild
 	}
-	if n.isZK() && n.childCount() > 0 {
-		own |= zkParentNode
+	if n.hasListing() && n.childCount() > 0 {
+		own |= parentNode
 	}
 	b = appendNumbers(append(b, byte(own)), n.instance, n.generation, n.aclGeneration, n.checksum, uint64(n.size()))
 	b = appendText(appendNumbers(b, uint64(n.created), uint64(n.modified)), n.lastWriter())

@@ -240,6 +240,8 @@ class CallTable:
         call.unanswered = False
         if call.progress and call.request.read and reply.answer:
             self._read_on(call, call.progress, call.request.read, reply.answer)
+        elif reply.feed and self._leases.state is State.JEOPARDY:  # no read is answered then (P5)
+            self._back_off(call)
         elif error is None:
             self.finish(call, reply)
         elif error.code == Code.EXPIRED:
@@ -247,8 +249,7 @@ class CallTable:
         elif error.shed and call.request.timeout and not call.may_have_arrived:
             self.finish(call, errors.Overloaded(OVERLOADED))
         elif error.code == Code.OVERLOADED:
-            call.backoff = min(max(2 * call.backoff, MIN_BACKOFF), MAX_BACKOFF)
-            self._retry_later(call)
+            self._back_off(call)
         else:
             self.finish(call, to_error(error, of_change=call.request.change is not None))
         if call.phase is not Phase.IN_FLIGHT and call.may_have_arrived and call.backoff and call.request.change is not None:
@@ -268,6 +269,10 @@ class CallTable:
             call.request, call.may_block, call.backoff = messages.Request(read=step), False, 0
             call.size = len(codec.encode(call.request))
             self._dispatch(call)
+
+    def _back_off(self, call: Call) -> None:
+        call.backoff = min(max(2 * call.backoff, MIN_BACKOFF), MAX_BACKOFF)
+        self._retry_later(call)
 
     def _retry_later(self, call: Call) -> None:
         """Have a refused call sent again after its backoff.

@@ -53,12 +53,13 @@ class TreeRead:
     Those can be from before the reading began, so it goes on at least to the revision of its own first page (P4).
     """
 
-    def __init__(self, path: str, stat_only: bool) -> None:
+    def __init__(self, path: str, stat_only: bool, *, shared: bool = True) -> None:
+        self._shared = shared  # pages that are not can delete subtrees
         self.path = path
         self.stat_only = stat_only
         self.revision = 0
         self.nodes: dict[str, messages.FeedChange] = {}
-        self.unreadable: set[str] = set()  # the nodes that may not be read, in directories that may
+        self.unreadable: dict[str, int] = {}  # the nodes that may not be read, in directories that may, and a revision at which each was so
         self.unnamed = 0  # more of those, which a master of an earlier release has only counted
         self.lacking: set[str] = set()  # the files whose contents have yet to come
         self._scan = path  # empty once every node has been seen
@@ -71,20 +72,20 @@ class TreeRead:
         return not self._scan and not self.lacking and self.revision >= self._at_least
 
     def next_page(self) -> messages.Feed:
-        return messages.Feed(self.path, self.revision, self._scan, stat_only=self.stat_only, may_lag=self._may_lag)
+        return messages.Feed(self.path, self.revision, self._scan, stat_only=self.stat_only, may_lag=self._may_lag and bool(self._scan), net=True)
 
     def take_page(self, reply: messages.Reply) -> None:
         self.advance(take(reply, self.revision))
         assert reply.feed
         page = reply.feed.pages[-1]
-        if page.next and not self._may_lag:
+        if page.next and self._shared and not self._may_lag:
             self._may_lag = True
             self.revision = 0
             return
         scanned = _decode(page.nodes)
         for node in scanned.changes:
             self._apply(node)
-        self.unreadable.update(node.path for node in scanned.unreadable)
+        self.unreadable.update((node.path, self.revision) for node in scanned.unreadable)
         if not scanned.unreadable:
             self.unnamed += page.unreadable
         self._scan = page.next
@@ -99,10 +100,26 @@ class TreeRead:
             if change.revision <= self.revision:
                 continue
             if change.kind == FeedChangeKind.DELETED:
-                self.unreadable.discard(change.path)
+                self.unreadable.pop(change.path, None)
             else:
-                self.unreadable.add(change.path)
+                self.unreadable[change.path] = change.revision
+        if deleted_at := {change.path: change.revision for change in _after(self.revision, by.changes) if change.with_subtree}:
+            self._delete_subtrees(deleted_at)
         self.revision = max(self.revision, by.through)
+
+    def _delete_subtrees(self, deleted_at: dict[str, int]) -> None:
+        """Complete some changes that have been applied, in one pass. What came after a deletion stays."""
+
+        def has_gone(path: str, came_at: int) -> bool:
+            while path != "/":
+                path = path.rpartition("/")[0] or "/"
+                if came_at < deleted_at.get(path, 0):
+                    return True
+            return False
+
+        self.unreadable = {path: at for path, at in self.unreadable.items() if not has_gone(path, at)}
+        self.nodes = {path: node for path, node in self.nodes.items() if node.stat and not has_gone(path, node.stat.instance)}
+        self.lacking &= self.nodes.keys()
 
     def _apply(self, change: messages.FeedChange) -> None:
         if change.kind == FeedChangeKind.ACL_SET:

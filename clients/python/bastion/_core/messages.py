@@ -116,6 +116,7 @@ class Feed:
     wait: bool = scalar(4, "bool")
     stat_only: bool = scalar(5, "bool")
     may_lag: bool = scalar(6, "bool")
+    net: bool = scalar(8, "bool")
 
 
 @dataclass(slots=True)
@@ -142,6 +143,7 @@ class FeedChange:
     path: str = scalar(3, "string")
     stat: Stat | None = optional(4, Stat)
     contents: bytes = scalar(5, "bytes")
+    with_subtree: bool = scalar(7, "bool")
 
 
 @dataclass(slots=True)

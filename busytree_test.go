@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // readDisturbedTree has a tenant read a subtree of a few pages, which an administrator changes after each page.
@@ -42,24 +41,20 @@ func readDisturbedTree(t *testing.T, disturb func(ctx context.Context, admin *ba
 
 func mostOfAPage() []byte { return make([]byte, pb.FeedPageBytes*3/5) }
 
-func TestKnownIssueReadingOfABusySubtreeNeverEnds(t *testing.T) {
+func TestTheReadingOfABusySubtreeEnds(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, func() error {
-		return readDisturbedTree(t, func(ctx context.Context, admin *bastion.Client, _ int) {
-			for range 2 {
-				changed(t, nil)(admin.Write(ctx, "/d/0", mostOfAPage()))
-			}
-		})
-	})
+	is(t, readDisturbedTree(t, func(ctx context.Context, admin *bastion.Client, _ int) {
+		for range 2 {
+			changed(t, nil)(admin.Write(ctx, "/d/0", mostOfAPage()))
+		}
+	}), nil)
 }
 
-func TestKnownIssueReadingOfASubtreeBeginsAgainForEachPrivateDirectory(t *testing.T) {
+func TestTheReadingOfASubtreeEndsThoughDirectoriesKeepBeingClosed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, func() error {
-		return readDisturbedTree(t, func(ctx context.Context, admin *bastion.Client, page int) {
-			private := fmt.Sprint("/d/private-", page)
-			changed(t, nil)(admin.Mkdir(ctx, private))
-			changed(t, nil)(admin.SetACL(ctx, private, bastion.ACL{}))
-		})
-	})
+	is(t, readDisturbedTree(t, func(ctx context.Context, admin *bastion.Client, page int) {
+		private := fmt.Sprint("/d/private-", page)
+		changed(t, nil)(admin.Write(ctx, private+"/f", nil, bastion.Parents()))
+		changed(t, nil)(admin.SetACL(ctx, private, bastion.ACL{}))
+	}), nil)
 }
