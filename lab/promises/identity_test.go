@@ -141,7 +141,7 @@ func TestRemovedReplicaIsAddedAgainOnlyWithAnEmptyDisk(t *testing.T) {
 	standIn := c.addReplica()
 	c.command("member", "remove", "r3").exits(t, 0)
 	c.replicas = c.except(r)
-	add := c.command("member", "add", "r3="+r.addr).exits(t, 1)
+	add := c.command("member", "add", "r3="+r.addr).exits(t, 3) // no definite no, since it stays as a learner
 	if !strings.Contains(add.stderr, wasRemoved) || add.stdout != "" {
 		t.Fatalf("member add printed %q, and complained %q", add.stdout, add.stderr)
 	}

@@ -81,9 +81,10 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 		return &pb.AdminReply{Error: pb.Errorf(pb.Code_CONFLICT, "%q does not answer, or its state is in doubt: choose another", to)}
 	}
 	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
-	switch err := n.administer(now, r); {
-	case err == nil && r.Add != nil:
+	if r.Add != nil {
 		reply.Learner = slices.ContainsFunc(n.consensus.Position().Members(), func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Learner })
+	}
+	switch err := n.administer(now, r); {
 	case err == nil:
 	case errors.Is(err, errPending), errors.Is(err, errMoving), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
 		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy),

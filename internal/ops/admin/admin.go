@@ -70,6 +70,7 @@ func (c Cell) addMember(ctx context.Context, name, addr, replaces string) (votes
 		}
 		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
 		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, Replaces: replaces, KnowsLearners: true, ImagesDestroyed: c.ImagesDestroyed})
+		isPresent = isPresent || reply.GetLearner() // the status may be older
 		votes = err == nil && !reply.Learner
 		return err
 	})
@@ -245,7 +246,7 @@ func (c Cell) ask(ctx context.Context, status bastion.Status, replica string, r 
 	return reply, err
 }
 
-// open sends a replica a request. If that succeeds it leaves the connection open.
+// open sends a replica a request. If that succeeds it leaves the connection open. A refusal comes with its reply.
 func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (call, *pb.AdminReply, error) {
 	addr := statusOf(status, replica).Addr
 	switch {
@@ -267,7 +268,7 @@ func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r
 	}
 	if err != nil {
 		_ = nc.Close()
-		return call{}, nil, err
+		return call{}, reply, err
 	}
 	return nc, reply, nil
 }
