@@ -335,7 +335,7 @@ var table = []mutant{
 		edit("contact-unbroken", "c.proxy == proxy && !t.isBroken(now, c.heardAt)", "c.proxy == proxy")},
 	{"contact", "whatever a proxy sends shows that it can be reached", script("contact_one_way"),
 		always("contact-receive")},
-	{"contact", "whatever a proxy sends ends a break", script("contact_one_way"),
+	{"contact", "whatever a proxy sends ends a break", catcher{"master/lease", "TestKeepAliveDuringABreakDoesNotEndIt"},
 		edit("contact-with", "return brokenBefore(now)", "t.hear(now, proxy); return t.unbroken(now, proxy)")},
 	{"contact", "nothing shows that of an old proxy", script("contact_old_proxy"),
 		edit("contact-receive", "up.Echo || l.ProxyID == 0", "up.Echo")},

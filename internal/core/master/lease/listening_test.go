@@ -114,3 +114,14 @@ func TestOnlyTheSessionThatWasLeftUnreadHasAGracePeriod(t *testing.T) {
 	s.Table = NewTable(s.now, s.state, s.configured, Bounds{}, s.HandOver(s.now))
 	s.wantEndIn(t, unread, 4500*time.Millisecond)
 }
+
+// The proxy gives no readings of its clock, as under an earlier release, so only the master can tell of the break.
+func TestKeepAliveDuringABreakDoesNotEndIt(t *testing.T) {
+	s := newSweeper()
+	s.pause(2 * pb.MaxEchoGap)
+	via := s.Receive(s.now, s.link, &pb.Uplink{ProxyId: 1, KeepAlives: &pb.KeepAlives{Sessions: []uint64{1}, Stamps: []int64{1}}})
+	s.run(time.Second)
+	if !s.expiry.streaks.isBroken(s.now, via.heardAt) {
+		t.Error("a lease that the client may never hear of would earn no grace period")
+	}
+}
