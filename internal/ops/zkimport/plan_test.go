@@ -177,6 +177,7 @@ func TestANodeThatTheSourceHasDeletedIsFoundAtAnyAddressAndUnderANewParent(t *te
 	for mount, second := range map[string]*Tree{
 		"/remade": {servers: "a", nodes: []*node{at("/", 0), at("/kept", 8), at("/q", 9)}},
 		"/moved":  {servers: "b", nodes: []*node{at("/", 0), at("/kept", 5)}},
+		"/empty":  {servers: "b", nodes: []*node{{path: "/", acl: open, stat: &zk.Stat{Cversion: 3, NumChildren: 1}}}},
 		"/both":   {servers: "b", nodes: []*node{at("/", 0), at("/kept", 5), at("/q", 9)}},
 	} {
 		plan := func(source *Tree) ([]*pb.Txn, error) {
