@@ -63,7 +63,7 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 	case s.feed.rights.listsChangedAfter(sess, page.Since):
 		return nil, 0, missed(f, rightsChanged)
 	}
-	p := feedPager{subscriber: subscriber{access: &s.Access, session: sess, root: f.Path}, state: s, feed: f, page: page}
+	p := feedPager{subscriber: subscriber{access: &s.Access, session: sess, root: f.Path, record: &s.feed}, state: s, feed: f, page: page}
 	addChanges := p.addChanges
 	if f.Net {
 		addChanges = p.addNetChanges
@@ -128,6 +128,7 @@ func (p *feedPager) addChanges() *pb.Error {
 }
 
 func (p *feedPager) addRevision(r sealedRevision) *pb.Error {
+	p.revision = r.number()
 	p.work += len(r) / feedBytesPerWork
 	for e := range r.entries {
 		p.work++

@@ -4,6 +4,8 @@ package state
 // transaction takes time and room once for each directory, however many of its changes are below that (P11).
 
 import (
+	"strings"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -30,6 +32,14 @@ func (g readGuard) all(yield func(pathLen int, readers string) bool) {
 		}
 		ref = linkRef(numbers)
 	}
+}
+
+// ownReaders returns those of the first link.
+func (g readGuard) ownReaders() string {
+	for _, readers := range g.all {
+		return readers
+	}
+	return ""
 }
 
 // above returns the chain without its first link, which it must have.
@@ -86,7 +96,9 @@ func (w *guardWriter) ownLink(path, readers string, isBefore bool) linkRef {
 // link adds one for a path, and whichever are lacking above it.
 func (w *guardWriter) link(path, readers string, isBefore bool) linkRef {
 	next := noLink
-	if readers != "" { // administrators may read everything
+	if strings.Contains(readers, zkReadersMark+zkACLReference) { // two nodes' references may be equal though their ACLs differ
+		next = w.above(path, pb.Everyone, isBefore)
+	} else if readers != "" { // administrators may read everything
 		next = w.above(path, readers, isBefore)
 	}
 	return w.add(path, readers, next)

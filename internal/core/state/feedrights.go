@@ -92,9 +92,15 @@ type subscriber struct {
 	session *Session
 	root    string
 
+	isAtZKPort bool // where ZooKeeper's ACLs are judged apart, by the connection's identities
+
+	record   *feedRecord          // if it is to judge changes
+	revision uint64               // of the change at hand
+	past     map[[2]string]string // what pastReaders has found
+
 	unlistable map[string]string // what highestUnlistable has said
 	work       int               // so far, in the unit of a feed's
-	isUnsure   bool              // it has been refused for want of an ACL that is no longer in the tree
+	isUnsure   bool              // it has been refused for want of an ACL: see pastReaders
 }
 
 // mayRead reports whether the subscriber is among some readers.
@@ -113,8 +119,33 @@ func (sub *subscriber) mayReadAt(path, readers string) bool {
 	if n := sub.access.tree.find(path); n != nil && n.zkACL().orReference(n.aclGeneration) == zkACL(acl) {
 		return sub.mayRead(n.readers())
 	}
-	sub.isUnsure = sub.isUnsure || sub.mayRead(aclName)
-	return false
+	return sub.mayRead(aclName) && sub.mayRead(sub.pastReaders(path, acl))
+}
+
+// pastReaders returns those that a reference stood for. The next change to its node has them.
+// If that takes too long to find it returns "", and the subscriber is unsure.
+func (sub *subscriber) pastReaders(path, reference string) string {
+	key, tree := [2]string{path, reference}, sub.access.tree
+	if readers, ok := sub.past[key]; ok || sub.record == nil {
+		return readers
+	}
+	if sub.past == nil {
+		sub.past = map[[2]string]string{}
+	}
+	for r := range sub.record.after(sub.revision, tree.subtreeID(path), tree.corruption) {
+		sub.work += len(r) / feedBytesPerWork
+		for e := range r.entries {
+			if sub.work++; e.path == path {
+				sub.past[key] = e.before.ownReaders()
+				return sub.past[key]
+			}
+		}
+		if sub.work > 2*maxFeedWork {
+			break
+		}
+	}
+	sub.isUnsure = true
+	return ""
 }
 
 // passes reports whether there is a node behind a guard, and the subscriber may see it.
@@ -163,6 +194,9 @@ func (sub *subscriber) isRefusedAt(path string) bool {
 	}
 	sub.work += lookupWork * (1 + len(path)/lookupBytes)
 	readers, ok := sub.access.tree.readersOf(path)
+	if sub.isAtZKPort {
+		readers = aclNameIn(readers)
+	}
 	return ok && !sub.mayReadAt(path, readers)
 }
 

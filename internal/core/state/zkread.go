@@ -230,7 +230,7 @@ func (rd *zkReader) countDescendants(path string, n *node, after string, r *pb.Z
 		from = childAt(after)
 	}
 	listable, visited := path, 0
-	sub := subscriber{access: &rd.state.Access, session: rd.session, root: path}
+	sub := subscriber{access: &rd.state.Access, session: rd.session, root: path, isAtZKPort: true}
 	rd.state.tree.index.ascend(from, func(k childKey, _ childKind) bool {
 		if !strings.HasPrefix(k.parent(), prefix) {
 			return false

@@ -164,3 +164,31 @@ func TestAMirrorUnderRandomChangesOfZooKeepersACLs(t *testing.T) {
 		t.Errorf("only %d of 10,000 pages went on from the one before", followed)
 	}
 }
+
+func TestAFeedGoesByEachOfZooKeepersACLsThoughTheyAreLongAndHaveGone(t *testing.T) {
+	closed, open := zkACLCases()[3].grants, zkACLCases()[7].grants
+	for want, top := range map[int][]*pb.ZKGrant{0: closed, 3: open} {
+		m := newZKACLModel(t)
+		alice, feed := m.root.Session(m.root.open(principals[1]).token), &pb.Feed{Path: testMount, Since: m.root.Revision()}
+		check := func(want int) {
+			t.Helper()
+			if page, _, err := m.root.Feed(alice, feed, 0); err != nil || len(decodeChanges(page.Changes)) != want {
+				t.Errorf("got %d changes and %v, want %d", len(decodeChanges(page.GetChanges())), err, want)
+			}
+		}
+		m.root.write(zkMulti(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/t/a", Acl: top}, &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/t/a/b", Acl: open})...)
+		m.root.write(zkMake("/t/a/b/c", 0))
+		check(want)
+		m.root.write(zkRemove("/t/a/b/c"), zkRemove("/t/a/b"), zkRemove("/t/a"))
+		check(2 * want)
+	}
+}
+
+func TestZooKeepersACLKeepsNoCountOfDescendantsFromTheirOwner(t *testing.T) {
+	bob := newZKCellAt(t, ZKReadersVersion).open(principals[1]).reconnect()
+	bob.identities = []*pb.ZKIdentity{{Scheme: "digest", Id: "bob:hash"}}
+	for _, p := range []string{"/a", "/a/b", "/a/b/c"} {
+		bob.want("OK", bob.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: p, Acl: zkACLCases()[0].grants})...)
+	}
+	bob.want("OK", bob.read(pb.ZKOp_COUNT_DESCENDANTS, "/a"))
+}
