@@ -55,17 +55,12 @@ type Term struct {
 // Lead instead, which also stops and restarts the leader's work.
 //
 // The one option of use is bastion.LockDelay.
-func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastion.LockOption) (*Term, error) {
-	return campaign(ctx, c, dir, opts, func(_ context.Context, write func() error) error { return write() })
-}
-
-// campaign makes each of its writes through try, which may repeat it.
-func campaign(ctx context.Context, c *bastion.Client, dir string, opts []bastion.LockOption, try func(context.Context, func() error) error) (term *Term, err error) {
+func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastion.LockOption) (term *Term, err error) {
 	for {
-		if err := try(ctx, func() error { return makeDir(ctx, c, dir) }); err != nil {
+		if err := recipe.RetryIfAsked(ctx, func() error { return makeDir(ctx, c, dir) }); err != nil {
 			return nil, err
 		}
-		err = try(ctx, func() error {
+		err = recipe.RetryIfAsked(ctx, func() error {
 			term, err = awaitTurn(ctx, c, dir, opts)
 			return err
 		})

@@ -68,8 +68,7 @@ type candidate struct {
 
 // runSession campaigns and leads on one session. It reports whether it stopped because that expired.
 func (k candidate) runSession(ctx context.Context, c *bastion.Client) (expired bool, err error) {
-	// Each write is retried by itself, since a quota may leave room for only one at a time.
-	term, err := campaign(ctx, c, k.dir, k.opts, recipe.RetryOverQuota)
+	term, err := Campaign(recipe.WithQuotaRetries(ctx), c, k.dir, k.opts...)
 	if err != nil {
 		return errors.Is(err, bastion.ErrExpired), err
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func Register(ctx context.Context, c *bastion.Client, dir, address string) (*Reg
 		return nil, err
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	r := &Registration{dir: dir, name: name, stop: stop, done: make(chan struct{}), session: session, file: first.file, changed: make(chan struct{})}
+	r := &Registration{dir: cmp.Or(strings.TrimSuffix(dir, "/"), "/"), name: name, stop: stop, done: make(chan struct{}), session: session, file: first.file, changed: make(chan struct{})}
 	go r.keep(life)
 	return r, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/bastion/election"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/ops/guard"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 // A candidacy is what the user asks of an election.
@@ -20,11 +21,11 @@ type candidacy struct {
 }
 
 func (want candidacy) win(ctx context.Context, c *bastion.Client) (*election.Term, error) {
-	term, err := election.Campaign(ctx, c, want.path, bastion.LockDelay(want.delay))
+	term, err := election.Campaign(recipe.WithQuotaRetries(ctx), c, want.path, bastion.LockDelay(want.delay))
 	if err != nil {
 		return nil, err
 	}
-	return term, term.Publish(ctx, want.address)
+	return term, recipe.RetryOverQuota(ctx, func() error { return term.Publish(ctx, want.address) })
 }
 
 func (g *globals) elect() *cobra.Command {

@@ -40,7 +40,8 @@ func (g *globals) stayInGroup(ctx context.Context, c *bastion.Client, dir, addre
 		if why := member.Err(); why != nil {
 			fmt.Fprintf(os.Stderr, "bastion: %s may be missing from %s: %v\n", address, dir, why)
 		} else if err := g.out.print(map[string]string{"joined": dir}, fmt.Sprintf("%s is in %s\n", address, dir)); err != nil {
-			return err
+			// A script may read only the first line. The service is still alive, so it stays.
+			fmt.Fprintf(os.Stderr, "bastion: %s is in %s, but that cannot be printed: %v\n", address, dir, err)
 		}
 		select {
 		case <-changed:

@@ -63,3 +63,13 @@ func TestWatchKeepsToItsTimeoutOnlyInItsFirstSession(t *testing.T) {
 		t.Errorf("in a later session the watch gave up: %v", err)
 	}
 }
+
+func TestJoinStaysThoughItCannotPrint(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m")
+	member := start(t, "sh", "-c", `exec bastion --cell $0 join /index a:1 1</dev/null`, c.Cell)
+	member.stderr.await(t, "cannot be printed")
+	expect.Equal(t, c.bastion("group", "/index").wantExit(exitDone), "a:1\n")
+	member.signal(syscall.SIGTERM)
+	member.wantExit(exitDone)
+}

@@ -30,3 +30,19 @@ func RetryOverQuota(ctx context.Context, write func() error) error {
 		}
 	}
 }
+
+type retryKey struct{}
+
+// WithQuotaRetries has election.Campaign make each of its writes through RetryOverQuota.
+// To repeat the whole call would not do, since a quota may leave room for only one write at a time.
+func WithQuotaRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retryKey{}, true)
+}
+
+// RetryIfAsked is RetryOverQuota under WithQuotaRetries, and otherwise makes the write once.
+func RetryIfAsked(ctx context.Context, write func() error) error {
+	if ctx.Value(retryKey{}) == nil {
+		return write()
+	}
+	return RetryOverQuota(ctx, write)
+}

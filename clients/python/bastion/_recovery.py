@@ -6,6 +6,7 @@ There is no mutex, since a signal handler may close the client between any two i
 import contextlib
 import random
 import time
+from collections.abc import Callable
 from concurrent import futures
 from typing import TYPE_CHECKING
 
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
 FIRST_BACKOFF = 1.0
 LONGEST_BACKOFF = 32 * FIRST_BACKOFF
 BACKOFF_RESETS_AFTER = 4 * LONGEST_BACKOFF
+PROMPT_RECOVERY = 2 * FIRST_BACKOFF  # a first replacement takes no longer, if the cell is well
 POLL = FIRST_BACKOFF / 4  # between looks at whether the client is closed
 
 
@@ -34,7 +36,7 @@ class Recovery:
         self._backoff = FIRST_BACKOFF  # of the last attempt
         self._resets_at = 0
 
-    def recover(self, deadline: int) -> "Client":
+    def recover(self, deadline: int, is_cancelled: Callable[[], bool] = lambda: False) -> "Client":
         while True:
             latest = self._latest
             error = latest._driver.error()
@@ -48,7 +50,7 @@ class Recovery:
             left = (deadline - _clock.now()) / SECOND
             if futures.wait([attempt], max(min(left, POLL), 0)).done:
                 attempt.result()
-            elif left <= 0:
+            elif left <= 0 or is_cancelled():
                 raise errors.Unavailable("the session has expired, and there is no new one within the timeout")
 
     def stop(self) -> "Client":
@@ -103,4 +105,4 @@ class Recovery:
                 raise errors.Closed("the client is closed")
             with contextlib.suppress(errors.Unavailable, errors.LimitExceeded):
                 return expired.reopen()
-            backoff = max(backoff, 2 * FIRST_BACKOFF)
+            backoff = max(backoff, PROMPT_RECOVERY)

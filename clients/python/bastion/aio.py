@@ -11,6 +11,7 @@ The session is renewed on a thread of its own, so a busy event loop does not end
 import asyncio
 import contextlib
 import functools
+import threading
 from collections.abc import Iterable
 from concurrent import futures
 from types import TracebackType
@@ -138,7 +139,11 @@ class Client:
         try:
             client = self.blocking.recover(timeout=0)
         except errors.Unavailable:
-            client = await asyncio.wrap_future(on_thread(lambda: self.blocking.recover(timeout=timeout)))
+            deadline, cancelled = _clock.deadline(timeout), threading.Event()
+            try:
+                client = await asyncio.wrap_future(on_thread(lambda: self.blocking._recovery.recover(deadline, cancelled.is_set)))
+            finally:
+                cancelled.set()
         return self if client is self.blocking else Client(client)
 
     async def close(self, *, timeout: float | None = 10.0) -> None:

@@ -6,12 +6,14 @@ Jeopardy or Expired while the client cannot know. A loop ends when the client is
 PermissionDenied if the right to read is lost, and Invalid if another cell has taken this one's place.
 """
 
+import contextlib
+import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from . import errors
 from ._core.protocol import check_path, listing_name
-from ._recovery import POLL
+from ._recovery import POLL, PROMPT_RECOVERY
 from .client import Client
 from .values import File, Listing
 from .watch import Watcher
@@ -40,27 +42,41 @@ def _reads(client: Client, path: str, name: str, read: Callable[[str], T]) -> It
     def lease() -> object:
         return client._driver.status.serial, client.state
 
+    def state() -> T | errors.Error:
+        try:
+            return read(path)
+        except (errors.NotFound, errors.IsDir, errors.NotDir, errors.Conflict, errors.Jeopardy) as e:
+            return e
+
     check_path(path)
-    with Watcher(client._driver, path, name) as watcher:
-        watcher._begin()  # client.watch would wait in silence for an outage to end
-        while True:
-            before = lease()
-            state: T | errors.Error
-            try:
-                state = read(path)
-            except (errors.NotFound, errors.IsDir, errors.NotDir, errors.Conflict, errors.Jeopardy) as e:
-                state = e
-            yield state
-            while not watcher.get(POLL) and lease() == before:
-                pass
+    while True:
+        with contextlib.suppress(errors.LimitExceeded), Watcher(client._driver, path, name) as watcher:
+            watcher._begin()  # client.watch would wait in silence for an outage to end
+            while True:
+                before = lease()
+                yield state()
+                while not watcher.get(POLL) and lease() == before:
+                    pass
+        client.lease(after=client.lease())  # while a quota allows no watch, read and try again at each renewal
 
 
 def _in_each_session(client: Client, states: Callable[[Client], Iterable[T | errors.Error]]) -> Iterator[T | errors.Error]:
     while True:
         try:
-            yield from states(client.recover())
+            yield from states(_next_session(client))
         except errors.Expired as e:
             yield e
+
+
+def _next_session(client: Client) -> Client:
+    """Raise Expired if there is none soon."""
+    try:
+        return client.recover(timeout=PROMPT_RECOVERY)
+    except errors.Unavailable:
+        pass
+    except errors.LimitExceeded:
+        time.sleep(POLL)  # until a thread can be had
+    raise errors.Expired("the session has expired, and there is no new one yet")
 
 
 def _changes(states: Iterable[T]) -> Iterator[T]:

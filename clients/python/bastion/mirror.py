@@ -26,6 +26,7 @@ class Mirror:
         self._using = threading.RLock()  # held while the tree is changed or viewed
         self._viewing = False  # by the thread that holds that
         self._reading = threading.RLock()  # held while the subtree is being read again
+        self._holders: dict[object, int | None] = {self._using: None, self._reading: None}  # the thread that has each
         self._error: errors.Error | None = None  # that ended it
         try:
             _threads.start(self._follow, "bastion mirror")
@@ -97,13 +98,24 @@ class Mirror:
 
     @contextlib.contextmanager
     def _holding(self, mutex: "threading.RLock", deadline: int) -> Iterator[None]:
-        while not mutex.acquire(timeout=min(max(deadline - _clock.now(), 0) / SECOND, MAX_WAIT)):
-            if _clock.now() >= deadline:
-                raise errors.Unavailable("the mirror was being viewed, or read again, for all of the timeout")
+        holder = threading.get_ident()
+        was_held = self._holders[mutex] == holder
         try:
+            while not was_held and not mutex.acquire(timeout=min(max(deadline - _clock.now(), 0) / SECOND, MAX_WAIT)):
+                if _clock.now() >= deadline:
+                    raise errors.Unavailable("the mirror was being viewed, or read again, for all of the timeout")
+            self._holders[mutex] = holder
             yield
         finally:
-            mutex.release()
+            # An interrupt may have come just as acquire returned, so only the mutex knows whether it is ours.
+            # Another could come at any call, so there is none before the release.
+            if not was_held:
+                if self._holders[mutex] == holder:
+                    self._holders[mutex] = None
+                try:
+                    mutex.release()
+                except RuntimeError:
+                    pass
 
     def __enter__(self) -> "Mirror":
         return self

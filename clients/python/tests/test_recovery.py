@@ -45,6 +45,30 @@ class RecoveryTest(unittest.TestCase):
         client.close()
         self.assertEqual([*files, *listings, *leaders], [])
 
+    def test_a_follower_that_begins_after_an_expiry_says_so(self):
+        client = self.cell.connect()
+        self.addCleanup(client.close)
+        give_up(client)
+        with mock.patch.object(client, "reopen", side_effect=bastion.Unavailable("an outage")):
+            first = futures.ThreadPoolExecutor(1).submit(next, follow.file(client, "/late"))
+            self.assertIsInstance(first.result(PATIENCE), bastion.Expired)
+
+    def test_a_follower_outlasts_a_quota_that_refuses_its_watch(self):
+        client = self.cell.connect(lease=3)
+        self.addCleanup(client.close)
+        files = follow.file(client, "/refused")
+        with mock.patch.object(bastion.Watcher, "_begin", lambda watcher: watcher._notify(bastion.LimitExceeded("too many interests"))):
+            next(files)
+            self.cell.connect().write("/refused", "new")
+            self.assertEqual(next(state for state in files if isinstance(state, bastion.File)).text, "new")
+
+    def test_recovery_outlasts_a_want_of_descriptors(self):
+        client = self.cell.connect()
+        self.addCleanup(client.close)
+        give_up(client)
+        with mock.patch.object(bastion._driver, "Waker", side_effect=[OSError("too many open files"), bastion._waker.Waker()]):
+            self.assertIsNot(client.recover(timeout=PATIENCE), client)
+
     def test_all_share_one_session_which_has_no_lock_and_ends_with_the_client(self):
         client = self.cell.connect()
         self.assertIs(client.recover(), client)

@@ -88,7 +88,13 @@ func (l *lease) leavesGap(r *pb.Renewal) bool {
 }
 
 // expectsCacheBack reports whether the cache lease has lapsed, and the next renewal is likely to restore it.
-func (l *lease) expectsCacheBack() bool { return l.state == Safe && l.inTime && !l.coversCache(l.now) }
+func (l *lease) expectsCacheBack() bool {
+	hasJustLapsed := !l.coversCache(l.now) && l.now < l.cacheAwaitedUntil()
+	return l.state == Safe && l.inTime && hasJustLapsed
+}
+
+// cacheAwaitedUntil returns when reads stop waiting for a renewal. None may ever come, as after an eviction.
+func (l *lease) cacheAwaitedUntil() clock.Instant { return l.cacheUntil.Add(maxRenewalTimeout) }
 
 // extend applies a renewal that it accepts. Overloaded says that any delay was for want of CPU, here or at the proxy.
 func (l *lease) extend(r *pb.Renewal, overloaded bool) {

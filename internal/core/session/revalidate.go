@@ -14,6 +14,7 @@ package session
 import (
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -76,6 +77,14 @@ func (r *reader) revalidate() {
 		q.inFlight = false
 		r.revalidate()
 	}})
+}
+
+// revalidateAt returns when a batch that waits for a renewal is to be sent without one, or Never.
+func (r *reader) revalidateAt() clock.Instant {
+	if q := &r.revalidations; q.inFlight || len(q.queued) == 0 {
+		return clock.Never
+	}
+	return r.lease.cacheAwaitedUntil()
 }
 
 // nextBatch takes entries from the queue, and lets go of those that need no revalidation by now.

@@ -124,6 +124,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 	}
 	s.calls.retryIfDue()
 	s.reader.shortenQueuedPolls() // mutant:F4-Tick
+	s.reader.revalidate()
 	if !s.monitor.up {
 		return false
 	}
@@ -143,7 +144,7 @@ func (s *Session) Deadline() clock.Instant {
 	if s.Finished() {
 		return clock.Never
 	}
-	next := min(s.calls.retryAt, s.reader.shortenAt, s.lease.deadline())
+	next := min(s.calls.retryAt, s.reader.shortenAt, s.reader.revalidateAt(), s.lease.deadline())
 	if s.monitor.up {
 		next = min(next, s.lease.renewAt, s.monitor.deadline(s.demand()))
 	}
