@@ -16,11 +16,14 @@ One thread renews the session, and it did other work first. Each system call als
 | dropped a generator that held a lock | itself: the collector ran the release on that thread | A call on a driver's thread goes on, and raises at once. |
 | had a log handler that blocked | the handler | Another thread calls handlers. |
 
+Bounding the step did not save the gather. Each waiting read had dozens of objects and a timer, and a full collection held the GIL for 3.2 s.
+One timer for each loop was not enough either. Now all but 1,024 of a loop's reads wait before those objects are made.
+
 Turning the collector off during steps would also keep out finalizers that block in other ways. But it is off for all threads or none, and the application may be switching it too.
 
 ## Test
 
-In `test_driver.py`, the four tests from `test_a_finalizer_on_the_drivers_thread_waits_for_nothing_and_its_changes_go_on`. Also `test_the_thread_that_renews_reads_no_file`.
+In `test_driver.py`, the six tests from `test_a_finalizer_on_the_drivers_thread_waits_for_nothing_and_its_changes_go_on`. Also `test_the_thread_that_renews_reads_no_file`.
 
 ## Cost
 

@@ -12,17 +12,19 @@ import asyncio
 import contextlib
 import functools
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent import futures
 from types import TracebackType
 from typing import Any, Generic, TypeVar
 
 from . import _clock, errors, feed, lock, op, watch
 from . import client as blocking
-from ._awaiting import call, on_thread, settled, wait
+from ._awaiting import call, on_thread, settled, turn_to_read, wait
 from ._core import messages
 from ._core.cache import Answer
+from ._core.calls import Call
 from ._core.protocol import NEVER, SECOND, check_path, listing_name
+from ._core.reader import OnAnswer
 from ._driver import Outcome
 from .values import File, Listing, Results, Sequencer, Stat, _node, _results
 
@@ -67,15 +69,21 @@ class Client:
     async def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
         if hit := self.blocking._cached(path, name, stat_only):
             return blocking._present(path, hit)
-        outcome: Outcome[Answer] = Outcome()
-        start = functools.partial(self._session.reader.read, name, stat_only, outcome.set)
-        return blocking._present(path, await call(self._driver, outcome, start, _clock.deadline(timeout)))
+        return blocking._present(path, await self._ask(functools.partial(self._session.reader.read, name, stat_only), timeout))
 
     async def fetch(self, path: str, *, timeout: float | None = None) -> File:
         check_path(path)
-        outcome: Outcome[Answer] = Outcome()
-        start = functools.partial(self._session.fetch, messages.Read(path), outcome.set)
-        return blocking._file(path, blocking._present(path, await call(self._driver, outcome, start, _clock.deadline(timeout))))
+        answer = await self._ask(functools.partial(self._session.fetch, messages.Read(path)), timeout)
+        return blocking._file(path, blocking._present(path, answer))
+
+    async def _ask(self, read: Callable[[OnAnswer], Call | None], timeout: float | None) -> Answer:
+        deadline = _clock.deadline(timeout)
+        turn = await turn_to_read(self._driver, deadline)
+        try:
+            outcome: Outcome[Answer] = Outcome()
+            return await call(self._driver, outcome, functools.partial(read, outcome.set), deadline)
+        finally:
+            turn.release()
 
     def watch(self, path: str) -> "Watcher":
         return self._watch(path, path)

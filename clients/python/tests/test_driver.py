@@ -26,7 +26,7 @@ from bastion._core import codec, pace
 from bastion._core import messages as m
 from bastion._core.endpoints import Table
 from bastion._core.protocol import SECOND, OpKind
-from bastion._driver import Driver
+from bastion._driver import Driver, Outcome
 
 from .cell import PATIENCE, eventually
 
@@ -499,6 +499,31 @@ class DriverTest(unittest.TestCase):
             self.assertEqual(wake.call_count, 1)
             self.lock._start_release()
             self.assertEqual(await asyncio.gather(*tasks), [False] * len(tasks))
+
+        asyncio.run(main())
+
+    def test_tasks_that_wait_with_no_timeout_share_one_timer(self):
+        async def main():
+            loop, driver = asyncio.get_running_loop(), self.client._driver
+            with mock.patch.object(loop, "call_later", wraps=loop.call_later) as timers:
+                tasks = [asyncio.create_task(aio.settled(driver, Outcome(), _clock.deadline(None))) for _ in range(100)]
+                await asyncio.sleep(0)
+            self.assertLess(timers.call_count, 3)
+            driver.abandon()
+            await asyncio.gather(*tasks)
+
+        asyncio.run(main())
+
+    def test_a_gather_gives_the_driver_only_so_many_reads_at_once(self):
+        async def main():
+            client, thaw = aio.Client(self.client), self.freeze_driver()
+            reads = asyncio.gather(*(client.fetch("/f") for _ in range(2000)))
+            await asyncio.sleep(0)
+            self.assertLess(len(client._driver._posted), 1500)
+            with self.assertRaises(bastion.Unavailable):
+                await client.fetch("/f", timeout=0.01)
+            thaw.set()
+            self.assertEqual(len(await reads), 2000)
 
         asyncio.run(main())
 
