@@ -7,10 +7,13 @@ from .test_session import SessionTest
 
 
 class Monitor(SessionTest):
+    def tick_wants_another(self):
+        return self.step(self.session.tick) or self.session.monitor.search_request is Search.NEW_CONNECTION
+
     def run_until_it_leaves(self, on_ping=lambda: None):
         """Return how many seconds that takes, and when it first searched."""
         began, searched = self.now, None
-        while not self.step(self.session.tick):
+        while not self.tick_wants_another():
             if self.session.monitor.search_request is Search.ANY_SERVER:
                 searched = searched or (self.now - began) / SECOND
             if any(frame.ping for frame in self.frames):
@@ -22,6 +25,22 @@ class Monitor(SessionTest):
     def test_a_call_to_a_hung_proxy_searches_early_and_then_leaves(self):
         self.read("/f")
         self.assertEqual(self.run_until_it_leaves(), (0.9, 0.3))
+
+    def test_a_silent_proxy_is_kept_until_there_is_another_connection(self):
+        self.read("/f")
+        for _ in range(36):
+            self.now += SECOND // 10
+            self.assertFalse(self.step(self.session.tick))
+        self.assertIs(self.session.monitor.search_request, Search.NEW_CONNECTION)
+        self.receive(pong=True)
+        self.assertIs(self.session.monitor.search_request, Search.STOP)
+
+    def test_only_a_renewal_stops_the_search_that_is_to_save_the_lease(self):
+        self.session.monitor._conn.renewal_timeout = 3 * SECOND
+        self.run_until_it_leaves(lambda: self.receive(pong=True))
+        self.receive(pong=True)
+        self.assertTrue(self.session.monitor.up)
+        self.assertIs(self.session.monitor.search_request, Search.NEW_CONNECTION)
 
     def test_a_proxy_that_answers_is_left_only_as_the_lease_nears_its_end(self):
         left, searched = self.run_until_it_leaves(lambda: self.receive(pong=True))
@@ -54,7 +73,7 @@ class Monitor(SessionTest):
     def test_an_idle_session_searches_less_in_a_long_outage(self):
         began, searches = self.now, {Search.REPLICA: [], Search.FEW_REPLICAS: [], None: []}
         while self.now - began < 50 * SECOND:
-            if self.step(self.session.tick):
+            if self.tick_wants_another():
                 self.step(self.session.connected)
             if any(frame.ping for frame in self.frames):
                 self.receive(pong=True, no_master=True, outage=True, cut_off=True)
@@ -67,7 +86,7 @@ class Monitor(SessionTest):
 
     def test_a_client_whose_every_timer_is_late_leaves_a_proxy_that_renews_nothing(self):
         began = self.now
-        while not self.step(self.session.tick):
+        while not self.tick_wants_another():
             if any(frame.ping for frame in self.frames):
                 self.receive(pong=True)
             self.frames.clear()

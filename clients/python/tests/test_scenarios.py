@@ -18,7 +18,12 @@ from bastion._core.pace import Verb
 from bastion._core.protocol import MILLISECOND, SECOND, Code
 
 SEEDS = 10  # at least, for each scenario
-SEARCHES = {"search-any": (Search.ANY_SERVER, 3600), "search-master": (Search.MASTER, 1), "search-few": (Search.FEW_REPLICAS, 3)}
+SEARCHES = {
+    "search-any": (Search.ANY_SERVER, 3600),
+    "search-new": (Search.NEW_CONNECTION, 3600),
+    "search-master": (Search.MASTER, 1),
+    "search-few": (Search.FEW_REPLICAS, 3),
+}
 
 
 def seconds(text):

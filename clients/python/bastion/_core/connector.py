@@ -42,11 +42,11 @@ class _Goal:
     is_draining: bool = False
 
     def takes_present(self) -> bool:
-        return self.is_draining  # its address may be a load balancer's
+        return self.is_draining or self.search is Search.NEW_CONNECTION  # its address may be a load balancer's
 
     def takes_any(self) -> bool:
         """Report whether every server is tried, again and again. Other goals try a few, once."""
-        return self.is_draining or self.search is Search.ANY_SERVER
+        return self.takes_present() or self.search is Search.ANY_SERVER
 
 
 class Connector:

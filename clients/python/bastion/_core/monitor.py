@@ -2,7 +2,8 @@
 
 Silence has four causes, and a fleet that moves for the wrong one is a storm that keeps itself going.
 
-- The proxy is dead or hung: it does not answer a ping. Leave at once.
+- The proxy is dead or hung: it does not answer a ping. Leave as soon as another connection has been
+  made, and no sooner. All servers may only be starved, and then a pong comes long before a handshake ends.
 - The master is slow, or being replaced. The proxy answers. Stay, unless it says for much longer than
   a failover takes that it has no master. A session that is yet to open has nothing to stay for, but a place in the queue.
 - The proxy's link is full, and the pong is stuck in it. The proxy says that it is busy in the frames
@@ -48,6 +49,7 @@ class Search(enum.Enum):
     MASTER = enum.auto()  # it is cut off from the cell: find a server that has a master
     REPLICA = enum.auto()  # other proxies have none either: find a replica that has one
     FEW_REPLICAS = enum.auto()  # likewise, but no call waits and it has long been so: try only enough to meet any majority
+    NEW_CONNECTION = enum.auto()  # it has long been silent, or the lease is nearly over: connect as after a break, even to the same server
 
 
 class Action(enum.Enum):
@@ -67,6 +69,7 @@ class _Connection:
     was_told_to_stay: bool = False  # so it may have a place in the queue of logins, and sits out a failover
     search: Search | None = None  # that is under way
     search_began: int = 0
+    until_renewed: bool = False  # that search is to save the lease, so only a renewal stops it
 
     quiet_until: int = 0  # we ping unless we hear something by then
     pinged_at: int = 0
@@ -160,7 +163,7 @@ class Monitor:
             self._search_replicas(now, reply_due)
         elif (frame.cut_off or congested) and self._lease:
             self._begin_search(now, Search.MASTER)
-        elif conn.search:
+        elif conn.search and (frame.renewal or not conn.until_renewed):
             self.search_request, conn.search = Search.STOP, None
 
     def expect_renewal(self, due: int) -> None:
@@ -168,13 +171,19 @@ class Monitor:
         self._last_chance = max(self._last_chance, due)
 
     def deadline(self, reply_due: bool) -> int:
-        return min(_after(self._conn.quiet_until, 0), self._leave_at(), self._search_at(reply_due))
+        return min(_after(self._conn.quiet_until, 0), self._leave_at(), self._replace_at(), self._last_chance_at(), self._search_at(reply_due))
 
     def tick(self, now: int, reply_due: bool) -> Action | None:
         """Do what has fallen due. The caller has passed on every frame that had arrived by now."""
         if now >= self._leave_at():
             self._leave()
             return Action.LEAVE
+        if now >= self._last_chance_at():
+            self._last_chance = 0
+            self._begin_search(now, Search.NEW_CONNECTION)
+            self._conn.until_renewed = True
+        elif now >= self._replace_at():
+            self._begin_search(now, Search.NEW_CONNECTION)
         if now >= self._search_at(reply_due):
             self._begin_search(now, Search.ANY_SERVER)
             return Action.PING  # the first was early, and so routine
@@ -221,21 +230,33 @@ class Monitor:
         conn = self._conn
         if search is not conn.search or now - conn.search_began >= SEARCH_AGAIN:  # or the last may still be dialling
             self.search_request, conn.search, conn.search_began = search, search, now
+            conn.until_renewed = False
 
     def _leave_at(self) -> int:
         conn = self._conn
         if conn.cannot_open:
             return 0
-        if not conn.first_keep_alive and not conn.pinged_at:
+        if not conn.first_keep_alive:
             return NEVER
         timeout = conn.renewal_timeout * (1 if conn.no_master else WITH_MASTER_FACTOR)
         unrenewed = max(_after(conn.first_keep_alive, 0), conn.blocked_at) + (timeout << self._moves) + self._slack()
-        # However long its timeouts have become, a client tries another proxy once with a sixth
-        # of its lease left, if this one has had an eighth of it to answer in, with us ready to hear.
-        min_wait = self._min_wait()
-        last_chance = max(_after(self._last_chance, 0), _after(conn.first_keep_alive, min_wait))
-        unrenewed = max(min(unrenewed, last_chance), conn.stalled_at + min_wait)
-        return min(_after(conn.pinged_at, (PONG_TIMEOUT << self._moves) + self._slack() - self._ping_holdback()), unrenewed)
+        if conn.blocked_at >= conn.first_keep_alive:  # a large frame fills the link, and would hold up a handshake too
+            unrenewed = min(unrenewed, self._last_chance_at())
+        return max(unrenewed, conn.stalled_at + self._min_wait())
+
+    def _replace_at(self) -> int:
+        """Return when the connection has been silent for so long that any new one is better."""
+        if self._conn.search is Search.NEW_CONNECTION:
+            return NEVER
+        return _after(self._conn.pinged_at, (PONG_TIMEOUT << self._moves) + self._slack() - self._ping_holdback())
+
+    def _last_chance_at(self) -> int:
+        """Return when to try a new connection, however long the timeouts have become.
+
+        That is with a sixth of the lease left, if this one has had an eighth of it to answer in, with us ready to hear.
+        """
+        conn, min_wait = self._conn, self._min_wait()
+        return max(_after(self._last_chance, 0), _after(conn.first_keep_alive, min_wait), conn.stalled_at + min_wait)
 
     def _min_wait(self) -> int:
         """Return the least time that a proxy is given to answer a KeepAlive."""
