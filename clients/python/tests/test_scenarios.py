@@ -192,8 +192,6 @@ class ScenariosTest(unittest.TestCase):
             lines = defaultdict(list)
             for word, *args in map(str.split, rest):
                 lines[word].append(args)
-            if lines.get("when") == [["search-new"]]:  # this client's monitor asks for no such search
-                continue
             first, last, step = map(seconds, lines.get("outages", [[0, 0, 1]])[0])
             outages = range(first, last + 1, max(step, (last - first) // 11))
             with self.subTest(name):
