@@ -133,7 +133,7 @@ var recipes = map[string][]string{
 	"watch":           {module + "/internal/recipe"},
 	"config":          {module + "/internal/recipe"},
 	"cellfs":          {},
-	"coord":           {},
+	"coord":           {module + "/internal/recipe"},
 	"fence":           {module + "/internal/pagecache"},
 	"grpcfence":       {module + "/fence", "google.golang.org/grpc", "google.golang.org/protobuf/proto"},
 	"resolver":        {module + "/election", module + "/group", "google.golang.org/grpc"},

@@ -114,6 +114,9 @@ func (h checksum) reply(r *pb.Reply) checksum {
 	if r.Zk != nil {
 		h = h.zkReply(r.Zk)
 	}
+	if r.LockDelay != nil { // only the reply to an Await has it, and that is never saved
+		h = h.number(*r.LockDelay)
+	}
 	if g := r.Grant; g != nil {
 		h = h.text(g.Path).flags(g.Shared).number(g.Number).number(g.Tag)
 	}

@@ -5,7 +5,6 @@ always the beginning of one version (P4). A watch asks for no further page, and 
 """
 
 import bisect
-import operator
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -38,7 +37,7 @@ class Children:
 
 def _checksum(entries: tuple[Entry, ...]) -> int:
     """The tuple's hash covers the flags, but not the names, each of which remembers its own."""
-    return hash((entries, "/".join(map(operator.itemgetter(0), entries))))
+    return hash((entries, "/".join([entry.name for entry in entries])))
 
 
 def _unpack(packed: bytes) -> tuple[list[Entry], set[str]]:
