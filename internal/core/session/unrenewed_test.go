@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// The master answers an evicted session's calls, but none of its KeepAlives.
 func TestACachedReadAsksTheMasterIfNoRenewalComes(t *testing.T) {
 	c := open(1 << 20)
 	c.fill("/f")
