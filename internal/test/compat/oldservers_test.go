@@ -17,8 +17,8 @@ import (
 )
 
 // startOldReplica greets callers as a replica of release b30bd03c does. It sends on the channel each hello that it accepts from a client.
-func startOldReplica(t *testing.T) (addr string, accepted <-chan *pb.Hello) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+func startOldReplica(t *testing.T, listen string) (addr string, accepted <-chan *pb.Hello) {
+	l, err := net.Listen("tcp", listen)
 	check(t, err)
 	addr, hellos := l.Addr().String(), make(chan *pb.Hello, 1)
 	greet := func(nc net.Conn) {
@@ -31,6 +31,8 @@ func startOldReplica(t *testing.T) (addr string, accepted <-chan *pb.Hello) {
 		switch {
 		case hello.Role != pb.Hello_CLIENT:
 			welcome.Version = 2
+			welcome.Cell = hello.Cell
+			welcome.CellId = hello.CellId
 		case hello.OldestVersion > 1:
 			welcome = &pb.Welcome{Error: pb.Errorf(pb.Code_INVALID, "upgrade the older one")}
 		case len(hellos) == 0:
@@ -53,7 +55,7 @@ func startOldReplica(t *testing.T) (addr string, accepted <-chan *pb.Hello) {
 
 func TestOldServerIsAskedForStatusButNotForASession(t *testing.T) {
 	t.Parallel()
-	addr, accepted := startOldReplica(t)
+	addr, accepted := startOldReplica(t, "127.0.0.1:0")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := bastion.Dial(ctx, addr); err == nil || !strings.Contains(err.Error(), "upgrade the older one") || len(accepted) > 0 {
@@ -80,7 +82,7 @@ func (w logWatch) Write(line []byte) (int, error) {
 }
 
 func TestProxyThatStandsAloneRefusesAnOldReplica(t *testing.T) {
-	addr, _ := startOldReplica(t)
+	addr, _ := startOldReplica(t, "127.0.0.1:0")
 	refused, seen := context.WithCancel(t.Context())
 	log := slog.New(slog.NewTextHandler(logWatch{"upgrade the replicas first", seen}, nil))
 	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: addr, Logger: log})
