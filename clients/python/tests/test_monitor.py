@@ -62,6 +62,11 @@ class Monitor(SessionTest):
         left, _ = self.run_until_it_leaves(lambda: pinged.append((self.now - began) / SECOND))
         self.assertEqual((pinged[0], left), (1.9, 5.2))
 
+    def test_a_call_searches_in_time_though_its_proxy_has_been_busy(self):
+        self.receive(pong=True, busy=True)
+        self.read("/f")
+        self.assertLessEqual(self.run_until_it_leaves()[1], 4.2)
+
     def test_a_call_leaves_a_congested_proxy_only_twice(self):
         self.read("/f")
         for want in Search.MASTER, Search.MASTER, None:

@@ -151,6 +151,9 @@ func (d *Dialer) nextHandshakeAt() clock.Instant {
 		return latest.since.Add(stagger)
 	}
 	wait := turn
+	if lease := d.caller.Lease; d.hasSession && lease != 0 && open <= quickHandshakes {
+		wait = min(turn, lease/handshakesPerLease)
+	}
 	for ; open > quickHandshakes && wait < longestWait; open-- {
 		wait = min(wait*3/2, longestWait)
 	}

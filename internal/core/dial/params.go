@@ -17,6 +17,8 @@ const (
 	// hung replicas within P10's 5 s. Each later one does so for half as long again, up to longestWait.
 	quickHandshakes = 4
 	longestWait     = 3 * turn
+	// A session whose lease is too short for those turns waits only such a part of it.
+	handshakesPerLease = 8
 	// A crowded server spends time even on the hellos that it drops. Each that does so doubles the waits, up to this.
 	// A session waits half as long at most, and less if its lease is short.
 	longestCrowdWait   = 8 * turn

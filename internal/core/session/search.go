@@ -17,6 +17,9 @@ const (
 	searchAgain    = time.Second            // while the proxy goes on saying that it is cut off
 	shortLease     = 6 * time.Second        // a shorter one has no room for the usual waits
 
+	// However slow all is known to be, a search must begin in time to end within P10's 5 s.
+	maxSearchSlack = 3500 * time.Millisecond
+
 	// An outage looks to a proxy like a partition, so a whole fleet searches for as long as one lasts. An idle
 	// session that has gone so long without a renewal searches less often, though still within P10's 5 s.
 	longOutage      = 6 * time.Second
@@ -98,7 +101,7 @@ func (m *connMonitor) searchAt(d demand) clock.Instant {
 		return clock.Never
 	}
 	// A deadline in the past would be taken for a late timer.
-	return max(after(m.pingedAt, searchAfter<<m.moves+m.slack()-m.pingHoldback()), m.calledAt)
+	return max(after(m.pingedAt, searchAfter<<m.moves+min(m.slack(), maxSearchSlack)-m.pingHoldback()), m.calledAt)
 }
 
 // searchIfDue reports whether it began a search.

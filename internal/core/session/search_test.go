@@ -48,3 +48,17 @@ func TestASessionWithACallWaitingSearchesEverywhereInALongOutage(t *testing.T) {
 		t.Errorf("it tried all the replicas at %v, and a few at %v", began[SearchReplicas], began[SearchFewReplicas])
 	}
 }
+
+func TestACallSearchesInTimeThoughItsProxyHasBeenBusy(t *testing.T) {
+	s, began := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.Receive(began, &pb.ServerFrame{Pong: true, Busy: true})
+	s.calls.submit(&Call{request: &pb.Request{Change: &pb.Change{Close: true}}, window: &s.calls.changes, done: func(*pb.Reply, error) {}})
+	for now := began; now.Sub(began) <= 4200*time.Millisecond; now = s.Deadline() {
+		s.Tick(now)
+		s.Flush(func(*pb.ClientFrame, bool) {})
+		if s.TakeSearch() == SearchAnyServer {
+			return
+		}
+	}
+	t.Error("it had not searched after 4.2 s")
+}

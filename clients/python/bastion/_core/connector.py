@@ -13,7 +13,16 @@ from .. import errors
 from . import messages
 from .address import canonical
 from .addresses import AddressBook, Placement
-from .dial_params import CROWD_WAITS_PER_LEASE, FEW_PROXIES, LONGEST_CROWD_WAIT, MOVE_COOLDOWN, RECONNECT_JITTER, STAGGER, TURN
+from .dial_params import (
+    CROWD_WAITS_PER_LEASE,
+    FEW_PROXIES,
+    HANDSHAKES_PER_LEASE,
+    LONGEST_CROWD_WAIT,
+    MOVE_COOLDOWN,
+    RECONNECT_JITTER,
+    STAGGER,
+    TURN,
+)
 from .endpoints import LAST_RESORT, LONG_AGO, Endpoint, Untrusted
 from .monitor import Search
 from .pace import Action, Attempt, Effort, Stage, Verb
@@ -71,6 +80,8 @@ class Connector:
         e = self._effort
         if not self._actions:
             e.wake_at = NEVER
+            if self._has_session and self._lease:
+                e.quick_wait = min(TURN, self._lease // HANDSHAKES_PER_LEASE)
             e.note_silences(now)
             if self._vote and self._vote.advance(now):
                 self._end_vote(now)

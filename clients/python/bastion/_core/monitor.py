@@ -27,6 +27,7 @@ PING_AGAIN = 2 * SECOND  # after a pong
 PING_STAYING = 3500 * MILLISECOND  # after one that says to stay; a fault is still passed within P10's 5 s
 PONG_TIMEOUT = 800 * MILLISECOND
 SEARCH_AFTER = 200 * MILLISECOND  # from the ping
+MAX_SEARCH_SLACK = 3500 * MILLISECOND  # however slow all is known to be, a search must begin in time to end within P10's 5 s
 SEARCH_AGAIN = SECOND  # while the proxy goes on saying that it is cut off
 SHORT_LEASE = 6 * SECOND  # a shorter one has no room for the usual waits
 # An outage looks to a proxy like a partition, so a whole fleet searches for as long as one lasts. An idle
@@ -218,7 +219,7 @@ class Monitor:
     def _search_at(self, reply_due: bool) -> int:
         if self._conn.search or not self._lease or not self._in_hurry(reply_due):
             return NEVER
-        return _after(self._conn.pinged_at, (SEARCH_AFTER << self._moves) + self._slack() - self._ping_holdback())
+        return _after(self._conn.pinged_at, (SEARCH_AFTER << self._moves) + min(self._slack(), MAX_SEARCH_SLACK) - self._ping_holdback())
 
     def _search_replicas(self, now: int, reply_due: bool) -> None:
         patient = not self._in_hurry(reply_due) and now >= _after(self._renewed_at, LONG_OUTAGE)

@@ -89,6 +89,7 @@ class Effort:
         self.pause_until = LONG_AGO  # no connection is begun before then
         self.wake_at = LONG_AGO
         self._awaited = ""  # the name whose look-up ends that pause
+        self.quick_wait = TURN  # between the first handshakes. It is less for a session with a short lease.
         self.crowd_wait = 0  # between handshakes, once servers have shown that they have too many
         self._stalls = 0  # handshakes that have been silent for a turn
 
@@ -135,7 +136,8 @@ class Effort:
         latest = max(greeting, key=lambda a: a.since)
         if self.expects_silence:
             return latest.since + STAGGER
-        wait = min(int(TURN * 1.5 ** max(len(greeting) - QUICK_HANDSHAKES, 0)), LONGEST_WAIT)
+        slow = len(greeting) - QUICK_HANDSHAKES
+        wait = min(int(TURN * 1.5**slow), LONGEST_WAIT) if slow > 0 else self.quick_wait
         return latest.since + max(wait, self.crowd_wait) + latest.distance()
 
     def _repeat_handshake_at(self) -> int:
