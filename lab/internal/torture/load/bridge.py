@@ -2,6 +2,7 @@
 
 import base64
 import json
+import logging
 import os
 import socket
 import sys
@@ -162,7 +163,7 @@ def to_ops(step):
     ]
 
 
-bastion._driver.log.setLevel("ERROR")  # jeopardy is no news here
+logging.getLogger("bastion").setLevel("ERROR")  # jeopardy is no news here
 pool = futures.ThreadPoolExecutor(10_000)  # which starts a thread only when none is idle
 for line in sys.stdin:
     pool.submit(Call(line).run)
