@@ -78,6 +78,10 @@ func TestCellWithNoMajorityStaysHaltedUntilAnOperatorChooses(t *testing.T) {
 	// Each copy is whole: undo the tampering, take the marks away, and the cell is as it was.
 	tamper(t, cell, 1, "fake", "true")
 	tamper(t, cell, 2, "mock", "true")
+	for _, cfg := range cell.Configs[1:] { // if a poll came before the audit, a witness has the sum of a tampered state
+		witness, err := storage.WitnessPath(storage.DefaultWitnessDir(), cfg.Dir)
+		must(t, errors.Join(err, storage.EraseWitness(witness)))
+	}
 	for i, cfg := range cell.Configs {
 		must(t, os.Remove(filepath.Join(cfg.Dir, "DISPUTED")))
 		must(t, cell.Restart(i))
