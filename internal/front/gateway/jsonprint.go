@@ -101,6 +101,7 @@ func (p *jsonPrinter) change(c *pb.FeedChange) {
 	printMessage(p, "stat", c.Stat, p.stat)
 	p.bytes("contents", c.Contents)
 	p.bytes("zkRecord", c.ZkRecord)
+	p.flag("withSubtree", c.WithSubtree)
 }
 
 // key returns the output with the beginning of one more field.
