@@ -86,5 +86,5 @@ func TestRepeatedDoneReturnsTheOutcomeOfTheFirst(t *testing.T) {
 	expect.Is(t, item.Done(ctx, bastion.OpAdd("/sum", 2)), bastion.ErrConflict)
 	expect.Is(t, item.Done(ctx, bastion.OpAdd("/sum", 1)), nil)
 	expect.Is(t, item.Done(ctx, bastion.OpAdd("/sum", 1)), bastion.ErrConflict)
-	expect.Equal(t, expect.That(coord.Counter{Client: c, Path: "/sum"}.Value(ctx)).OK(t), 1)
+	expect.Equal(t, expect.That(c.Add(ctx, "/sum", 10)).OK(t), 11) // unlike a read, this waits through a jeopardy
 }
