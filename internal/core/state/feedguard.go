@@ -22,12 +22,24 @@ type linkRef uint32
 
 const noLink linkRef = 0
 
+const (
+	// Readers that are longer than this, as with a ZooKeeper ACL, are kept once for a revision.
+	maxRepeatedReaders = 64
+	// repeatsReaders marks a link that has, in place of its readers, the linkRef of the first with the same.
+	repeatsReaders = 1 << 63
+)
+
 // all yields each link's length of path, and ACL name.
 func (g readGuard) all(yield func(pathLen int, readers string) bool) {
 	for ref := g.first; ref != noLink; {
 		link := fields(g.links[ref-1:])
 		numbers := link.number()
-		if !yield(int(numbers>>32), asString(link.bytes())) {
+		if numbers&repeatsReaders != 0 {
+			first := link.number()
+			link = fields(g.links[first-1:])
+			link.number()
+		}
+		if !yield(int(numbers&^repeatsReaders>>32), asString(link.bytes())) {
 			return
 		}
 		ref = linkRef(numbers)
@@ -53,6 +65,7 @@ type guardWriter struct {
 	draft *draft
 	links []byte
 	known map[guardAbove]linkRef // nil for a small draft
+	long  map[string]linkRef     // the first link with each of the long readers
 
 	isUnmade bool // the draft is still being worked out, as it is for ZooKeeper's events
 }
@@ -106,7 +119,18 @@ func (w *guardWriter) link(path, readers string, isBefore bool) linkRef {
 
 func (w *guardWriter) add(path, readers string, next linkRef) linkRef {
 	ref := linkRef(len(w.links) + 1)
-	w.links = appendText(appendNumbers(w.links, uint64(len(path))<<32|uint64(next)), readers)
+	numbers := uint64(len(path))<<32 | uint64(next)
+	if len(readers) > maxRepeatedReaders {
+		if first, ok := w.long[readers]; ok {
+			w.links = appendNumbers(w.links, numbers|repeatsReaders, uint64(first))
+			return ref
+		}
+		if w.long == nil {
+			w.long = map[string]linkRef{}
+		}
+		w.long[readers] = ref
+	}
+	w.links = appendText(appendNumbers(w.links, numbers), readers)
 	return ref
 }
 
