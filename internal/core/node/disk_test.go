@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +26,33 @@ func TestIdleStoreIsFlushedNowAndThen(t *testing.T) {
 	c.run(70 * time.Second)
 	if flushes := r.flushes - before; flushes != 2 {
 		t.Errorf("%d flushes were asked for in 70 s", flushes)
+	}
+}
+
+// Overwrites of a few files never fill the store, and a start would have to apply 30 s of them.
+func TestStoreIsFlushedAfterManyOverwrites(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 1)
+	r := c.awaitMaster()
+	var id uint64
+	call := func(token uint64, request *pb.Request) {
+		id++
+		request.Id = id
+		r.node.FromProxy(c.now, link, &pb.Uplink{Epoch: r.epoch(), Calls: []*pb.Call{{Client: 1, Session: token, Request: request}}})
+	}
+	call(0, &pb.Request{Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}})
+	c.run(time.Second)
+	before := r.flushes
+	ops := slices.Repeat([]*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: []byte("x")}}, 100)
+	for round, want := range []int{0, 0, 1} {
+		for range 1000 {
+			call(r.session(), &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}})
+			c.run(time.Millisecond)
+		}
+		c.run(200 * time.Millisecond)
+		if flushes := r.flushes - before; flushes != want {
+			t.Fatalf("%d flushes were asked for in %d00,000 writes, want %d", flushes, round+1, want)
+		}
 	}
 }
 

@@ -349,6 +349,7 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		n.diverge(now, fmt.Errorf("cannot apply log entry %d: %w: %w", e.Index, ErrFaultInMemory, damage))
 		return
 	}
+	n.saves.flushes.count(batch)
 	n.waits.Observe(now, e.Index, e.Term, batch, n.state)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)

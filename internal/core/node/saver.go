@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // saveEvery is how far the store trails the log. The log alone makes a change
@@ -74,7 +75,11 @@ func (s *saver) dropHeld() {
 // after so many bytes, which an idle cell's audits never save, though each takes work to apply.
 const flushWithin = 30 * time.Second
 
-// A flushTimer asks for a flush of a store that has not had one for flushWithin.
+// flushEveryOps bounds the work of that replay in a busy cell. Overwrites of a few files
+// save few bytes too, and flushWithin of them take longer to apply than a client may wait.
+const flushEveryOps = 250_000
+
+// A flushTimer asks for a flush of a store that has not had one for flushWithin, and after each flushEveryOps.
 type flushTimer struct {
 	durable uint64        // how far the store is flushed
 	seen    uint64        // what that was at since
@@ -82,6 +87,15 @@ type flushTimer struct {
 	// replayed is the time of log that this run has replayed, and not yet asked to flush. It counts
 	// too, or a replica that kept restarting would never flush, and would have more to replay each time.
 	replayed time.Duration
+	ops      int // applied since this run last asked
+}
+
+// count takes an entry that has been applied.
+func (t *flushTimer) count(batch *pb.Batch) {
+	for _, c := range batch.Commands {
+		change := c.GetChange()
+		t.ops += max(1, len(change.GetTxn().GetOps()), len(change.GetZk().GetOps()))
+	}
 }
 
 // due reports whether to flush a store that has been saved up to an index.
@@ -89,9 +103,10 @@ func (t *flushTimer) due(now clock.Instant, saved uint64) bool {
 	if t.durable != t.seen || t.durable >= saved {
 		t.seen, t.since = t.durable, now
 	}
-	if now.Sub(t.since)+t.replayed < flushWithin {
+	if now.Sub(t.since)+t.replayed < flushWithin && t.ops < flushEveryOps {
 		return false
 	}
 	t.since, t.replayed = now, 0
+	t.ops = 0
 	return true
 }
