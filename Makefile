@@ -37,12 +37,14 @@ core-test:
 
 # These use real time, so only a few packages go at once: see journal/flakes.md. The public ones go
 # by themselves, since each runs many cells with leases of 3 s in one process. Of the others the longest start first.
+# The hostile tenant goes alone, since it cannot tell a starved machine from a successful attack.
 timed-test:
 	$(GO_TEST) -p 3 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
 	$(GO_TEST) -exec '$(SPREAD) 2' ./internal/server/replica & replica=$$!; \
 	$(GO_TEST) -p 4 $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
 	others=$$?; wait $$replica && exit $$others
-	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) ./...
+	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) $$(go list ./... | grep -v /hostile$$)
+	cd lab && $(GO_TEST) ./hostile
 
 # The commits of the last two releases. Their newest cell versions must be older than this one's.
 PREVIOUS_RELEASE = 10c139ecf7d57202ac9140291982c8da1df7b7ed

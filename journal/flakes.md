@@ -172,3 +172,9 @@ A second review found that too lenient for long loads, so it applied only under 
 That still passed a load in which no cached read met a writer. So we counted the hits of 35 runs, of 1,154 to 2,093 operations: from 1 to 107, the fewest on a starved core. None had no hit, so the failure itself is still not reproduced.
 By reading, a busy name returns to caches only when one version has been read three times for each cacher, which these writers seldom allow. So hits come in a few bursts, and a short load may have none.
 The original check is back, and only hits while the writers work count. A load that has none goes on, writers and all, until it has one or has done 3,000 operations. That makes a chance failure rarer, but not impossible.
+
+## The bystander beside the rest of the lab
+
+With cell version 7, `TestBystanderIsServedBesideAHostileTenant` failed in two runs of CI of two. The first shared its machine. In the second, 27 stray servers were running, the load average was about 200 on 32 cores, and the master resigned for want of CPU.
+Under the race detector on eight cores each, side by side and once, it passed both at `10c139ec` and with the new code. The bystander's slowest call was 0.5 s and 0.8 s, the tenant filled the cell in 13 s and 47 s, and the proxy took 377 and 739 MiB.
+So the new code has less to spare, and we did not trace why. The test is unchanged, and now runs after the lab's other packages instead of beside them.
