@@ -38,11 +38,14 @@ core-test:
 # These use real time, so only a few packages go at once: see journal/flakes.md. The public ones go
 # by themselves, since each runs many cells with leases of 3 s in one process. Of the others the longest start first.
 # The hostile tenant goes alone, since it cannot tell a starved machine from a successful attack.
+# First comes sync, or the kernel may write gigabytes of compilers' output just as the replicas need the disk.
 timed-test:
+	sync
 	$(GO_TEST) -p 3 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
 	$(GO_TEST) -exec '$(SPREAD) 2' ./internal/server/replica & replica=$$!; \
 	$(GO_TEST) -p 4 $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
 	others=$$?; wait $$replica && exit $$others
+	sync
 	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) $$(go list ./... | grep -v /hostile$$)
 	cd lab && $(GO_TEST) ./hostile
 

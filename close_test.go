@@ -65,7 +65,7 @@ func TestCloseFailsIfTheGracePeriodEndsFirst(t *testing.T) {
 func TestThousandsOfSharedLocksAreGrantedAndThenClosed(t *testing.T) {
 	t.Parallel()
 	const claims = 1500
-	cell := bastiontest.Start(t)
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
 	ctx, writer, reader := cell.Context(), cell.Dial(), cell.Dial()
 	held := expect.That(writer.Acquire(ctx, "/l", bastion.CreateIfAbsent())).OK(t)
 	results := make(chan error, claims)

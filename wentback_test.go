@@ -36,7 +36,7 @@ func TestCellThatGoesBackInTimeIsRefused(t *testing.T) {
 	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Advertise: proxy.Hidden, Cell: cell.Addrs(), Logger: slog.New(slog.DiscardHandler)})
 	is(t, err, nil)
 	defer p.Close()
-	direct, err := bastion.Dial(ctx, cell.Addrs(), bastion.WithLease(3*time.Second), bastion.WithGrace(2*time.Second))
+	direct, err := bastion.Dial(ctx, cell.Addrs(), bastion.WithLease(3*time.Second), bastion.WithGrace(25*time.Second))
 	is(t, err, nil)
 	defer direct.Close()
 	_, err = direct.Write(ctx, "/file", []byte("old"))
@@ -56,8 +56,11 @@ func TestCellThatGoesBackInTimeIsRefused(t *testing.T) {
 		t.Errorf("the cell issues %d after it had issued %d; %v", next, lost, err)
 	}
 
-	if file, err := direct.Fetch(ctx, "/file"); !saysSo(err) {
-		t.Fatalf("the client that wrote the new value reads %+v, %v", file, err)
+	// After a slow restart its lease has run out before it is refused.
+	for file, err := direct.Fetch(ctx, "/file"); !saysSo(err); file, err = direct.Fetch(ctx, "/file") {
+		if !errors.Is(err, bastion.ErrJeopardy) || !clock.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatalf("the client that wrote the new value reads %+v, %v", file, err)
+		}
 	}
 	<-direct.Done()
 	if _, err := direct.Redial(ctx); !errors.Is(err, bastion.ErrInvalid) || !saysSo(err) {

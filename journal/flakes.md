@@ -178,3 +178,14 @@ The original check is back, and only hits while the writers work count. A load t
 With cell version 7, `TestBystanderIsServedBesideAHostileTenant` failed in two runs of CI of two. The first shared its machine. In the second, 27 stray servers were running, the load average was about 200 on 32 cores, and the master resigned for want of CPU.
 Under the race detector on eight cores each, side by side and once, it passed both at `10c139ec` and with the new code. The bystander's slowest call was 0.5 s and 0.8 s, the tenant filled the cell in 13 s and 47 s, and the proxy took 377 and 739 MiB.
 So the new code has less to spare, and we did not trace why. The test is unchanged, and now runs after the lab's other packages instead of beside them.
+
+## Two tests of the root package on a slow disk
+
+CI failed `TestCellThatGoesBackInTimeIsRefused` and `TestThousandsOfSharedLocksAreGrantedAndThenClosed` at `738dfbe7`, each with a session of 3 s in jeopardy.
+The step before, which works in a tmpfs, took its usual time (24 s against 22). The packages that write most took three to five times theirs.
+They began about 600 s into the run, and on such machines the kernel writes a dirty page back after 600 s. So we infer that it was then writing the new build cache.
+With 100 ms added to each fsync, the first test failed in the same way; the second took 43 s and passed.
+
+- The tests that keep time now begin with `sync`.
+- The first test wanted the very first error to give the refusal, but a restart of over 3 s rightly puts the client in jeopardy before it has been refused. Now every read must fail, with jeopardy alone until one gives the refusal. Its grace period covers a slow restart.
+- The second is not about leases, and now has long ones. So an expiry can no longer do the work of the close that it tests.
