@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tallowmere/bastion/internal/name"
 )
 
@@ -14,6 +16,7 @@ const (
 	MaxZKData       = 1 << 20            // bytes in a node
 	MaxZKRequest    = MaxZKData + 32<<10 // bytes in the encoded Request
 	MaxZKOps        = 5 << 10            // operations, and the grants that they list
+	MaxZKNote       = 32 << 10           // bytes
 	MaxZKIdentities = 32
 	MaxZKACL        = 4 << 10 // bytes in a node's ACL, and in a call's identities
 )
@@ -32,6 +35,25 @@ func (r *ZKReply) Decode() ([]*ZKResult, *Error) {
 		return nil, ErrAltered
 	}
 	return decoded.Results, nil
+}
+
+// NoteResults returns the start of the reply's Results that has the session's note, or nil. The reply may be nil.
+func (r *ZKReply) NoteResults() []byte {
+	const noteField = 2
+	if field, _, size := protowire.ConsumeField(r.GetResults()); field == noteField {
+		return r.Results[:size]
+	}
+	return nil
+}
+
+// Note decodes the session's note. One that is absent or malformed is empty.
+func (r *ZKReply) Note() *ZKNote {
+	var results ZKResults
+	note := &ZKNote{}
+	if results.UnmarshalVT(r.NoteResults()) != nil || note.UnmarshalVT(results.Note) != nil {
+		return &ZKNote{}
+	}
+	return note
 }
 
 // AddName adds one to the result's names.
@@ -136,8 +158,10 @@ func (c *ZKCall) validate(isChange bool) *Error {
 		identityBytes += who.SizeVT()
 	}
 	switch {
-	case isChange && c.Attach == (len(c.Ops) > 0), !isChange && c.Attach:
-		return Errorf(Code_INVALID, "a ZooKeeper call must attach, or write, or read")
+	case isChange && !exactlyOne(c.Attach, len(c.Ops) > 0, len(c.Note) > 0), !isChange && (c.Attach || len(c.Note) > 0):
+		return Errorf(Code_INVALID, "a ZooKeeper call must attach, or write, or read, or leave a note")
+	case len(c.Note) > MaxZKNote:
+		return Errorf(Code_TOO_LARGE, "a ZooKeeper session's note may have %d bytes", MaxZKNote)
 	case len(c.Identities) > MaxZKIdentities || identityBytes > MaxZKACL:
 		return Errorf(Code_TOO_LARGE, "a ZooKeeper connection may have %d identities of %d bytes in all", MaxZKIdentities, MaxZKACL)
 	case c.Parts()-len(c.Identities) > MaxZKOps:

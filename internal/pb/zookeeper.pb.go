@@ -175,7 +175,7 @@ func (x ZKOp_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ZKOp_Kind.Descriptor instead.
 func (ZKOp_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{4, 0}
+	return file_zookeeper_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // These have ZooKeeper's numbers.
@@ -237,7 +237,7 @@ func (x ZKOp_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ZKOp_Mode.Descriptor instead.
 func (ZKOp_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{4, 1}
+	return file_zookeeper_proto_rawDescGZIP(), []int{6, 1}
 }
 
 // These have ZooKeeper's numbers.
@@ -290,10 +290,10 @@ func (x ZKEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ZKEvent_Kind.Descriptor instead.
 func (ZKEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{10, 0}
+	return file_zookeeper_proto_rawDescGZIP(), []int{12, 0}
 }
 
-// A ZKCall is what one connection of a ZooKeeper client asks. As a Change it attaches, or it has writes, and it
+// A ZKCall is what one connection of a ZooKeeper client asks. As a Change it attaches, or it has writes or a note, and it
 // goes in lane 0. As a Request's zk_read it has reads, or nothing at all, which is ZooKeeper's sync.
 type ZKCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -307,7 +307,9 @@ type ZKCall struct {
 	Identities []*ZKIdentity `protobuf:"bytes,4,rep,name=identities,proto3" json:"identities,omitempty"` // that the connection has proved
 	Ops        []*ZKOp       `protobuf:"bytes,5,rep,name=ops,proto3" json:"ops,omitempty"`
 	// Unless this is zero, or they are many, the reply has the page that a Feed of the mount's events since then would give.
-	EventsSince   uint64 `protobuf:"varint,6,opt,name=events_since,json=eventsSince,proto3" json:"events_since,omitempty"`
+	EventsSince uint64 `protobuf:"varint,6,opt,name=events_since,json=eventsSince,proto3" json:"events_since,omitempty"`
+	// From cell version 7: an encoded ZKNote. The session keeps it for its later connections, in place of any that it had.
+	Note          []byte `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,119 @@ func (x *ZKCall) GetEventsSince() uint64 {
 	return 0
 }
 
+func (x *ZKCall) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+// A ZKNote has what a client that reconnects cannot say for itself.
+type ZKNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BlindWatches  []*ZKBlindWatch        `protobuf:"bytes,1,rep,name=blind_watches,json=blindWatches,proto3" json:"blind_watches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZKNote) Reset() {
+	*x = ZKNote{}
+	mi := &file_zookeeper_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZKNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZKNote) ProtoMessage() {}
+
+func (x *ZKNote) ProtoReflect() protoreflect.Message {
+	mi := &file_zookeeper_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZKNote.ProtoReflect.Descriptor instead.
+func (*ZKNote) Descriptor() ([]byte, []int) {
+	return file_zookeeper_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ZKNote) GetBlindWatches() []*ZKBlindWatch {
+	if x != nil {
+		return x.BlindWatches
+	}
+	return nil
+}
+
+// A ZKBlindWatch has lacked the right to its node, so its client's zxid does not say which events it has had.
+type ZKBlindWatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`    // a hash of its kind and path
+	Seen          uint64                 `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`   // it has had those up to this zxid
+	Until         uint64                 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"` // unless it is zero, the note does not hold for a client that has seen this zxid
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZKBlindWatch) Reset() {
+	*x = ZKBlindWatch{}
+	mi := &file_zookeeper_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZKBlindWatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZKBlindWatch) ProtoMessage() {}
+
+func (x *ZKBlindWatch) ProtoReflect() protoreflect.Message {
+	mi := &file_zookeeper_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZKBlindWatch.ProtoReflect.Descriptor instead.
+func (*ZKBlindWatch) Descriptor() ([]byte, []int) {
+	return file_zookeeper_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ZKBlindWatch) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *ZKBlindWatch) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+func (x *ZKBlindWatch) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // A ZKIdentity has the scheme "ip", "digest" (user:hash), "x509" or "super", which passes every ACL of ZooKeeper's.
 type ZKIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +510,7 @@ type ZKIdentity struct {
 
 func (x *ZKIdentity) Reset() {
 	*x = ZKIdentity{}
-	mi := &file_zookeeper_proto_msgTypes[1]
+	mi := &file_zookeeper_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +522,7 @@ func (x *ZKIdentity) String() string {
 func (*ZKIdentity) ProtoMessage() {}
 
 func (x *ZKIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[1]
+	mi := &file_zookeeper_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +535,7 @@ func (x *ZKIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKIdentity.ProtoReflect.Descriptor instead.
 func (*ZKIdentity) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{1}
+	return file_zookeeper_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ZKIdentity) GetScheme() string {
@@ -449,7 +564,7 @@ type ZKGrant struct {
 
 func (x *ZKGrant) Reset() {
 	*x = ZKGrant{}
-	mi := &file_zookeeper_proto_msgTypes[2]
+	mi := &file_zookeeper_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +576,7 @@ func (x *ZKGrant) String() string {
 func (*ZKGrant) ProtoMessage() {}
 
 func (x *ZKGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[2]
+	mi := &file_zookeeper_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +589,7 @@ func (x *ZKGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKGrant.ProtoReflect.Descriptor instead.
 func (*ZKGrant) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{2}
+	return file_zookeeper_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ZKGrant) GetPerms() int32 {
@@ -507,7 +622,7 @@ type ZKGrants struct {
 
 func (x *ZKGrants) Reset() {
 	*x = ZKGrants{}
-	mi := &file_zookeeper_proto_msgTypes[3]
+	mi := &file_zookeeper_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +634,7 @@ func (x *ZKGrants) String() string {
 func (*ZKGrants) ProtoMessage() {}
 
 func (x *ZKGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[3]
+	mi := &file_zookeeper_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +647,7 @@ func (x *ZKGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKGrants.ProtoReflect.Descriptor instead.
 func (*ZKGrants) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{3}
+	return file_zookeeper_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ZKGrants) GetGrants() []*ZKGrant {
@@ -564,7 +679,7 @@ type ZKOp struct {
 
 func (x *ZKOp) Reset() {
 	*x = ZKOp{}
-	mi := &file_zookeeper_proto_msgTypes[4]
+	mi := &file_zookeeper_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +691,7 @@ func (x *ZKOp) String() string {
 func (*ZKOp) ProtoMessage() {}
 
 func (x *ZKOp) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[4]
+	mi := &file_zookeeper_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +704,7 @@ func (x *ZKOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKOp.ProtoReflect.Descriptor instead.
 func (*ZKOp) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{4}
+	return file_zookeeper_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ZKOp) GetKind() ZKOp_Kind {
@@ -688,7 +803,7 @@ type ZKReply struct {
 
 func (x *ZKReply) Reset() {
 	*x = ZKReply{}
-	mi := &file_zookeeper_proto_msgTypes[5]
+	mi := &file_zookeeper_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +815,7 @@ func (x *ZKReply) String() string {
 func (*ZKReply) ProtoMessage() {}
 
 func (x *ZKReply) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[5]
+	mi := &file_zookeeper_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +828,7 @@ func (x *ZKReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKReply.ProtoReflect.Descriptor instead.
 func (*ZKReply) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{5}
+	return file_zookeeper_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ZKReply) GetZxid() uint64 {
@@ -761,13 +876,14 @@ func (x *ZKReply) GetLease() int64 {
 type ZKResults struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*ZKResult            `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Note          []byte                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"` // for a change: the session's, if it has one. It is encoded first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ZKResults) Reset() {
 	*x = ZKResults{}
-	mi := &file_zookeeper_proto_msgTypes[6]
+	mi := &file_zookeeper_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +895,7 @@ func (x *ZKResults) String() string {
 func (*ZKResults) ProtoMessage() {}
 
 func (x *ZKResults) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[6]
+	mi := &file_zookeeper_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,12 +908,19 @@ func (x *ZKResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKResults.ProtoReflect.Descriptor instead.
 func (*ZKResults) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{6}
+	return file_zookeeper_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ZKResults) GetResults() []*ZKResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *ZKResults) GetNote() []byte {
+	if x != nil {
+		return x.Note
 	}
 	return nil
 }
@@ -818,14 +941,13 @@ type ZKResult struct {
 	AmendedNames   []*ZKEvent `protobuf:"bytes,11,rep,name=amended_names,json=amendedNames,proto3" json:"amended_names,omitempty"`        // in order; each has only a kind, and the name as its path
 	AmendedCount   int32      `protobuf:"zigzag32,12,opt,name=amended_count,json=amendedCount,proto3" json:"amended_count,omitempty"`     // of descendants
 	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"` // for a read: the cell's ACLs have let the caller read the same nodes since this one
-	HiddenSince    uint64     `protobuf:"varint,14,opt,name=hidden_since,json=hiddenSince,proto3" json:"hidden_since,omitempty"`          // unless it is zero, for an EXISTS: the cell's ACLs have hidden the node since this revision, or longer
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ZKResult) Reset() {
 	*x = ZKResult{}
-	mi := &file_zookeeper_proto_msgTypes[7]
+	mi := &file_zookeeper_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +959,7 @@ func (x *ZKResult) String() string {
 func (*ZKResult) ProtoMessage() {}
 
 func (x *ZKResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[7]
+	mi := &file_zookeeper_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +972,7 @@ func (x *ZKResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKResult.ProtoReflect.Descriptor instead.
 func (*ZKResult) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{7}
+	return file_zookeeper_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ZKResult) GetCode() ZKCode {
@@ -944,13 +1066,6 @@ func (x *ZKResult) GetRightsRevision() uint64 {
 	return 0
 }
 
-func (x *ZKResult) GetHiddenSince() uint64 {
-	if x != nil {
-		return x.HiddenSince
-	}
-	return 0
-}
-
 type ZKStat struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Czxid          uint64                 `protobuf:"varint,1,opt,name=czxid,proto3" json:"czxid,omitempty"`
@@ -970,7 +1085,7 @@ type ZKStat struct {
 
 func (x *ZKStat) Reset() {
 	*x = ZKStat{}
-	mi := &file_zookeeper_proto_msgTypes[8]
+	mi := &file_zookeeper_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1097,7 @@ func (x *ZKStat) String() string {
 func (*ZKStat) ProtoMessage() {}
 
 func (x *ZKStat) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[8]
+	mi := &file_zookeeper_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1110,7 @@ func (x *ZKStat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKStat.ProtoReflect.Descriptor instead.
 func (*ZKStat) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{8}
+	return file_zookeeper_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ZKStat) GetCzxid() uint64 {
@@ -1086,7 +1201,7 @@ type ZKEvents struct {
 
 func (x *ZKEvents) Reset() {
 	*x = ZKEvents{}
-	mi := &file_zookeeper_proto_msgTypes[9]
+	mi := &file_zookeeper_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1213,7 @@ func (x *ZKEvents) String() string {
 func (*ZKEvents) ProtoMessage() {}
 
 func (x *ZKEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[9]
+	mi := &file_zookeeper_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1226,7 @@ func (x *ZKEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKEvents.ProtoReflect.Descriptor instead.
 func (*ZKEvents) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{9}
+	return file_zookeeper_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ZKEvents) GetEvents() []*ZKEvent {
@@ -1148,7 +1263,7 @@ type ZKEvent struct {
 
 func (x *ZKEvent) Reset() {
 	*x = ZKEvent{}
-	mi := &file_zookeeper_proto_msgTypes[10]
+	mi := &file_zookeeper_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1275,7 @@ func (x *ZKEvent) String() string {
 func (*ZKEvent) ProtoMessage() {}
 
 func (x *ZKEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[10]
+	mi := &file_zookeeper_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1288,7 @@ func (x *ZKEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKEvent.ProtoReflect.Descriptor instead.
 func (*ZKEvent) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{10}
+	return file_zookeeper_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ZKEvent) GetZxid() uint64 {
@@ -1250,7 +1365,7 @@ type ZKImport struct {
 
 func (x *ZKImport) Reset() {
 	*x = ZKImport{}
-	mi := &file_zookeeper_proto_msgTypes[11]
+	mi := &file_zookeeper_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1377,7 @@ func (x *ZKImport) String() string {
 func (*ZKImport) ProtoMessage() {}
 
 func (x *ZKImport) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[11]
+	mi := &file_zookeeper_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1390,7 @@ func (x *ZKImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKImport.ProtoReflect.Descriptor instead.
 func (*ZKImport) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{11}
+	return file_zookeeper_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ZKImport) GetMount() string {
@@ -1350,7 +1465,7 @@ type ZKNodeRecord struct {
 
 func (x *ZKNodeRecord) Reset() {
 	*x = ZKNodeRecord{}
-	mi := &file_zookeeper_proto_msgTypes[12]
+	mi := &file_zookeeper_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1477,7 @@ func (x *ZKNodeRecord) String() string {
 func (*ZKNodeRecord) ProtoMessage() {}
 
 func (x *ZKNodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zookeeper_proto_msgTypes[12]
+	mi := &file_zookeeper_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1490,7 @@ func (x *ZKNodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZKNodeRecord.ProtoReflect.Descriptor instead.
 func (*ZKNodeRecord) Descriptor() ([]byte, []int) {
-	return file_zookeeper_proto_rawDescGZIP(), []int{12}
+	return file_zookeeper_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ZKNodeRecord) GetPzxid() uint64 {
@@ -1474,7 +1589,7 @@ var File_zookeeper_proto protoreflect.FileDescriptor
 const file_zookeeper_proto_rawDesc = "" +
 	"\n" +
 	"\x0fzookeeper.proto\x12\n" +
-	"bastion.v1\"\xd5\x01\n" +
+	"bastion.v1\"\xe9\x01\n" +
 	"\x06ZKCall\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x1e\n" +
 	"\n" +
@@ -1485,7 +1600,14 @@ const file_zookeeper_proto_rawDesc = "" +
 	"identities\x18\x04 \x03(\v2\x16.bastion.v1.ZKIdentityR\n" +
 	"identities\x12\"\n" +
 	"\x03ops\x18\x05 \x03(\v2\x10.bastion.v1.ZKOpR\x03ops\x12!\n" +
-	"\fevents_since\x18\x06 \x01(\x04R\veventsSince\"4\n" +
+	"\fevents_since\x18\x06 \x01(\x04R\veventsSince\x12\x12\n" +
+	"\x04note\x18\a \x01(\fR\x04note\"G\n" +
+	"\x06ZKNote\x12=\n" +
+	"\rblind_watches\x18\x01 \x03(\v2\x18.bastion.v1.ZKBlindWatchR\fblindWatches\"J\n" +
+	"\fZKBlindWatch\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\"4\n" +
 	"\n" +
 	"ZKIdentity\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\tR\x06scheme\x12\x0e\n" +
@@ -1543,9 +1665,10 @@ const file_zookeeper_proto_rawDesc = "" +
 	"attachment\x18\x04 \x01(\x04R\n" +
 	"attachment\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x14\n" +
-	"\x05lease\x18\x06 \x01(\x03R\x05lease\";\n" +
+	"\x05lease\x18\x06 \x01(\x03R\x05lease\"O\n" +
 	"\tZKResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\"\xd4\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\fR\x04note\"\xb1\x03\n" +
 	"\bZKResult\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.bastion.v1.ZKCodeR\x04code\x12\x12\n" +
 	"\x04zxid\x18\x02 \x01(\x04R\x04zxid\x12\x12\n" +
@@ -1560,8 +1683,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	" \x01(\bR\tcontinues\x128\n" +
 	"\ramended_names\x18\v \x03(\v2\x13.bastion.v1.ZKEventR\famendedNames\x12#\n" +
 	"\ramended_count\x18\f \x01(\x11R\famendedCount\x12'\n" +
-	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevision\x12!\n" +
-	"\fhidden_since\x18\x0e \x01(\x04R\vhiddenSinceB\a\n" +
+	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevisionB\a\n" +
 	"\x05_data\"\xb5\x02\n" +
 	"\x06ZKStat\x12\x14\n" +
 	"\x05czxid\x18\x01 \x01(\x04R\x05czxid\x12\x14\n" +
@@ -1654,47 +1776,50 @@ func file_zookeeper_proto_rawDescGZIP() []byte {
 }
 
 var file_zookeeper_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_zookeeper_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_zookeeper_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_zookeeper_proto_goTypes = []any{
 	(ZKCode)(0),          // 0: bastion.v1.ZKCode
 	(ZKOp_Kind)(0),       // 1: bastion.v1.ZKOp.Kind
 	(ZKOp_Mode)(0),       // 2: bastion.v1.ZKOp.Mode
 	(ZKEvent_Kind)(0),    // 3: bastion.v1.ZKEvent.Kind
 	(*ZKCall)(nil),       // 4: bastion.v1.ZKCall
-	(*ZKIdentity)(nil),   // 5: bastion.v1.ZKIdentity
-	(*ZKGrant)(nil),      // 6: bastion.v1.ZKGrant
-	(*ZKGrants)(nil),     // 7: bastion.v1.ZKGrants
-	(*ZKOp)(nil),         // 8: bastion.v1.ZKOp
-	(*ZKReply)(nil),      // 9: bastion.v1.ZKReply
-	(*ZKResults)(nil),    // 10: bastion.v1.ZKResults
-	(*ZKResult)(nil),     // 11: bastion.v1.ZKResult
-	(*ZKStat)(nil),       // 12: bastion.v1.ZKStat
-	(*ZKEvents)(nil),     // 13: bastion.v1.ZKEvents
-	(*ZKEvent)(nil),      // 14: bastion.v1.ZKEvent
-	(*ZKImport)(nil),     // 15: bastion.v1.ZKImport
-	(*ZKNodeRecord)(nil), // 16: bastion.v1.ZKNodeRecord
+	(*ZKNote)(nil),       // 5: bastion.v1.ZKNote
+	(*ZKBlindWatch)(nil), // 6: bastion.v1.ZKBlindWatch
+	(*ZKIdentity)(nil),   // 7: bastion.v1.ZKIdentity
+	(*ZKGrant)(nil),      // 8: bastion.v1.ZKGrant
+	(*ZKGrants)(nil),     // 9: bastion.v1.ZKGrants
+	(*ZKOp)(nil),         // 10: bastion.v1.ZKOp
+	(*ZKReply)(nil),      // 11: bastion.v1.ZKReply
+	(*ZKResults)(nil),    // 12: bastion.v1.ZKResults
+	(*ZKResult)(nil),     // 13: bastion.v1.ZKResult
+	(*ZKStat)(nil),       // 14: bastion.v1.ZKStat
+	(*ZKEvents)(nil),     // 15: bastion.v1.ZKEvents
+	(*ZKEvent)(nil),      // 16: bastion.v1.ZKEvent
+	(*ZKImport)(nil),     // 17: bastion.v1.ZKImport
+	(*ZKNodeRecord)(nil), // 18: bastion.v1.ZKNodeRecord
 }
 var file_zookeeper_proto_depIdxs = []int32{
-	5,  // 0: bastion.v1.ZKCall.identities:type_name -> bastion.v1.ZKIdentity
-	8,  // 1: bastion.v1.ZKCall.ops:type_name -> bastion.v1.ZKOp
-	6,  // 2: bastion.v1.ZKGrants.grants:type_name -> bastion.v1.ZKGrant
-	1,  // 3: bastion.v1.ZKOp.kind:type_name -> bastion.v1.ZKOp.Kind
-	2,  // 4: bastion.v1.ZKOp.mode:type_name -> bastion.v1.ZKOp.Mode
-	6,  // 5: bastion.v1.ZKOp.acl:type_name -> bastion.v1.ZKGrant
-	11, // 6: bastion.v1.ZKResults.results:type_name -> bastion.v1.ZKResult
-	0,  // 7: bastion.v1.ZKResult.code:type_name -> bastion.v1.ZKCode
-	12, // 8: bastion.v1.ZKResult.stat:type_name -> bastion.v1.ZKStat
-	6,  // 9: bastion.v1.ZKResult.acl:type_name -> bastion.v1.ZKGrant
-	14, // 10: bastion.v1.ZKResult.amended_names:type_name -> bastion.v1.ZKEvent
-	14, // 11: bastion.v1.ZKEvents.events:type_name -> bastion.v1.ZKEvent
-	3,  // 12: bastion.v1.ZKEvent.kind:type_name -> bastion.v1.ZKEvent.Kind
-	6,  // 13: bastion.v1.ZKImport.acl:type_name -> bastion.v1.ZKGrant
-	12, // 14: bastion.v1.ZKImport.stat:type_name -> bastion.v1.ZKStat
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 0: bastion.v1.ZKCall.identities:type_name -> bastion.v1.ZKIdentity
+	10, // 1: bastion.v1.ZKCall.ops:type_name -> bastion.v1.ZKOp
+	6,  // 2: bastion.v1.ZKNote.blind_watches:type_name -> bastion.v1.ZKBlindWatch
+	8,  // 3: bastion.v1.ZKGrants.grants:type_name -> bastion.v1.ZKGrant
+	1,  // 4: bastion.v1.ZKOp.kind:type_name -> bastion.v1.ZKOp.Kind
+	2,  // 5: bastion.v1.ZKOp.mode:type_name -> bastion.v1.ZKOp.Mode
+	8,  // 6: bastion.v1.ZKOp.acl:type_name -> bastion.v1.ZKGrant
+	13, // 7: bastion.v1.ZKResults.results:type_name -> bastion.v1.ZKResult
+	0,  // 8: bastion.v1.ZKResult.code:type_name -> bastion.v1.ZKCode
+	14, // 9: bastion.v1.ZKResult.stat:type_name -> bastion.v1.ZKStat
+	8,  // 10: bastion.v1.ZKResult.acl:type_name -> bastion.v1.ZKGrant
+	16, // 11: bastion.v1.ZKResult.amended_names:type_name -> bastion.v1.ZKEvent
+	16, // 12: bastion.v1.ZKEvents.events:type_name -> bastion.v1.ZKEvent
+	3,  // 13: bastion.v1.ZKEvent.kind:type_name -> bastion.v1.ZKEvent.Kind
+	8,  // 14: bastion.v1.ZKImport.acl:type_name -> bastion.v1.ZKGrant
+	14, // 15: bastion.v1.ZKImport.stat:type_name -> bastion.v1.ZKStat
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_zookeeper_proto_init() }
@@ -1702,17 +1827,17 @@ func file_zookeeper_proto_init() {
 	if File_zookeeper_proto != nil {
 		return
 	}
-	file_zookeeper_proto_msgTypes[4].OneofWrappers = []any{}
-	file_zookeeper_proto_msgTypes[7].OneofWrappers = []any{}
-	file_zookeeper_proto_msgTypes[10].OneofWrappers = []any{}
-	file_zookeeper_proto_msgTypes[11].OneofWrappers = []any{}
+	file_zookeeper_proto_msgTypes[6].OneofWrappers = []any{}
+	file_zookeeper_proto_msgTypes[9].OneofWrappers = []any{}
+	file_zookeeper_proto_msgTypes[12].OneofWrappers = []any{}
+	file_zookeeper_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zookeeper_proto_rawDesc), len(file_zookeeper_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

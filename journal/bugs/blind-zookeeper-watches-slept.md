@@ -10,8 +10,7 @@
 The nodes of blind watches are read again before each reply with a new zxid, and after each ping.
 `addWatch` on a hidden node succeeds again, as in `10c139ec`, and its watch is blind. That was tried for a recursive one too, which then silently missed the readable nodes below. So that is still refused.
 
-**What is open.** If the ACL or the list changes again after the write, and the client then reconnects, nothing records what it has seen: `TestKnownIssueWatchWhoseRightReturnsAsItMovesDoesNotFire`.
-To hold back its replies' zxids would mend that, but would fire its other watches for changes that they have seen. To mend both needs each blind watch in the replicated state.
+That left a case, and [a note in the session](blind-watch-moved-as-its-right-returned.md) has replaced what the master said with `NoAuth`.
 
 **Tests.** `TestABlindWatchThatMovesAgainFiresForJustTheHiddenWrites` and `TestABlindWatchOfAnIdleClientFiresWhenItsNodeHasGone`. The random test no longer excuses a watch whose node has gone.
 

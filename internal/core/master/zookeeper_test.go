@@ -323,3 +323,19 @@ func TestAReadOfNothingSaysWhatIsLeftOfTheLeaseAndRenewsNothing(t *testing.T) {
 		t.Fatalf("it ended %v after the time that was given", late)
 	}
 }
+
+func TestASessionKeepsANoteOnceEveryReplicaCan(t *testing.T) {
+	z := newZKRig(t)
+	call := z.call()
+	call.Note = pb.Encode(&pb.ZKNote{BlindWatches: []*pb.ZKBlindWatch{{Key: 1, Seen: 2}}})
+	if reply := z.change(call); reply.Error.GetCode() != pb.Code_INVALID {
+		t.Fatalf("before the rise the reply is %v", reply)
+	}
+	z.master.RaiseVersion(7)
+	z.until("the rise", func() bool { return z.state.Version() == 7 })
+	z.change(call)
+	z.change(z.call(zkCreate("/a", 0, nil)))
+	if reply := z.change(&pb.ZKCall{Mount: "/zk", Attach: true}); !bytes.Equal(pb.Encode(reply.Zk.Note()), call.Note) {
+		t.Fatalf("an attach gets %v", reply)
+	}
+}

@@ -36,6 +36,9 @@ func (s *State) RefuseTooNew(c *pb.Change) *pb.Error {
 		return pb.Errorf(pb.Code_INVALID, "an import over a container, or a node with a TTL, needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
 			zkImportVersion, s.meta.version)
 	}
+	if s.meta.version < zkNoteVersion && len(c.Zk.GetNote()) > 0 {
+		return pb.Errorf(pb.Code_INVALID, "a ZooKeeper session's note needs cell version %d, and this cell is at %d", zkNoteVersion, s.meta.version)
+	}
 	return nil
 }
 

@@ -24,7 +24,10 @@ const (
 
 var errFenced = pb.Errorf(pb.Code_STALE, "the session has moved to another connection")
 
-// attachment is kept in the reply of lane 0, which all of a session's ZKCalls use.
+// zkNoteVersion is the cell version from which a session can keep a pb.ZKNote.
+const zkNoteVersion = 7
+
+// attachment is kept in the reply of lane 0, which all of a session's ZKCalls use. So is its note.
 func (sess *Session) attachment() uint64 {
 	if len(sess.lanes) == 0 {
 		return 0
@@ -32,11 +35,22 @@ func (sess *Session) attachment() uint64 {
 	return sess.lanes[0].reply().Zk.GetAttachment()
 }
 
+// withNote puts the session's note before some encoded results.
+func (sess *Session) withNote(results []byte) []byte {
+	if len(sess.lanes) == 0 {
+		return results
+	}
+	if note := sess.lanes[0].whole.GetZk().NoteResults(); note != nil { // mutant:Z6-kept
+		return slices.Concat(note, results)
+	}
+	return results
+}
+
 // withAttachment returns the reply for lane 0 to remember in place of one that lacks the attachment.
 func (sess *Session) withAttachment(r *pb.Reply) *pb.Reply {
 	if attachment := sess.attachment(); attachment != 0 {
 		r = r.For(r.Id)
-		r.Zk = &pb.ZKReply{Attachment: attachment}
+		r.Zk = &pb.ZKReply{Attachment: attachment, Results: sess.withNote(nil)}
 	}
 	return r
 }
@@ -78,11 +92,16 @@ func (s *State) applyZK(sess *Session, c *pb.Command, out *Outcome) {
 	case err != nil:
 	case call.Attach:
 		err = s.attach(sess, c, zk, out)
+	case len(call.Note) > 0:
+		zk.Results = pb.Encode(&pb.ZKResults{Note: call.Note})
 	default:
 		zk.Results, err = s.applyZKRun(sess, c, out)
 	}
 	if out.Redo {
 		return
+	}
+	if zk.NoteResults() == nil {
+		zk.Results = sess.withNote(zk.Results)
 	}
 	zk.Zxid = s.meta.zkRevision
 	zk.Checksum = zk.ComputeChecksum()
@@ -269,6 +288,9 @@ func ZKResultBytes(call *pb.ZKCall) (bytes int) {
 		if op.Kind != pb.ZKOp_DELETE && op.Kind != pb.ZKOp_CHECK {
 			bytes += zkStatBytes + len(op.Path)
 		}
+	}
+	if note := call.GetNote(); len(note) > 0 {
+		bytes += zkResultBytes + len(note)
 	}
 	return bytes
 }

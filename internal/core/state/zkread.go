@@ -66,9 +66,6 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 			}
 			break
 		}
-		if r.Code == pb.ZKCode_ZK_NO_AUTH && op.Kind == pb.ZKOp_EXISTS {
-			r.HiddenSince = s.readersUnchangedSince(n)
-		}
 		if r.Code == pb.ZKCode_ZK_OK && rd.read(op, path, n, &r) {
 			s.fillZKStat(&stat, n)
 			r.Stat = &stat
@@ -97,17 +94,6 @@ func (s *State) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {
 		return errFenced
 	}
 	return checkMount(call.Mount, s.tree.find(call.Mount))
-}
-
-// readersUnchangedSince returns a revision since which the cell's ACLs have let the same principals read a node.
-func (s *State) readersUnchangedSince(n *node) uint64 {
-	if n.acl.GetRead() == "" {
-		return n.aclGeneration
-	}
-	if list := s.tree.find(pb.ListDir + "/" + n.acl.GetRead()); list != nil {
-		return max(n.aclGeneration, list.generation)
-	}
-	return s.meta.revision
 }
 
 // refuse takes the node at the operation's path, or nil.

@@ -96,7 +96,7 @@ func (q *request) class() class {
 // dispatch answers requests until it comes to one that needs the master, and starts that call.
 func (c *conn) dispatch() {
 	for c.phase == serving && c.call.request == nil && c.answered < len(c.queue) { // mutant:Z3-dispatch
-		if c.answered > 0 && c.queue[c.answered-1].endsConnection() {
+		if c.note.isAwaited || c.answered > 0 && c.queue[c.answered-1].endsConnection() {
 			return
 		}
 		q := c.queue[c.answered]
@@ -188,6 +188,10 @@ func (c *conn) takeZKReply(reply *pb.Reply) {
 		c.call.isRefused = true // S4
 		return
 	}
+	if c.isNoting() {
+		c.endNote(true)
+		return
+	}
 	run := c.queue[c.answered:][:c.call.run]
 	c.call = call{}
 	c.releaseReserve()
@@ -238,6 +242,8 @@ func (c *conn) takeError(err *pb.Error) {
 		c.sessionEnded()
 	case c.phase != serving:
 		c.refuseSession(err)
+	case c.isNoting() && err.Code != pb.Code_STALE:
+		c.endNote(false)
 	case isDefinite && c.call.run > 1:
 		for _, q := range c.queue[c.answered:][:c.call.run] {
 			q.goesAlone = true

@@ -3,11 +3,13 @@ package zk_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/zkpacket"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -17,6 +19,7 @@ type cell struct {
 	state        *state.State
 	request      uint64
 	admin, alice attachedSession
+	refusesNotes bool
 }
 
 type attachedSession struct{ token, attachment uint64 }
@@ -106,8 +109,40 @@ func (z *cell) answerPoll(c *client) bool {
 
 func (z *cell) answerAll(c *client) {
 	for len(c.calls) > 0 || z.answerPoll(c) {
-		if len(c.calls) > 0 {
+		switch {
+		case len(c.calls) == 0:
+		case c.calls[0].Change != nil:
+			z.answerChange(c)
+		default:
 			z.answerRead(c)
 		}
 	}
+}
+
+// answerChange is answerRead for a write or a note.
+func (z *cell) answerChange(c *client) {
+	request := c.calls[0]
+	c.calls = c.calls[1:]
+	request.Change.Zk.Attachment = z.alice.attachment
+	reply := &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "too new")}
+	if !z.refusesNotes || request.Change.Zk.Note == nil {
+		reply = z.change(z.alice.token, request.Change)
+	}
+	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{reply.For(request.Id)}})
+}
+
+// resume returns a new connection of alice's session, whose client has seen a zxid.
+func (z *cell) resume(seen uint64) *client {
+	attached := z.change(z.alice.token, &pb.Change{Zk: &pb.ZKCall{Mount: zk.DefaultMount, Attach: true}})
+	z.alice.attachment = attached.Zk.Attachment
+	session := attached.Zk.Session
+	c := z.dial(named("alice"), zkpacket.Connect(seen, timeout, session, string(fields{uint64(5), session}.Encode())))
+	c.seen = seen
+	c.granted = timeout + timeout/25 + 2*time.Second
+	c.answer(attached.For(0))
+	for len(c.keepAlives) > 0 {
+		c.renew()
+	}
+	c.expect("session of 6s")
+	return c
 }

@@ -68,6 +68,7 @@ type conn struct {
 	hasBeenBlind bool          // one of its watches
 	blindReadAt  uint64        // the zxid up to which the nodes of those have been read again; a ping makes it zero
 	recheck      recheck
+	note         note
 
 	resultsCharge, eventsCharge share.Charge
 	hasReserve, awaitsReserve   bool // for a read

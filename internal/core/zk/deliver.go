@@ -23,7 +23,7 @@ func (c *conn) deliver() {
 	}
 	for c.answered > 0 {
 		q := c.queue[0]
-		moment := max(q.zxid, q.rightsRevision)              // a change of rights has no zxid, but decides what the reply shows
+		moment := q.moment()
 		if len(c.watches) > 0 && c.stream.through < moment { // mutant:Z4-wait
 			c.awaitStream()
 			c.fireThrough(moment) // the stream may be waiting for their room
@@ -36,6 +36,9 @@ func (c *conn) deliver() {
 			return
 		}
 		if q.rewatch == nil && !c.awaitBlind(q.zxid) {
+			return
+		}
+		if q.rewatch == nil && q.zxid != 0 && !c.awaitNote() {
 			return
 		}
 		c.queue[0] = nil
@@ -54,6 +57,9 @@ func (c *conn) deliver() {
 	}
 }
 
+// moment is the revision that a reply is as of. A change of rights has no zxid, but decides what that shows.
+func (q *request) moment() uint64 { return max(q.zxid, q.rightsRevision) }
+
 func (c *conn) reply(q *request) {
 	c.settleWatch(q)
 	c.resultsCharge.Grow(-q.resultsCost)
@@ -66,7 +72,7 @@ func (c *conn) reply(q *request) {
 	case q.Opcode == jute.OpCheckWatches, q.Opcode == jute.OpRemoveWatches:
 		c.checkOrRemoveWatches(q)
 	}
-	c.zxid = max(c.zxid, q.zxid)
+	c.zxid = max(c.zxid, c.zxidToPassOn(q))
 	c.front.out.ToClient(c.id, q.Reply(c.zxid, q.results))
 	c.front.out.Finished(c.id, q.Cost)
 	if q.endsConnection() {

@@ -33,6 +33,7 @@ type client struct {
 	xid      int
 	password string
 	granted  time.Duration
+	seen     uint64 // the zxid of its last reply
 
 	heard      []string // since the last expect
 	body       zkpacket.Reader
@@ -58,7 +59,11 @@ func (r *rig) ToClient(id zk.ConnID, packet []byte) {
 		c.heard = append(c.heard, fmt.Sprint("session of ", granted))
 		return
 	}
-	switch xid, zxid, code := c.body.Header(); {
+	xid, zxid, code := c.body.Header()
+	if xid > 0 {
+		c.seen = uint64(zxid)
+	}
+	switch {
 	case xid == zkpacket.PingXid:
 		c.heard = append(c.heard, "pong")
 	case xid == zkpacket.EventXid:

@@ -2,6 +2,7 @@ package zk_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -35,5 +36,21 @@ func TestKnownIssueZooKeeperEventWaitsForTheNextPing(t *testing.T) {
 		slices.Sort(c.heard)
 		c.expect("changed /a", "pong")
 		return errors.New("the event came only after a ping")
+	})
+}
+
+func TestKnownIssueWatchFiresForAChangeThatItHasReadIfTheCellKeepsNoNote(t *testing.T) {
+	z := newCell(t)
+	z.refusesNotes = true
+	z.multi(z.admin, making("/hidden"), making("/open"))
+	z.setReaders("", "/hidden")
+	c := z.move(z.state.ZKRevision(), "/hidden")
+	z.do(c, set("/open"), get("/open", true))
+	c = z.move(c.seen, "/hidden", "/open")
+	knownbug.Expect(t, func() error {
+		if len(c.heard) > 0 {
+			return fmt.Errorf("the client got %q", c.heard)
+		}
+		return nil
 	})
 }

@@ -7,6 +7,7 @@ package zk
 //   - A watch that is set again without the right is kept, but is blind. So is a persistent one that is added so. It is judged when its node goes.
 //   - When the right may have come, the node of a blind watch is read again, and so is one that was absent. Meanwhile the client is sent
 //     nothing. The watch fires if that shows a change. If it does not, a blind one may still have missed some, so the connection is closed.
+//   - A blind watch outlasts its connection, so the session has a note of what it has seen (note.go).
 
 import (
 	"cmp"

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 var modelPaths = []string{"/t", "/t/a", "/t/b", "/t/a/x", "/t/a/y", "/t/a/x/z"}
@@ -196,12 +195,10 @@ func (m *rightsModel) checkMirror(mirror *modelMirror) {
 // A modelWatcher acts as Java's client does. After a lost connection it only sets its watches again.
 type modelWatcher struct {
 	*rightsModel
-	conn    *client
-	seen    uint64
-	watches map[modelWatch]int // with the step up to which each has had its events
-	// Those that had no right at a reconnection, and have had another. Their client's zxid no longer says what they have seen.
-	blind, excused map[modelWatch]bool
-	repliedAt      int // the step of the last reply
+	conn      *client
+	watches   map[modelWatch]int  // with the step up to which each has had its events
+	blind     map[modelWatch]bool // those that had no right when they were last set
+	repliedAt int                 // the step of the last reply
 }
 
 func (w modelWatch) isPersistent() bool { return w.kind == "persistent" || w.kind == "recursive" }
@@ -256,17 +253,17 @@ func (w *modelWatcher) takeEventOfTheTeam(text string) bool {
 }
 
 func (w *modelWatcher) reconnect() {
-	w.conn = w.open(named("alice"))
+	w.front.Disconnect(w.conn.id)
+	w.conn = w.resume(w.conn.seen)
 	paths := map[string][]string{}
 	for watch := range w.watches {
 		paths[watch.kind] = append(paths[watch.kind], watch.path)
 		if watch.isPersistent() || watch.kind == "absent" && w.nodes[watch.path] == nil {
 			w.watches[watch] = w.step
 		}
-		w.excused[watch] = w.excused[watch] || w.blind[watch]
 		w.blind[watch] = w.isHidden(watch.path)
 	}
-	w.ask(fields{jute.OpSetWatches2, w.seen, paths["data"], paths["absent"], paths["children"], paths["persistent"], paths["recursive"]})
+	w.ask(fields{jute.OpSetWatches2, w.conn.seen, paths["data"], paths["absent"], paths["children"], paths["persistent"], paths["recursive"]})
 }
 
 // ask returns the last word of the reply, or "" if the connection is lost.
@@ -289,9 +286,6 @@ func (w *modelWatcher) ask(request fields) (result string) {
 			w.takeEvent(text)
 		default:
 			result = words[2]
-			if words[1] == "at" && result != "0" {
-				w.seen = w.state.ZKRevision()
-			}
 			w.repliedAt = w.step
 			w.checkNothingIsOwed()
 		}
@@ -310,7 +304,7 @@ func (w *modelWatcher) checkNothingIsOwed() {
 		}
 		cameAndWent := watch.kind == "absent" && nearest != watch.path
 		isThere := nearest == watch.path
-		mayWait := isThere && (w.isHidden(nearest) || w.excused[watch]) || cameAndWent
+		mayWait := isThere && w.isHidden(nearest) || cameAndWent
 		if owed := w.owed(watch); len(owed) > 0 && (watch.isPersistent() || !mayWait) {
 			w.fail("a reply came while", watch, "was owed", owed)
 		}
@@ -340,23 +334,25 @@ func (w *modelWatcher) watchSomething() {
 	}
 	w.watches[watch] = w.step
 	clear(w.blind)
-	clear(w.excused)
 	w.blind[watch] = w.isHidden(p)
 }
 
 // The tenant never has the right to the mount's root.
 func TestFeedsAndWatchesUnderRandomChangesOfRights(t *testing.T) {
-	for seed := range uint64(1000) {
+	for seed := range uint64(1500) {
 		m := &rightsModel{cell: newCell(t), Rand: rand.New(rand.NewPCG(seed, 0)), nodes: map[string]*modelNode{"/t": {readers: pb.Everyone}}}
 		m.multi(m.admin, making("/t"))
 		m.setReaders("", "")
-		watcher := &modelWatcher{rightsModel: m, conn: m.open(named("alice")), watches: map[modelWatch]int{}, blind: map[modelWatch]bool{}, excused: map[modelWatch]bool{}}
+		watcher := &modelWatcher{rightsModel: m, conn: m.open(named("alice")), watches: map[modelWatch]int{}, blind: map[modelWatch]bool{}}
 		var mirror modelMirror
 		for range 60 {
 			for range 1 + m.IntN(3) {
 				m.changeSomething()
 			}
 			m.checkMirror(&mirror)
+			if seed >= 1000 && m.IntN(3) == 0 { // before it has heard of those changes
+				watcher.reconnect()
+			}
 			watcher.watchSomething()
 		}
 	}
@@ -376,73 +372,13 @@ func TestARightThatIsGivenDisturbsNoWatchOfAnotherNode(t *testing.T) {
 	}
 }
 
-// movedWatcher returns a client that has set its watch on a node again, and has had a reply since the last write.
-func (z *cell) movedWatcher(path string) *client {
-	c := z.open(named("alice"))
-	var none []string
-	c.ask(fields{jute.OpSetWatches, z.state.ZKRevision(), []string{path}, none, none})
-	z.answerAll(c)
-	c.expect("#1 at 0")
-	return c
-}
-
-func TestABlindWatchThatMovesAgainFiresForJustTheHiddenWrites(t *testing.T) {
-	z := newCell(t)
-	team := func(members string) {
-		z.commit(&pb.Op{Kind: pb.Op_WRITE, Path: "/acl/team", Parents: true, Contents: []byte(members)})
-	}
-	team("alice")
-	z.multi(z.admin, making("/a"), making("/b"))
-	z.setReaders("team", "/b")
-	z.multi(z.admin, writing("/b", "seen"))
-	z.setReaders("", "/a")
-	team("")
-	z.multi(z.admin, writing("/a", "unseen"))
-
-	c := z.movedWatcher("/b")
-	team("alice")
-	z.answerAll(c)
-	c.expect("hangup")
-
-	c = z.movedWatcher("/a")
-	z.setReaders(pb.Everyone, "/a")
-	z.answerAll(c)
-	c.expect("changed /a")
-}
-
 func TestABlindWatchOfAnIdleClientFiresWhenItsNodeHasGone(t *testing.T) {
 	z := newCell(t)
 	z.multi(z.admin, making("/lock"), making("/lock/holder"))
 	z.setReaders("", "/lock", "/lock/holder")
-	c := z.movedWatcher("/lock/holder")
+	c := z.move(z.state.ZKRevision(), "/lock/holder")
 	z.multi(z.admin, deleting("/lock/holder"))
 	c.ask(ping)
 	z.answerAll(c)
 	c.expect("pong", "deleted /lock/holder")
-}
-
-func TestKnownIssueWatchWhoseRightReturnsAsItMovesDoesNotFire(t *testing.T) {
-	z := newCell(t)
-	z.multi(z.admin, making("/a"))
-	z.setReaders("", "/a")
-	old := z.movedWatcher("/a")
-	z.multi(z.admin, writing("/a", "unseen"))
-	old.ask(get("/", false))
-	z.answerAll(old)
-	var seen uint64
-	_, err := fmt.Sscanf(old.heard[0], "#2 at %d", &seen)
-	equal(t, err, nil)
-	z.front.Disconnect(old.id)
-	z.setReaders(pb.Everyone, "/a")
-
-	c := z.open(named("alice"))
-	var none []string
-	c.ask(fields{jute.OpSetWatches, seen, []string{"/a"}, none, none})
-	z.answerAll(c)
-	knownbug.Expect(t, func() error {
-		if c.heard[0] != "changed /a" {
-			return fmt.Errorf("the client got only %q", c.heard)
-		}
-		return nil
-	})
 }

@@ -67,6 +67,7 @@ func (c *conn) attached(r *pb.ZKReply) {
 	c.phase = greeting
 	c.session = r.Session
 	c.attachment = r.Attachment
+	c.note.inherit(r.Note(), c.first.Seen)
 	if other := c.front.sessions[c.session]; other != nil && other.attachment < c.attachment {
 		other.close(nil)        // one at another server is closed at its next call
 		c.lease.waitingFrom = 0 // the relay may have taken that one for the live one, and dropped our renewal

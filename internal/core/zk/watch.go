@@ -74,13 +74,6 @@ func rewatches(all *jute.Watches, cameAfter clock.Instant) (list []*request) {
 	return list
 }
 
-// beforeHiding returns what the client knows of a hidden node. Its replies about others may have taken its zxid past that.
-func (w *rewatch) beforeHiding(now *pb.ZKResult) *rewatch {
-	known := *w
-	known.seen = min(w.seen, cmp.Or(now.HiddenSince, w.seen))
-	return &known
-}
-
 // missed returns the event that the client would have had, given what the node is now, or NONE.
 func (w *rewatch) missed(now *pb.ZKResult) pb.ZKEvent_Kind {
 	exists := now.Code == pb.ZKCode_ZK_OK || now.Code == pb.ZKCode_ZK_NO_AUTH // mutant:Z6-exists
@@ -158,6 +151,9 @@ func (c *conn) settleWatch(q *request) {
 	if !w.isSet {
 		w.readAt = q.rightsRevision
 	}
+	if q.rewatch != nil {
+		q.rewatch = c.note.correct(q.rewatch, w.watchKey)
+	}
 	isAdded := q.Opcode == jute.OpAddWatch
 	switch now := q.results[0]; {
 	case q.rewatch != nil && q.rewatch.missed(now) != pb.ZKEvent_NONE:
@@ -171,7 +167,8 @@ func (c *conn) settleWatch(q *request) {
 		w.isSet = true
 		w.isBlind = true
 		c.hasBeenBlind = true
-		w.unsure = cmp.Or(q.rewatch, &rewatch{kind: w.kind}).beforeHiding(now)
+		w.unsure = cmp.Or(q.rewatch, &rewatch{kind: w.kind})
+		c.note.isStale = true
 	case isAdded: // a recursive one would say nothing of the nodes below that may be read
 		q.Refusal = now.Code
 	}
@@ -196,6 +193,9 @@ func (c *conn) checkOrRemoveWatches(q *request) {
 }
 
 func (w *watch) unset() {
+	if w.isBlind {
+		w.conn.note.isStale = true
+	}
 	w.isSet = false
 	w.isBlind = false
 	w.unsure = nil

@@ -95,6 +95,9 @@ func (g *generator) exerciseZooKeeper() {
 	clients[2].passLimits()
 	if g.version >= state.FencedCloseVersion {
 		clients[2].do(pb.ZKClose(1))
+		clients[1].call(&pb.ZKCall{Mount: zkMount, Attachment: clients[1].attachment, Note: []byte("note")})
+		clients[1].write(&pb.ZKOp{Kind: pb.ZKOp_CHECK, Path: "/", Version: -1})
+		clients[1].attach()
 	}
 	clients[2].do(&pb.Change{Close: true})
 	if g.version >= state.ZKLimitsVersion {
