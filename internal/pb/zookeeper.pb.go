@@ -1195,6 +1195,7 @@ type ZKEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*ZKEvent             `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`                            // in the order of the operations
 	JoinedList    uint64                 `protobuf:"varint,2,opt,name=joined_list,json=joinedList,proto3" json:"joined_list,omitempty"` // the revision at which the caller's principal last did, if that is after the page's since
+	LeftList      uint64                 `protobuf:"varint,3,opt,name=left_list,json=leftList,proto3" json:"left_list,omitempty"`       // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1240,13 @@ func (x *ZKEvents) GetEvents() []*ZKEvent {
 func (x *ZKEvents) GetJoinedList() uint64 {
 	if x != nil {
 		return x.JoinedList
+	}
+	return 0
+}
+
+func (x *ZKEvents) GetLeftList() uint64 {
+	if x != nil {
+		return x.LeftList
 	}
 	return 0
 }
@@ -1698,11 +1706,12 @@ const file_zookeeper_proto_rawDesc = "" +
 	"dataLength\x12!\n" +
 	"\fnum_children\x18\n" +
 	" \x01(\x05R\vnumChildren\x12\x14\n" +
-	"\x05pzxid\x18\v \x01(\x04R\x05pzxid\"X\n" +
+	"\x05pzxid\x18\v \x01(\x04R\x05pzxid\"u\n" +
 	"\bZKEvents\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.bastion.v1.ZKEventR\x06events\x12\x1f\n" +
 	"\vjoined_list\x18\x02 \x01(\x04R\n" +
-	"joinedList\"\xd9\x02\n" +
+	"joinedList\x12\x1b\n" +
+	"\tleft_list\x18\x03 \x01(\x04R\bleftList\"\xd9\x02\n" +
 	"\aZKEvent\x12\x12\n" +
 	"\x04zxid\x18\x01 \x01(\x04R\x04zxid\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.bastion.v1.ZKEvent.KindR\x04kind\x12\x12\n" +

@@ -825,6 +825,11 @@ func (m *ZKEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftList != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftList))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.JoinedList != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinedList))
 		i--
@@ -1472,6 +1477,9 @@ func (m *ZKEvents) SizeVT() (n int) {
 	}
 	if m.JoinedList != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoinedList))
+	}
+	if m.LeftList != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftList))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3714,6 +3722,25 @@ func (m *ZKEvents) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.JoinedList |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftList", wireType)
+			}
+			m.LeftList = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftList |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,4 +22,4 @@ A one-time watch whose event ZooKeeper's own ACL hides is still spent in silence
 
 ## Cost
 
-A principal that leaves any list loses those of its connections that have watches, as its feeds lose their places. So does one that shares its slot among 4,096, and everybody if `*` is dropped.
+A principal that left any list lost all of its connections that had watches. That was [narrowed later](any-list-disconnected-zookeeper-watchers.md).

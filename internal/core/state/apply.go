@@ -171,11 +171,15 @@ func (s *State) replace(path string, old, n *node) {
 	s.tree.replace(path, old, n)
 	if before, after := s.Access.reloadList(path, old, n); before != after {
 		s.feed.rights.noteList(before, after, s.meta.revision)
+		s.zkRights.noteListAt(path, before, after, s.meta.revision)
 	}
 	s.Accounts.chargeNode(path, old, n)
 	s.Sessions.trackEphemeral(path, old, n)
 	if old.isZK() || n.isZK() {
 		s.reapable.replace(path, old, n)
+	}
+	if n.isZK() {
+		s.zkRights.lists.add(n.acl.GetRead())
 	}
 }
 

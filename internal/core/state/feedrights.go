@@ -25,12 +25,13 @@ const (
 
 // A rightsHistory has the revisions at which rights to read last changed.
 type rightsHistory struct {
-	readersSet   uint64 // on any node
-	zkReadersSet uint64 // on any of ZooKeeper's
-	zkACLsBound  uint64 // the cell rose to ZKReadersVersion
-	anyList      uint64 // gained or lost a principal
-	joined, left listMoves
+	readersSet  uint64 // on any node
+	zkACLsBound uint64 // the cell rose to ZKReadersVersion
+	listHistory
 }
+
+// A listHistory is of all the lists, or of some.
+type listHistory struct{ joined, left listMoves }
 
 // maxNotedPrincipals bounds each half of a listMoves.
 const maxNotedPrincipals = 1 << 16
@@ -69,16 +70,17 @@ func (m *listMoves) last(sess *Session) uint64 {
 	return max(m.everyone, m.newer[hash], m.older[hash])
 }
 
-// noteList takes a list that has changed. Either may be nil.
-func (h *rightsHistory) noteList(before, after *aclList, revision uint64) {
+// noteList takes a list that has changed. Either may be nil. It reports whether anybody has joined or left.
+func (h *listHistory) noteList(before, after *aclList, revision uint64) (hasMoves bool) {
 	note := func(moves *listMoves, from, to *aclList) {
 		for _, principal := range cmp.Or(from, &aclList{}).dropped(to, maxListLines) {
 			moves.note(principal, revision)
-			h.anyList = revision
+			hasMoves = true
 		}
 	}
 	note(&h.left, before, after)   // mutant:A1-feed-left
 	note(&h.joined, after, before) // mutant:A1-feed-joined
+	return hasMoves
 }
 
 // listsChangedAfter reports whether a session's rights may differ from those at a revision, for a change to some list or to the rules.

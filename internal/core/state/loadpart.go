@@ -25,6 +25,8 @@ type LoadPart struct {
 	hashBalance uint64 // as in a ContentStore
 	hasReapable bool   // see reapIndex
 
+	zkReaders map[string]uint64 // the readers of ZooKeeper's nodes, each with its highest ACL generation
+
 	sessions []keyed[*pb.SessionRecord]
 	pages    []keyed[*pb.InterestLogPage]
 	others   []keyed[[]byte] // still encoded
@@ -128,6 +130,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	p.sum += n.reseal(path)
 	p.bytes += n.size()
 	p.hasReapable = p.hasReapable || n.life().length != 0
+	p.noteZKReaders(&n)
 	p.accounts.countNode(path, &n, +1)
 	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil, p.locks.countInNode(path, r.Lock))))
 	p.children.add(packed.path(), n.childKind())

@@ -70,6 +70,7 @@ func (s *State) Restored() error {
 // Assemble gives a new state all its records, and uses up the parts. Those of contents may be left for AddContents.
 func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 	var all LoadPart
+	var zkReaders []map[string]uint64
 	for _, p := range parts {
 		p.EndRange()
 		all.children.runs = append(all.children.runs, p.children.runs...)
@@ -77,6 +78,7 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 		all.pages = append(all.pages, p.pages...)
 		all.others = append(all.others, p.others...)
 		all.hasReapable = all.hasReapable || p.hasReapable
+		zkReaders = append(zkReaders, p.zkReaders)
 	}
 	s.AddContents(parts)
 	s.adoptNodes(parts, parallel)
@@ -117,6 +119,7 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 			return inRecord(r.key, err)
 		}
 	}
+	s.loadZKRights(zkReaders)
 	return nil
 }
 

@@ -28,6 +28,7 @@ type State struct {
 	recent     recentChanges
 	feed       feedRecord
 	zkEvents   feedRecord
+	zkRights   zkRightsHistory
 	reapable   reapIndex
 	ageReading ageReading
 

@@ -38,19 +38,6 @@ func (s *State) AwaitedPath(f *pb.Feed) string {
 	return anyZKNode
 }
 
-// zkNewsRevision returns the last revision that a reply to any ZooKeeper client may wait for.
-func (s *State) zkNewsRevision() uint64 {
-	return max(s.meta.zkRevision, s.feed.rights.zkReadersSet, s.feed.rights.anyList)
-}
-
-// zkRightsRevision returns the last revision that may have changed which ZooKeeper nodes the cell's ACLs let a session read.
-func (s *State) zkRightsRevision(sess *Session) uint64 {
-	if sess.Admin() {
-		return 0
-	}
-	return max(s.feed.rights.zkReadersSet, s.feed.rights.joined.last(sess), s.feed.rights.left.last(sess))
-}
-
 // A zkEventDraft is the events of the present draft. Its memory is used again.
 type zkEventDraft struct {
 	entries  []byte   // sameReaders or mixedReaders, then the readers, then the events; once it is made, their links and where those begin
@@ -122,7 +109,7 @@ func (s *State) recordZK(d *draft) {
 	e.entries = appendNumbers(append(e.entries, e.guards.links...), uint64(len(e.entries)))
 	s.zkEvents.add(d.revision, e.entries)
 	if e.setsReaders {
-		s.feed.rights.zkReadersSet = d.revision
+		s.zkRights.readersSet = d.revision
 	}
 }
 
@@ -219,13 +206,24 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 		return nil, 0, missed(f, "that revision is not in this cell's history")
 	case page.Since < s.zkEvents.floor: // mutant:P14-zk-floor
 		return nil, 0, missed(f, "the subscriber is too far behind")
-	case s.feed.rights.left.last(sess) > page.Since: // today's lists would hide events that it had a right to // mutant:Z6-left
+	case page.Since < s.zkRights.beforeLoad && !sess.Admin(): // mutant:Z6-loaded
 		return nil, 0, missed(f, rightsChanged)
 	}
-	if joined := s.feed.rights.joined.last(sess); joined > page.Since { // mutant:Z6-joined
-		page.Changes = pb.Encode(&pb.ZKEvents{JoinedList: joined})
+	var moves pb.ZKEvents
+	if joined := s.zkRights.joined.last(sess); joined > page.Since { // mutant:Z6-joined
+		moves.JoinedList = joined
 	}
+	if left := s.zkRights.left.last(sess); left > page.Since { // mutant:Z6-left
+		moves.LeftList = left
+	}
+	page.Changes = append(page.Changes, pb.Encode(&moves)...)
 	for r := range s.zkEventsAfter(page.Since) {
+		if r.number() <= moves.LeftList {
+			work += len(r) / aclNameBytesPerWork
+			if s.mayHaveHadRight(sess, r) { // mutant:Z6-had
+				return nil, work, missed(f, rightsChanged)
+			}
+		}
 		work += s.appendZKEvents(page, r, sess, f.Path)
 		if isFull := work >= maxWork || len(page.Changes) >= maxBytes; isFull && r.number() < s.zkEvents.latest {
 			page.Through = r.number()

@@ -34,3 +34,30 @@ func TestAHolderThatHasLostItsRightCanDeleteOnlyItsOwnNode(t *testing.T) {
 		alice.want("NO_AUTH NO_AUTH NO_AUTH "+own, alice.write(zkRemove("/kept"), zkRemove("/other"), zkSet("/own", nil), zkRemove("/own"))...)
 	}
 }
+
+func TestALoadedStateRefusesEventsFromBeforeAChangeOfRights(t *testing.T) {
+	writing := func(path, contents string) *pb.Op {
+		return &pb.Op{Kind: pb.Op_WRITE, Path: path, Parents: true, Contents: []byte(contents)}
+	}
+	for op, isMissed := range map[*pb.Op]bool{
+		settingReaders("/zk/a", ""):             true,
+		writing("/acl/team", ""):                true,
+		{Kind: pb.Op_DELETE, Path: "/acl/team"}: true,
+		writing("/acl/unrelated", ""):           false,
+	} {
+		root := newZKCell(t)
+		alice := root.open(principals[1])
+		root.native(writing("/acl/team", principals[1].Name))
+		root.write(zkMake("/a", 0))
+		root.native(settingReaders("/zk/a", "team"))
+		before := root.Revision()
+		root.native(op)
+		root.reloadZK(t)
+		for since, want := range map[uint64]bool{before: isMissed, root.Revision(): false} {
+			_, _, err := root.Feed(root.Session(alice.token), &pb.Feed{Path: testMount, Since: since, ZkEvents: true}, 0)
+			if (err.GetCode() == pb.Code_MISSED) != want {
+				t.Errorf("after %v, the events since %d of %d gave %v", op, since, root.Revision(), err)
+			}
+		}
+	}
+}

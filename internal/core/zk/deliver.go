@@ -100,6 +100,10 @@ func (c *conn) fireThrough(zxid uint64) (ok bool) {
 		if !h.watch.isSet {
 			continue
 		}
+		if h.event.right == listLeft {
+			c.takeListLeft(h.event)
+			continue
+		}
 		if h.event.right != rightKept {
 			c.takeRight(h.watch, h.event.right, h.event.zxid)
 			continue

@@ -34,7 +34,8 @@ type stream struct {
 	fetched  uint64        // as far as pages have come
 	backlog  []*pb.ZKEvent // of those, yet to be offered
 	isDense  bool
-	gainedAt uint64 // the last revision that has been offered as a gain of rights
+	gainedAt uint64   // the last revision that has been offered as a gain of rights
+	leftAt   []uint64 // for each event in the backlog that says that the principal has left a list, when it did
 	members  []*conn
 	waiting  []*conn                         // for through to rise
 	watches  [watchKinds]map[string][]*watch // by path
@@ -49,6 +50,7 @@ type event struct {
 	packet     []byte
 	isDeletion bool
 	right      rightChange // if there is one, it has no packet
+	leftAt     uint64      // for listLeft
 }
 
 func (e *event) cost() int { return 64 + len(e.packet) }
@@ -154,6 +156,10 @@ func (s *stream) takePages(pages ...*pb.FeedPage) {
 		}
 		if list.JoinedList > s.fetched { // first, for all of the page was judged by the new lists
 			s.backlog = append(s.backlog, &pb.ZKEvent{Zxid: s.fetched + 1, Path: anyPath})
+		}
+		if list.LeftList > s.fetched {
+			s.backlog = append(s.backlog, &pb.ZKEvent{Zxid: s.fetched + 1, Path: anyPath, IsHidden: true})
+			s.leftAt = append(s.leftAt, list.LeftList)
 		}
 		for _, e := range list.Events {
 			if e.Zxid > s.fetched { // mutant:Z4-repeat

@@ -4,6 +4,7 @@ package zk
 // every library passes on to its watchers is a lost connection, after which they read again or set their watches again. So (Z6):
 //
 //   - A connection is closed when one of its watches loses its right, or when nodes come into a recursive watch's view or leave it.
+//     When its principal leaves a list, the nodes of its watches are read again to find that out.
 //   - A watch that is set again without the right is kept, but is blind. So is a persistent one that is added so. It is judged when its node goes.
 //   - When the right may have come, the node of a blind watch is read again, and so is one that was absent. Meanwhile the client is sent
 //     nothing. The watch fires if that shows a change. If it does not, a blind one may still have missed some, so the connection is closed.
@@ -21,7 +22,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// anyPath is that of an event which says that the principal has joined a list, and so may have gained the right to any node.
+// anyPath is that of an event which says that the principal has joined a list or, if it IsHidden, left one.
 const anyPath = ""
 
 // maxRechecked is how many nodes one call reads again.
@@ -37,19 +38,25 @@ const (
 	rightGained                // likewise; or that has come or gone while it was hidden
 	anyRightGained             // to some node, below which that of a blind watch may have gone
 	listJoined
+	listLeft
 )
 
-// A recheck is a connection's reading of the nodes that it may have gained the right to. The zero recheck is none.
+// A recheck is a connection's reading of the nodes that it may have gained or lost the right to. The zero recheck is none.
 type recheck struct {
 	watches       []*watch // yet to be judged
 	call          call     // for the first few
 	fired         [][]byte // events that wait for the lease to allow them (Z1)
+	left          *event   // if it is for a listLeft
 	mayHaveMissed bool
 }
 
 // offerRight is offer for a change of rights.
 func (s *stream) offerRight(e *pb.ZKEvent) (hits int) {
 	switch {
+	case e.Path == anyPath && e.IsHidden:
+		left := &event{zxid: e.Zxid, right: listLeft, leftAt: s.leftAt[0]}
+		s.leftAt = s.leftAt[1:]
+		return offerTo(s.wholeConnections(), nil, func() *event { return left })
 	case e.Path == anyPath:
 		return offerRightTo(s.wholeConnections(), e.Zxid, listJoined)
 	case e.IsHidden:
@@ -106,6 +113,32 @@ func (c *conn) takeRight(w *watch, change rightChange, zxid uint64) {
 	}
 }
 
+// takeListLeft begins to find out whether any watch has lost its right. No reading can show that for a recursive one.
+func (c *conn) takeListLeft(e *event) {
+	r := &c.recheck
+	r.left = e
+	for _, w := range slices.SortedFunc(maps.Values(c.watches), compareWatches) {
+		switch {
+		case w.isBlind, e.leftAt <= w.readAt:
+		case w.kind == recursive:
+			r.mayHaveMissed = true
+		default:
+			r.watches = append(r.watches, w)
+		}
+	}
+}
+
+// hasKeptRight reports whether a watch's node has been in view ever since a listLeft.
+func (w *watch) hasKeptRight(left *event, now *pb.ZKResult) bool {
+	switch {
+	case now.RightsRevision > left.leftAt, now.Code == pb.ZKCode_ZK_NO_AUTH: // mutant:Z6-again
+		return false
+	case w.unsure != nil: // it was absent
+		return true
+	}
+	return now.Code == pb.ZKCode_ZK_OK && now.Stat.GetCzxid() < left.zxid
+}
+
 // awaitBlind has the nodes of the blind watches read again, unless that has been done since a zxid. It reports whether there is no such reading.
 // The cell tells of no deletion below a hidden parent, though a reply can show one.
 func (c *conn) awaitBlind(zxid uint64) (isOver bool) {
@@ -159,6 +192,7 @@ func (c *conn) advanceRecheck() (isOver bool) {
 	case r.mayHaveMissed:
 		c.close(errRightChanged)
 	default:
+		r.left = nil
 		return true
 	}
 	return false
@@ -177,7 +211,11 @@ func (c *conn) takeRecheck(reply *pb.Reply) {
 	results, _ := reply.Zk.Decode() // if they are altered there are none, and it asks again (S4)
 	r.call = call{}
 	for _, now := range results {
-		c.judgeUnsure(r.watches[0], now)
+		if r.left == nil {
+			c.judgeUnsure(r.watches[0], now)
+		} else if !r.watches[0].hasKeptRight(r.left, now) {
+			r.mayHaveMissed = true
+		}
 		r.watches = r.watches[1:]
 	}
 }

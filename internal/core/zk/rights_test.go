@@ -382,3 +382,47 @@ func TestABlindWatchOfAnIdleClientFiresWhenItsNodeHasGone(t *testing.T) {
 	z.answerAll(c)
 	c.expect("pong", "deleted /lock/holder")
 }
+
+func TestAChangeToAListDisconnectsOnlyTheWatchersThatItConcerns(t *testing.T) {
+	for _, each := range []struct {
+		watch      fields
+		list, want string
+	}{
+		{get("/open", true), "team", "changed /open"},
+		{fields{jute.OpAddWatch, "/open", 0}, "team", "changed /open"},
+		{fields{jute.OpExists, "/new", true}, "team", "created /new"},
+		{fields{jute.OpAddWatch, "/open", 1}, "unrelated", "changed /open"},
+		{get("/closed", true), "team", "hangup"},
+	} {
+		z := newCell(t)
+		setList := func(members string) {
+			z.commit(&pb.Op{Kind: pb.Op_WRITE, Path: "/acl/" + each.list, Parents: true, Contents: []byte(members)})
+		}
+		setList("alice")
+		z.multi(z.admin, making("/open"), making("/closed"))
+		z.setReaders("team", "/closed")
+		c := z.resume(0)
+		z.do(c, each.watch)
+		for _, members := range []string{"", "alice"} {
+			setList(members)
+			z.answerAll(c)
+		}
+		z.multi(z.admin, writing("/open", "x"), making("/new"))
+		z.answerAll(c)
+		c.expect(each.want)
+	}
+}
+
+func TestAWatcherIsDisconnectedIfItsRightReturnsBeforeItsNodeIsReadAgain(t *testing.T) {
+	z := newCell(t)
+	z.setTeam("alice")
+	z.multi(z.admin, making("/a"))
+	z.setReaders("team", "/a")
+	c := z.move(z.state.ZKRevision(), "/a")
+	z.setTeam("")
+	z.multi(z.admin, writing("/a", "unseen"))
+	z.answerPoll(c)
+	z.setTeam("alice")
+	z.answerAll(c)
+	c.expect("hangup")
+}
