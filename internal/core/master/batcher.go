@@ -62,7 +62,8 @@ type proposal struct {
 	stepWork int // of its paced changes, in the unit of state.Work
 	encoded  int // bytes, once it is proposed
 
-	expiryWork int // of its expiries that are not paced, likewise
+	expiryWork  int   // of its expiries that are not paced, likewise
+	clockOffset int64 // once it is proposed: see reapClock
 }
 
 // depth returns how many entries may be in flight, with this full one among them.
@@ -87,6 +88,7 @@ type batcher struct {
 	timeOfDay func() time.Time // or nil: see StampWith
 	bornAt    clock.Instant    // when the cell's age was zero; clock.Never until an entry has carried that
 	pace      revisionPace
+	reapClock *reapClock // nil unless a reaping that goes by the time of day is on its way
 
 	confirmedIndex, confirmedSum uint64 // see SetConfirmed
 
@@ -310,6 +312,7 @@ func (b *batcher) offer(now clock.Instant, p *proposal, appendToLog func(data []
 	}
 	p.batch.SkipTo = b.pendingSkip()
 	p.batch.Time = b.stamp(&p.batch)
+	b.reapClock.restamp(now, p)
 	p.batch.Age = b.age(now)
 	p.batch.MemberCaps = nil
 	if p.batch.Audit != nil && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {

@@ -61,7 +61,7 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 		return
 	}
 	reply := m.state.Sessions.PriorReply(sess, c)
-	if fenced := sess.RefuseClose(c.Change); fenced != nil { // at any cell version
+	if fenced := sess.RefuseClose(c); fenced != nil { // at any cell version
 		reply = &pb.Reply{Id: c.Request, Error: fenced}
 	}
 	if reply != nil {
@@ -80,6 +80,11 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 		from.Fail(errOverloaded) // when it asks again it will have expired
 		return
 	}
+	movesOrCloses := m.mayRaceWithClose(sess, c.Change)
+	if movesOrCloses && m.zkTurns.isTaken(c.Session) {
+		from.Fail(errOverloaded)
+		return
+	}
 	ch.caller = from
 	ch.accepted = m.now
 	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), ch.size) {
@@ -91,6 +96,9 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 		m.diag.stats.countRetry(retry)
 		from.Fail(retry)
 		return
+	}
+	if movesOrCloses {
+		m.zkTurns.take(c)
 	}
 	m.changes.Set(id, ch)
 	m.invalidate(ch, touches)
@@ -230,6 +238,7 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 	}
 	if out.Ending == nil {
 		m.diag.stats.countChange(m.now, ch)
+		m.zkTurns.release(c)
 	}
 
 	switch {
@@ -247,6 +256,7 @@ func (m *Master) finish(ch *change, out *state.Outcome) {
 		m.opened(out.Opened, out.Secret, ch.caller)
 	case len(c.Reap) > 0:
 		m.isReaping = false
+		m.batcher.reapClock = nil
 	case c.Change.GetZk() != nil:
 		ch.caller.Reply(m.withEvents(c, out.Reply))
 	case out.Reply != nil:

@@ -75,6 +75,7 @@ type Master struct {
 	auditor  auditor
 	prefetch prefetcher
 
+	zkTurns   zkTurns
 	isReaping bool // see reap
 	isRaising bool // see RaiseVersion
 

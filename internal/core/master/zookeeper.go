@@ -59,6 +59,9 @@ func (m *Master) reap() {
 	}
 	if c := m.state.Reap(m.now, m.batcher.timeOfDay()); c != nil {
 		m.isReaping = true
+		if c.ReapAsOf == 0 {
+			m.batcher.beginReap()
+		}
 		m.accept(&change{command: c})
 	}
 }

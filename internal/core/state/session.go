@@ -73,7 +73,7 @@ func (st *SessionTable) PriorReply(sess *Session, c *pb.Command) *pb.Reply {
 	if c.Change.Zk != nil {
 		return sess.priorZKReply(c)
 	}
-	if sess.RefuseClose(c.Change) != nil && st.meta.version >= FencedCloseVersion {
+	if sess.RefuseClose(c) != nil && st.meta.version >= FencedCloseVersion {
 		return &pb.Reply{Id: c.Request, Error: errFenced}
 	}
 	reply := sess.replyInLane(c)

@@ -70,16 +70,28 @@ func (sess *Session) priorZKReply(c *pb.Command) *pb.Reply {
 // FencedCloseVersion is the cell version from which an entry refuses the close of an earlier connection. Before it only the master does.
 const FencedCloseVersion = 7
 
-// RefuseClose returns an error if the change is a pb.ZKClose from a connection that has been fenced (Z2).
-func (sess *Session) RefuseClose(c *pb.Change) *pb.Error {
-	if !c.Close || c.Fingerprint == 0 {
+// connectionIDs is more requests than a connection makes between two changes. Each begins to count at a random number of 62 bits.
+const connectionIDs = 1 << 40
+
+// RefuseClose returns an error if the command is a close from a connection that has been fenced (Z2).
+// A proxy of an earlier release sends no pb.ZKClose, so there only the request's number can show that.
+func (sess *Session) RefuseClose(c *pb.Command) *pb.Error {
+	if !sess.IsZKClose(c.Change) {
 		return nil
 	}
-	if latest := sess.attachment(); latest != 0 && latest != c.Fingerprint {
+	isFenced := c.Change.Fingerprint != sess.attachment()
+	if c.Change.Fingerprint == 0 {
+		last := sess.lanes[0].reply().Id
+		isFenced = c.Request > last && c.Request-last > connectionIDs // the lane refuses a lower one
+	}
+	if isFenced {
 		return errFenced
 	}
 	return nil
 }
+
+// IsZKClose reports whether a change closes a session that a ZooKeeper client has attached to.
+func (sess *Session) IsZKClose(c *pb.Change) bool { return c.Close && sess.attachment() != 0 }
 
 // ZKRevision returns the last revision that changed a ZooKeeper node, or zero if there has never been one.
 func (s *State) ZKRevision() uint64 { return s.meta.zkRevision }
