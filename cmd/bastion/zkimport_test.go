@@ -100,3 +100,20 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 		eventually(t, "the watcher is told", func() bool { return strings.Contains(watch.stdout.String(), child) })
 	}
 }
+
+func TestAChrootThatWasMadeAgainIsKnownAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	from := realzk.Start(t)
+	source, open := connectAsAlice(t, from), zk.WorldACL(zk.PermAll)
+	must(source.Create("/app", nil, 0, open))
+	must(source.Create("/app/finished", nil, 0, open))
+	c := startCell(t, "--replicas=1")
+	c.bastion("import", "/zookeeper/app", "--from-zookeeper", from+"/app").wantExit(0)
+
+	must(source.Multi(&zk.DeleteRequest{Path: "/app/finished"}, &zk.DeleteRequest{Path: "/app"}))
+	must(source.Create("/app", nil, 0, open))
+	again := c.bastion("import", "/zookeeper/app", "--overwrite", "--from-zookeeper", from+","+from+"/app")
+	if again.wantExit(1); !strings.Contains(again.stderr.String(), "/app/finished") {
+		t.Errorf("it said %q", again.stderr.String())
+	}
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeThatTheSourceHasDeletedIsFoundAtAnyAddressAndUnderANewParent`, `TestANewItemOfAnotherPrefixIsNotTakenForAFinishedOne` and `TestTheDirectoryOfListsGetsTheExportsACL`.
 
-**Cost.** A source at a new address, none of whose copied nodes is left, looks like a second ZooKeeper. At the root the import then refuses, unless that root has never lost a child, so two ZooKeepers may have to be merged by subtrees. If the source is a chroot that has itself been made again, the old copies stay.
+**Cost.** A source at a new address, none of whose copied nodes is left, looks like a second ZooKeeper. At the root the import then refuses, unless that root has never lost a child, so two ZooKeepers may have to be merged by subtrees. A chroot that has itself been made again was [mended later](remade-chroot-kept-its-old-copies.md).

@@ -3,13 +3,10 @@ package zkimport
 // Between two imports a node may be deleted on either side, as a queue's item is once it is finished. Neither deletion may be undone.
 
 import (
-	"maps"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -18,26 +15,7 @@ const (
 	sequenceDigits = 10
 	// maxNamed is how many nodes an error names.
 	maxNamed = 20
-	// rootOrigin is that of an import's root, and no source's mark.
-	rootOrigin = 2
 )
-
-// mark returns the origin of the nodes that are copied from the tree's address. It is odd.
-func (t *Tree) mark() uint32 { return uint32(xxhash.Sum64String(t.servers+t.chroot)) | 1 }
-
-func (e *existing) isMarked() bool { return e.zk.Origin%2 == 1 }
-
-// marksOf returns the origins that copies of the source have, and first the one for new copies. A ZooKeeper has no
-// identity, and many addresses. But a node with the same path and time of creation shows that an origin is this one's.
-func (p *planner) marksOf(t *Tree) []uint32 {
-	marks := map[uint32]bool{}
-	for at, old := range p.nodes {
-		if n := p.source[at]; old.isCopyOf(n) && n.stat.Ctime != 0 && old.isMarked() {
-			marks[old.zk.Origin] = true
-		}
-	}
-	return append(slices.Sorted(maps.Keys(marks)), t.mark())
-}
 
 // wasIssued reports whether a path has a sequential name that a parent's counter has passed.
 func wasIssued(path string, created int32) bool {
@@ -46,7 +24,7 @@ func wasIssued(path string, created int32) bool {
 }
 
 func (p *planner) checkFinished(t *Tree) error {
-	if stale := p.deletedAtSource(); len(stale) > 0 {
+	if stale := p.deletedAtSource(t); len(stale) > 0 {
 		return pb.Errorf(pb.Code_CONFLICT, "%d nodes of an earlier import have since been deleted in the ZooKeeper, and an import deletes nothing; "+
 			"delete them here with a ZooKeeper client, and import again. If they are another ZooKeeper's, import this one's subtrees one by one: %s", len(stale), p.some(stale))
 	}
@@ -58,14 +36,7 @@ func (p *planner) checkFinished(t *Tree) error {
 }
 
 // deletedAtSource returns the nodes that came from the source, and that it now lacks.
-// The roots of all ZooKeepers are alike. So if the source's has ever lost a child, any copy that it lacks may be that one.
-func (p *planner) deletedAtSource() (paths []string) {
-	var rootChildren int32
-	for at := range p.source {
-		if path.Dir(at) == p.root {
-			rootChildren++
-		}
-	}
+func (p *planner) deletedAtSource(t *Tree) (paths []string) {
 	for at, old := range p.nodes {
 		parent := p.source[path.Dir(at)]
 		if parent == nil || p.source[at] != nil || old.stat.Ephemeral {
@@ -73,9 +44,7 @@ func (p *planner) deletedAtSource() (paths []string) {
 		}
 		above := p.nodes[path.Dir(at)]
 		isUnmarked := above.isCopyOf(parent) && above.zk.Origin == 0 // it was copied below cell version 7
-		isDoubtful := parent.stat.Ctime == 0 && parent.created() > rootChildren && old.isMarked()
-		isCopy := isDoubtful || slices.Contains(p.marks, old.zk.Origin)
-		if isCopy || isUnmarked && wasIssued(at, parent.created()) {
+		if p.mayBeFrom(t, at) || isUnmarked && wasIssued(at, parent.created()) {
 			paths = append(paths, at)
 		}
 	}

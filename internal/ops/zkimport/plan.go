@@ -26,6 +26,7 @@ type planner struct {
 	acls    map[string][]byte // what each node that is planned will have, encoded
 	marks   []uint32          // see marksOf
 
+	rootHasLostChild   bool // at the source
 	mayReplaceReapable bool // the cell has shown that it can
 }
 
@@ -44,17 +45,14 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 		}
 	}
 	p.marks = p.marksOf(t)
+	p.rootHasLostChild = t.rootHasLostChild()
 	if err := p.checkFinished(t); err != nil {
 		return nil, err
 	}
 	var txns []*pb.Txn
 	size := 0
 	for _, n := range t.nodes {
-		at, origin := path.Join(to.root, n.path), uint32(rootOrigin)
-		if at != to.root {
-			origin = p.marks[0]
-		}
-		op, err := p.operation(at, n, origin)
+		op, err := p.operation(path.Join(to.root, n.path), n, p.originFor(t, n))
 		if err != nil {
 			return nil, err
 		}

@@ -158,8 +158,8 @@ func TestTheNodesOfOneZooKeeperAreNotTakenForThoseThatAnotherHasDeleted(t *testi
 	root := []*node{{path: "/", acl: open, stat: &zk.Stat{}}}
 	first, second := &Tree{servers: "first", nodes: root}, &Tree{servers: "second", nodes: root}
 	to := &Destination{mount: "/zk", root: "/zk", nodes: map[string]*existing{
-		"/zk":     {&pb.Stat{Created: 1}, &pb.ZKNodeRecord{Origin: rootOrigin}},
-		"/zk/app": {&pb.Stat{}, &pb.ZKNodeRecord{Origin: first.mark()}},
+		"/zk":     {&pb.Stat{Created: 1}, &pb.ZKNodeRecord{Origin: first.mark() | first.pathMark("/") | rootBit}},
+		"/zk/app": {&pb.Stat{}, &pb.ZKNodeRecord{Origin: first.mark() | first.pathMark("/app")}},
 	}}
 	for _, source := range []*Tree{first, second} {
 		if _, err := source.Plan(to, transfer.Options{}); (err != nil) != (source == first) {
@@ -185,6 +185,36 @@ func TestANodeThatTheSourceHasDeletedIsFoundAtAnyAddressAndUnderANewParent(t *te
 		}
 		must(transfer.Commit(t.Context(), c, must(plan(first))[0].Ops))
 		if _, err := plan(second); !errors.Is(err, bastion.ErrConflict) || !strings.Contains(err.Error(), "/q") {
+			t.Errorf("%s: got %v", mount, err)
+		}
+	}
+}
+
+func TestASecondImportFromAnotherAddressIsRefusedOnlyIfItsSourceMayHaveDeletedTheCopies(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	at := func(path string, ctime int64, created int32) *node {
+		return &node{path: path, acl: open, stat: &zk.Stat{Ctime: ctime, Mtime: ctime, Cversion: 2 * created}}
+	}
+	app := &Tree{chroot: "/app", nodes: []*node{at("/", 5, 1), at("/old", 6, 0)}}
+	whole := &Tree{chroot: "/", nodes: []*node{at("/", 0, 1), at("/app", 5, 1), at("/app/old", 6, 0)}}
+	for mount, each := range map[string]struct {
+		first, second *Tree
+		isRefused     bool
+	}{
+		"/remade":       {app, &Tree{chroot: "/app", mayBeRemade: true, nodes: []*node{at("/", 8, 0)}}, true},
+		"/emptied":      {app, &Tree{chroot: "/app", nodes: []*node{at("/", 5, 1)}}, true},
+		"/remade-below": {whole, &Tree{chroot: "/", nodes: []*node{at("/", 0, 2), at("/app", 8, 0)}}, true},
+		"/another":      {app, &Tree{chroot: "/app", nodes: []*node{at("/", 8, 0)}}, false},
+		"/other-chroot": {app, &Tree{chroot: "/web", mayBeRemade: true, nodes: []*node{at("/", 8, 3)}}, false},
+		"/other-root":   {app, &Tree{chroot: "/", nodes: []*node{at("/", 0, 3)}}, false},
+	} {
+		plan := func(source *Tree) ([]*pb.Txn, error) {
+			return source.Plan(must(Survey(t.Context(), c, mount, mount, func(int) {})), transfer.Options{Overwrite: true})
+		}
+		must(transfer.Commit(t.Context(), c, must(plan(each.first))[0].Ops))
+		each.second.servers = "b"
+		_, err := plan(each.second)
+		if namesOld := strings.HasSuffix(fmt.Sprint(err), "/old"); (err != nil) != each.isRefused || namesOld != each.isRefused {
 			t.Errorf("%s: got %v", mount, err)
 		}
 	}

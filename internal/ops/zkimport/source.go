@@ -100,6 +100,8 @@ type Tree struct {
 	chroot     string
 	nodes      []*node // parents first
 	Ephemerals int     // that were left out
+
+	mayBeRemade bool // its root may have been deleted, and made again
 }
 
 type node struct {
@@ -137,7 +139,9 @@ func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
 	if len(tree.nodes) == 0 {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "the ZooKeeper has no persistent node at %s", s.root)
 	}
-	return tree, nil
+	var err error
+	tree.mayBeRemade, err = s.mayBeRemade()
+	return tree, err
 }
 
 func (s *Source) takeChildren(parent *node) (children []*node) {
