@@ -61,7 +61,7 @@ func (r *rig) ToClient(id zk.ConnID, packet []byte) {
 	}
 	xid, zxid, code := c.body.Header()
 	if xid > 0 {
-		c.seen = uint64(zxid)
+		c.seen = zxid
 	}
 	switch {
 	case xid == zkpacket.PingXid:
