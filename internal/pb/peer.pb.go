@@ -301,8 +301,9 @@ type PeerMessage struct {
 	// On HEARTBEAT_REPLY: the sender's round trip to a majority without the master, in nanoseconds. Zero if it is not known.
 	MajorityTrip int64 `protobuf:"varint,171,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
 	// On HEARTBEAT and its reply: the members that have long answered none of the sender's pings.
-	Silences       []*PeerSilence `protobuf:"bytes,172,rep,name=silences,proto3" json:"silences,omitempty"`
-	CountsSilences bool           `protobuf:"varint,173,opt,name=counts_silences,json=countsSilences,proto3" json:"counts_silences,omitempty"` // with those, even if there are none; an earlier release counts none
+	Silences []*PeerSilence `protobuf:"bytes,172,rep,name=silences,proto3" json:"silences,omitempty"`
+	// The sender's release has cell version 7, whatever the cell is at. So it counts silences, and heeds identified.
+	SupportsVersion7 bool `protobuf:"varint,173,opt,name=supports_version7,json=supportsVersion7,proto3" json:"supports_version7,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -705,9 +706,9 @@ func (x *PeerMessage) GetSilences() []*PeerSilence {
 	return nil
 }
 
-func (x *PeerMessage) GetCountsSilences() bool {
+func (x *PeerMessage) GetSupportsVersion7() bool {
 	if x != nil {
-		return x.CountsSilences
+		return x.SupportsVersion7
 	}
 	return false
 }
@@ -1795,7 +1796,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xa7\x11\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xab\x11\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1860,8 +1861,8 @@ const file_peer_proto_rawDesc = "" +
 	"\bapplying\x18\x97\x01 \x01(\bR\bapplying\x12\x1b\n" +
 	"\bsuspects\x18\xaa\x01 \x01(\bR\bsuspects\x12$\n" +
 	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x124\n" +
-	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12(\n" +
-	"\x0fcounts_silences\x18\xad\x01 \x01(\bR\x0ecountsSilences\x12.\n" +
+	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12,\n" +
+	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +

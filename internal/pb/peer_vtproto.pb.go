@@ -68,9 +68,9 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.CountsSilences {
+	if m.SupportsVersion7 {
 		i--
-		if m.CountsSilences {
+		if m.SupportsVersion7 {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1728,7 +1728,7 @@ func (m *PeerMessage) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.CountsSilences {
+	if m.SupportsVersion7 {
 		n += 3
 	}
 	if m.UnixSeconds != nil {
@@ -3310,7 +3310,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 173:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CountsSilences", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsVersion7", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3327,7 +3327,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.CountsSilences = bool(v != 0)
+			m.SupportsVersion7 = bool(v != 0)
 		case 181:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixSeconds", wireType)

@@ -66,6 +66,12 @@ func init() {
 			edit("V4-proposeMembers", "err != nil", "false")},
 		{"history", "an empty disk answers for a former member", catcher{"consensus", "TestEmptiedFormerMemberHelpsNoOldDisks"},
 			never("vouch-quorumOf")},
+		{"history", "an empty disk answers an earlier release", catcher{"consensus", "TestOneUpgradedReplicaKeepsOldDisksFromElecting"},
+			edit("vouch-couldMislead", "h.self.anonymous", "false")},
+		{"history", "an old disk votes for an earlier release beside an empty one", catcher{"consensus", "TestOneUpgradedReplicaKeepsOldDisksFromElecting"},
+			edit("vouch-couldMislead-2", "> 0", "< 0")},
+		{"history", "an earlier release commits beside an empty disk", catcher{"consensus", "TestOneUpgradedReplicaKeepsAnOldMasterFromCommitting"},
+			never("vouch-roundToEcho")},
 		{"history", "the refusal names too few images", catcher{"consensus", "TestRefusalNamesEveryImageIfMoreThanABareMajorityStay"},
 			edit("vouch-electsWithoutFormers", "staying > bareMajority", "bareMajority < 0")},
 	}...)

@@ -48,7 +48,7 @@ func (mf *messageFilter) accepts(now clock.Instant, msg *pb.PeerMessage, ld *lea
 		}
 		return false
 	case me.member == 0 && fromMaster(msg) && msg.ToRun != mf.self.run:
-		mf.announceRun(msg)
+		mf.announceRun(now, msg)
 		return false
 	case me.member == 0 && fromMaster(msg):
 		mf.self.identity = identity{cell: msg.Cell, member: msg.ToId}
@@ -66,9 +66,10 @@ func (mf *messageFilter) accepts(now clock.Instant, msg *pb.PeerMessage, ld *lea
 
 // announceRun tells a master of this run, which has no identity yet. It takes one only from a message
 // that names the run: any other may be a late one, for a member that has since been removed.
-func (mf *messageFilter) announceRun(call *pb.PeerMessage) {
+func (mf *messageFilter) announceRun(now clock.Instant, call *pb.PeerMessage) {
 	reply := mf.self.reply(pb.PeerMessage_HEARTBEAT_REPLY, call, call.Term)
-	reply.Round, reply.MembersFlushed = call.Round, mf.log.membersFlushed()
+	reply.Round = mf.follower.peers.roundToEcho(now, call)
+	reply.MembersFlushed = mf.log.membersFlushed()
 	mf.out.send(reply)
 }
 

@@ -96,7 +96,6 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT || msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		msg.Silences = n.peers.silences(n.ticks.last)
-		msg.CountsSilences = true
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		n.reportHealth(n.ticks.last, msg)

@@ -175,7 +175,7 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	if msg.Term >= n.self.term {
 		n.follower.heardFromMaster(now, msg)
-		n.follower.master.round = max(n.follower.master.round, msg.Round)
+		n.follower.master.round = max(n.follower.master.round, n.peers.roundToEcho(now, msg))
 		n.follower.master.commit = max(n.follower.master.commit, msg.Commit)
 		if msg.Kind == pb.PeerMessage_HEARTBEAT {
 			n.log.laggards = msg.Laggards

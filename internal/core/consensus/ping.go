@@ -52,7 +52,8 @@ type path struct {
 
 	recent [64]time.Duration // the last round trips, newest first; zero where there have been too few
 
-	skew skew // see wallclock.go
+	skew            skew          // see wallclock.go
+	identifiedUntil clock.Instant // see oldmaster.go
 
 	member     uint64        // the id that has the name
 	silentFrom time.Duration // on the listening clock: see silence.go
@@ -200,6 +201,7 @@ func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run {
 		p.answered(now, clock.Instant(msg.Round))
 		p.silentFrom = h.self.listening.read(now)
+		h.noteIdentified(now, msg)
 	}
 }
 

@@ -76,7 +76,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 		f.inDoubt, f.reported, f.reportedAt = msg.InDoubt, true, now
 		f.narrow = msg.Narrow
 		f.silences = msg.Silences
-		f.countsSilences = msg.CountsSilences
+		f.countsSilences = msg.SupportsVersion7
 		f.suspects = msg.Suspects // mutant:P10-suspects
 		f.majorityTrip = time.Duration(msg.MajorityTrip)
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches // mutant:P10-update-2

@@ -55,7 +55,7 @@ func (s *localReplica) message(kind pb.PeerMessage_Kind, to peer, term uint64) *
 		From: s.name, FromId: s.identity.member, FromRun: s.run,
 		To: to.name, ToId: to.id, ToRun: to.run,
 		RejoinState: s.state, ProofIndex: s.proof.index, ProofTerm: s.proof.term, ConfiguredMembers: s.listed,
-		Identified: s.state == lost && !s.anonymous,
+		Identified: s.state == lost && !s.anonymous, SupportsVersion7: true,
 	}
 }
 

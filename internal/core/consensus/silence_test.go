@@ -128,7 +128,7 @@ func TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension(t *testing.T) {
 	c.intercept = func(m *pb.PeerMessage) bool {
 		if m.From != upgraded.name {
 			m.Silences = nil
-			m.CountsSilences = false
+			m.SupportsVersion7 = false
 		}
 		return false
 	}

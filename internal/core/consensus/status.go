@@ -119,6 +119,8 @@ func (f *follower) describe(now clock.Instant, r *rejoin) string {
 	switch {
 	case master != "" && (!r.isProven() || r.catchUp.pending):
 		return "catching up with " + master
+	case f.self.anonymous && f.waitReason != "":
+		return f.waitReason
 	case members == nil:
 		return "the disk is empty, or was damaged and set aside: waiting for a master to send the cell's state; " +
 			"if most disks are so, see 'bastion backup --data'"

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// upgradeOnly makes the other replicas act as the last release does: they count any lost replica, and identify none.
+func (c *cell) upgradeOnly(upgraded *replica) {
+	c.intercept = func(m *pb.PeerMessage) bool {
+		m.SupportsVersion7 = m.To != upgraded.name // so that they withhold nothing
+		m.Identified = m.To != upgraded.name
+		return false
+	}
+}
+
+func TestOneUpgradedReplicaKeepsOldDisksFromElecting(t *testing.T) {
+	for upgraded := range 2 {
+		c, master, rest := servingCell(t, 3, leavingEmptyDisks)
+		former := rest[0]
+		disks := append(disksOf(master, rest[1]), image{})
+		c.replace(master, former)
+		c.images = ImagesDestroyed
+		c.add(master)
+		c.add(master)
+		c.wantVoters(master, 5)
+		c.write(master, 1)
+		c.upgradeOnly(rest[upgraded])
+		if c.electsInThePast(disks, master, rest[1], former) {
+			c.fail("two old disks of five elected a master that lacks a write")
+		}
+	}
+}
+
+func TestOneUpgradedReplicaKeepsAnOldMasterFromCommitting(t *testing.T) {
+	for upgraded := range 2 {
+		c, master, rest := servingCell(t, 3, leavingEmptyDisks)
+		c.crash(rest...)
+		c.run(10 * time.Millisecond)
+		before := master.node.log.commit
+		c.upgradeOnly(rest[upgraded])
+		rest[0].restartWith(image{})
+		rest[1].start()
+		c.never("it committed", func() bool { return master.node.log.commit > before })
+	}
+}
+
+func TestDiskIsReplacedUnderAnOldMasterWithNoVouch(t *testing.T) {
+	c, master, rest := servingCell(t, 3, leavingEmptyDisks)
+	c.upgradeOnly(rest[0])
+	for life := range 50 { // so that a run dies at each step of its admission
+		rest[0].restartWith(image{})
+		c.run(time.Duration(life) * time.Millisecond)
+		rest[0].restartWith(image{})
+		if c.settle() != master {
+			c.fail("it took a change of master")
+		}
+	}
+}
+
+func TestPowerCutInAnUpgradeNeedsAVouchOnlyForAnEmptyDisk(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		c, _, rest := servingCell(t, size, leavingEmptyDisks)
+		upgraded := rest[0]
+		c.upgradeOnly(upgraded)
+		upgraded.crash()
+		c.settle() // so that its log is too short to win
+		c.cutPower(c.replicas...)
+		c.settle()
+
+		c.crash(c.replicas...)
+		upgraded.restartWith(image{})
+		c.start(c.replicas...)
+		upgraded.awaitDetail(vouchAdvice("--empty", upgraded.name))
+		upgraded.node.VouchEmpty()
+		c.settle()
+	}
+}
+
+// The empty disk answers no ping, so the voter learns of the vouch by its own campaign.
+func TestUpgradedVoterHelpsAnOldCandidateBesideAVouchedEmptyDisk(t *testing.T) {
+	c, old, rest := servingCell(t, 3, leavingEmptyDisks)
+	voter, emptied := rest[0], rest[1]
+	voter.crash()
+	c.settle()
+	c.intercept = func(m *pb.PeerMessage) bool {
+		m.SupportsVersion7 = m.From != old.name
+		return false
+	}
+	c.crash(c.replicas...)
+	emptied.restartWith(image{})
+	c.start(c.replicas...)
+	voter.awaitDetail(vouchAdvice("--empty", emptied.name))
+	emptied.node.VouchEmpty()
+	c.settle()
+}
