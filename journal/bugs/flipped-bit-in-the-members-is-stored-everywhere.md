@@ -10,4 +10,4 @@
 
 **Tests.** `TestAlteredMembersAreNotProposed`, `TestSealCoversEveryField` and `TestReplicaWithAnAlteredMemberStopsAndKeepsItsDisk`.
 
-**Cost.** A hash of a few dozen words, about twice in each turn of the loop. It was not measured. The ids in a change that is announced and not yet proposed are a copy, which has no checksum for that one commit.
+**Cost.** A hash of a few dozen words, about twice in each turn of the loop. It was not measured. A change that is announced and not yet proposed got [its own checksum](announced-members-had-no-checksum.md) later.

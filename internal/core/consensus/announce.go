@@ -31,6 +31,7 @@ type voterChange struct {
 	members      membership
 	images       Images
 	announcement uint64 // its index
+	seal         uint64 // see seal.go
 }
 
 // changeMembers proposes a new membership, or announces it if the voters differ. If it succeeds the caller must drain raft.
@@ -46,6 +47,7 @@ func (ld *leader) changeMembers(now clock.Instant, members membership, images Im
 		return ErrBusy
 	}
 	ld.change = &voterChange{members: members, images: images, announcement: ld.last}
+	ld.change.seal = ld.change.checksum()
 	return nil
 }
 
@@ -60,7 +62,11 @@ func (ld *leader) advanceChange(now clock.Instant) (proposed bool) {
 	if change == nil || !ld.serving(now) {
 		return false
 	}
-	if ld.checkOverlap(now, change.members, change.images) != nil || ld.tracker.spare(now, change.members) < 0 {
+	isAltered := change.seal != change.checksum()
+	if isAltered {
+		ld.out.warn("an announced change of members fails its checksum, and is withdrawn: check this machine's memory")
+	}
+	if isAltered || ld.checkOverlap(now, change.members, change.images) != nil || ld.tracker.spare(now, change.members) < 0 {
 		ld.change = nil
 		ld.stamps.dueAt = now // the next stamp withdraws the announcement
 		return false

@@ -31,9 +31,7 @@ func (p Position) sealed(earlier Position) Position {
 func (p Position) checksum() uint64 {
 	h := wordHash(0).add(p.founding.configHash, uint64(p.founding.raised), uint64(p.grownTo), uint64(p.lease.length))
 	h = h.add(p.founding.nonces...).add(p.ancestors...)
-	for _, m := range p.members {
-		h = h.add(xxhash.Sum64String(m.Name), xxhash.Sum64String(m.Addr), m.ID).addFlag(m.Learner)
-	}
+	h = h.addMembers(p.members)
 	var admitted wordHash // a sum, since a map has no order
 	for member, a := range p.admissions {
 		admitted += wordHash(0).add(member, a.run, a.index, a.term)
@@ -43,6 +41,11 @@ func (p Position) checksum() uint64 {
 		h = h.add(uint64(old.left)).add(old.voters...)
 	}
 	return uint64(h)
+}
+
+// checksum covers a change of voters, which stays in memory from its announcement until it is proposed.
+func (c *voterChange) checksum() uint64 {
+	return uint64(wordHash(0).add(c.announcement).addFlag(bool(c.images)).addMembers(c.members))
 }
 
 // A wordHash changes with any one of its words, since each step can be undone.
@@ -61,4 +64,11 @@ func (h wordHash) addFlag(isSet bool) wordHash {
 		return h.add(1)
 	}
 	return h.add(0)
+}
+
+func (h wordHash) addMembers(members membership) wordHash {
+	for _, m := range members {
+		h = h.add(xxhash.Sum64String(m.Name), xxhash.Sum64String(m.Addr), xxhash.Sum64String(m.Replaces), m.ID).addFlag(m.Learner)
+	}
+	return h
 }

@@ -18,6 +18,19 @@ func TestAlteredMembersAreNotProposed(t *testing.T) {
 	}
 }
 
+func TestAlteredAnnouncementIsWithdrawn(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	c.add(master)
+	remove := func() { c.check(master.node.RemoveMember(master.clock(), ImagesMayExist, rest[0].name)) }
+	isRemoved := func() bool { return master.store.at.members.find(rest[0].name) < 0 }
+	remove()
+	announced := master.node.leader.change.members
+	announced[announced.find(rest[1].name)].Addr = rest[1].name + ":3"
+	c.never("the altered members were committed", isRemoved)
+	remove()
+	c.await("the change is made when it is asked for again", isRemoved)
+}
+
 func TestSealCoversEveryField(t *testing.T) {
 	if fields := reflect.TypeFor[Position]().NumField(); fields != 10 {
 		t.Fatalf("a Position has %d fields: add the new one to its checksum, and here", fields)
@@ -31,6 +44,7 @@ func TestSealCoversEveryField(t *testing.T) {
 		func(p *Position) { p.members[0].Addr = "a:3" },
 		func(p *Position) { p.members[0].ID ^= 1 },
 		func(p *Position) { p.members[0].Learner = true },
+		func(p *Position) { p.members[0].Replaces = "b" },
 		func(p *Position) { p.grownTo ^= 1 },
 		func(p *Position) { p.admissions = admissions{4: p.admissions[5]} },
 		func(p *Position) { p.admissions[5] = admission{run: 1} },
