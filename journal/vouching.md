@@ -54,4 +54,4 @@ Two more losses, which need no vouch, and were in `10c139ec`: see [the bug](bugs
 
 - When too few replicas are proven, as after a power cut, an empty disk beside a bare majority needs `vouch --empty`: one of three, two of five, or one of five beside a suspended voter.
 - A cell that needs a suspended voter waits until each missing voter answers, so a lost machine must first be replaced by an empty one.
-- A candidate that runs an earlier release counts an empty disk as it did. A lost replica of such a release is always anonymous, and must be upgraded to take `vouch --empty`.
+- A candidate that runs an earlier release [gets no answer from an empty disk](bugs/earlier-release-counted-an-empty-disk.md) without a vouch. A lost replica of such a release is always anonymous, and must be upgraded to take `vouch --empty`.

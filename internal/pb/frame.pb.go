@@ -247,10 +247,12 @@ type Welcome struct {
 	// are running, and those that this server has known to be. Either may be cut short, which costs only more greetings.
 	LiveProxies   []string `protobuf:"bytes,61,rep,name=live_proxies,json=liveProxies,proto3" json:"live_proxies,omitempty"`
 	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
-	Zone          string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
-	ProxyZones    []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From a replica: the addresses of the members that do not answer it, and so may have passed to another cell.
+	SilentReplicas []string `protobuf:"bytes,63,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
+	Zone           string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
+	ProxyZones     []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -384,6 +386,13 @@ func (x *Welcome) GetLiveProxies() []string {
 func (x *Welcome) GetFormerProxies() []string {
 	if x != nil {
 		return x.FormerProxies
+	}
+	return nil
+}
+
+func (x *Welcome) GetSilentReplicas() []string {
+	if x != nil {
+		return x.SilentReplicas
 	}
 	return nil
 }
@@ -1072,7 +1081,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\x96\x04\n" +
+	"\x06TUNNEL\x10\x05\"\xbf\x04\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1089,7 +1098,8 @@ const file_frame_proto_rawDesc = "" +
 	"\twent_back\x18Z \x01(\bR\bwentBack\x12\x1c\n" +
 	"\tancestors\x18< \x03(\x06R\tancestors\x12!\n" +
 	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
-	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\x12\x12\n" +
+	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\x12'\n" +
+	"\x0fsilent_replicas\x18? \x03(\tR\x0esilentReplicas\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1f\n" +
 	"\vproxy_zones\x18G \x03(\tR\n" +
 	"proxyZones\"2\n" +

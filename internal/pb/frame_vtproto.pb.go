@@ -216,6 +216,17 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.SilentReplicas) > 0 {
+		for iNdEx := len(m.SilentReplicas) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentReplicas[iNdEx])
+			copy(dAtA[i:], m.SilentReplicas[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentReplicas[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
 	if len(m.FormerProxies) > 0 {
 		for iNdEx := len(m.FormerProxies) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FormerProxies[iNdEx])
@@ -1123,6 +1134,12 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if len(m.FormerProxies) > 0 {
 		for _, s := range m.FormerProxies {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SilentReplicas) > 0 {
+		for _, s := range m.SilentReplicas {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2183,6 +2200,38 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FormerProxies = append(m.FormerProxies, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentReplicas", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentReplicas = append(m.SilentReplicas, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

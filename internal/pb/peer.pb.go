@@ -1300,8 +1300,10 @@ type PeerIdentity struct {
 	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// While its log has no PeerStamp: the time of day at which it last learned of a commit, to within an hour.
 	LastCommitUnixNanos int64 `protobuf:"varint,20,opt,name=last_commit_unix_nanos,json=lastCommitUnixNanos,proto3" json:"last_commit_unix_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Its counts as they lately were, for its next run. An earlier release drops them.
+	Silences      []*PeerSilence `protobuf:"bytes,21,rep,name=silences,proto3" json:"silences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerIdentity) Reset() {
@@ -1367,6 +1369,13 @@ func (x *PeerIdentity) GetLastCommitUnixNanos() int64 {
 		return x.LastCommitUnixNanos
 	}
 	return 0
+}
+
+func (x *PeerIdentity) GetSilences() []*PeerSilence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
 }
 
 // A PeerMembership lists all replicas, sorted by name.
@@ -1948,13 +1957,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tcommitted\x18\x05 \x01(\x04R\tcommittedJ\x04\b\x0f\x10\x10\"\xb9\x01\n" +
+	"\tcommitted\x18\x05 \x01(\x04R\tcommittedJ\x04\b\x0f\x10\x10\"\xee\x01\n" +
 	"\fPeerIdentity\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x124\n" +
 	"\bfounding\x18\x03 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x123\n" +
-	"\x16last_commit_unix_nanos\x18\x14 \x01(\x03R\x13lastCommitUnixNanos\"H\n" +
+	"\x16last_commit_unix_nanos\x18\x14 \x01(\x03R\x13lastCommitUnixNanos\x123\n" +
+	"\bsilences\x18\x15 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\"H\n" +
 	"\x0ePeerMembership\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.bastion.v1.PeerMemberR\amembersJ\x04\b\x0f\x10\x10\"W\n" +
 	"\tPeerLease\x12\x14\n" +
@@ -2043,18 +2053,19 @@ var file_peer_proto_depIdxs = []int32{
 	20, // 9: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
 	6,  // 10: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
 	9,  // 11: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	8,  // 12: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	16, // 13: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
-	12, // 14: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	13, // 15: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	9,  // 16: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	10, // 17: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	15, // 18: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 12: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
+	8,  // 13: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	16, // 14: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	12, // 15: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	13, // 16: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	9,  // 17: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	10, // 18: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	15, // 19: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

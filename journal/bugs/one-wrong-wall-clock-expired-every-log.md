@@ -13,4 +13,7 @@ We did not take a plain median everywhere: two machines that boot in 1970 would 
 
 **Tests.** `TestOneWrongWallClockMakesNoLogExpire`, `TestStampOfAClockThatHasJustJumpedIsReplacedAtOnce`, and two that see that right clocks are left alone.
 
-**Cost.** Seven bytes in each pong, and a reading of the wall clock at each of a master's ticks. If most clocks are wrong alike, a right master now stamps as they would. Where only two voters are up, neither can be corrected.
+**Cost.** Seven bytes in each pong, and a reading of the wall clock at each of a master's ticks. If most clocks are wrong alike, a right master now stamps as they would.
+
+**One against one.** At first neither could be corrected where only two voters were up. Now the log breaks the tie, but only while the cell has a master, since only then is it known to be fresh.
+Otherwise one clock that had gone back with its disk could renew an expired log. `TestLogBreaksATieOfWallClocks` shows it. A clock that is wrong from its process's start is corrected only once that has seen a master.

@@ -11,14 +11,14 @@ Each process counted the 50 s by its own pings, in memory.
 ## Fix
 
 Heartbeats and their replies carry the sender's counts. A replica takes them up for the members that it has not heard since it started.
-They are durations, so no clocks are compared. To keep them on disk would also cover a restart of all at once, but needs a new record; that is left open.
+They are durations, so no clocks are compared. For a restart of all at once, each replica also saves them beside its log, in steps of 5 s. An earlier release ignores that field.
 
 ## Test
 
-`TestRestartsInTurnDoNotPutOffASuspension`. `TestKnownIssueRestartOfEveryProcessAtOncePutsOffASuspension` shows what is left.
+`TestRestartsInTurnDoNotPutOffASuspension`, `TestRestartOfEveryProcessAtOnceDoesNotPutOffASuspension` and `TestSilenceThatHasEndedIsNotRecalledAfterARestart`.
 
 ## Cost
 
-About 20 bytes in each heartbeat and reply for each silent member.
+About 20 bytes in each heartbeat and reply for each silent member, and at most eleven more syncs for each silence.
 A replica of an earlier release tells no counts. At first we took that for a count of zero, and an independent test found that a handover in an upgrade then began the 50 s again.
 A master now leaves such a replica out (`TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension`).

@@ -24,6 +24,7 @@ def welcome(server):
         replicas=[m.Address(member) for member in server.get("members", [])],
         live_proxies=server.get("live", []),
         former_proxies=server.get("former", []),
+        silent_replicas=server.get("silent", []),
         ancestors=server.get("ancestors", []),
     )
 

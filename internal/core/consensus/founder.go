@@ -32,6 +32,7 @@ func (f *founder) recallIdentity(disk Disk) error {
 		return fmt.Errorf("cannot read this replica's identity (%w): run the version that wrote it, or empty its disk", err)
 	}
 	f.log.calendar.recallDate(saved.LastCommitUnixNanos, disk)
+	f.log.silences = saved.Silences
 	if saved.Cell != 0 {
 		f.self.identity.member = saved.Member
 	}

@@ -19,6 +19,7 @@ type raftLog struct {
 	tail       tail
 	limits     logLimits
 	laggards   laggards
+	silences   silences        // as last saved
 	commit     uint64          // raft's, as of the last call to Node.observe
 	position   Position        // of the last entry handed out
 	electorate electorate      // follows from position and tail; see updateElectorate
@@ -39,7 +40,9 @@ type raftLog struct {
 func (l *raftLog) isFounding() bool { return l.position.Index == 1 && l.position.founding.cell() == 0 }
 
 // meta returns the Meta for a Write.
-func (l *raftLog) meta() []byte { return l.self.meta(l.position.founding, l.calendar.lastCommit) }
+func (l *raftLog) meta() []byte {
+	return l.self.meta(l.position.founding, l.calendar.lastCommit, l.silences)
+}
 
 // recover makes the log agree with the store. A log that does not lead to
 // the store's position is worthless: the store holds all of it that was

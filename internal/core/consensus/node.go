@@ -110,7 +110,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	case msg.GetKind() == pb.PeerMessage_PONG:
 		n.peers.handlePong(now, msg)
-		n.peers.compareWallClocks(now, msg)
+		n.peers.compareWallClocks(now, msg, n.follower.knownMaster(now) != "")
 		n.follower.timer.backoff.notePong(now, msg.From)
 		return
 	case msg.GetKind() == pb.PeerMessage_PROBE_REPLY:
@@ -120,6 +120,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	}
 	n.peers.adoptSilences(now, msg.Silences)
+	n.peers.noteReached(now, msg)
 	switch msg.Kind {
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
 		n.handleAppend(now, msg)

@@ -54,6 +54,7 @@ type path struct {
 
 	skew            skew          // see wallclock.go
 	identifiedUntil clock.Instant // see oldmaster.go
+	reachedUntil    clock.Instant // see Node.Reaches
 
 	member     uint64        // the id that has the name
 	silentFrom time.Duration // on the listening clock: see silence.go
@@ -176,7 +177,7 @@ func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 		}
 		p := h.paths[m.Name]
 		if p == nil || p.member != m.ID {
-			p = &path{member: m.ID, silentFrom: h.self.listening.read(now)}
+			p = &path{member: m.ID, silentFrom: h.self.listening.read(now) - h.log.silences.of(m.ID)}
 		}
 		p.sent(now)
 		current[m.Name] = p
@@ -185,6 +186,7 @@ func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 		h.out.send(msg)
 	}
 	h.paths = current
+	h.saveSilences(now)
 }
 
 // hasDoubts reports whether the master, which may be this replica, seems slow or has just let a ping wait.
@@ -264,4 +266,16 @@ func (n *Node) RoundTrips(now clock.Instant) map[string]time.Duration {
 		}
 	}
 	return trips
+}
+
+// Reaches reports whether a member has lately answered this replica. One whose disk is empty answers all but pings.
+func (n *Node) Reaches(now clock.Instant, name string) bool {
+	p := n.peers.paths[name]
+	return p != nil && now < p.reachedUntil || n.peers.paths.answers(now, name)
+}
+
+func (h *peerHealth) noteReached(now clock.Instant, msg *pb.PeerMessage) {
+	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run && msg.Kind != pb.PeerMessage_REFUSAL {
+		p.reachedUntil = now.Add(absentAfter)
+	}
 }

@@ -5,8 +5,10 @@ package consensus
 // A master counts that for its own term. For the time before, every replica counts by its pings, and tells
 // its counts in heartbeats and their replies. One that has restarted takes them up. One that was itself
 // cut off has counted too much, so a master goes by the least count of the replicas that it hears.
+// Each also saves its counts beside its log, in case they all restart at once.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -52,6 +54,20 @@ func (h *peerHealth) silences(now clock.Instant) (counts silences) {
 		}
 	}
 	return counts
+}
+
+// saveSilences writes the counts in coarse steps, so at most ten times for each silence, and once when it ends.
+func (h *peerHealth) saveSilences(now clock.Instant) {
+	counts, step := h.silences(now), max(h.cfg.SuspendAfter/10, absentAfter)
+	for _, s := range counts {
+		s.Nanoseconds = int64(min(time.Duration(s.Nanoseconds).Truncate(step), h.cfg.SuspendAfter))
+	}
+	counts = slices.DeleteFunc(counts, func(s *pb.PeerSilence) bool { return s.Nanoseconds == 0 })
+	isSaved := slices.EqualFunc(counts, h.log.silences, func(a, b *pb.PeerSilence) bool { return a.Member == b.Member && a.Nanoseconds == b.Nanoseconds })
+	if !isSaved && !h.log.diskIsBehind() && !h.self.diskFull {
+		h.log.silences = counts
+		h.log.write(Write{Meta: h.log.meta(), Sync: true})
+	}
 }
 
 // adoptSilences takes up another replica's counts, for the members that this run has never heard.

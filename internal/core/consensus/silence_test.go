@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // pauseAsFollowerDies has the master wake to the replies of a follower that has long been dead.
@@ -105,7 +103,7 @@ func TestReplicaThatWasCutOffDoesNotTakeThatForAnothersSilence(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestartOfEveryProcessAtOncePutsOffASuspension(t *testing.T) {
+func TestRestartOfEveryProcessAtOnceDoesNotPutOffASuspension(t *testing.T) {
 	c, master, rest := servingCell(t, 3, suspendingAfter(8*time.Second))
 	rest[0].crash()
 	c.run(6 * time.Second)
@@ -114,12 +112,25 @@ func TestKnownIssueRestartOfEveryProcessAtOncePutsOffASuspension(t *testing.T) {
 	c.start(master, rest[1])
 	c.run(5 * time.Second)
 	master = c.awaitMaster()
-	knownbug.Expect(t, func() error {
-		if !master.hasSuspension(rest[0]) {
-			return errors.New("the wait began again")
-		}
-		return nil
-	})
+	if !master.hasSuspension(rest[0]) {
+		c.fail("the wait began again")
+	}
+}
+
+func TestSilenceThatHasEndedIsNotRecalledAfterARestart(t *testing.T) {
+	c, master, rest := servingCell(t, 3, suspendingAfter(8*time.Second))
+	rest[0].kill()
+	c.run(7 * time.Second)
+	rest[0].start()
+	c.run(time.Second)
+	for _, r := range c.replicas {
+		r.kill()
+	}
+	c.start(master, rest[1])
+	c.run(6 * time.Second)
+	if c.awaitMaster().hasSuspension(rest[0]) {
+		c.fail("it was suspended early")
+	}
 }
 
 func TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension(t *testing.T) {

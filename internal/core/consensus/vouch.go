@@ -63,10 +63,8 @@ func (r *rejoin) noteEntry(index, term uint64) {
 	}
 }
 
-// CannotDoWithout reports whether a voter is silent, and the cell needs a suspended one, so that no vouch can end the wait.
-func (n *Node) CannotDoWithout(now clock.Instant, name string) bool {
-	return blamesSuspension(n.follower.waitReason) && name != n.cfg.Name && !n.peers.paths.answers(now, name)
-}
+// NeedsEveryVoter reports whether the cell needs a suspended voter, so that no vouch can make up for a silent one.
+func (n *Node) NeedsEveryVoter() bool { return blamesSuspension(n.follower.waitReason) }
 
 // weighLoss returns the worth of a lost run's answer.
 func (c runInfo) weighLoss() support {

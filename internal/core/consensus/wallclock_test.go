@@ -64,3 +64,28 @@ func TestWallClocksThatAreRightToADayAreNotCorrected(t *testing.T) {
 	c.run(2 * pingEvery)
 	c.never("the master went by the others", func() bool { return !master.node.log.calendar.now().Equal(master.timeOfDay()) })
 }
+
+// The third voter is dead, so the clocks are one against one.
+func TestLogBreaksATieOfWallClocks(t *testing.T) {
+	for _, wallError := range []time.Duration{30 * day, -30 * day} {
+		for wrong := range 2 {
+			for last := range 2 {
+				c, master, rest := servingCell(t, 3, suspendingSoon)
+				rest[1].crash()
+				c.awaitSuspension(master, rest[1])
+				living := []*replica{master, rest[0]}
+				living[wrong].wallError = wallError
+				c.run(2 * pingEvery)
+				for _, next := range []*replica{rest[0], master}[:last+1] { // each term has a new stamp
+					from := c.settle()
+					c.check(from.node.HandOver(from.clock(), next.name, nil))
+					c.await("it is master", next.holdsLease)
+					c.run(time.Second)
+				}
+				living[wrong].wallError = 0
+				c.cutPower(living...)
+				c.settle()
+			}
+		}
+	}
+}

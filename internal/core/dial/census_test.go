@@ -29,6 +29,7 @@ type server struct {
 	Name                  string
 	NoMaster              bool `json:"no_master"`
 	Members, Live, Former []string
+	Silent                []string
 	Ancestors             []uint64
 }
 
@@ -36,6 +37,7 @@ func (w world) welcomeAt(addr string) *pb.Welcome {
 	for _, s := range w.Servers {
 		if slices.Contains(s.At, addr) {
 			welcome := &pb.Welcome{Replica: "r", Cell: s.Name, CellId: s.ID, NoMaster: s.NoMaster, LiveProxies: s.Live, FormerProxies: s.Former, Ancestors: s.Ancestors}
+			welcome.SilentReplicas = s.Silent
 			for _, member := range s.Members {
 				welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: member})
 			}

@@ -37,7 +37,7 @@ func (c *Census) Means(id uint64, purpose Purpose) bool {
 	if !slices.Contains(candidates, id) {
 		return false
 	}
-	if c.cfg.Cell.Identity.IsIDOf(c.cells[id].welcome) || c.accountsForAll(id) {
+	if c.cfg.Cell.Identity.IsIDOf(c.cells[id].welcome) || c.accountsForAll(id) && c.hearsMost(id) {
 		return true
 	}
 	isNamed := c.cfg.Certified || c.cfg.Cell.Identity != "" // mutant:identity-Means
@@ -66,6 +66,19 @@ func (c *Census) accountsForAll(id uint64) bool {
 	}
 	share := c.shareOf(owned)
 	return share.owned == share.servers
+}
+
+// hearsMost reports whether a cell that lists every given server has a majority without its silent members. Another cell may run there.
+func (c *Census) hearsMost(id uint64) bool {
+	silent := c.serversAt(c.cells[id].welcome.SilentReplicas...)
+	if len(silent) == 0 {
+		return true
+	}
+	heard := map[string]bool{}
+	for _, server := range c.servers {
+		heard[server] = c.answers[server] == id || !slices.Contains(silent, server)
+	}
+	return c.isMajority(heard)
 }
 
 // ownedBy returns the given servers that are a cell's. An answer beats any list. A member that

@@ -12,7 +12,8 @@ package node
 // its own address can be elected by those that have not.
 //
 // A cell that needs a suspended voter must hear every other, even one whose machine is gone (consensus/vouch.go).
-// So a replica then looks for a silent voter where its own list has it. That is only to elect a master, and logs nothing.
+// So a replica then looks for a silent voter where its own list has it and where the log has it, by turns, since the list
+// may be out of date, or lead to another cell. That is only to elect a master, and logs nothing.
 //
 // Otherwise a replica goes by its own list only while the log has its address wrong (see Replicas). So a
 // move is logged whole or not at all: those that it moves must find every other member in the log.
@@ -33,6 +34,8 @@ const (
 	listLife  = 4 * listEvery
 	// settleTime lets a list reach a member that it has at the wrong address, and that member's own list come back.
 	settleTime = 3 * listEvery
+	// searchTurn is for how many exchanges a silent voter is sought at one address. That allows for a dial and a campaign.
+	searchTurn = 24
 )
 
 // addressLists holds the members' --members lists, where those differ from the log.
@@ -42,14 +45,14 @@ type addressLists struct {
 
 	meant map[string]uint64 // the id of each member that has been seen in the log at the address that own has for it
 
-	sought map[memberKey]string // where this replica looks for each voter that the cell could not do without
+	sought map[memberKey]int // for each voter that the cell could not do without, in how many exchanges it has since been silent
 
 	byMember map[string]addressList
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
 	dueAt    clock.Instant
 	settleAt clock.Instant     // until then, just after a start, members have yet to say that they stay
 	sending  bool              // own was worth sending at the last exchange
-	moving   bool              // some new address has had support lately
+	moving   bool              // some new address has had support lately, or may have it
 	doubts   int               // for how many more exchanges that holds without any
 	unlogged map[string]string // those addresses, once the lists have settled
 }
@@ -142,17 +145,44 @@ func (l *addressLists) forgetReplaced(members []consensus.Member) {
 	}
 }
 
-// seek updates sought. A voter is sought at its listed address until that is logged, or it says that it has not moved.
-func (l *addressLists) seek(now clock.Instant, members []consensus.Member, isNeeded func(name string) bool) {
-	sought := map[memberKey]string{}
+// seek updates sought. A search lasts until the voter's listed address is logged, or it says that it has not moved.
+func (l *addressLists) seek(now clock.Instant, members []consensus.Member, c *consensus.Node) {
+	sought := map[memberKey]int{}
 	for _, m := range members {
-		listed := cmp.Or(pb.FindAddress(l.own, m.Name).GetAddr(), m.Addr)
-		mayHaveMoved := listed != m.Addr && now >= l.stays[m.Name]
-		if mayHaveMoved && (l.sought[keyOf(m)] != "" || isNeeded(m.Name)) {
-			sought[keyOf(m)] = listed
+		misses, wasSought := l.sought[keyOf(m)]
+		switch {
+		case m.Name == l.name, !l.listsElsewhere(m), now < l.stays[m.Name]:
+		case c.Reaches(now, m.Name):
+			if wasSought {
+				sought[keyOf(m)] = misses
+			}
+		case wasSought, c.NeedsEveryVoter():
+			sought[keyOf(m)] = misses + 1
 		}
 	}
 	l.sought = sought
+}
+
+// soughtAt returns a member's listed address while that has its turn in a search, or else "".
+func (l *addressLists) soughtAt(m consensus.Member) string {
+	if misses, isSought := l.sought[keyOf(m)]; isSought && misses/searchTurn%2 == 0 {
+		return pb.FindAddress(l.own, m.Name).GetAddr()
+	}
+	return ""
+}
+
+// listsElsewhere reports whether this replica's list has a member at another address than the log has.
+func (l *addressLists) listsElsewhere(m consensus.Member) bool {
+	return cmp.Or(pb.FindAddress(l.own, m.Name).GetAddr(), m.Addr) != m.Addr
+}
+
+// awaitsList reports whether this replica's list moves both itself and another, which answers but has sent no list.
+func (l *addressLists) awaitsList(now clock.Instant, members []consensus.Member, c *consensus.Node) bool {
+	movesItself := func(m consensus.Member) bool { return m.Name == l.name && l.listsElsewhere(m) }
+	owesList := func(m consensus.Member) bool {
+		return !m.Learner && l.listsElsewhere(m) && l.says(now, m, m.Name) == "" && c.Reaches(now, m.Name)
+	}
+	return slices.ContainsFunc(members, movesItself) && slices.ContainsFunc(members, owesList)
 }
 
 // isWorthSending reports whether this replica's list differs from the log, or another's has this replica at the wrong address.
@@ -181,7 +211,7 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	l.dueAt = now.Add(listEvery)
 	members := c.Position().Members()
 	l.forgetReplaced(members)
-	l.seek(now, members, func(name string) bool { return c.CannotDoWithout(now, name) })
+	l.seek(now, members, c)
 	l.sending = l.isWorthSending(now, members)
 	for _, m := range members {
 		switch {
@@ -199,7 +229,7 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	if l.doubts = max(l.doubts-1, 0); len(supported) > 0 {
 		l.doubts = int(l.timeToHearOfMove() / listEvery)
 	}
-	l.moving = l.doubts > 0
+	l.moving = l.doubts > 0 || l.awaitsList(now, members, c)
 	l.settleAt = cmp.Or(l.settleAt, now.Add(settleTime))
 	if now < l.settleAt {
 		return nil

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestRemovalIsNotAcknowledgedBeforeItIsFlushed(t *testing.T) {
@@ -277,7 +275,7 @@ func TestMasterAddsNobodyJustAfterTheListsOfAMoveHaveLapsed(t *testing.T) {
 
 // A follower that kept its address answers a moved master at once, but sends it no list until its own lists have settled.
 // If it keeps restarting they never do, so the master keeps its majority and hears no list.
-func TestKnownIssueMasterThatHearsNoListsAddsAMemberDuringAMove(t *testing.T) {
+func TestMasterThatHearsNoListsAddsNoMemberDuringAMove(t *testing.T) {
 	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:2"}, &pb.Address{Name: "c", Addr: "c:2"})
 	heard := ""
 	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
@@ -295,12 +293,9 @@ func TestKnownIssueMasterThatHearsNoListsAddsAMemberDuringAMove(t *testing.T) {
 	}
 	heard = ""
 	c.run(5 * time.Second)
-	knownbug.Expect(t, func() error {
-		if reply := master.administer(add); !strings.Contains(reply.Error.GetMessage(), "has been moved") {
-			return fmt.Errorf("the answer is %v", reply)
-		}
-		return nil
-	})
+	if reply := master.administer(add); !strings.Contains(reply.Error.GetMessage(), "has been moved") {
+		t.Errorf("once it hears none, the answer is %v", reply)
+	}
 }
 
 // One member's list proves nothing. It may only spell that member's address in another way, and then is never logged.

@@ -146,4 +146,14 @@ func TestVoterThatTheCellCannotDoWithoutIsSoughtAtItsListedAddress(t *testing.T)
 	if c.run(5 * time.Second); survivor.addressOfC() != "c:2" {
 		t.Errorf("it is not sought, though the status is %v", survivor.node.Status(c.now))
 	}
+	if c.run(5 * time.Second); survivor.addressOfC() != "c:1" {
+		t.Error("it is never called where the log has it, though the list may be out of date")
+	}
+	if c.run(5 * time.Second); survivor.addressOfC() != "c:2" {
+		t.Error("its listed address gets no second turn")
+	}
+	away = ""
+	if c.run(6 * time.Second); survivor.addressOfC() != "c:2" {
+		t.Error("the search went on after it had answered")
+	}
 }

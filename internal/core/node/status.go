@@ -74,7 +74,7 @@ func (n *Node) Replicas() []*pb.Address {
 	}
 	replicas := make([]*pb.Address, len(members))
 	for i, m := range members {
-		replicas[i] = &pb.Address{Name: m.Name, Addr: cmp.Or(n.lists.unlogged[m.Name], n.lists.sought[keyOf(m)], m.Addr)}
+		replicas[i] = &pb.Address{Name: m.Name, Addr: cmp.Or(n.lists.unlogged[m.Name], n.lists.soughtAt(m), m.Addr)}
 	}
 	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
 	hasMoved := func(m consensus.Member) bool { return m.Name == n.cfg.Consensus.Name && m.Addr != given(m.Name) }
@@ -84,4 +84,14 @@ func (n *Node) Replicas() []*pb.Address {
 		}
 	}
 	return replicas
+}
+
+// SilentReplicas returns the addresses of the other members that do not answer this one.
+func (n *Node) SilentReplicas(now clock.Instant) (addrs []string) {
+	for _, r := range n.Replicas() {
+		if r.Name != n.cfg.Consensus.Name && !n.consensus.Reaches(now, r.Name) {
+			addrs = append(addrs, r.Addr)
+		}
+	}
+	return addrs
 }

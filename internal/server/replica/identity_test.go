@@ -5,10 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -144,5 +147,22 @@ func TestReplicaStartedBesideAStrayServesClients(t *testing.T) {
 		must(t, err)
 		must(t, c.Close())
 		must(t, cell.Replicas[1].Close())
+	}
+}
+
+func TestWelcomeNamesTheMembersThatDoNotAnswer(t *testing.T) {
+	cell, _ := startCell(t)
+	must(t, cell.Replicas[2].Abort())
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	for silent := []string(nil); !slices.Equal(silent, []string{cell.Configs[2].ListenAddr()}); time.Sleep(50 * time.Millisecond) {
+		nc, welcome, err := wire.Dial(ctx, wire.DialerFrom(nil), cell.Configs[0].ListenAddr(), &pb.Hello{})
+		if ctx.Err() != nil {
+			t.Fatalf("it names %q", silent)
+		}
+		if err == nil {
+			must(t, nc.Close())
+			silent = welcome.SilentReplicas
+		}
 	}
 }

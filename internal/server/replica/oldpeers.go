@@ -11,7 +11,6 @@ import (
 const sharedVersion = 3
 
 // refuseOld returns why this replica does not work with one of such a release, or nil if it does (V3).
-// Its own proxy goes by that too, since in an upgrade the master may be such a replica.
 //
 // Below that version its first entry as master would halt the other, which nobody has agreed to.
 // Above it, the other can only be on an old or empty disk.
@@ -29,6 +28,15 @@ func (r *Replica) refuseOld() *pb.Error {
 	default:
 		return pb.Errorf(pb.Code_INVALID, format, r.cfg.Name, v, "upgrade that one")
 	}
+}
+
+// refuseOldMaster is refuseOld for the replica's own proxy, which in an upgrade must serve from such a master.
+// A replica that has no state is in no upgrade yet, and what it has found may be old images of former members (P13).
+func (r *Replica) refuseOldMaster() *pb.Error {
+	if r.status.Load().GetVersion() == 0 {
+		return pb.Errorf(pb.Code_INVALID, "%s serves from a master of an earlier release only once it has joined that cell", r.cfg.Name)
+	}
+	return r.refuseOld()
 }
 
 // versionOfLog returns the highest cell version in the entries that the store has yet to apply, or 0.

@@ -59,6 +59,7 @@ type Replica struct {
 	status   atomic.Pointer[pb.ReplicaStatus]
 	cell     atomic.Uint64 // its id, once known
 	metrics  atomic.Pointer[Metrics]
+	silent   atomic.Pointer[[]string] // see pb.Welcome.SilentReplicas
 
 	loggedVersion uint32 // versionOfLog at the start, if the store was then below sharedVersion
 
@@ -96,7 +97,7 @@ func start(cfg Config) (r *Replica, err error) {
 		return nil, errors.Join(err, r.disk.close())
 	}
 	r.status.Store(r.node.Status(clock.Now())) // for refuseOld
-	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.budget(), r.refuseOld, cfg.Logger); err != nil {
+	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.budget(), r.refuseOldMaster, cfg.Logger); err != nil {
 		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
 	}
 	r.proxy.PublishedAt(cfg.self().Addr)

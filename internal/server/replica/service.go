@@ -23,6 +23,9 @@ func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = refusal
 	case hello.Role == pb.Hello_CLIENT:
 		w = s.proxy.Welcome(hello)
+		if silent := s.silent.Load(); silent != nil {
+			w.SilentReplicas = *silent
+		}
 	case hello.Cell == "":
 		w.Error = pb.Errorf(pb.Code_INVALID, "a server must say which cell it belongs to")
 	case isOldPeer(hello): // mutant:V3-Welcome

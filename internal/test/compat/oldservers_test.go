@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
+	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -93,4 +94,21 @@ func TestProxyThatStandsAloneRefusesAnOldReplica(t *testing.T) {
 		t.Error("it logged no refusal")
 	}
 	check(t, p.Close())
+}
+
+func TestReplicaThatHasJoinedNoCellServesFromNoOldMaster(t *testing.T) {
+	addr, _ := startOldReplica(t, "127.0.0.1:0")
+	refused, seen := context.WithCancel(t.Context())
+	cfg := singleReplica(t, "old")
+	cfg.Name = "r2"
+	cfg.Members = []replica.Member{{Name: "r1", Addr: addr}, {Name: "r2", Addr: cfg.Members[0].Addr}}
+	cfg.Logger = slog.New(slog.NewTextHandler(logWatch{"only once it has joined", seen}, nil))
+	r, err := replica.Start(cfg)
+	check(t, err)
+	select {
+	case <-refused.Done():
+	case <-time.After(testcell.Timeout):
+		t.Error("it logged no refusal")
+	}
+	check(t, r.Abort())
 }

@@ -113,15 +113,13 @@ class Census:
         candidates = self._candidates()
         if cell_id not in candidates:
             return False
-        if self._cell.has_id_of(self._cells[cell_id].welcome) or self._accounts_for_all(cell_id):
+        if self._cell.has_id_of(self._cells[cell_id].welcome) or (self._accounts_for_all(cell_id) and self._hears_most(cell_id)):
             return True
         if self._is_named and len(candidates) == 1 and not self._unheard():
             return True
         if any(has_name(server) and server not in self._resolved for server in self._unheard()):
             return False  # it is not known how many servers there are
-        owned, servers, addresses = self._share_of(self._owned_by(cell_id))
-        # It also needs a part in half of the addresses as they were given, or one stale name for a whole cell would outweigh all the rest.
-        return 2 * owned > servers and 2 * addresses >= len(self._given)
+        return self._is_majority(self._owned_by(cell_id))
 
     def doubt(self) -> str:
         """Say why no cell is meant, and what to give in place of these addresses. It is empty if one is meant, or if none has answered."""
@@ -146,6 +144,16 @@ class Census:
         listed = set(self._servers_at(known.members() + known.live_proxies())) if known.has_master() else set()
         owned, servers, _ = self._share_of((listed - self._answers.keys()).union(self._servers_of(cell_id)))
         return owned == servers
+
+    def _hears_most(self, cell_id: int) -> bool:
+        """Report whether a cell that lists every given server has a majority without its silent members. Another cell may run there."""
+        silent = set(self._servers_at(self._cells[cell_id].welcome.silent_replicas)).difference(self._servers_of(cell_id))
+        return not silent or self._is_majority(set(self._servers_at(self._given)) - silent)
+
+    def _is_majority(self, claimed: set[str]) -> bool:
+        owned, servers, addresses = self._share_of(claimed)
+        # It also needs a part in half of the addresses as they were given, or one stale name for a whole cell would outweigh all the rest.
+        return 2 * owned > servers and 2 * addresses >= len(self._given)
 
     def _owned_by(self, cell_id: int) -> set[str]:
         """An answer beats any list. A member that is listed may be dead, and its address another cell's, so it must first have had its time."""

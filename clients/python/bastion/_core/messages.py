@@ -319,6 +319,7 @@ class Welcome:
     ancestors: list[int] = repeated(60, "fixed64")
     live_proxies: list[str] = repeated(61, "string")
     former_proxies: list[str] = repeated(62, "string")
+    silent_replicas: list[str] = repeated(63, "string")
     zone: str = scalar(70, "string")
     proxy_zones: list[str] = repeated(71, "string")
     went_back: bool = scalar(90, "bool")
