@@ -18,14 +18,10 @@ import (
 	"fmt"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/recipe"
 )
-
-// passTimeout is how long past the end of its context a party may take to record that it passes. It covers a failover.
-const passTimeout = 5 * time.Second
 
 // A Barrier holds its callers until so many wait at once, and then lets those go. Later ones make up the next round.
 type Barrier struct {
@@ -50,6 +46,9 @@ func (b Barrier) Wait(ctx context.Context, party string) error {
 		return fmt.Errorf("%w: a party's name must not be empty or have a slash, as %q does", bastion.ErrInvalid, party)
 	}
 	if err := checkDir(b.Dir); err != nil {
+		return err
+	}
+	if passed, err := b.resumePass(ctx, party); passed || err != nil {
 		return err
 	}
 	w := &waiter{Barrier: b, party: party}
@@ -136,24 +135,6 @@ func (w *waiter) confirm(ctx context.Context, s barrierState, place string) erro
 		return bastion.ErrConflict // with another call of the same party
 	}
 	return err
-}
-
-// pass deletes the party's confirmations. If it returned nil with one left, the party's next call would pass alone.
-func (w *waiter) pass(ctx context.Context, s barrierState) error {
-	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(passTimeout, cancel) })()
-	if err := w.remove(longer, s.unheardPasses(w.party)); err != nil {
-		w.mayHaveConfirmed = true // or an earlier call has
-		return w.giveUp(ctx, err)
-	}
-	for ticket, party := range s.partyOf {
-		if party == w.party && ticket <= s.passed && ticket != w.ticket {
-			_, _ = w.Client.Delete(ctx, w.file(party+ticketSeparator+ticket)) // if it is another session's, it goes with that
-		}
-	}
-	_ = w.hold.Release(ctx) // which goes on, and has the others look at the gate again
-	return nil
 }
 
 // giveUp begins to withdraw the waiter, and returns the error of its call.

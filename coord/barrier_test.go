@@ -2,6 +2,7 @@ package coord_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -141,11 +142,22 @@ func TestAllOfARoundPassUnderAQuotaOfWrites(t *testing.T) {
 	}
 }
 
+// waitImpatiently gives up at random moments, and tries again, until it passes or fails for another reason.
+func waitImpatiently(ctx context.Context, b coord.Barrier, party string) error {
+	for patience := 2 * time.Millisecond; ; patience = min(patience+patience/2, time.Minute) {
+		err := b.Wait(cancelledAfter(ctx, rand.N(patience)), party)
+		if !errors.Is(err, context.Canceled) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 func TestPartiesThatKeepGivingUpStayInStep(t *testing.T) {
 	t.Parallel()
 	const parties = 3
-	cell := bastiontest.Start(t)
-	ctx := cell.Context()
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer stop()
 	var arrived [20]atomic.Int32
 	var all sync.WaitGroup
 	for i := range parties {
@@ -153,11 +165,10 @@ func TestPartiesThatKeepGivingUpStayInStep(t *testing.T) {
 		all.Go(func() {
 			for round := range arrived {
 				arrived[round].Add(1)
-				for patience := 2 * time.Millisecond; b.Wait(cancelledAfter(ctx, rand.N(patience)), fmt.Sprint(i)) != nil; patience += patience / 2 {
-					if ctx.Err() != nil {
-						t.Errorf("party %d was left behind in round %d", i, round)
-						return
-					}
+				if err := waitImpatiently(ctx, b, fmt.Sprint(i)); err != nil {
+					t.Errorf("party %d was left behind in round %d: %v", i, round, err)
+					stop()
+					return
 				}
 				if n := arrived[round].Load(); n != parties {
 					t.Errorf("round %d opened with %d", round, n)

@@ -3,7 +3,9 @@
 import contextlib
 
 from . import _clock, _threads, errors, op
+from ._core import messages
 from ._core.protocol import NEVER, SECOND
+from ._driver import Outcome
 from ._hold import Hold
 from ._recipe import await_children, children, out_of_jeopardy, retry_over_quota
 from .client import Client
@@ -75,6 +77,10 @@ class _State:
         return [name for ticket, name in self.confirmations.items() if ticket not in self.party_of]
 
 
+def _may_pass(cause: errors.Error) -> errors.UnknownOutcome:
+    return errors._in_doubt(cause, "the round may pass with this party")
+
+
 class Waiter:
     def __init__(self, client: Client, path: str, parties: int, party: str) -> None:
         self._client = client
@@ -86,21 +92,70 @@ class Waiter:
         self._ticket = ""
         self._round: str | None = None  # the last ticket of the full round that its party was last seen in
         self._may_have_confirmed = False
+        self._is_recording = False  # it belongs to the driver's thread
 
     def wait(self, deadline: int) -> None:
+        # Once the confirmations have gone, nothing in the cell says that the party has yet to hear so.
+        untold, key = self._client._untold_passes, (self._path, self._party)
+        if earlier := untold.get(key):
+            self._await_record(earlier, deadline)
+            if untold.pop(key, None) is earlier and earlier.result is True:
+                return
+        recorded: Outcome[bool] = Outcome()
+        state = None
         try:
             retry_over_quota(lambda: self._take_ticket(deadline), deadline)
             state = await_children(self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline))
-            self._may_have_confirmed = True  # or an earlier call has
-            # With one of these left, the party's next call would pass alone.
-            self._remove(state.unheard_passes(self._party), min(deadline + _PASS_TIMEOUT, NEVER))
-            self._remove_earlier_tickets(state, deadline)
+            self._start_record(state, recorded)
         except BaseException as e:
+            if state:  # it was interrupted just as it passed
+                self._start_record(state, recorded)
+                raise
             self._give_up()
             if self._may_have_confirmed and isinstance(e, errors.Error):
-                raise errors._in_doubt(e, "the round may pass with this party") from None
+                raise _may_pass(e) from None
             raise
-        self._place._start_release()  # which has the others look at the gate again
+        self._await_record(recorded, min(deadline + _PASS_TIMEOUT, NEVER))
+        if isinstance(recorded.result, errors.Error):
+            raise _may_pass(recorded.result)
+        self._remove_earlier_tickets(state, deadline)
+        untold.pop(key, None)
+
+    def _start_record(self, state: _State, recorded: Outcome[bool]) -> None:
+        """Delete the party's confirmations, even after the caller has given up. With one left, its next call would pass alone.
+
+        The outcome is whether this deleted any, and so no other call has passed in its place. It may be called more than once.
+        """
+        driver, names = self._client._driver, state.unheard_passes(self._party)
+
+        def start() -> None:
+            if not self._is_recording:
+                self._is_recording = True
+                delete_next(False)
+
+        def delete_next(is_own: bool) -> None:
+            if names:
+                txn = messages.Txn([op.delete(f"{self._path}/{names.pop()}")._message])
+                driver.session.commit(txn, lambda result: deleted(result, is_own), NEVER)
+            else:
+                self._place._start_release()  # which has the others look at the gate again
+                recorded.set(is_own)
+
+        def deleted(result: messages.Reply | errors.Error, is_own: bool) -> None:
+            if isinstance(result, (messages.Reply, errors.NotFound)):
+                driver.post(lambda: delete_next(is_own or isinstance(result, messages.Reply)))
+            else:
+                self._may_have_confirmed = True  # or an earlier call has
+                self._give_up()
+                recorded.set(result)
+
+        self._client._untold_passes[self._path, self._party] = recorded
+        driver.post(start)
+
+    def _await_record(self, recorded: Outcome[bool], deadline: int) -> None:
+        driver = self._client._driver
+        if not driver.wait(recorded.signal, recorded.is_set, deadline):
+            raise _may_pass(driver.no_answer())
 
     def _take_ticket(self, deadline: int) -> None:
         self._place = _Place(self._client)

@@ -148,6 +148,31 @@ class CoordTest(unittest.TestCase):
         for party in "ab":
             self.assertRaises(TIMED_OUT, barrier.wait, party, timeout=0.2)
 
+    def test_a_party_whose_pass_was_in_doubt_counts_once(self) -> None:
+        a, b = (coord.Barrier(self.cell.connect(), "/untold", 2) for _ in range(2))
+        commit, wait, answers = a.client._session.commit, a.client._driver.wait, []
+
+        def keep_the_answer_to_a_pass(txn, done, *args):
+            is_pass = "/confirmed." in txn.ops[0].path and not answers
+            return commit(txn, (lambda result: answers.append(lambda: done(result))) if is_pass else done, *args)
+
+        def interrupt_once_it_is_kept(signal, ready, deadline, *_):
+            is_ready = wait(signal, lambda: ready() or answers, deadline, 0.01)
+            if answers:
+                raise KeyboardInterrupt
+            return is_ready
+
+        with ThreadPoolExecutor(1) as pool, mock.patch.object(a.client._session, "commit", keep_the_answer_to_a_pass):
+            other = pool.submit(b.wait, "b", timeout=PATIENCE)
+            with mock.patch.object(a.client._driver, "wait", interrupt_once_it_is_kept):
+                self.assertRaises(KeyboardInterrupt, a.wait, "a", timeout=PATIENCE)
+            other.result()
+        self.assertRaises(errors.ClaimInDoubt, a.wait, "a", timeout=0)
+        a.client._driver.post(answers[0])
+        a.wait("a", timeout=PATIENCE)
+        self.assertRaises(TIMED_OUT, a.wait, "a", timeout=0.2)
+        self.assertRaises(TIMED_OUT, b.wait, "b", timeout=0.2)
+
     def test_a_party_that_comes_back_behind_others_takes_its_old_place(self):
         client = self.cell.connect()
         barrier = coord.Barrier(client, "/behind", 2)
