@@ -35,7 +35,8 @@ type Barrier struct {
 //
 // A call that fails was not counted, unless its error is ErrUnknownOutcome too. Each party gives a name of its own,
 // such as its host's, so that it counts once if it tries again, or is restarted, before its session has ended:
-// if the round has passed with it meanwhile, the new call returns at once.
+// if the round has passed with it meanwhile, the new call returns at once. One that calls again within
+// 250 ms, on the same client, keeps its place and counts as having waited throughout.
 //
 // A write that a quota refuses is tried again for 30 s. If ctx ends just as the caller passes, Wait may take 5 s more.
 func (b Barrier) Wait(ctx context.Context, party string) error {
@@ -52,7 +53,7 @@ func (b Barrier) Wait(ctx context.Context, party string) error {
 		return err
 	}
 	w := &waiter{Barrier: b, party: party}
-	if err := recipe.RetryOverQuota(ctx, func() error { return w.takeTicket(ctx) }); err != nil {
+	if err := w.getTicket(ctx); err != nil {
 		return err
 	}
 	var seen barrierState
@@ -124,7 +125,7 @@ func (w *waiter) confirm(ctx context.Context, s barrierState, place string) erro
 		}
 	}
 	steps := []bastion.Op{bastion.OpCheck(w.file(gateName), bastion.IfGeneration(s.generation))}
-	if earlier, ok := s.confirmations[place]; ok {
+	for _, earlier := range s.confirmations[place] {
 		steps = append(steps, bastion.OpDelete(w.file(earlier)))
 	}
 	_, err := w.Client.Commit(ctx, append(steps, bastion.OpCreate(w.file(s.confirmationName(place)), nil))...)
@@ -137,13 +138,12 @@ func (w *waiter) confirm(ctx context.Context, s barrierState, place string) erro
 	return err
 }
 
-// giveUp begins to withdraw the waiter, and returns the error of its call.
+// giveUp leaves the ticket to be taken over or withdrawn, and returns the error of its call.
 func (w *waiter) giveUp(ctx context.Context, cause error) error {
+	w.leaveTicket()
 	if !w.mayHaveConfirmed {
-		_ = w.hold.Release(ctx) // which goes on
 		return cause
 	}
-	go w.withdraw(context.WithoutCancel(ctx))
 	if ctx.Err() != nil {
 		return gaveUpInDoubt(ctx)
 	}
@@ -152,7 +152,12 @@ func (w *waiter) giveUp(ctx context.Context, cause error) error {
 
 // withdraw deletes a ticket that may be confirmed, unless it has passed: then it stays for the party's next call.
 // It rewrites the gate in the same change, which stops whoever has seen the confirmation and is about to open it.
-func (w *waiter) withdraw(ctx context.Context) {
+func (w *waiter) withdraw() {
+	ctx := context.Background()
+	if !w.mayHaveConfirmed {
+		_ = w.hold.Release(ctx) // it fails only if the session has ended
+		return
+	}
 	err := await(ctx, w.Client, w.Dir, func(bastion.Listing) (bool, error) {
 		err := recipe.RetryOverQuota(ctx, func() error { return w.deleteUnlessPassed(ctx) })
 		return err == nil, err

@@ -144,6 +144,8 @@ func TestAllOfARoundPassUnderAQuotaOfWrites(t *testing.T) {
 
 // waitImpatiently gives up at random moments, and tries again, until it passes or fails for another reason.
 func waitImpatiently(ctx context.Context, b coord.Barrier, party string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
 	for patience := 2 * time.Millisecond; ; patience = min(patience+patience/2, time.Minute) {
 		err := b.Wait(cancelledAfter(ctx, rand.N(patience)), party)
 		if !errors.Is(err, context.Canceled) || ctx.Err() != nil {
@@ -156,7 +158,7 @@ func TestPartiesThatKeepGivingUpStayInStep(t *testing.T) {
 	t.Parallel()
 	const parties = 3
 	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
-	ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var arrived [20]atomic.Int32
 	var all sync.WaitGroup

@@ -21,12 +21,12 @@ const (
 
 // A barrierState is what a barrier's files say.
 type barrierState struct {
-	passed        string            // the last ticket that may pass
-	generation    uint64            // of the gate
-	last          string            // the last ticket of the next round, or "" if that is not full
-	newest        string            // the newest ticket of any party in that round, which may be after last
-	partyOf       map[string]string // by ticket
-	confirmations map[string]string // their files' names, by ticket
+	passed        string              // the last ticket that may pass
+	generation    uint64              // of the gate
+	last          string              // the last ticket of the next round, or "" if that is not full
+	newest        string              // the newest ticket of any party in that round, which may be after last
+	partyOf       map[string]string   // by ticket
+	confirmations map[string][]string // their files' names, by ticket. One that was given up may land beside a later one.
 }
 
 // read takes the gate first, so a change that is guarded by its generation has missed no withdrawal.
@@ -35,7 +35,7 @@ func (b Barrier) read(ctx context.Context) (barrierState, error) {
 	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
 		return barrierState{}, err
 	}
-	s := barrierState{passed: gate.Data, generation: gate.Generation, partyOf: map[string]string{}, confirmations: map[string]string{}}
+	s := barrierState{passed: gate.Data, generation: gate.Generation, partyOf: map[string]string{}, confirmations: map[string][]string{}}
 	if s.passed > fmt.Sprintf("%020d", gate.Generation) {
 		s.passed = "" // a ticket is older than the gate that holds it, so this was copied from another cell
 	}
@@ -48,7 +48,7 @@ func (b Barrier) read(ctx context.Context) (barrierState, error) {
 			s.partyOf[e.Name[i+1:]] = e.Name[:i]
 		} else if rest, ok := strings.CutPrefix(e.Name, confirmationPrefix); ok {
 			ticket, _, _ := strings.Cut(rest, ".")
-			s.confirmations[ticket] = e.Name
+			s.confirmations[ticket] = append(s.confirmations[ticket], e.Name)
 		}
 	}
 	s.last, s.newest = s.nextRound(b.Parties)
@@ -89,7 +89,7 @@ func (s barrierState) confirmationName(ticket string) string {
 
 // hasConfirmed reports whether a ticket is confirmed for the next round as it now stands.
 func (s barrierState) hasConfirmed(ticket string) bool {
-	return s.confirmations[ticket] == s.confirmationName(ticket)
+	return slices.Contains(s.confirmations[ticket], s.confirmationName(ticket))
 }
 
 func (s barrierState) confirmedParties() int {
@@ -104,9 +104,9 @@ func (s barrierState) confirmedParties() int {
 
 // unheardPasses returns the confirmations of a party's tickets that have passed.
 func (s barrierState) unheardPasses(party string) (names []string) {
-	for ticket, name := range s.confirmations {
+	for ticket, its := range s.confirmations {
 		if ticket <= s.passed && s.partyOf[ticket] == party {
-			names = append(names, name)
+			names = append(names, its...)
 		}
 	}
 	return names
@@ -114,9 +114,9 @@ func (s barrierState) unheardPasses(party string) (names []string) {
 
 // orphans returns the confirmations whose tickets have gone.
 func (s barrierState) orphans() (names []string) {
-	for ticket, name := range s.confirmations {
+	for ticket, its := range s.confirmations {
 		if s.partyOf[ticket] == "" {
-			names = append(names, name)
+			names = append(names, its...)
 		}
 	}
 	return names

@@ -68,7 +68,9 @@ func (it *Item) remove(ctx context.Context, r *removal) {
 		return
 	}
 	// The consumer may try other steps only if the item is known to be unchanged.
-	if _, err := it.client.Commit(ctx, bastion.OpCheck(it.Path, bastion.IfGeneration(it.dataGeneration))); err != nil {
+	// A quota could refuse a mere check. Two deletions always fail, and with ErrNotFound if the guard holds.
+	_, err := it.client.Commit(ctx, bastion.OpDelete(it.Path, bastion.IfGeneration(it.dataGeneration)), bastion.OpDelete(it.Path))
+	if !errors.Is(err, bastion.ErrNotFound) {
 		_ = it.Release(ctx) // the conflict is what the caller must hear
 	}
 }

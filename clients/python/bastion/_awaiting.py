@@ -115,10 +115,16 @@ async def turn_to_read(driver: Driver, deadline: int) -> asyncio.Semaphore:
     if deadline == NEVER or not turns.locked():
         await turns.acquire()
         return turns
+    turn = asyncio.ensure_future(turns.acquire())
     try:
-        await asyncio.wait_for(turns.acquire(), _clock.remaining(deadline))
-    except asyncio.TimeoutError:
-        raise driver.no_answer() from None
+        await asyncio.wait([turn], timeout=_clock.remaining(deadline))  # before Python 3.12, wait_for can swallow a cancellation
+        if not turn.done():
+            raise driver.no_answer()
+        turn.result()
+    except BaseException:
+        if not turn.cancel() and not turn.cancelled():
+            turns.release()
+        raise
     return turns
 
 

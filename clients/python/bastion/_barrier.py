@@ -1,6 +1,9 @@
 """One call of Barrier.wait. The protocol is that of the Go package coord, whose barrier.go explains it."""
 
 import contextlib
+import threading
+import time
+from collections.abc import Callable
 
 from . import _clock, _threads, errors, op
 from ._core import messages
@@ -13,6 +16,7 @@ from .values import Entry
 
 _TICKET = "+"
 _CONFIRMATION = "confirmed."
+_RETRY_GAP = 0.25  # seconds for which a call that has failed leaves its ticket for the next to take over
 _PASS_TIMEOUT = 5 * SECOND  # for how long past its deadline a party may take to record that it passes. It covers a failover.
 
 
@@ -30,13 +34,13 @@ class _State:
         self.passed = passed if passed <= f"{generation:020d}" else ""  # the last ticket that may pass
         self.generation = generation  # of the gate
         self.party_of: dict[str, str] = {}  # by ticket
-        self.confirmations: dict[str, str] = {}  # their files' names, by ticket
+        self.confirmations: dict[str, str] = {}  # their tickets, by their files' names. One that was given up may land beside a later one.
         for entry in entries:
             party, _, ticket = entry.name.rpartition(_TICKET)
             if party:
                 self.party_of[ticket] = party
             elif entry.name.startswith(_CONFIRMATION):
-                self.confirmations[entry.name.split(".")[1]] = entry.name
+                self.confirmations[entry.name] = entry.name.split(".")[1]
         self.last = ""  # the last ticket of the next round, if that is full
         self.newest = ""  # the newest ticket of any party in that round, which may be after last
         self._find_round(parties)
@@ -63,18 +67,22 @@ class _State:
 
     def has_confirmed(self, ticket: str) -> bool:
         """Whether a ticket is confirmed for the next round as it now stands."""
-        return self.confirmations.get(ticket) == self.confirmation_name(ticket)
+        return self.confirmation_name(ticket) in self.confirmations
 
     def confirmed_parties(self) -> int:
         return len({party for ticket, party in self.party_of.items() if self.has_confirmed(ticket)})
 
     def unheard_passes(self, party: str) -> list[str]:
         """Return the confirmations of a party's tickets that have passed."""
-        return [name for ticket, name in self.confirmations.items() if ticket <= self.passed and self.party_of.get(ticket) == party]
+        return [name for name, ticket in self.confirmations.items() if ticket <= self.passed and self.party_of.get(ticket) == party]
 
     def orphans(self) -> list[str]:
         """Return the confirmations whose tickets have gone."""
-        return [name for ticket, name in self.confirmations.items() if ticket not in self.party_of]
+        return [name for name, ticket in self.confirmations.items() if ticket not in self.party_of]
+
+
+# By client, barrier and party, the calls that have just failed. The Go package's barrierretry.go says why.
+_left_tickets: dict[tuple[Client, str, str], "Waiter"] = {}
 
 
 def _may_pass(cause: errors.Error) -> errors.UnknownOutcome:
@@ -92,6 +100,8 @@ class Waiter:
         self._ticket = ""
         self._round: str | None = None  # the last ticket of the full round that its party was last seen in
         self._may_have_confirmed = False
+        self._left_until = 0  # once it has given up, when its ticket may no longer be taken over
+        self._is_spoken_for = threading.Lock()  # by whoever is to use or withdraw that ticket
         self._is_recording = False  # it belongs to the driver's thread
 
     def wait(self, deadline: int) -> None:
@@ -104,7 +114,8 @@ class Waiter:
         recorded: Outcome[bool] = Outcome()
         state = None
         try:
-            retry_over_quota(lambda: self._take_ticket(deadline), deadline)
+            if not self._take_over_ticket(deadline):
+                retry_over_quota(lambda: self._take_ticket(deadline), deadline)
             state = await_children(self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline))
             self._start_record(state, recorded)
         except BaseException as e:
@@ -157,6 +168,24 @@ class Waiter:
         if not driver.wait(recorded.signal, recorded.is_set, deadline):
             raise _may_pass(driver.no_answer())
 
+    def _take_over_ticket(self, deadline: int) -> bool:
+        """Use the one that the party has just left, unless that has passed: another call may have used its pass."""
+        left = _left_tickets.get((self._client, self._path, self._party))
+        if left is None or _clock.now() >= left._left_until:
+            return False
+        try:
+            if not left._is_spoken_for.acquire(blocking=False):
+                return False
+            self._place, self._ticket, self._may_have_confirmed = left._place, left._ticket, left._may_have_confirmed
+            state = self._read(deadline)
+            if self._ticket > state.passed and self._ticket in state.party_of:
+                return True
+        except errors.Jeopardy:
+            pass
+        self._place, self._ticket, self._may_have_confirmed = _Place(self._client), "", False
+        left._on_thread(left._withdraw)
+        return False
+
     def _take_ticket(self, deadline: int) -> None:
         self._place = _Place(self._client)
         self._place._make(deadline, op.create_sequential(f"{self._path}/{self._party}{_TICKET}", parents=True, ephemeral=True))
@@ -195,8 +224,7 @@ class Waiter:
         if self._ticket == state.newest:  # one party of a round is enough to tidy up
             self._remove(state.orphans(), deadline)
         steps = [op.check(self._gate, if_generation=state.generation)]
-        if earlier := state.confirmations.get(place):
-            steps.append(op.delete(f"{self._path}/{earlier}"))
+        steps += [op.delete(f"{self._path}/{earlier}") for earlier, ticket in state.confirmations.items() if ticket == place]
         steps.append(op.create(f"{self._path}/{state.confirmation_name(place)}"))
         had_confirmed = self._may_have_confirmed
         self._may_have_confirmed = True  # before the call, which may be interrupted
@@ -214,18 +242,36 @@ class Waiter:
                     self._client.delete(f"{self._path}/{party}{_TICKET}{ticket}", timeout=_clock.remaining(deadline))
 
     def _give_up(self) -> None:
-        if self._may_have_confirmed:
-            with contextlib.suppress(RuntimeError):  # with no thread to be had, a later call may count in the next round
-                _threads.start(self._withdraw, "bastion-barrier")
-                return
-        self._place._start_release()
+        key = self._client, self._path, self._party
+
+        def withdraw_unless_taken_over() -> None:
+            time.sleep(_clock.remaining(self._left_until) or 0)
+            if _left_tickets.get(key) is self:
+                _left_tickets.pop(key, None)
+            if self._is_spoken_for.acquire(blocking=False):
+                self._withdraw()
+
+        if self._ticket:
+            self._left_until = _clock.deadline(_RETRY_GAP)
+            _left_tickets[key] = self
+            self._on_thread(withdraw_unless_taken_over)
+        else:
+            self._place._start_release()
+
+    def _on_thread(self, withdraw: Callable[[], None]) -> None:
+        try:
+            _threads.start(withdraw, "bastion-barrier")
+        except RuntimeError:  # with no thread to be had, a later call may count in the next round
+            _left_tickets.pop((self._client, self._path, self._party), None)
+            self._place._start_release()
 
     def _withdraw(self) -> None:
         """Delete a ticket that may be confirmed, unless it has passed: then it stays for the party's next call."""
-        try:
-            out_of_jeopardy(self._client, NEVER, lambda: retry_over_quota(self._delete_unless_passed))
-        except errors.Error:
-            self._place._start_release()
+        if self._may_have_confirmed:
+            with contextlib.suppress(errors.Error):
+                out_of_jeopardy(self._client, NEVER, lambda: retry_over_quota(self._delete_unless_passed))
+                return
+        self._place._start_release()
 
     def _delete_unless_passed(self) -> None:
         """Rewrite the gate in the same change, which stops whoever has seen the confirmation and is about to open it."""

@@ -56,7 +56,7 @@ class _Removal:
 
     def __init__(self) -> None:
         self.answered: Outcome[messages.Reply] = Outcome()
-        self.checked: Outcome[messages.Reply] = Outcome()  # after a conflict: an error unless the item is unchanged
+        self.checked: Outcome[messages.Reply] = Outcome()  # after a conflict: NotFound if the item is unchanged
 
 
 class Item(Hold):
@@ -100,7 +100,7 @@ class Item(Hold):
             removal.answered.get()
         except errors.Conflict:
             driver.wait(removal.checked.signal, removal.checked.is_set, deadline)
-            if isinstance(removal.checked.result, errors.Error):
+            if not isinstance(removal.checked.result, errors.NotFound):
                 driver.wait(self._deleted.signal, self._deleted.is_set, deadline)
             raise
         finally:
@@ -117,12 +117,13 @@ class Item(Hold):
             elif not isinstance(result, errors.UnknownOutcome):
                 self._removals.discard(removal)
             if isinstance(result, errors.Conflict):
-                check = _txn((op.check(self.path, if_generation=self._generation),))
+                # A quota could refuse a mere check. Two deletions always fail, and with NotFound if the guard holds.
+                check = _txn((op.delete(self.path, if_generation=self._generation), op.delete(self.path)))
                 driver.post(lambda: commit(check, checked))
             removal.answered.set(result)
 
         def checked(result: messages.Reply | errors.Error) -> None:
-            if isinstance(result, errors.Error):  # the consumer may try other steps only if the item is known to be unchanged
+            if not isinstance(result, errors.NotFound):  # the consumer may try other steps only if the item is known to be unchanged
                 self._start_release()
             removal.checked.set(result)
 
@@ -257,7 +258,8 @@ class Barrier:
 
         A call that raises was not counted, unless the error is an UnknownOutcome too. Each party gives a name of its own,
         such as its host's, so that it counts once if it tries again, or is restarted, before its session has ended:
-        if the round has passed with it meanwhile, the new call returns at once.
+        if the round has passed with it meanwhile, the new call returns at once. One that calls again within
+        250 ms, on the same client, keeps its place and counts as having waited throughout.
 
         A write that a quota refuses is tried again for 30 s. If the timeout passes just as the caller does, this may take 5 s more.
         """

@@ -173,6 +173,41 @@ class CoordTest(unittest.TestCase):
         self.assertRaises(TIMED_OUT, a.wait, "a", timeout=0.2)
         self.assertRaises(TIMED_OUT, b.wait, "b", timeout=0.2)
 
+    def test_a_party_that_calls_again_at_once_changes_nothing(self) -> None:
+        client = self.cell.connect()
+        barrier, files = coord.Barrier(client, "/again", 2), []
+        client.create_sequential("/again/slow+", parents=True, ephemeral=True)
+        times_out = mock.patch.object(client, "watch_children", side_effect=bastion.Unavailable("the timeout passed"))
+        with times_out, mock.patch("bastion._barrier._RETRY_GAP", PATIENCE):
+            for _ in range(2):
+                self.assertRaises(errors.ClaimInDoubt, barrier.wait, "a")
+                files.append(client.list("/again").names)
+        self.assertEqual(files[0], files[1])
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(lambda party: barrier.wait(party, timeout=PATIENCE), ("a", "slow")))
+
+    def queue_under(self, name: str, *quota: str) -> coord.Queue:
+        """Return a queue of two items, whose principal then gets a quota."""
+        self.cell.command("mkdir", f"/{name}")
+        self.cell.command("acl", "set", f"/{name}", "--read=*", "--write=*")
+        queue = coord.Queue(self.cell.connect(principal=name), f"/{name}")
+        for data in "ab":
+            queue.put(data)
+        self.cell.command("quota", "set", name, *quota)
+        return queue
+
+    def use_up_writes(self, queue: coord.Queue) -> None:
+        with self.assertRaises(bastion.LimitExceeded):
+            while True:
+                queue.client.commit(op.check(queue.path))
+
+    def test_a_conflict_of_the_callers_own_keeps_the_item_at_a_quota_of_writes(self) -> None:
+        queue = self.queue_under("keeps", "--writes=1")
+        item = queue.take(timeout=PATIENCE)
+        self.use_up_writes(queue)
+        self.assertRaises(bastion.Conflict, item.done, op.check(queue.path, if_generation=0))
+        item.done()
+
     def test_a_party_that_comes_back_behind_others_takes_its_old_place(self):
         client = self.cell.connect()
         barrier = coord.Barrier(client, "/behind", 2)
