@@ -5,12 +5,16 @@ import (
 	"html"
 	"net/url"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
+
+// browsersOwn matches what Chromium's built-in pages say, such as that a font is slow to load.
+var browsersOwn = regexp.MustCompile(`(?m)^.*", source: chrome://\S+ \(\d+\)$`)
 
 // render has Chromium run a page, checks that it complained of nothing, and then checks the result as contains does.
 func (s *site) render(url string, texts ...string) {
@@ -21,7 +25,7 @@ func (s *site) render(url string, texts ...string) {
 		"--enable-logging=stderr", "--virtual-time-budget=500", "--dump-dom", url)
 	cmd.Stderr = &log
 	page, err := cmd.Output()
-	if err != nil || strings.Contains(log.String(), ":CONSOLE") {
+	if err != nil || strings.Contains(browsersOwn.ReplaceAllString(log.String(), ""), ":CONSOLE") {
 		s.Errorf("%s: %v\n%s", url, err, &log)
 	}
 	s.contains(url, string(page), append(texts, "!Out of touch", "!undefined", "!NaN")...)
