@@ -51,6 +51,9 @@ func withSums(t *testing.T, view *storage.View, files []storage.Record) []storag
 		}
 		return st.Restore(key, value)
 	}))
+	if st.Version() < state.SumVersion {
+		return files // it keeps no sum, and so would not bring one up to date
+	}
 	_ = st.Restored() // it fails on the old sum
 	cell.Sum = st.Sum()
 	return append([]storage.Record{{Key: []byte(cellKey), Value: pb.Encode(cell)}}, files...)
