@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"go.uber.org/goleak"
@@ -45,12 +46,17 @@ func startCell(t *testing.T, replicas int, cfg replica.Config) *cell {
 }
 
 func newCell(t testing.TB, replicas int, cfg replica.Config) *cell {
+	return newCellFor(t, testcell.Timeout, replicas, cfg)
+}
+
+// newCellFor returns a cell whose gateways and context end after the given time.
+func newCellFor(t testing.TB, lifetime time.Duration, replicas int, cfg replica.Config) *cell {
 	tc, err := testcell.Start(replicas, cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { tc.Close() })
-	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), lifetime)
 	t.Cleanup(cancel)
 	c := &cell{TB: t, Cell: tc, ctx: ctx}
 	_, err = tc.AwaitHealthy()

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -74,11 +75,27 @@ func (s oddSource) value(f protoreflect.FieldDescriptor, zero protoreflect.Value
 	return protoreflect.ValueOf(number)
 }
 
-func TestOddFramesStopNoServer(t *testing.T) {
-	c := startCell(t, 1, replica.Config{})
+// eachSeed tries one seed after another on one cell, which must still take a write afterwards.
+// Each has its own timeout, since together they wait for the disk many hundreds of times.
+func eachSeed(t *testing.T, seeds uint64, try func(c *cell, g *gateway, seed uint64, s oddSource)) {
+	t.Parallel()
+	c := newCellFor(t, time.Duration(seeds+1)*testcell.Timeout, 1, replica.Config{})
 	g := c.gateways[0]
-	for seed := range uint64(100) {
-		s := oddSource{rand.New(rand.NewPCG(seed, 0)), c.open(g)(1).Session}
+	renewTimeout := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+		t.Cleanup(cancel)
+		c.ctx = ctx
+	}
+	for seed := range seeds {
+		renewTimeout()
+		try(c, g, seed, oddSource{rand.New(rand.NewPCG(seed, 0)), c.open(g)(1).Session})
+	}
+	renewTimeout()
+	must(g.Write(c.ctx, &api.WriteRequest{Path: "/afterwards"}))
+}
+
+func TestOddFramesStopNoServer(t *testing.T) {
+	eachSeed(t, 100, func(c *cell, g *gateway, seed uint64, s oddSource) {
 		stream := must(c.connect(g, &pb.Hello{Version: version.ClientProtocol.Newest, Session: s.secret}))
 		frame := &pb.ClientFrame{}
 		s.fill(frame.ProtoReflect())
@@ -105,18 +122,14 @@ func TestOddFramesStopNoServer(t *testing.T) {
 			}
 		}
 		stream.CloseRequest()
-	}
-	must(g.Write(c.ctx, &api.WriteRequest{Path: "/afterwards"}))
+	})
 }
 
 // A handler that panics breaks its connection, where any other call gets a response or is still waiting.
 func TestOddCallsStopNoServer(t *testing.T) {
-	c := startCell(t, 1, replica.Config{})
-	g := c.gateways[0]
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	methods := (&api.FromClient{}).ProtoReflect().Descriptor().ParentFile().Services().Get(0).Methods()
-	for seed := range uint64(40) {
-		s := oddSource{rand.New(rand.NewPCG(seed, 0)), c.open(g)(1).Session}
+	eachSeed(t, 40, func(c *cell, g *gateway, seed uint64, s oddSource) {
 		for _, i := range s.Perm(methods.Len()) {
 			method := methods.Get(i)
 			if method.IsStreamingServer() {
@@ -135,6 +148,5 @@ func TestOddCallsStopNoServer(t *testing.T) {
 			}
 			cancel()
 		}
-	}
-	must(g.Write(c.ctx, &api.WriteRequest{Path: "/afterwards"}))
+	})
 }
