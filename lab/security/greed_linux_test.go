@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -81,18 +82,24 @@ func TestCallersLeaveAReplicaDescriptorsOfItsOwn(t *testing.T) {
 
 func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
 	const places = 4096
+	// A silent caller is given up after patience. From stalledAfter on, it also makes way if the server is full.
+	const stalledAfter, patience = 2 * time.Second, 5 * time.Second
 	proxy, admin := servers[1], holder("admin")
 	for port, addr := range map[string]string{"frames": proxy.Addr, "http": proxy.HTTP} {
 		t.Run(port, func(t *testing.T) {
 			crowd, to := boundSockets(t, places+1), netip.MustParseAddrPort(addr)
+			began := time.Now()
 			for _, socket := range crowd {
 				if err := unix.Connect(socket, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}); err != nil {
 					t.Fatal(err)
 				}
 			}
 			must(admin.dial(within(t), addr)).Close()
-			if _, _, err := unix.Recvfrom(crowd[0], make([]byte, 1), unix.MSG_DONTWAIT); !errors.Is(err, unix.EAGAIN) {
-				t.Errorf("another caller got in only once the crowd had been given up: %v", err)
+			_, _, err := unix.Recvfrom(crowd[0], make([]byte, 1), unix.MSG_DONTWAIT)
+			took := time.Since(began)
+			mayHaveMadeWay := stalledAfter <= took && took < patience
+			if !errors.Is(err, unix.EAGAIN) && !mayHaveMadeWay {
+				t.Errorf("another caller got in only once the crowd had been given up, after %v: %v", took, err)
 			}
 		})
 	}
