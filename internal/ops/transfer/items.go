@@ -57,17 +57,27 @@ func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 	}
 	ip.noteGeneration = &note.Generation
 	earlier := tally{paths: sha256.New()}
+	var removal error
 	for _, l := range nodes {
 		if !l.isItem {
 			continue
 		}
+		if dir := path.Dir(l.Path); removal == nil && p.wasRemovedSince(dir, note.Generation) {
+			removal = pb.Errorf(pb.Code_CONFLICT, "%s has been removed since an unfinished import made sequential files in it, so they may not have been served; "+
+				"to import them all again, delete %s", dir, ip.note)
+		}
 		if earlier.add(l.Path); earlier.note() == note.Data {
 			ip.imported = earlier.count
-			return ip, nil
+			return ip, removal
 		}
 	}
 	return nil, pb.Errorf(pb.Code_CONFLICT, "%s shows that an import of other sequential files has not finished; run that again first, with the same export and flags. "+
 		"If you delete that file instead, items that were finished meanwhile can be served again", ip.note)
+}
+
+func (p *planner) wasRemovedSince(dir string, revision uint64) bool {
+	f, exists := p.Tree.Get(dir)
+	return !exists && !p.Tree.IsUnreadable(dir) || f.Instance > revision
 }
 
 // checkNoneFinished refuses an item that is absent though a later one is there, for it must have been there too.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func TestAnImportThatWouldReorderAQueueIsRefused(t *testing.T) {
@@ -62,5 +63,37 @@ func TestAnOrdinaryNameThatEndsInTwentyDigitsIsNoItem(t *testing.T) {
 			t.Fatalf("the copy has %q", names)
 		}
 		s.do(bastion.OpDelete("/to" + first))
+	}
+}
+
+func TestAnImportDoesNotTakeTheItemsOfARemovedDirectoryForFinished(t *testing.T) {
+	for what, isMadeAgain := range map[string]bool{"absent": false, "made again": true} {
+		t.Run(what, func(t *testing.T) {
+			s := newSite(t)
+			s.do(write("/from/q/f", ""), bastion.OpCreateSequential("/from/q/job-", nil))
+			s.do(bastion.OpDelete("/from/q/f"), bastion.OpCreateSequential("/from/q/job-", nil))
+			e := s.export("/from")
+			to := must(Survey(s.ctx, s.admin, "/to", func(int) {}))
+			batches := must(e.Plan(to, Options{}))
+			must(to.commitAll(batches[:len(batches)-1], func(ops []*pb.Op) (uint64, error) { return Commit(s.ctx, s.admin, ops) }, quiet))
+			for name := range s.read("/to/q") {
+				if name != "" {
+					s.do(bastion.OpDelete("/to/q" + name))
+				}
+			}
+			s.do(bastion.OpDelete("/to/q"))
+			if isMadeAgain {
+				must(s.admin.Mkdir(s.ctx, "/to/q"))
+			}
+			note := batches[len(batches)-1].Ops[0].Path
+			if _, err := e.Import(s.ctx, s.admin, "/to", Options{}, quiet); !errors.Is(err, bastion.ErrConflict) || !strings.Contains(err.Error(), note) {
+				t.Fatalf("got %v", err)
+			}
+			s.do(bastion.OpDelete(note))
+			must(e.Import(s.ctx, s.admin, "/to", Options{}, quiet))
+			if got := s.read("/to/q"); len(got) != 3 {
+				t.Errorf("after its advice was followed, the queue has %v", got)
+			}
+		})
 	}
 }
