@@ -20,7 +20,10 @@ func (n *Node) CheckReplacement(now clock.Instant, old, name string, images Imag
 	}
 	present := n.log.position.members
 	if present.isVoter(name) {
-		if present.voters() == n.log.position.founding.founders()+1 {
+		mayBeNewcomer := func(m Member) bool {
+			return m.Name == name && m.ID != founderID(name) && (m.Replaces == old || m.Replaces == "")
+		}
+		if slices.ContainsFunc(present, mayBeNewcomer) && present.voters() == n.log.position.founding.founders()+1 {
 			return nil // in a cell that was founded with an even number, a newcomer votes at once
 		}
 		return fmt.Errorf("%s votes already, so it cannot take the place of %s: name a new replica, or use 'bastion member remove'", name, old)

@@ -33,3 +33,14 @@ func TestVoterReplacesNobodyInACellThatWouldShrink(t *testing.T) {
 		c.fail("got %v", err)
 	}
 }
+
+func TestFounderReplacesNobodyInACellThatWasFoundedEven(t *testing.T) {
+	c, master, rest := servingCell(t, 4)
+	added := c.add(master)
+	c.await("it votes", func() bool { return master.node.log.position.members.isVoter(added.name) })
+	c.run(2 * timeout)
+	c.check(master.node.CheckReplacement(master.clock(), rest[0].name, added.name, ImagesMayExist))
+	if err := master.node.CheckReplacement(master.clock(), rest[0].name, rest[1].name, ImagesMayExist); !strings.Contains(fmt.Sprint(err), "votes already") {
+		c.fail("got %v", err)
+	}
+}
