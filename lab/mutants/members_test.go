@@ -9,7 +9,7 @@ func init() {
 		{"history", "a log never expires", catcher{"consensus", "TestFormerMembersElectNobodyOnceTheirPastIsForgotten"},
 			edit("history-hasExpired", "age > logLifetime || ", "")},
 		{"history", "a log from the future is believed", catcher{"consensus", "TestCellThatWasOffForAWeekNeedsAVouch"},
-			edit("history-hasExpired", " || age < -2*wallClockError", "")},
+			edit("history-hasExpired", " || age < -maxUncorrectedSkew", "")},
 		{"history", "a past is forgotten with no allowance for wrong clocks", catcher{"consensus", "TestFormerMembersElectNobodyOnceTheirPastIsForgotten"},
 			edit("history-pastLifetime", "2*wallClockError", "0")},
 		{"history", "a master that cannot commit renews its log", catcher{"consensus", "TestMasterThatCannotCommitDoesNotRenewItsLog"},

@@ -106,7 +106,7 @@ func (e *electorate) lastCommit() time.Time {
 // hasExpired also reports true of a log from the future, since this machine's clock may have gone back with its disk.
 func (e *electorate) hasExpired() bool {
 	age := e.calendar.now().Sub(e.lastCommit())
-	return age > logLifetime || age < -2*wallClockError // mutant:history-hasExpired
+	return age > logLifetime || age < -maxUncorrectedSkew // mutant:history-hasExpired
 }
 
 const expiryReason = "so the members may have changed since"

@@ -21,6 +21,8 @@ const (
 	maxSkewError = time.Hour
 	// maxSkew is the most by which two clocks that are right enough can seem to differ.
 	maxSkew = 2*wallClockError + 2*maxSkewError
+	// maxUncorrectedSkew is the most by which a clock can differ from the others, and seem to be within maxSkew.
+	maxUncorrectedSkew = maxSkew + maxSkewError
 )
 
 // A skew is how far another replica's wall clock was ahead of ours.

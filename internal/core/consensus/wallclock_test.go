@@ -8,7 +8,7 @@ import (
 
 // The replica with the wrong clock is master when the power fails, and has the longest log.
 func TestOneWrongWallClockMakesNoLogExpire(t *testing.T) {
-	for _, wallError := range []time.Duration{3 * day, 30 * day, -8 * day, -20000 * day} {
+	for _, wallError := range []time.Duration{47 * time.Hour, 49 * time.Hour, 50 * time.Hour, 51 * time.Hour, 3 * day, 30 * day, -49 * time.Hour, -8 * day, -20000 * day} {
 		for _, isPutRight := range []bool{false, true} {
 			t.Run(fmt.Sprint(wallError, isPutRight), func(t *testing.T) {
 				c, master, rest := servingCell(t, 3)
