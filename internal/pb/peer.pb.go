@@ -300,7 +300,7 @@ type PeerMessage struct {
 	Suspects bool `protobuf:"varint,170,opt,name=suspects,proto3" json:"suspects,omitempty"`
 	// On HEARTBEAT_REPLY: the sender's round trip to a majority without the master, in nanoseconds. Zero if it is not known.
 	MajorityTrip int64 `protobuf:"varint,171,opt,name=majority_trip,json=majorityTrip,proto3" json:"majority_trip,omitempty"`
-	// On HEARTBEAT and its reply: the members that have long answered none of the sender's pings.
+	// On HEARTBEAT and its reply: the members that have not lately answered a ping of the sender's.
 	Silences []*PeerSilence `protobuf:"bytes,172,rep,name=silences,proto3" json:"silences,omitempty"`
 	// The sender's release has cell version 7, whatever the cell is at. So it counts silences, and heeds identified.
 	SupportsVersion7 bool `protobuf:"varint,173,opt,name=supports_version7,json=supportsVersion7,proto3" json:"supports_version7,omitempty"`
@@ -782,11 +782,12 @@ func (x *PeerLaggard) GetIndex() uint64 {
 
 // For how long a member has been listened for in vain.
 type PeerSilence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
-	Nanoseconds   int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Member            uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	Nanoseconds       int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	SharedNanoseconds int64                  `protobuf:"varint,3,opt,name=shared_nanoseconds,json=sharedNanoseconds,proto3" json:"shared_nanoseconds,omitempty"` // the part in which the sender heard a majority, none of whom heard the member
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerSilence) Reset() {
@@ -829,6 +830,13 @@ func (x *PeerSilence) GetMember() uint64 {
 func (x *PeerSilence) GetNanoseconds() int64 {
 	if x != nil {
 		return x.Nanoseconds
+	}
+	return 0
+}
+
+func (x *PeerSilence) GetSharedNanoseconds() int64 {
+	if x != nil {
+		return x.SharedNanoseconds
 	}
 	return 0
 }
@@ -1913,10 +1921,11 @@ const file_peer_proto_rawDesc = "" +
 	"\r_unix_secondsJ\x04\b\x0f\x10\x10J\x04\bd\x10e\"7\n" +
 	"\vPeerLaggard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"G\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"v\n" +
 	"\vPeerSilence\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12 \n" +
-	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"\x89\x02\n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\x12-\n" +
+	"\x12shared_nanoseconds\x18\x03 \x01(\x03R\x11sharedNanoseconds\"\x89\x02\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

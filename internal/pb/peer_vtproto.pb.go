@@ -652,6 +652,11 @@ func (m *PeerSilence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Nanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nanoseconds))
 		i--
@@ -1783,6 +1788,9 @@ func (m *PeerSilence) SizeVT() (n int) {
 	}
 	if m.Nanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nanoseconds))
+	}
+	if m.SharedNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3566,6 +3574,25 @@ func (m *PeerSilence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedNanoseconds", wireType)
+			}
+			m.SharedNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

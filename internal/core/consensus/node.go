@@ -44,7 +44,7 @@ type Node struct {
 // Tick lets time pass. Call it every 5 to 10 ms, and at the Deadline; it may be late by any amount.
 func (n *Node) Tick(now clock.Instant) {
 	elapsed := n.ticks.tick(now)
-	n.self.listening.tick(now)
+	n.peers.listen(now)
 	n.peers.slowMaster.watchAccused(now, elapsed, n.peers)
 	n.probes.lateMaster.watchAccused(now, elapsed, n.peers)
 	n.peers.ping(now, n.follower.knownMaster(now), n.probes.allNarrow)
@@ -119,7 +119,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 	case !n.self.wellFormed(msg) || !n.filter.accepts(now, msg, n.leader):
 		return
 	}
-	n.peers.adoptSilences(now, msg.Silences)
+	n.peers.adoptSilences(now, msg)
 	n.peers.noteReached(now, msg)
 	switch msg.Kind {
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:

@@ -56,8 +56,10 @@ type path struct {
 	identifiedUntil clock.Instant // see oldmaster.go
 	reachedUntil    clock.Instant // see Node.Reaches
 
-	member     uint64        // the id that has the name
-	silentFrom time.Duration // on the listening clock: see silence.go
+	member        uint64        // the id that has the name
+	silentFrom    time.Duration // on the listening clock: see silence.go
+	sharedSilence time.Duration
+	savedSilence  time.Duration // by an earlier run; it may be out of date, so it is not passed on
 }
 
 // maxJitter is how far the median round trip may exceed the quickest before that is put down to a queue.
@@ -177,7 +179,8 @@ func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 		}
 		p := h.paths[m.Name]
 		if p == nil || p.member != m.ID {
-			p = &path{member: m.ID, silentFrom: h.self.listening.read(now) - h.log.silences.of(m.ID)}
+			saved := h.log.silences.of(m.ID)
+			p = &path{member: m.ID, silentFrom: h.self.listening.read(now) - saved, savedSilence: saved}
 		}
 		p.sent(now)
 		current[m.Name] = p
@@ -203,6 +206,8 @@ func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run {
 		p.answered(now, clock.Instant(msg.Round))
 		p.silentFrom = h.self.listening.read(now)
+		p.sharedSilence = 0
+		p.savedSilence = 0
 		h.noteIdentified(now, msg)
 	}
 }

@@ -3,9 +3,10 @@ package consensus
 // A voter is suspended for its silence (suspend.go), which counts only while somebody was listening.
 //
 // A master counts that for its own term. For the time before, every replica counts by its pings, and tells
-// its counts in heartbeats and their replies. One that has restarted takes them up. One that was itself
-// cut off has counted too much, so a master goes by the least count of the replicas that it hears.
-// Each also saves its counts beside its log, in case they all restart at once.
+// its counts in heartbeats and their replies. One that was itself cut off has counted too much, so a master goes by
+// the least count of the replicas that it hears. One that has restarted takes up only a silence that was shared:
+// the time for which the teller heard a majority, none of whom heard the member.
+// Each also saves that beside its log, in case they all restart at once.
 
 import (
 	"slices"
@@ -33,24 +34,33 @@ func (c *listeningClock) tick(now clock.Instant) {
 // silences are one replica's counts. They leave out the members that it has lately heard.
 type silences []*pb.PeerSilence
 
-func (ss silences) of(member uint64) time.Duration {
+func (ss silences) find(member uint64) *pb.PeerSilence {
 	for _, s := range ss {
 		if s.GetMember() == member {
-			return time.Duration(s.GetNanoseconds())
+			return s
 		}
+	}
+	return nil
+}
+
+// of is zero of a silence that may be mere slowness.
+func (ss silences) of(member uint64) time.Duration {
+	if silence := time.Duration(ss.find(member).GetNanoseconds()); silence >= absentAfter {
+		return silence
 	}
 	return 0
 }
 
 // silences returns this replica's counts.
 func (h *peerHealth) silences(now clock.Instant) (counts silences) {
+	listened := h.self.listening.read(now)
 	for _, m := range h.log.position.members {
-		p := h.paths[m.Name]
-		if p == nil || p.member != m.ID {
-			continue
-		}
-		if silence := h.self.listening.read(now) - p.silentFrom; silence >= absentAfter {
-			counts = append(counts, &pb.PeerSilence{Member: m.ID, Nanoseconds: int64(silence)})
+		switch p := h.paths[m.Name]; {
+		case m.Name == h.cfg.Name:
+		case p == nil || p.member != m.ID:
+			counts = append(counts, &pb.PeerSilence{Member: m.ID})
+		case p.roundTrip == 0 || listened-p.silentFrom >= absentAfter:
+			counts = append(counts, &pb.PeerSilence{Member: m.ID, Nanoseconds: int64(listened - p.silentFrom), SharedNanoseconds: int64(p.sharedSilence)})
 		}
 	}
 	return counts
@@ -58,11 +68,18 @@ func (h *peerHealth) silences(now clock.Instant) (counts silences) {
 
 // saveSilences writes the counts in coarse steps, so at most ten times for each silence, and once when it ends.
 func (h *peerHealth) saveSilences(now clock.Instant) {
-	counts, step := h.silences(now), max(h.cfg.SuspendAfter/10, absentAfter)
-	for _, s := range counts {
-		s.Nanoseconds = int64(min(time.Duration(s.Nanoseconds).Truncate(step), h.cfg.SuspendAfter))
+	var counts silences
+	step := max(h.cfg.SuspendAfter/10, absentAfter)
+	for _, m := range h.log.position.members {
+		p := h.paths[m.Name]
+		if p == nil {
+			continue
+		}
+		silence := min(p.savedSilence+p.sharedSilence, h.self.listening.read(now)-p.silentFrom).Truncate(step)
+		if silence > 0 {
+			counts = append(counts, &pb.PeerSilence{Member: m.ID, Nanoseconds: int64(min(silence, h.cfg.SuspendAfter))})
+		}
 	}
-	counts = slices.DeleteFunc(counts, func(s *pb.PeerSilence) bool { return s.Nanoseconds == 0 })
 	isSaved := slices.EqualFunc(counts, h.log.silences, func(a, b *pb.PeerSilence) bool { return a.Member == b.Member && a.Nanoseconds == b.Nanoseconds })
 	if !isSaved && !h.log.diskIsBehind() && !h.self.diskFull {
 		h.log.silences = counts
@@ -70,14 +87,31 @@ func (h *peerHealth) saveSilences(now clock.Instant) {
 	}
 }
 
-// adoptSilences takes up another replica's counts, for the members that this run has never heard.
-func (h *peerHealth) adoptSilences(now clock.Instant, told silences) {
-	if len(told) == 0 {
+// listen lets time pass.
+func (h *peerHealth) listen(now clock.Instant) {
+	before := h.self.listening.total
+	h.self.listening.tick(now)
+	if h.roundTrip == 0 { // it hears no majority
 		return
 	}
 	for _, p := range h.paths {
-		if p.roundTrip == 0 {
-			p.silentFrom = min(p.silentFrom, h.self.listening.read(now)-told.of(p.member))
+		p.sharedSilence += h.self.listening.total - before
+	}
+}
+
+// adoptSilences notes whom another replica hears, and takes up its counts for the members that this run has never heard.
+func (h *peerHealth) adoptSilences(now clock.Instant, msg *pb.PeerMessage) {
+	if !msg.SupportsVersion7 || msg.Kind != pb.PeerMessage_HEARTBEAT && msg.Kind != pb.PeerMessage_HEARTBEAT_REPLY {
+		return
+	}
+	for _, p := range h.paths {
+		switch told := silences(msg.Silences).find(p.member); {
+		case told == nil:
+			p.sharedSilence = min(p.sharedSilence, absentAfter/2) // it may have heard it that long ago
+			p.savedSilence = 0
+		case p.roundTrip == 0:
+			p.sharedSilence = max(p.sharedSilence, time.Duration(told.SharedNanoseconds))
+			p.silentFrom = min(p.silentFrom, h.self.listening.read(now)-p.sharedSilence)
 		}
 	}
 }

@@ -151,3 +151,24 @@ func TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension(t *testing.T) {
 		c.fail("the wait began again")
 	}
 }
+
+// Only the deaf replica's count outlasts the restarts.
+func TestRestartedReplicasTakeUpNoSilenceThatWasOnlyAnothersDeafness(t *testing.T) {
+	for _, hearsNobody := range []bool{false, true} {
+		c, _, rest := servingCell(t, 5, suspendingAfter(15*time.Second))
+		deaf, late := rest[0], rest[1]
+		c.intercept = func(m *pb.PeerMessage) bool {
+			return (m.From == deaf.name || m.To == deaf.name) && (hearsNobody || m.From == late.name || m.To == late.name)
+		}
+		c.run(13 * time.Second)
+		for _, r := range c.except(deaf) {
+			r.kill()
+		}
+		c.intercept = nil
+		c.start(c.except(deaf, late)...)
+		c.run(6 * time.Second)
+		if c.awaitMaster().hasSuspension(late) {
+			c.fail("it was suspended after 6 s (the deaf one heard nobody: %v)", hearsNobody)
+		}
+	}
+}
