@@ -26,7 +26,7 @@ func wasIssued(path string, created int32) bool {
 func (p *planner) checkFinished(t *Tree) error {
 	if stale := p.deletedAtSource(t); len(stale) > 0 {
 		return pb.Errorf(pb.Code_CONFLICT, "%d nodes of an earlier import have since been deleted in the ZooKeeper, and an import deletes nothing; "+
-			"delete them here with a ZooKeeper client, and import again. If they are another ZooKeeper's, import this one's subtrees one by one: %s", len(stale), p.some(stale))
+			"delete them here with a ZooKeeper client, and import again. If they were made here, or are another ZooKeeper's, import this one's subtrees one by one: %s", len(stale), p.some(stale))
 	}
 	if done := p.deletedHere(t); len(done) > 0 {
 		return pb.Errorf(pb.Code_CONFLICT, "%d sequential nodes may have been deleted here since an earlier import, so a queue would serve them twice; "+
@@ -38,13 +38,8 @@ func (p *planner) checkFinished(t *Tree) error {
 // deletedAtSource returns the nodes that came from the source, and that it now lacks.
 func (p *planner) deletedAtSource(t *Tree) (paths []string) {
 	for at, old := range p.nodes {
-		parent := p.source[path.Dir(at)]
-		if parent == nil || p.source[at] != nil || old.stat.Ephemeral {
-			continue
-		}
-		above := p.nodes[path.Dir(at)]
-		isUnmarked := above.isCopyOf(parent) && above.zk.Origin == 0 // it was copied below cell version 7
-		if p.mayBeFrom(t, at) || isUnmarked && wasIssued(at, parent.created()) {
+		isExtra := p.source[at] == nil && p.source[path.Dir(at)] != nil && at != p.mount+systemTree
+		if isExtra && !old.stat.Ephemeral && p.mayBeFrom(t, at) {
 			paths = append(paths, at)
 		}
 	}

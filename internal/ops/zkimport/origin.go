@@ -1,7 +1,8 @@
 package zkimport
 
 // A ZooKeeper has no identity, and many addresses. So each copy has an origin, with hashes of the address and the path that it came from.
-// A node that still has its time of creation shows that an address is the source's. Where there is none, a copy is taken for another ZooKeeper's only if the source cannot have deleted it.
+// A node that still has its time of creation shows that an address is the source's. Where origins
+// leave a doubt, as all do from below cell version 7, a node is kept only if the source cannot have deleted it.
 
 import (
 	"errors"
@@ -44,7 +45,11 @@ func (p *planner) marksOf(t *Tree) []uint32 {
 	return append(slices.Sorted(maps.Keys(marks)), t.mark())
 }
 
+// originFor leaves a copy that has none so, for that shows that its children may be such copies too.
 func (p *planner) originFor(t *Tree, n *node) uint32 {
+	if old := p.nodes[path.Join(p.root, n.path)]; old.isCopyOf(n) && old.mark() == 0 {
+		return 0
+	}
 	origin := p.marks[0] | t.pathMark(n.path)
 	if n.path == "/" {
 		origin |= rootBit
@@ -55,35 +60,34 @@ func (p *planner) originFor(t *Tree, n *node) uint32 {
 // mayBeFrom reports whether a node that the source lacks, though it has the parent, may be a copy of one that it had.
 func (p *planner) mayBeFrom(t *Tree, at string) bool {
 	old := p.nodes[at]
-	if old.mark() == 0 || old.zk.Origin&pathBits != t.pathMark(strings.TrimPrefix(at, p.root)) {
+	hasOrigin := old.mark() != 0
+	switch {
+	case hasOrigin && old.zk.Origin&pathBits != t.pathMark(strings.TrimPrefix(at, p.root)):
 		return false
-	}
-	if slices.Contains(p.marks, old.mark()) {
+	case slices.Contains(p.marks, old.mark()):
 		return true
 	}
 	for ; at != p.root; at = path.Dir(at) {
-		switch parent := p.source[path.Dir(at)]; {
+		switch above, parent := p.nodes[path.Dir(at)], p.source[path.Dir(at)]; {
+		case above.isCopyOf(parent) && above.mark() == 0:
+			wasNumberedHere := wasIssued(at, above.zk.Created) && !wasIssued(at, parent.created())
+			return parent.hasLostChild() && !wasNumberedHere
 		case parent.stat.Ctime == 0: // the roots of all ZooKeepers are alike
-			wasMergedIn := old.zk.Origin&rootBit != 0 && p.nodes[p.root].mark() != 0
-			return p.rootHasLostChild && !wasMergedIn
-		case p.nodes[path.Dir(at)].isCopyOf(parent):
+			wasMergedIn := old.zk.Origin&rootBit != 0 && above.mark() != 0
+			return hasOrigin && parent.hasLostChild() && !wasMergedIn
+		case above.isCopyOf(parent):
 			return false // it would have that one's mark
 		}
 	}
-	return t.mayBeRemade
+	return hasOrigin && t.mayBeRemade
 }
 
-// hasLostChild takes a node, and how many of its children are persistent. It errs only towards true.
-func (n *node) hasLostChild(children int32) bool { return n.created() > children }
-
-func (t *Tree) rootHasLostChild() bool {
-	var children int32
-	for _, n := range t.nodes[1:] {
-		if path.Dir(n.path) == "/" {
-			children++
-		}
+func (n *node) hasLostChild() bool {
+	children := n.stat.NumChildren
+	if n.stat.Ctime == 0 {
+		children = max(children-1, 0) // ZooKeeper's own was never created
 	}
-	return t.nodes[0].hasLostChild(children)
+	return n.created() != children
 }
 
 // mayBeRemade reports whether any node above the source's root has ever lost a child.
@@ -101,11 +105,7 @@ func (s *Source) mayBeRemade() (bool, error) {
 		if err != nil {
 			return false, fmt.Errorf("reading the ZooKeeper's %s: %w", at, err)
 		}
-		children := above.stat.NumChildren
-		if at == "/" {
-			children-- // ZooKeeper's own is not counted as created
-		}
-		if above.hasLostChild(children) {
+		if above.hasLostChild() {
 			return true, nil
 		}
 	}

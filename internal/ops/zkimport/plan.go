@@ -26,7 +26,6 @@ type planner struct {
 	acls    map[string][]byte // what each node that is planned will have, encoded
 	marks   []uint32          // see marksOf
 
-	rootHasLostChild   bool // at the source
 	mayReplaceReapable bool // the cell has shown that it can
 }
 
@@ -45,7 +44,6 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 		}
 	}
 	p.marks = p.marksOf(t)
-	p.rootHasLostChild = t.rootHasLostChild()
 	if err := p.checkFinished(t); err != nil {
 		return nil, err
 	}

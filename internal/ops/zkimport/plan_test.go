@@ -219,3 +219,23 @@ func TestASecondImportFromAnotherAddressIsRefusedOnlyIfItsSourceMayHaveDeletedTh
 		}
 	}
 }
+
+// planOverOldCopy imports a childless chroot over a copy from below cell version 7, which has one child.
+func planOverOldCopy(child string, now *zk.Stat) ([]*pb.Txn, error) {
+	source := &Tree{chroot: "/app", mayBeRemade: true, nodes: []*node{{path: "/", acl: open, stat: now}}}
+	return source.Plan(&Destination{mount: "/zk", root: "/zk/app", nodes: map[string]*existing{
+		"/zk/app":          {&pb.Stat{Created: 5}, &pb.ZKNodeRecord{Created: 2, Children: 1}},
+		"/zk/app/" + child: {&pb.Stat{Created: 6}, &pb.ZKNodeRecord{}},
+	}}, transfer.Options{Overwrite: true})
+}
+
+func TestACopyFromBeforeTheRiseIsKeptOnlyIfItsSourceCannotHaveDeletedIt(t *testing.T) {
+	if _, err := planOverOldCopy("deleted", &zk.Stat{Ctime: 5, Cversion: 2}); !errors.Is(err, bastion.ErrConflict) {
+		t.Errorf("got %v", err)
+	}
+	must(planOverOldCopy("own-0000000001", &zk.Stat{Ctime: 5, Cversion: 2}))
+	rewritten, _ := must(planOverOldCopy("own", &zk.Stat{Ctime: 5}))[0].Ops[0].Imported()
+	if rewritten.Origin != 0 {
+		t.Error("the parent got an origin, so the next import would trust that its children have theirs")
+	}
+}
