@@ -55,12 +55,16 @@ var (
 // within returns the heap for a process that has so much memory.
 func (h Heap) within(memory int) Heap {
 	h.maxSpare = min(h.maxSpare, uint64(memory/spareDivisor))
+	if memory != 0 { // huge pages are made ready ahead of the heap, where Go's limit does not count them
+		h.huge = min(h.huge, uint64(memory/4*3))
+	}
 	return h
 }
 
 // Start tunes the process until ctx ends, in whatever GOMAXPROCS, GOGC and GOMEMLIMIT
 // have left unsaid. Call it once, before the heap has grown.
 func Start(ctx context.Context, kind Heap) {
+	kind = kind.within(Memory())
 	ReserveHugePages(kind.huge)
 	limitGarbage(Memory())
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
@@ -68,7 +72,7 @@ func Start(ctx context.Context, kind Heap) {
 	}
 	go slowSysmon(ctx)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, kind.within(Memory()))
+		go paceCollector(ctx, kind)
 	}
 }
 

@@ -68,3 +68,11 @@ func TestALongLogLeavesNoLargeHeap(t *testing.T) {
 		t.Errorf("the heap may grow to %d MiB, and afterwards to %d", during, after)
 	}
 }
+
+func TestHugePagesLeaveRoomInASmallServersMemory(t *testing.T) {
+	for _, kind := range []Heap{Proxy, Replica} {
+		if small, unknown := kind.within(512*mib), kind.within(0); small.huge > 384*mib || unknown.huge != kind.huge {
+			t.Errorf("they may take %d MiB of 512, and %d if the memory is not known", small.huge/mib, unknown.huge/mib)
+		}
+	}
+}
