@@ -17,6 +17,7 @@ const (
 	MaxZKRequest    = MaxZKData + 32<<10 // bytes in the encoded Request
 	MaxZKOps        = 5 << 10            // operations, and the grants that they list
 	MaxZKNote       = 32 << 10           // bytes
+	MaxZKResults    = 32 << 20           // bytes for one request of a client
 	MaxZKIdentities = 32
 	MaxZKACL        = 4 << 10 // bytes in a node's ACL, and in a call's identities
 )
@@ -160,6 +161,8 @@ func (c *ZKCall) validate(isChange bool) *Error {
 	switch {
 	case isChange && !exactlyOne(c.Attach, len(c.Ops) > 0, len(c.Note) > 0), !isChange && (c.Attach || len(c.Note) > 0):
 		return Errorf(Code_INVALID, "a ZooKeeper call must attach, or write, or read, or leave a note")
+	case c.Room > MaxZKResults, isChange && c.Room != 0: // it would halt a replica of an earlier release
+		return Errorf(Code_INVALID, "only a ZooKeeper read can ask for more room, of up to %d bytes", MaxZKResults)
 	case len(c.Note) > MaxZKNote:
 		return Errorf(Code_TOO_LARGE, "a ZooKeeper session's note may have %d bytes", MaxZKNote)
 	case len(c.Identities) > MaxZKIdentities || identityBytes > MaxZKACL:

@@ -310,6 +310,7 @@ type ZKCall struct {
 	EventsSince uint64 `protobuf:"varint,6,opt,name=events_since,json=eventsSince,proto3" json:"events_since,omitempty"`
 	// From cell version 7: an encoded ZKNote. The session keeps it for its later connections, in place of any that it had.
 	Note          []byte `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	Room          uint32 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"` // for a multiRead that keeps changing: how many more bytes than usual its results may have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +392,13 @@ func (x *ZKCall) GetNote() []byte {
 		return x.Note
 	}
 	return nil
+}
+
+func (x *ZKCall) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
 }
 
 // A ZKNote has what a client that reconnects cannot say for itself.
@@ -1597,7 +1605,7 @@ var File_zookeeper_proto protoreflect.FileDescriptor
 const file_zookeeper_proto_rawDesc = "" +
 	"\n" +
 	"\x0fzookeeper.proto\x12\n" +
-	"bastion.v1\"\xe9\x01\n" +
+	"bastion.v1\"\xfd\x01\n" +
 	"\x06ZKCall\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x1e\n" +
 	"\n" +
@@ -1609,7 +1617,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	"identities\x12\"\n" +
 	"\x03ops\x18\x05 \x03(\v2\x10.bastion.v1.ZKOpR\x03ops\x12!\n" +
 	"\fevents_since\x18\x06 \x01(\x04R\veventsSince\x12\x12\n" +
-	"\x04note\x18\a \x01(\fR\x04note\"G\n" +
+	"\x04note\x18\a \x01(\fR\x04note\x12\x12\n" +
+	"\x04room\x18\b \x01(\rR\x04room\"G\n" +
 	"\x06ZKNote\x12=\n" +
 	"\rblind_watches\x18\x01 \x03(\v2\x18.bastion.v1.ZKBlindWatchR\fblindWatches\"J\n" +
 	"\fZKBlindWatch\x12\x10\n" +

@@ -25,6 +25,22 @@ func amendedBytes(names ...*pb.ZKEvent) (bytes int) {
 	return bytes
 }
 
+// relist gives a listing that has changed again, if the call has room and it is of one page.
+// To amend each of many would take too much work, for each must look through all the changes.
+func (rd *zkReader) relist(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (ok bool) {
+	hasChanged := op.Kind == pb.ZKOp_GET_CHILDREN && op.KnownAt != 0 && n.zk.pzxid > op.KnownAt
+	if !hasChanged || rd.call.Room == 0 || op.After != "" {
+		return false
+	}
+	var page pb.ZKResult
+	if rd.children(path, n, "", &page); page.Next != "" {
+		return false
+	}
+	r.Names = page.Names
+	r.Count = page.Count
+	return true
+}
+
 // continueKnown brings what the caller has of a result up to the present, if it can.
 func (rd *zkReader) continueKnown(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) {
 	switch {

@@ -12,7 +12,7 @@ import (
 const (
 	// No further read of a call is begun once its results have so many bytes, or have taken maxFeedWork.
 	zkReadBytes = 128 << 10
-	// But a multiRead goes on up to so much work, and so many bytes of data and names. With its Stats those still fit in a frame.
+	// But a multiRead goes on up to so much work, and so many bytes of data and names. Its call's Room adds to those.
 	maxZKReadWork    = 16 * maxFeedWork
 	zkMultiReadBytes = pb.MaxZKData + zkReadBytes
 	// A page of children ends at so many bytes, and one of descendants at so many nodes.
@@ -60,7 +60,7 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 		path := mounted(call.Mount, op.Path)
 		n := s.tree.findInto(path, &found)
 		r := pb.ZKResult{Code: rd.refuse(op, n), RightsRevision: rights}
-		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() {
+		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() && n.generation > op.KnownAt {
 			if i == 0 {
 				return ZKReading{Spilled: path, Work: rd.work}
 			}
@@ -70,7 +70,7 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 			s.fillZKStat(&stat, n)
 			r.Stat = &stat
 		}
-		if payload += len(r.Data) + len(r.Names) + amendedBytes(r.AmendedNames...); i > 0 && payload > zkMultiReadBytes {
+		if payload += len(r.Data) + len(r.Names) + amendedBytes(r.AmendedNames...); i > 0 && payload > zkMultiReadBytes+int(call.Room) {
 			break
 		}
 		zk.Results = r.AppendTo(zk.Results)
@@ -140,8 +140,11 @@ func (rd *zkReader) allows(n *node, rights int32) bool {
 
 // read fills in all of a result but its Stat, and reports whether it has one.
 func (rd *zkReader) read(op *pb.ZKOp, path string, n *node, r *pb.ZKResult) (hasStat bool) {
+	if rd.relist(op, path, n, r) {
+		return true
+	}
 	rd.continueKnown(op, path, n, r)
-	if r.Continues && op.After == "" {
+	if r.Continues && (op.After == "" || op.Kind == pb.ZKOp_GET_DATA) {
 		return true
 	}
 	switch op.Kind {

@@ -136,7 +136,7 @@ func (q *request) endsConnection() bool {
 }
 
 func (c *conn) startRun(class class) {
-	zk := &pb.ZKCall{Mount: c.front.mount, Attachment: c.attachment, Identities: c.identities}
+	zk := &pb.ZKCall{Mount: c.front.mount, Attachment: c.attachment, Identities: c.identities, Room: c.queue[c.answered].room()}
 	run := 0
 	cost := 0
 	for _, q := range c.queue[c.answered:] {

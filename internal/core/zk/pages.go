@@ -2,6 +2,7 @@ package zk
 
 // An answer is of one moment, however many calls it takes (Z5). The master brings the earlier pages of a result up to date with each
 // later one. A multiRead whose results are of several moments is asked again, and is then sent only what has changed.
+// If that is too much for one call, the next may bring all of it.
 
 import (
 	"encoding/binary"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// maxReply bounds the memory of one request's results. By default ZooKeeper's own client takes no reply of over 1 MiB.
-	maxReply = 32 << 20
+	maxReply = pb.MaxZKResults
 	// maxCallReply is more than the results of one call take.
 	maxCallReply = 2 * pb.MaxZKData
 	// maxRestarts is how often a result of several pages is begun again, or a multiRead is asked again.
@@ -142,4 +143,12 @@ func (q *request) reread() (ok bool) {
 		q.askBeyond(i, r)
 	}
 	return true
+}
+
+// room returns how much more than usual a call may bring. It replaces results that are already charged for, so those bound it.
+func (q *request) room() uint32 {
+	if q.rereads < 2 {
+		return 0
+	}
+	return uint32(min(q.resultsCost, maxReply))
 }

@@ -120,3 +120,44 @@ func TestAMultiReadThatEndsInALongListIsAnsweredThoughThatKeepsChanging(t *testi
 	reply.Take(9)
 	equal(t, len(reply.Texts()), children)
 }
+
+func TestAMultiReadIsAnsweredThoughAllOfItChangesInEveryRoundTrip(t *testing.T) {
+	z := newCell(t)
+	var reads []fields
+	for i := range 8 {
+		z.multi(z.admin, making(fmt.Sprint("/", i)))
+		reads = append(reads, get(fmt.Sprint("/", i), false))
+	}
+	var value string
+	reply := z.askWhile(zkpacket.Multi(jute.OpMultiRead, reads...), func() {
+		value = fmt.Sprintf("%300000d", z.request)
+		for i := range reads {
+			z.multi(z.admin, writing(fmt.Sprint("/", i), value))
+		}
+	})
+	for range reads {
+		reply.Take(9)
+		equal(t, reply.Text() == value, true)
+		reply.Stat()
+	}
+}
+
+func TestAMultiReadOfManyBusyListingsIsAnswered(t *testing.T) {
+	z := newCell(t)
+	var reads []fields
+	var churn []*pb.ZKOp
+	for i := range 400 {
+		dir := fmt.Sprint("/", i)
+		z.multi(z.admin, making(dir))
+		for child := range 33 {
+			z.multi(z.admin, making(fmt.Sprintf("%s/%0100d", dir, child)))
+		}
+		reads = append(reads, fields{jute.OpGetChildren, dir, false})
+		churn = append(churn, making(dir+"/x"), deleting(dir+"/x"))
+	}
+	reply := z.askWhile(zkpacket.Multi(jute.OpMultiRead, reads...), func() { z.multi(z.admin, churn...) })
+	for range reads {
+		reply.Take(9)
+		equal(t, len(reply.Texts()), 33)
+	}
+}
