@@ -27,3 +27,7 @@ We keep both promises, and the event waits. To learn each connection's habit was
 
 **No pong goes during an outage.** Only the master can say that the server's clock has not stopped. So an outage that begins with a ping has a third of the timeout, where it could have more before.
 kazoo takes up to 0.4 s off that, at random. With a timeout of 4 s it is therefore suspended by an outage of 1.7 s more often than it was. It keeps its session.
+To send it only the pong's first byte was considered, since kazoo then waits for the rest. But after a stopped clock that byte would let it lead past its session's end.
+
+**A slow reply renews a silent session once.** The C library sends nothing while it awaits a reply, so the server cannot tell it from a dead client.
+To send the reply on the old lease allows two leaders, and to withhold it disconnects a sound client.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
@@ -50,6 +51,36 @@ func TestKnownIssueWatchFiresForAChangeThatItHasReadIfTheCellKeepsNoNote(t *test
 	knownbug.Expect(t, func() error {
 		if len(c.heard) > 0 {
 			return fmt.Errorf("the client got %q", c.heard)
+		}
+		return nil
+	})
+}
+
+// kazoo waits for a pong for a third of its timeout, less up to 0.4 s.
+func TestKnownIssueShortChangeOfMasterSuspendsKazoo(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	patience := timeout/3 - 400*time.Millisecond
+	c.pass(patience)
+	c.send(ping)
+	c.pass(patience)
+	knownbug.Expect(t, func() error {
+		if slices.Contains(c.heard, "pong") {
+			return nil
+		}
+		c.renewLast()
+		c.expect("pong")
+		return errors.New("the pong waited for the new master")
+	})
+}
+
+func TestKnownIssueSlowReplyRenewsASilentSession(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(set("/a"))
+	c.pass(timeout * 3 / 5)
+	c.results(1, &pb.ZKResult{Zxid: 1})
+	knownbug.Expect(t, func() error {
+		if len(c.keepAlives) > 0 {
+			return errors.New("the session was renewed, though its client has said nothing more")
 		}
 		return nil
 	})

@@ -163,6 +163,10 @@ func TestAGreedyPrincipalLeavesRoomForAnother(t *testing.T) {
 	other := r.open(named("b"))
 	other.ask(get("/a", true))
 	other.events(10, 10)
+	for range 100 { // the port stops reading these: see TestAFloodOfWritesIsNotReadAndLeavesRoomForAnotherPrincipal
+		greedy.send(set(long))
+	}
+	equal(t, len(greedy.call().Change.Zk.Ops), 1)
 	other.results(10, &pb.ZKResult{})
 	other.expect("#1 at 10")
 }

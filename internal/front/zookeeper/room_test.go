@@ -1,6 +1,16 @@
 package zookeeper
 
-import "testing"
+import (
+	"bufio"
+	"bytes"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/test/zkpacket"
+)
 
 func TestReadersWaitForRoomInTurnAndOnlyBehindTheirOwnPrincipal(t *testing.T) {
 	const size = 32 << 20
@@ -26,4 +36,40 @@ func TestReadersWaitForRoomInTurnAndOnlyBehindTheirOwnPrincipal(t *testing.T) {
 	if len(second.wake) == 0 || !r.tryGrow(second, chargeStep) {
 		t.Fatal("the second in line does not follow")
 	}
+}
+
+func TestAFloodOfWritesIsNotReadAndLeavesRoomForAnotherPrincipal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 32 << 20
+		p := &port{room: newRoom(size)}
+		packet := zkpacket.Fields{zkpacket.Fields{1, jute.OpSetData, "/a", make([]byte, jute.MaxPacket-100), -1}.Encode()}.Encode()
+		// No write is ever answered. It returns how many were read.
+		flood := func(principal string, connections int) int {
+			var read atomic.Int64
+			for range connections {
+				nc, _ := net.Pipe()
+				c := &client{nc: nc, room: p.room, place: newPlace(principal)}
+				t.Cleanup(c.end)
+				go func() {
+					for range 100 {
+						if _, err := c.readRequest(t.Context(), bufio.NewReader(bytes.NewReader(packet)), &readTurn{port: p}); err != nil {
+							return
+						}
+						read.Add(1)
+					}
+				}()
+			}
+			synctest.Wait()
+			return int(read.Load())
+		}
+		if n := flood("greedy", 1); n == 0 || n > 2 {
+			t.Errorf("%d writes of one connection were read", n)
+		}
+		if n := flood("greedy", 100); n*len(packet) >= size {
+			t.Errorf("%d writes of one principal were read", n)
+		}
+		if flood("other", 1) == 0 {
+			t.Error("another principal's write was not read")
+		}
+	})
 }
