@@ -42,6 +42,7 @@ func newClient(w *world, m *machine, place int) *client {
 		Grace:      w.drawGrace(),
 		Rand:       rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Notify:     c.notify,
+		Unread:     c.hasUnread,
 	})
 	c.drawActions()
 	c.actAfter(0, func(clock.Instant) {}) // it begins to dial
@@ -162,4 +163,13 @@ func (c *client) startSuccessor() {
 			c.clients[c.place] = newClient(c.world, c.machine, c.place)
 		}
 	})
+}
+
+// hasUnread is session.Config.Unread.
+func (c *client) hasUnread() bool {
+	if c.conn == nil || c.conn.unread == 0 {
+		return false
+	}
+	c.reach(FoundUnread)
+	return true
 }

@@ -127,6 +127,10 @@ func (s *storm) run() {
 	if s.world.settings.history {
 		s.faults = append(s.faults, s.historyFaults()...)
 	}
+	if s.world.settings.leavesEmptyDisks {
+		s.faults = append(s.faults, fault{"power cut empties disks", s.mistakes.loseDisksInAPowerCut})
+	}
+	s.mistakes.emptyAFormerMember()
 	s.mistakes.grow()
 	s.mistakes.vouchThroughTheStorm()
 	s.pass(s.upTo(1500 * ms))

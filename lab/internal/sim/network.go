@@ -90,6 +90,7 @@ type end struct {
 	receive func(now clock.Instant, frame []byte)
 	broken  input
 	closed  bool
+	unread  int // frames that have arrived, and wait for the owner's turn
 
 	urgentAt, bulkAt time.Duration // when the last of each kind that it sent will arrive
 	stuck            [][]byte      // on their way to it, behind a partition; nil is the close
@@ -170,7 +171,9 @@ func (e *end) arrive() {
 		case frame == nil:
 			e.reset()
 		case !e.closed:
+			e.unread++
 			e.owner.post(func(now clock.Instant) {
+				e.unread--
 				if !e.closed {
 					e.receive(now, frame)
 				}

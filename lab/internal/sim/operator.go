@@ -227,6 +227,7 @@ func (o *operator) vouchFor(r *replica) {
 // vouchAsAsked gives the word that status asks for in a cell that needs proofs, has
 // a stranded replica, or waits by a rule of history.go. Any other gets no such help.
 func (o *operator) vouchAsAsked() {
+	o.vouchForEmptyDisks()
 	for _, asker := range o.world.members() {
 		if asker == nil || !asker.up || asker.disk.bad {
 			continue

@@ -98,6 +98,7 @@ const (
 
 	LeftSilentProxy   Path = "client left a silent proxy"
 	FoundAnotherProxy Path = "client found another proxy before it left its own"
+	FoundUnread       Path = "client found frames unread when an answer was overdue"
 	Jeopardy          Path = "jeopardy"
 	SafeAgain         Path = "safe again after jeopardy"
 	GraceRanOut       Path = "client gave up after its grace period"

@@ -145,7 +145,9 @@ func (r *replica) start() {
 	}, found, r.state, r)
 	must(err)
 	r.checkInheritedProof()
-	r.node.VouchEmpty() // which gives an empty disk all the say that it can have: see assumption.go
+	if !r.settings.leavesEmptyDisks {
+		r.node.VouchEmpty()
+	}
 	r.node.LinkUp(r.clockAt(r.now), probeLink)
 	r.tick()
 	for _, p := range r.proxies {

@@ -64,10 +64,12 @@ type settings struct {
 	history               bool          // see history.go
 	suspendAfter          time.Duration // likewise
 	calendarSpeed         int64         // likewise
-	zoned                 bool          // see zones.go
-	stepwise              bool          // see stepwise.go
-	firstVersion          uint32        // unless zero, see versions.go
-	raiseAfter            time.Duration
+
+	leavesEmptyDisks bool   // see emptydisks.go
+	zoned            bool   // see zones.go
+	stepwise         bool   // see stepwise.go
+	firstVersion     uint32 // unless zero, see versions.go
+	raiseAfter       time.Duration
 }
 
 // timing is what replicas are configured with, and need not agree on.
@@ -137,6 +139,7 @@ func drawSettings(d rng, seed uint64) settings {
 	if seed > HistorySeeds && seed <= UpgradeSeeds {
 		s = s.forHistory(d)
 	}
+	s.leavesEmptyDisks = seed > EmptyDiskSeeds && seed <= ZoneSeeds
 	if seed > ZoneSeeds && seed <= UpgradeSeeds {
 		s = s.forZones(d)
 	}

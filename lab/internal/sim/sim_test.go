@@ -24,7 +24,7 @@ var everyPath = []Path{
 	WaitDeclared, WaitInherited,
 	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingChanged, ChildGone, ChangedBetweenPages,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
-	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
+	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, FoundUnread, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	OwnLease, OwnGrace, ProxyGraceRanOut, ExpiredThroughHandovers,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
 	ExpiredInSteps, ClosedInSteps, EndInherited, GrantedInSteps, OverCap, DisksFull, FailureLogged,
@@ -155,4 +155,19 @@ func TestSeedsWithASmallPoolForSessions(t *testing.T) {
 		t.Errorf("the pool refused %d changes, and %d were finished without a lane", s.Reached[PoolFull].Times, s.Reached[NoNewLane].Times)
 	}
 	t.Logf("%d seeds, of which %d denied a change its lane", s.Seeds, s.Reached[NoNewLane].Seeds)
+}
+
+func TestSeedsWithEmptyDisksThatNobodyVouchesFor(t *testing.T) {
+	count := *seeds / 8
+	if testing.Short() || raceDetector {
+		count /= 10
+	}
+	s := Sweep(t.Context(), EmptyDiskSeeds+1, EmptyDiskSeeds+count, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	for _, path := range []Path{EmptyDiskVouched, FormerEmptied} {
+		if count >= 40 && s.Reached[path].Times == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
 }

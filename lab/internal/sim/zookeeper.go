@@ -31,6 +31,7 @@ const (
 	ZKToldExpired Path = "ZooKeeper client told that its session has expired"
 	ZKFired       Path = "ZooKeeper watch fired"
 	ZKFiredLate   Path = "ZooKeeper watch fired as it was set again"
+	ZKUnread      Path = "ping presumed of a ZooKeeper client that was not being read"
 	ZKRun         Path = "several writes of a ZooKeeper client in one command"
 )
 
@@ -98,6 +99,9 @@ type zkPort struct {
 // zkWordGoodFor is for how long, by its own clock, a server may go by the master's word on a lease.
 const zkWordGoodFor = 250 * time.Millisecond
 
+// zkLongestUnread is longer than any client's timeout.
+const zkLongestUnread = 8 * time.Second
+
 // A zkConn notes the origin of its machine's clock at several moments. That falls whenever the clock has stood still.
 type zkConn struct {
 	*end
@@ -105,6 +109,7 @@ type zkConn struct {
 	keepAlives map[int64]clock.Instant  // as each was sent, by stamp
 	checks     map[uint64]clock.Instant // likewise, by id
 	words      []zkWord                 // the recent ones
+	unread     [][]byte                 // the packets that have come since the server stopped reading
 }
 
 // A zkWord is the master's answer on a lease.
@@ -149,15 +154,59 @@ func (p *zkPort) accept(e *end) {
 		asked := map[int]clock.Instant{0: p.origin} // the greeting begins with a zero
 		p.open[id] = &zkConn{end: e, asked: asked, keepAlives: map[int64]clock.Instant{}, checks: map[uint64]clock.Instant{}}
 		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
-		e.receive = func(_ clock.Instant, packet []byte) {
-			q, err := jute.ReadRequest(packet)
-			must(err)
-			if _, ok := asked[xidOf(packet)]; !ok {
-				asked[xidOf(packet)] = p.origin
-			}
-			p.front.FromClient(id, q)
-		}
+		e.receive = func(_ clock.Instant, packet []byte) { p.receive(id, packet) }
 	}
+}
+
+// receive now and then stops reading a connection, as a server does that has no room for the next request.
+func (p *zkPort) receive(id zk.ConnID, packet []byte) {
+	c := p.open[id]
+	switch {
+	case c == nil:
+	case c.unread != nil:
+		c.unread = append(c.unread, packet)
+	case p.phase != calm && xidOf(packet) != zkpacket.PingXid && p.chance(0.002):
+		c.unread = [][]byte{packet}
+		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id) }) })
+	default:
+		p.read(id, packet)
+	}
+}
+
+func (p *zkPort) resume(id zk.ConnID) {
+	c := p.open[id]
+	if c == nil || c.closed {
+		return
+	}
+	packets := c.unread
+	c.unread = nil
+	for _, packet := range packets {
+		p.receive(id, packet)
+	}
+}
+
+func (p *zkPort) read(id zk.ConnID, packet []byte) {
+	q, err := jute.ReadRequest(packet)
+	must(err)
+	p.open[id].noteAsked(xidOf(packet), p.origin)
+	p.front.FromClient(id, q)
+}
+
+func (c *zkConn) noteAsked(xid int, origin clock.Instant) {
+	if _, ok := c.asked[xid]; !ok {
+		c.asked[xid] = origin
+	}
+}
+
+// Unread is false of a client that is cut off, as a real server learns from its kernel.
+func (p *zkPort) Unread(id zk.ConnID) bool {
+	c := p.open[id]
+	if c.unread == nil || !p.net.reachable(p.machine, c.peer.owner.machine) {
+		return false
+	}
+	p.reach(ZKUnread)
+	c.noteAsked(zkpacket.PingXid, p.origin)
+	return true
 }
 
 func (p *zkPort) fromRelay(id relay.ClientID, f *pb.ServerFrame) {
@@ -213,7 +262,6 @@ func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
 }
 
 func (p *zkPort) Backlogged(zk.ConnID) bool { return p.chance(0.02) }
-func (*zkPort) Unread(zk.ConnID) bool       { return false }
 func (*zkPort) Finished(zk.ConnID, int)     {}
 
 func (p *zkPort) Hangup(id zk.ConnID, why error) {
