@@ -19,7 +19,9 @@ C is suspended, B goes down, and A and C commit on a vouch. B and an old disk of
 | **And both are in one commit.** | Holds. B is an ordinary bad disk until it has the return. |
 
 One wording had to be widened. If B's first process runs all along beside the empty one, B is a copied member, and is bad until it has reached the terms in which the copy *answered*, and not only voted. Otherwise a term has two masters.
-The model no longer needs a vouch to end at a suspension, so the control `VouchOutlivesSuspension` is gone. The code keeps that rule.
+The control `EmptyCopyIgnored` shows that. It takes both a vouch and a suspension, so the model and the guarantees now ask for it only then, where `10c139ec` asked that B's disk never return at all.
+No rule can do without it: the empty copy leaves no trace, and once A is rolled back, A and B see an ordinary power cut.
+The control `VouchOutlivesSuspension` keeps a voter sure if its vouch came before its suspension.
 
 ## An empty disk
 
@@ -32,6 +34,8 @@ The model no longer needs a vouch to end at a suspension, so the control `VouchO
 | It counts beside three voters that have data. | Wrong, by reasoning: two old disks and a voter that was suspended are three, in a cell that stayed at five. |
 | It counts beside more than a bare majority. | Loses a commit if that many of a past stay, though too few are unsuspended to overlap. Control: `WordCoversSpareVoter`. |
 | **And in just that case the refusal names every member's images,** as it did when all stay. | Holds. |
+
+Nobody need give that wider word: the same refusal says to start the suspended voter, and the growth then needs none.
 
 `vouch --empty` is a word of its own. A plain vouch for the others would do too, but says that their disks are current, which the cell can find out for itself.
 At first a plain `vouch` of an empty replica meant this. But a disk may be replaced between the status and the command, and the weak word would then be taken for the strong.

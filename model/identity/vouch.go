@@ -38,6 +38,8 @@ func (m *model) weighVouch(mem *member, r *run, log, applied entrySet) answer {
 	switch {
 	case !m.vouchHolds(mem, r, log, applied):
 		return doubtful
+	case m.weakened == vouchOutlivesSuspension && mem.suspendedBy&r.vouchedFor == 0:
+		return sure
 	case mem.mayBeSuspended(log, applied) && m.weakened != vouchPassesOver:
 		return returning
 	}
@@ -65,7 +67,7 @@ func (m *model) excusesLost(admission, lastReturn, k entry) bool {
 // recordReport counts a lost run's answer as its member's vote, since it may let a returning voter elect a master.
 // That matters if the member's first process was running all along, and outlasts this one.
 func (m *model) recordReport(mem *member, term uint8) {
-	if m.maxVouches > 0 {
+	if m.maxVouches > 0 && m.maxSuspensions > 0 && m.weakened != emptyCopyIgnored {
 		m.recordVote(mem, term)
 	}
 }
@@ -77,8 +79,11 @@ func (m *model) vouchHolds(mem *member, r *run, log, applied entrySet) bool {
 		return false
 	}
 	others := mem.admittedBy & log &^ r.admittedBy &^ r.vouchedFor &^ (only(mem.lastAdmission(applied)) - 1)
-	if m.weakened == vouchCoversLaterRuns {
+	switch m.weakened {
+	case vouchCoversLaterRuns:
 		others &= mem.suspendedBy
+	case vouchOutlivesSuspension:
+		others &^= mem.suspendedBy
 	}
 	return others == 0
 }
