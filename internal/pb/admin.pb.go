@@ -39,8 +39,9 @@ type AdminRequest struct {
 	RaiseVersion    *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
 	// For any replica.
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	VouchEmpty    bool   `protobuf:"varint,40,opt,name=vouch_empty,json=vouchEmpty,proto3" json:"vouch_empty,omitempty"` // the operator's word that the replica, if its disk is empty, is still a member
-	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"`                            // a snapshot that reaches this index follows the reply
+	VouchEmpty    bool   `protobuf:"varint,40,opt,name=vouch_empty,json=vouchEmpty,proto3" json:"vouch_empty,omitempty"`           // the operator's word that the replica, if its disk is empty, is still a member
+	VouchEmptyFor string `protobuf:"bytes,49,opt,name=vouch_empty_for,json=vouchEmptyFor,proto3" json:"vouch_empty_for,omitempty"` // the same word about another replica, whose release cannot take it
+	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"`                                      // a snapshot that reaches this index follows the reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *AdminRequest) GetVouchEmpty() bool {
 		return x.VouchEmpty
 	}
 	return false
+}
+
+func (x *AdminRequest) GetVouchEmptyFor() string {
+	if x != nil {
+		return x.VouchEmptyFor
+	}
+	return ""
 }
 
 func (x *AdminRequest) GetBackup() uint64 {
@@ -286,7 +294,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd0\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xf8\x03\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -301,7 +309,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rraise_version\x18\x1e \x01(\v2\x18.bastion.v1.RaiseVersionR\fraiseVersion\x12\x14\n" +
 	"\x05vouch\x18\x05 \x01(\bR\x05vouch\x12\x1f\n" +
 	"\vvouch_empty\x18( \x01(\bR\n" +
-	"vouchEmpty\x12\x16\n" +
+	"vouchEmpty\x12&\n" +
+	"\x0fvouch_empty_for\x181 \x01(\tR\rvouchEmptyFor\x12\x16\n" +
 	"\x06backup\x18\x06 \x01(\x04R\x06backupB\f\n" +
 	"\n" +
 	"_hand_over\">\n" +

@@ -49,6 +49,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksId {
+		i--
+		if m.LacksId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Identified {
 		i--
 		if m.Identified {
@@ -1756,6 +1768,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Identified {
 		n += 3
 	}
+	if m.LacksId {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3396,6 +3411,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Identified = bool(v != 0)
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -95,4 +96,49 @@ func TestUpgradedVoterHelpsAnOldCandidateBesideAVouchedEmptyDisk(t *testing.T) {
 	voter.awaitDetail(vouchAdvice("--empty", emptied.name))
 	emptied.node.VouchEmpty()
 	c.settle()
+}
+
+func TestCandidatesTakeTheWordForAnEmptyDiskOfAnEarlierRelease(t *testing.T) {
+	c, _, rest := servingCell(t, 3, leavingEmptyDisks)
+	old := rest[0]
+	c.intercept = func(m *pb.PeerMessage) bool {
+		m.Identified = false
+		return false
+	}
+	vouch := func() {
+		for _, r := range c.except(old) {
+			c.check(r.node.VouchEmptyFor(old.name))
+		}
+	}
+	if rest[1].node.VouchEmptyFor(old.name) == nil {
+		c.fail("a word was taken before any empty disk had answered")
+	}
+	c.crash(c.replicas...)
+	old.restartWith(image{})
+	c.start(c.replicas...)
+	c.never("they elected a master with no vouch", leads(c.replicas...))
+	old.crash()
+	c.run(timeout)
+	vouch()
+	old.start()
+	c.never("the word covered a later run", leads(c.replicas...))
+	vouch()
+	c.settle()
+}
+
+// In these histories a, c and e withhold nothing, and the others take them for replicas of an earlier release.
+func TestRandomFaultsInAnUpgrade(t *testing.T) {
+	isOld := func(name string) bool { return name[0]%2 == 1 }
+	for seed := range *seeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runStormWith(t, seed, 0.3, leavingEmptyDisks, func(c *cell) {
+				c.intercept = func(m *pb.PeerMessage) bool {
+					m.SupportsVersion7 = isOld(m.To) || !isOld(m.From)
+					return false
+				}
+				c.after(stormLength, c.vouchForEmptyDisksAsAsked)
+			})
+		})
+	}
 }

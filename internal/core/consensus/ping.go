@@ -55,6 +55,8 @@ type path struct {
 	skew            skew          // see wallclock.go
 	identifiedUntil clock.Instant // see oldmaster.go
 	reachedUntil    clock.Instant // see Node.Reaches
+	anonymousRun    uint64        // the last such run to answer
+	vouchedRun      uint64        // see Node.VouchEmptyFor
 
 	member        uint64        // the id that has the name
 	silentFrom    time.Duration // on the listening clock: see silence.go

@@ -67,6 +67,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 		return nil, err
 	}
 	n.self.anonymous = n.self.identity.member == 0 && disk.isEmpty()
+	n.self.lacksID = n.self.identity.member == 0 && !disk.isEmpty()
 	n.log.recover(disk)
 	n.rejoin.inherit(disk)
 	n.raft = startRaft(n.self, n.log)

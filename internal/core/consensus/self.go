@@ -16,6 +16,7 @@ type localReplica struct {
 	identity identity
 	runInfo
 	repaired bool // it was lost, and the Write that says otherwise is under way or done
+	lacksID  bool // it has set its data aside, and nobody has since said that it is a member
 	inDoubt  bool // see Node.SetInDoubt
 	diskFull bool // see Node.SetDiskFull
 
@@ -55,7 +56,7 @@ func (s *localReplica) message(kind pb.PeerMessage_Kind, to peer, term uint64) *
 		From: s.name, FromId: s.identity.member, FromRun: s.run,
 		To: to.name, ToId: to.id, ToRun: to.run,
 		RejoinState: s.state, ProofIndex: s.proof.index, ProofTerm: s.proof.term, ConfiguredMembers: s.listed,
-		Identified: s.state == lost && !s.anonymous, SupportsVersion7: true,
+		Identified: s.state == lost && !s.anonymous, LacksId: s.lacksID, SupportsVersion7: true,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // What an operator's word can do (P7 and P13). It speaks only of the present, and of the replica that it names.
@@ -43,11 +44,34 @@ func (n *Node) Vouch(now clock.Instant) error {
 // VouchEmpty takes an operator's word that this replica, whose disk is empty, has not been removed from the cell.
 // It does nothing to a replica whose disk shows whose it is.
 func (n *Node) VouchEmpty() {
-	if n.self.anonymous {
+	if n.self.anonymous || n.self.lacksID {
 		n.self.anonymous = false
+		n.self.lacksID = false
 		n.out.notice("an operator vouches that this replica is still a member")
 	}
 }
+
+// VouchEmptyFor is VouchEmpty for another replica, whose release cannot take that word. It covers only the run that last answered.
+func (n *Node) VouchEmptyFor(name string) error {
+	p := n.peers.paths[name]
+	if p == nil || p.anonymousRun == 0 {
+		return fmt.Errorf("%s has had no answer from an empty disk of %s: start that replica with this release, and vouch again", n.cfg.Name, name)
+	}
+	p.vouchedRun = p.anonymousRun
+	n.out.notice("an operator vouches that %s is still a member", name)
+	return nil
+}
+
+// applyVouch marks a message as identified if VouchEmptyFor covers its sender.
+func (h *peerHealth) applyVouch(msg *pb.PeerMessage) {
+	if p := h.paths[msg.From]; p != nil && runInfoOf(msg).anonymous {
+		p.anonymousRun = msg.FromRun
+		msg.Identified = msg.FromRun == p.vouchedRun
+	}
+}
+
+// MayBeFromFormerMember reports whether neither an id nor an operator says that the sender is the member that it answers as.
+func MayBeFromFormerMember(msg *pb.PeerMessage) bool { return msg.LacksId || runInfoOf(msg).anonymous }
 
 func (r *rejoin) vouch() {
 	r.proving = admission{} // so that the next commit puts a proof in place of the operator's word

@@ -171,6 +171,20 @@ func TestLostReplicaOfAnEarlierReleaseIsAnonymous(t *testing.T) {
 	}
 }
 
+func TestDiskWithNoIDSaysSoUntilItIsVouchedFor(t *testing.T) {
+	for _, disk := range []Disk{{}, {SetAside: true}} {
+		c, master, rest := servingCell(t, 3, leavingEmptyDisks)
+		rest[0].restartWith(image{log: disk})
+		mayBeFormer := func() bool { return MayBeFromFormerMember(rest[0].node.Envelope(Member{Name: master.name})) }
+		if !mayBeFormer() {
+			c.fail("%+v passes for a member's disk", disk)
+		}
+		if rest[0].node.VouchEmpty(); mayBeFormer() {
+			c.fail("%+v does not take the word", disk)
+		}
+	}
+}
+
 func TestEmptyDisksNeedAVouchOnlyBesideABareMajority(t *testing.T) {
 	for _, cut := range []struct {
 		size, emptied int

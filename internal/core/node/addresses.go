@@ -14,12 +14,14 @@ package node
 // A cell that needs a suspended voter must hear every other, even one whose machine is gone (consensus/vouch.go).
 // So a replica then looks for a silent voter where its own list has it and where the log has it, by turns, since the list
 // may be out of date, or lead to another cell. That is only to elect a master, and logs nothing.
+// A former member of that name may run there, so a disk with no id is not heard until the operator has vouched for it.
 //
 // Otherwise a replica goes by its own list only while the log has its address wrong (see Replicas). So a
 // move is logged whole or not at all: those that it moves must find every other member in the log.
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,7 +47,9 @@ type addressLists struct {
 
 	meant map[string]uint64 // the id of each member that has been seen in the log at the address that own has for it
 
-	sought map[memberKey]int // for each voter that the cell could not do without, in how many exchanges it has since been silent
+	sought    map[memberKey]int        // for each voter that the cell could not do without, in how many exchanges it has since been silent
+	wary      map[string]int           // for how many more exchanges each member's answers may come from where it was sought
+	strangers map[string]clock.Instant // until when status tells of a disk with no id that has answered there
 
 	byMember map[string]addressList
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
@@ -161,6 +165,38 @@ func (l *addressLists) seek(now clock.Instant, members []consensus.Member, c *co
 		}
 	}
 	l.sought = sought
+	wary := map[string]int{}
+	for _, m := range members {
+		wary[m.Name] = max(l.wary[m.Name]-1, 0)
+		if l.soughtAt(m) != "" {
+			wary[m.Name] = searchTurn / 4
+		}
+	}
+	l.wary = wary
+}
+
+// distrusts reports whether a message may come from a former member that a search has found (P13).
+func (l *addressLists) distrusts(msg *pb.PeerMessage) bool {
+	return consensus.MayBeFromFormerMember(msg) && l.wary[msg.From] > 0
+}
+
+func (l *addressLists) noteStranger(now clock.Instant, name string) {
+	if l.strangers == nil {
+		l.strangers = map[string]clock.Instant{}
+	}
+	l.strangers[name] = now.Add(2 * searchTurn * listEvery)
+}
+
+// describeStranger advises the operator if the cell waits for a voter, and a search has found a disk with no id under its name.
+func (l *addressLists) describeStranger(now clock.Instant, c *consensus.Node) string {
+	for _, m := range c.Position().Members() {
+		if now < l.strangers[m.Name] && c.NeedsEveryVoter() && !c.Reaches(now, m.Name) {
+			return fmt.Sprintf("the member %s is at %s, but an empty disk answers under its name at %s, and may be a former member's: "+
+				"only if the member's own disk is lost for good, and this one replaces it, run 'bastion vouch --empty %[1]s'",
+				m.Name, m.Addr, pb.FindAddress(l.own, m.Name).GetAddr())
+		}
+	}
+	return ""
 }
 
 // soughtAt returns a member's listed address while that has its turn in a search, or else "".

@@ -63,7 +63,7 @@ const successorWait = 2 * time.Second
 // So it does for an addition, until a new master has had time to hear whether the cell has been moved.
 func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
 	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
-	vouches := r.Vouch || r.VouchEmpty
+	vouches := r.Vouch || r.VouchEmpty || r.VouchEmptyFor != ""
 	if n.serving(now) && !leaves && !vouches && !n.hasLedSince(now, askedAt) {
 		return nil
 	}
@@ -107,6 +107,8 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	case r.VouchEmpty:
 		n.VouchEmpty()
 		return nil
+	case r.VouchEmptyFor != "":
+		return n.consensus.VouchEmptyFor(r.VouchEmptyFor)
 	case !n.serving(now):
 		return consensus.ErrNotMaster
 	case r.Locate:

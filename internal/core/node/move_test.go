@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,5 +156,43 @@ func TestVoterThatTheCellCannotDoWithoutIsSoughtAtItsListedAddress(t *testing.T)
 	away = ""
 	if c.run(6 * time.Second); survivor.addressOfC() != "c:2" {
 		t.Error("the search went on after it had answered")
+	}
+}
+
+// The lists are out of date, and lead to a former member whose disk is empty or damaged. The real one is down, and has its data.
+func TestDiskWithNoIDIsNotHeardWhereAVoterIsSought(t *testing.T) {
+	t.Parallel()
+	c, away := newCellWith(t, 3, 0, listMovingC...), "b"
+	var disguise func(*pb.PeerMessage)
+	c.network = silenceLists
+	survivor := c.replicas[0]
+	c.awaitMaster()
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		isOfFormer := disguise != nil && m.From == "c"
+		switch {
+		case m.Addresses != nil, m.From == away, m.To == away, isOfFormer && m.ToRun == 0, isOfFormer && m.Cell == 0: // it neither campaigns nor answers pings
+			return nil
+		case isOfFormer:
+			disguise(m)
+		}
+		return m
+	}
+	c.run(55 * time.Second)
+	survivor.paused, away = true, "c"
+	c.run(3 * time.Second)
+	survivor.paused = false
+	c.run(2 * time.Second)
+	away = ""
+	for _, isDamaged := range []bool{false, true} {
+		disguise = func(m *pb.PeerMessage) {
+			m.RejoinState = pb.PeerMessage_LOST
+			m.Identified = isDamaged
+			m.LacksId = isDamaged
+		}
+		c.run(1500 * time.Millisecond)
+		detail := survivor.node.Status(c.now).Detail
+		if !strings.Contains(detail, "waiting for c") || !strings.Contains(detail, "answers under its name at c:2") {
+			t.Fatalf("with damage %v, the status is %q", isDamaged, detail)
+		}
 	}
 }

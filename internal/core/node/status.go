@@ -19,6 +19,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 		Sessions: uint64(n.state.Sessions.Len()), LogBytes: uint64(cs.LogBytes), Refusals: cs.Refusals,
 		Version: n.state.Version(), Program: n.audits.program, Zone: n.cfg.Zone, Run: n.cfg.Run,
 	}
+	status.Detail = addDetail(status.Detail, n.lists.describeStranger(now, n.consensus))
 	if n.halted != nil {
 		status.State, status.Detail = StateHalted, n.halted.Error()
 	} else if doubt := n.doubt(); doubt != nil {

@@ -145,8 +145,32 @@ func (c Cell) vouch(ctx context.Context, status bastion.Status, name string, wor
 	if statusOf(status, name).Addr == "" && mayBeOutOfDate(status) {
 		return unsentError{pb.Errorf(pb.Code_OVERLOADED, "the server that answered knows no replica %q, but reaches too few others to be sure", name)}
 	}
+	if word.VouchEmpty && predatesVouchEmpty(statusOf(status, name)) {
+		return c.vouchToTheOthers(ctx, status, name)
+	}
 	_, err := c.ask(ctx, status, name, word)
 	return err
+}
+
+// vouchEmptyVersion is the newest cell version of the first release that takes VouchEmpty.
+const vouchEmptyVersion = 7
+
+func predatesVouchEmpty(r bastion.ReplicaStatus) bool {
+	return r.NewestVersion != 0 && r.NewestVersion < vouchEmptyVersion
+}
+
+// vouchToTheOthers gives the word about an empty disk to the upgraded replicas, which alone wait for it. It fails if none takes it.
+func (c Cell) vouchToTheOthers(ctx context.Context, status bastion.Status, name string) error {
+	var failure error = pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release, as do all replicas that answer, and those need no --empty")
+	for _, r := range status.Replicas {
+		if r.NewestVersion < vouchEmptyVersion {
+			continue
+		}
+		if _, err := c.ask(ctx, status, r.Name, &pb.AdminRequest{VouchEmptyFor: name}); failure != nil {
+			failure = err
+		}
+	}
+	return failure
 }
 
 // noMaster returns the error for a status that has none.
