@@ -43,3 +43,11 @@ func succeeds(w *pb.Welcome, id uint64) bool {
 	n := incarnationOf(w)
 	return n > 0 && id-w.Ancestors[0] <= n
 }
+
+// Supersedes reports whether one server's cell has taken the place of another's, by a restore.
+func Supersedes(later, earlier *pb.Welcome) bool {
+	if incarnationOf(earlier) > 0 && succeeds(later, LastingID(earlier)+1) {
+		return true // it may be from a backup that is older than both
+	}
+	return slices.Contains(later.Ancestors, earlier.CellId)
+}

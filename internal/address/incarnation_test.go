@@ -20,8 +20,11 @@ func TestIDOfARestoreMeansOnlyLaterCells(t *testing.T) {
 			if got := id.Matches(other); got != (j >= i) {
 				t.Errorf("the id of cell %d matches cell %d: %v", i, j, got)
 			}
+			if got := Supersedes(other, cell); got != (j > i) {
+				t.Errorf("cell %d supersedes cell %d: %v", j, i, got)
+			}
 		}
-		if id.Matches(stranger) {
+		if id.Matches(stranger) || Supersedes(stranger, cell) {
 			t.Errorf("the id of cell %d matches a cell of another line", i)
 		}
 	}

@@ -58,6 +58,12 @@ func addDetail(detail, more string) string {
 // Cell returns the id of this replica's cell, or zero if it has none yet.
 func (n *Node) Cell() uint64 { return n.consensus.Cell() }
 
+// Lineage returns what tells this cell from those that it was restored from, and from their other restorations.
+func (n *Node) Lineage(now clock.Instant) *pb.Welcome {
+	hasMaster := n.halted == nil && n.consensus.Status(now).Master != ""
+	return &pb.Welcome{CellId: n.Cell(), Ancestors: n.consensus.Ancestors(), NoMaster: !hasMaster}
+}
+
 // IsMember reports whether the member of that name has that id, as far as this replica knows.
 func (n *Node) IsMember(name string, id uint64) bool {
 	return n.consensus.Position().HasMember(name, id)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -50,6 +51,8 @@ type Caller struct {
 	Replica string // its own name, if it is one
 	// RefuseOld, unless nil, returns why a replica whose protocol IsOld will not do, or nil if it will.
 	RefuseOld func() *pb.Error
+	// Refused, unless nil, is given each refusal that comes from a replica, of whatever cell or name.
+	Refused func(addr string, refusal *pb.Welcome)
 }
 
 // Call connects to a replica in the given role, and checks who has answered.
@@ -62,8 +65,20 @@ func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (n
 
 func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	hello.Cell, hello.CellId, hello.Replica = c.Cell, c.CellID, c.Replica
-	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, hello)
+	var certified *pb.Principal // nil in the clear
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		nc, err := c.Dial(ctx, addr)
+		if err == nil {
+			certified = trust.PeerOf(nc)
+		}
+		return nc, err
+	}
+	nc, welcome, err := Dial(ctx, dial, to.Addr, hello)
 	if err != nil {
+		isReplica := certified == nil || certified.Role == pb.Principal_REPLICA
+		if c.Refused != nil && welcome.GetError() != nil && isReplica {
+			c.Refused(to.Addr, welcome)
+		}
 		return nil, nil, err
 	}
 	err = checkReplica(nc, welcome, to)

@@ -152,6 +152,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.node.NoteLoad(now, r.cpu.load(now, r.busy))
 	r.crawl.measure(r.inputs.now)
 	r.publishCell()
+	r.publishLineage(now)
 	r.silent.Store(new(r.node.SilentReplicas(now)))
 	r.status.Store(r.node.Status(now))
 	r.peers.connect(r.ctx, r.node.Replicas()) // which goes by that status: see refuseOld

@@ -24,13 +24,12 @@ type peerNetwork struct {
 }
 
 // newPeerNetwork returns a network that dials from an address, and has listen read each connection that it makes.
-func newPeerNetwork(cfg *Config, from net.Addr, listen func(name string, conn *wire.Conn), refuseOld func() *pb.Error) *peerNetwork {
+func newPeerNetwork(cfg *Config, from net.Addr, listen func(name string, conn *wire.Conn), caller wire.Caller) *peerNetwork {
+	caller.Cell = cfg.Cell
+	caller.Replica = cfg.Name
 	newMesh := func() *wire.Mesh {
-		dial := cfg.Credentials.ServerDialer(wire.ConnectFrom(from))
-		return &wire.Mesh{
-			Caller: wire.Caller{Dial: dial, Cell: cfg.Cell, Replica: cfg.Name, RefuseOld: refuseOld},
-			Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: listen,
-		}
+		caller.Dial = cfg.Credentials.ServerDialer(wire.ConnectFrom(from))
+		return &wire.Mesh{Caller: caller, Role: pb.Hello_PEER, Log: cfg.Logger, Listen: listen}
 	}
 	return &peerNetwork{
 		entries: newMesh(), control: newMesh(), probes: newMesh(),

@@ -59,7 +59,8 @@ type Replica struct {
 	status   atomic.Pointer[pb.ReplicaStatus]
 	cell     atomic.Uint64 // its id, once known
 	metrics  atomic.Pointer[Metrics]
-	silent   atomic.Pointer[[]string] // see pb.Welcome.SilentReplicas
+	silent   atomic.Pointer[[]string]   // see pb.Welcome.SilentReplicas
+	lineage  atomic.Pointer[pb.Welcome] // see superseded.go
 
 	loggedVersion uint32 // versionOfLog at the start, if the store was then below sharedVersion
 
@@ -103,7 +104,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r.proxy.PublishedAt(cfg.self().Addr)
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.inputs, r.writer = newInputQueues(r.ctx.Done()), newDiskWriter(r.disk)
-	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies, r.refuseOld)
+	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies, wire.Caller{RefuseOld: r.refuseOld, Refused: r.haltIfSuperseded})
 	r.watchDisk()
 	r.refresh(clock.Now())
 	r.running.Go(r.reclaim)

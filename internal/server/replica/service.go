@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"net"
 	"time"
 
@@ -28,8 +27,10 @@ func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 		}
 	case hello.Cell == "":
 		w.Error = pb.Errorf(pb.Code_INVALID, "a server must say which cell it belongs to")
+	case w.Error != nil:
+		s.addLineage(w)
 	case isOldPeer(hello): // mutant:V3-Welcome
-		w.Error = cmp.Or(w.Error, s.refuseOld())
+		w.Error = s.refuseOld()
 	}
 	w.Replica = s.cfg.Name
 	return w
