@@ -81,27 +81,45 @@ func TestCallersLeaveAReplicaDescriptorsOfItsOwn(t *testing.T) {
 }
 
 func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
-	const places = 4096
-	// A silent caller is given up after patience. From stalledAfter on, it also makes way if the server is full.
-	const stalledAfter, patience = 2 * time.Second, 5 * time.Second
-	proxy, admin := servers[1], holder("admin")
+	// A caller that has been silent for stalledAfter rightly makes way if the server is full, so a slower trial shows nothing.
+	const stalledAfter, trials = 2 * time.Second, 4
+	proxy := servers[1]
 	for port, addr := range map[string]string{"frames": proxy.Addr, "http": proxy.HTTP} {
 		t.Run(port, func(t *testing.T) {
-			crowd, to := boundSockets(t, places+1), netip.MustParseAddrPort(addr)
-			began := time.Now()
-			for _, socket := range crowd {
-				if err := unix.Connect(socket, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}); err != nil {
-					t.Fatal(err)
+			for trial := 1; ; trial++ {
+				took, crowdStayed := callBesideACrowd(t, addr)
+				if crowdStayed {
+					return
+				}
+				if took < stalledAfter || trial == trials {
+					t.Fatalf("another caller got in only once the crowd had been given up, after %v", took)
 				}
 			}
-			must(admin.dial(within(t), addr)).Close()
-			_, _, err := unix.Recvfrom(crowd[0], make([]byte, 1), unix.MSG_DONTWAIT)
-			took := time.Since(began)
-			mayHaveMadeWay := stalledAfter <= took && took < patience
-			if !errors.Is(err, unix.EAGAIN) && !mayHaveMadeWay {
-				t.Errorf("another caller got in only once the crowd had been given up, after %v: %v", took, err)
-			}
 		})
+	}
+}
+
+// callBesideACrowd fills a port with silent callers from one address, and then calls it from another.
+// It reports whether the first of the crowd was still connected after that.
+func callBesideACrowd(t *testing.T, addr string) (took time.Duration, crowdStayed bool) {
+	const places = 4096
+	admin, to := holder("admin"), netip.MustParseAddrPort(addr)
+	crowd := boundSockets(t, places+1)
+	defer closeSockets(crowd)
+	began := time.Now()
+	for _, socket := range crowd {
+		if err := unix.Connect(socket, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(admin.dial(within(t), addr)).Close()
+	_, _, err := unix.Recvfrom(crowd[0], make([]byte, 1), unix.MSG_DONTWAIT)
+	return time.Since(began), errors.Is(err, unix.EAGAIN)
+}
+
+func closeSockets(sockets []int) {
+	for _, socket := range sockets {
+		unix.Close(socket)
 	}
 }
 
@@ -112,13 +130,13 @@ func boundSockets(t *testing.T, n int) (sockets []int) {
 	for range n {
 		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err == nil {
-			t.Cleanup(func() { unix.Close(socket) })
+			sockets = append(sockets, socket)
 			err = unix.Bind(socket, &unix.SockaddrInet4{Addr: from})
 		}
 		if err != nil {
+			closeSockets(sockets)
 			t.Skipf("this machine cannot hold the crowd: %v", err)
 		}
-		sockets = append(sockets, socket)
 	}
 	return sockets
 }
