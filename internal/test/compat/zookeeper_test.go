@@ -96,6 +96,7 @@ func (g *generator) exerciseZooKeeper() {
 	if g.version >= state.FencedCloseVersion {
 		clients[2].do(pb.ZKClose(1))
 		clients[1].call(&pb.ZKCall{Mount: zkMount, Attachment: clients[1].attachment, Note: []byte("note")})
+		clients[1].call(&pb.ZKCall{Mount: zkMount, Attachment: clients[1].attachment, Ops: random.Run(), Room: 1}) // only reads heed it
 		clients[1].write(&pb.ZKOp{Kind: pb.ZKOp_CHECK, Path: "/", Version: -1})
 		clients[1].attach()
 	}
