@@ -1,4 +1,4 @@
-# New proxies stop under a master that has gone back (open)
+# New proxies stopped under a master that has gone back
 
 ## How it showed
 
@@ -6,14 +6,16 @@ Found by an independent test of the operator's tools. One replica was put back t
 
 ## Cause
 
-At cell version 3, new replicas work with old ones. A proxy that stands alone never does, since an old replica may be an image of a former member.
+At cell version 3, new replicas work with old ones. A proxy that stands alone never did, since an old replica may be an image of a former member.
 
-## Why it is open
+## Fix
 
-A proxy could accept an old master that a new replica at version 3 follows. But that replica may be an image too, and a proxy that has just started cannot tell.
-It would then give a dead cell's answers to clients that are safe today. So this was not built. What is left to try is to have new replicas take the mastership
-from an old one while new proxies are linked to them.
+A proxy links to an old master if a replica that it already trusts follows that one, it has itself been served by a master at version 3, and it has heard of no higher version.
+The first condition alone was rejected: the follower may be an image too, and a proxy that has just started cannot tell. With all three, a cell that has risen is as safe as before,
+and at version 3 a proxy trusts no more than the follower's own port does.
 
-## Test
+A proxy that starts under an old master still refuses it, and says to upgrade the replicas first. It has no sessions to lose, and that is the documented order.
 
-`TestKnownIssueProxyRefusesAReplicaThatHasGoneBack`.
+## Tests
+
+`TestOldMasterIsTrustedOnlyInACellThatWasSeenToServeAtTheFloor`, and `TestProxyThatStandsAloneRefusesAnOldReplica`.

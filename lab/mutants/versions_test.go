@@ -30,5 +30,5 @@ var versionMutants = []mutant{
 	{"V3", "the new program cannot see the cell that it is to upgrade", catcher{"compat", "TestOldServerIsAskedForStatusButNotForASession"},
 		always("V3-dial")},
 	{"V3", "a proxy uses an old replica", catcher{"compat", "TestProxyThatStandsAloneRefusesAnOldReplica"},
-		skip("V3-Embed")},
+		skip("V3-Start")},
 }

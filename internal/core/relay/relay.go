@@ -48,6 +48,7 @@ type Relay struct {
 
 	cell          cellView
 	past          pastSeen
+	versions      versionsSeen
 	statusQueries statusQueries
 	connectivity  connectivity
 	scouts        scouts

@@ -50,7 +50,7 @@ type Caller struct {
 	CellID  uint64 // if zero, any cell of that name will do
 	Replica string // its own name, if it is one
 	// RefuseOld, unless nil, returns why a replica whose protocol IsOld will not do, or nil if it will.
-	RefuseOld func() *pb.Error
+	RefuseOld func(replica string) *pb.Error
 	// Refused, unless nil, is given each refusal that comes from a replica, of whatever cell or name.
 	Refused func(addr string, refusal *pb.Welcome)
 }
@@ -83,7 +83,7 @@ func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.
 	}
 	err = checkReplica(nc, welcome, to)
 	if err == nil && c.RefuseOld != nil && IsOld(welcome.Version) { // mutant:V3-call
-		err = c.RefuseOld().Err()
+		err = c.RefuseOld(to.Name).Err()
 	}
 	if err != nil {
 		_ = nc.Close()

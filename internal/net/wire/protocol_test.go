@@ -88,7 +88,7 @@ func serverOf(protocol uint32) Dialer {
 
 func TestCallerCanRefuseAnOldReplica(t *testing.T) {
 	for protocol, refused := range map[uint32]bool{2: true, 3: false} {
-		caller := Caller{Dial: serverOf(protocol), RefuseOld: func() *pb.Error { return pb.Errorf(pb.Code_INVALID, "too old") }}
+		caller := Caller{Dial: serverOf(protocol), RefuseOld: func(string) *pb.Error { return pb.Errorf(pb.Code_INVALID, "too old") }}
 		if _, err := caller.Call(t.Context(), &pb.Address{Name: "r"}, pb.Hello_PEER); (err != nil) != refused {
 			t.Errorf("with protocol %d: %v", protocol, err)
 		}

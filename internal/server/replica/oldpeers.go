@@ -32,7 +32,7 @@ func (r *Replica) refuseOld() *pb.Error {
 
 // refuseOldMaster is refuseOld for the replica's own proxy, which in an upgrade must serve from such a master.
 // A replica that has no state is in no upgrade yet, and what it has found may be old images of former members (P13).
-func (r *Replica) refuseOldMaster() *pb.Error {
+func (r *Replica) refuseOldMaster(string) *pb.Error {
 	if r.status.Load().GetVersion() == 0 {
 		return pb.Errorf(pb.Code_INVALID, "%s serves from a master of an earlier release only once it has joined that cell", r.cfg.Name)
 	}

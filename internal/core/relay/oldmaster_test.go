@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestOldMasterIsTrustedOnlyInACellThatWasSeenToServeAtTheFloor(t *testing.T) {
+	master := func(version uint32) *pb.Report {
+		return &pb.Report{CellId: 2, Master: "new", Status: &pb.ReplicaStatus{Epoch: 5, Version: version}}
+	}
+	follower := func(cell uint64, version uint32, of string) *pb.Report {
+		return &pb.Report{CellId: cell, Master: of, Status: &pb.ReplicaStatus{Version: version}}
+	}
+	for name, test := range map[string]struct {
+		reports []*pb.Report
+		want    bool
+	}{
+		"a member has gone back":       {[]*pb.Report{master(3), follower(2, 3, "old")}, true},
+		"the proxy has just started":   {[]*pb.Report{follower(2, 3, "old")}, false},
+		"nobody follows it":            {[]*pb.Report{master(3), follower(2, 3, "")}, false},
+		"only an empty disk follows":   {[]*pb.Report{master(3), follower(2, 0, "old")}, false},
+		"another cell follows":         {[]*pb.Report{master(3), follower(9, 3, "old")}, false},
+		"the cell has served above it": {[]*pb.Report{master(7), master(3), follower(2, 3, "old")}, false},
+		"a follower has been above it": {[]*pb.Report{master(3), follower(2, 7, ""), follower(2, 3, "old")}, false},
+	} {
+		w := newRecorder(1)
+		w.BelongTo(2)
+		for _, report := range test.reports {
+			w.FromReplica("new", &pb.Downlink{Report: report})
+		}
+		if got := w.TrustsOldMaster("old"); got != test.want {
+			t.Errorf("when %s, it is trusted: %v", name, got)
+		}
+	}
+}
