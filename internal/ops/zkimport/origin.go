@@ -5,6 +5,7 @@ package zkimport
 // leave a doubt, as all do from below cell version 7, a node is kept only if the source cannot have deleted it.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +23,7 @@ const (
 	rootBit     = 2 // it was the root of its import
 	addressBits = 0x0003_fffc
 	pathBits    = 0xfffc_0000
+	markBits    = addressBits | copiedBit
 )
 
 // mark returns the part of an origin that stands for the tree's address.
@@ -32,7 +34,7 @@ func (t *Tree) pathMark(fromRoot string) uint32 {
 	return uint32(xxhash.Sum64String(path.Join("/", t.chroot, fromRoot))) & pathBits
 }
 
-func (e *existing) mark() uint32 { return e.zk.Origin & (addressBits | copiedBit) }
+func (e *existing) mark() uint32 { return e.zk.Origin & markBits }
 
 // marksOf returns the marks that copies of the source have, and first the one for new copies.
 func (p *planner) marksOf(t *Tree) []uint32 {
@@ -45,16 +47,19 @@ func (p *planner) marksOf(t *Tree) []uint32 {
 	return append(slices.Sorted(maps.Keys(marks)), t.mark())
 }
 
-// originFor leaves a copy that has none so, for that shows that its children may be such copies too.
+// originFor gives a new copy its parent's mark, and leaves an old one its own, or none. So one source's marks differ only at the root of an import.
 func (p *planner) originFor(t *Tree, n *node) uint32 {
-	if old := p.nodes[path.Join(p.root, n.path)]; old.isCopyOf(n) && old.mark() == 0 {
+	at := path.Join(p.root, n.path)
+	switch old := p.nodes[at]; {
+	case old.isCopyOf(n) && old.mark() == 0:
 		return 0
+	case old.isCopyOf(n) && n.stat.Ctime != 0:
+		return old.zk.Origin&^pathBits | t.pathMark(n.path)
+	case at == p.root:
+		return p.marks[0] | rootBit | t.pathMark(n.path)
 	}
-	origin := p.marks[0] | t.pathMark(n.path)
-	if n.path == "/" {
-		origin |= rootBit
-	}
-	return origin
+	inherited := p.originFor(t, p.source[path.Dir(at)]) & markBits
+	return cmp.Or(inherited, p.marks[0]) | t.pathMark(n.path)
 }
 
 // mayBeFrom reports whether a node that the source lacks, though it has the parent, may be a copy of one that it had.
@@ -67,14 +72,17 @@ func (p *planner) mayBeFrom(t *Tree, at string) bool {
 	case slices.Contains(p.marks, old.mark()):
 		return true
 	}
+	cameAlone := false // in a subtree, whose import saw no parent to take a mark from
 	for ; at != p.root; at = path.Dir(at) {
+		cameAlone = cameAlone || p.nodes[at].zk.Origin&rootBit != 0
 		switch above, parent := p.nodes[path.Dir(at)], p.source[path.Dir(at)]; {
 		case above.isCopyOf(parent) && above.mark() == 0:
 			wasNumberedHere := wasIssued(at, above.zk.Created) && !wasIssued(at, parent.created())
 			return parent.hasLostChild() && !wasNumberedHere
 		case parent.stat.Ctime == 0: // the roots of all ZooKeepers are alike
-			wasMergedIn := old.zk.Origin&rootBit != 0 && above.mark() != 0
-			return hasOrigin && parent.hasLostChild() && !wasMergedIn
+			return hasOrigin && parent.hasLostChild()
+		case cameAlone && parent.hasLostChild():
+			return hasOrigin
 		case above.isCopyOf(parent):
 			return false // it would have that one's mark
 		}

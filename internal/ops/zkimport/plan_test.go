@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -237,5 +239,92 @@ func TestACopyFromBeforeTheRiseIsKeptOnlyIfItsSourceCannotHaveDeletedIt(t *testi
 	rewritten, _ := must(planOverOldCopy("own", &zk.Stat{Ctime: 5}))[0].Ops[0].Imported()
 	if rewritten.Origin != 0 {
 		t.Error("the parent got an origin, so the next import would trust that its children have theirs")
+	}
+}
+
+func TestADeletedSubtreeIsFoundThoughItCameAloneByAnotherAddress(t *testing.T) {
+	at := func(path string, ctime int64, created, children int32) *node {
+		return &node{path: path, acl: open, stat: &zk.Stat{Ctime: ctime, Cversion: 2*created - children, NumChildren: children}}
+	}
+	for what, each := range map[string]struct {
+		chroot      string
+		ctime, here int64 // of the subtree's parent
+	}{
+		"below the root":                    {"/", 0, 0},
+		"below a copy":                      {"/app", 5, 5},
+		"below a parent that was made here": {"/app", 5, 9},
+	} {
+		alone := &Tree{servers: "a", chroot: path.Join(each.chroot, "service")}
+		for lost := range int32(2) {
+			source := &Tree{servers: "a,b", chroot: each.chroot, nodes: []*node{at("/", each.ctime, lost, 0)}}
+			parent := &existing{&pb.Stat{Created: stampOf(each.here)}, &pb.ZKNodeRecord{}}
+			if each.here == each.ctime {
+				parent.zk.Origin = source.mark() | source.pathMark("/")
+			}
+			_, err := source.Plan(&Destination{mount: "/zk", root: "/zk", nodes: map[string]*existing{
+				"/zk":         parent,
+				"/zk/service": {&pb.Stat{Created: 6}, &pb.ZKNodeRecord{Origin: alone.mark() | alone.pathMark("/") | rootBit}},
+			}}, transfer.Options{Overwrite: true})
+			if errors.Is(err, bastion.ErrConflict) != (lost > 0) {
+				t.Errorf("%s, which has lost %d children: got %v", what, lost, err)
+			}
+		}
+	}
+}
+
+// One ZooKeeper changes at random, and any of its subtrees is imported by a new address each time.
+func TestNoImportSucceedsAndLeavesACopyOfADeletedNode(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		stats := map[string]*zk.Stat{"/": {Cversion: -1, NumChildren: 1}}
+		copies := map[string]*existing{}
+		pick := func() string { return slices.Sorted(maps.Keys(stats))[r.IntN(len(stats))] }
+		for now := int64(2); now < 40; now++ {
+			at := pick()
+			isBelow := func(p string) bool { return at == "/" || strings.HasPrefix(p+"/", at+"/") }
+			switch child, step := path.Join(at, fmt.Sprint("n", r.IntN(2))), r.IntN(6); {
+			case step < 3 && stats[child] == nil:
+				stats[child] = &zk.Stat{Ctime: now}
+				stats[at].Cversion++
+				stats[at].NumChildren++
+			case step == 3 && at != "/":
+				maps.DeleteFunc(stats, func(p string, _ *zk.Stat) bool { return isBelow(p) })
+				stats[path.Dir(at)].Cversion++
+				stats[path.Dir(at)].NumChildren--
+			case at == "/" || copies[path.Dir(at)] != nil:
+				source := &Tree{servers: fmt.Sprint(now), chroot: at, mayBeRemade: at != "/"}
+				to := &Destination{mount: "/zk", root: path.Join("/zk", at), nodes: map[string]*existing{}}
+				var deleted []string
+				for _, p := range slices.Sorted(maps.Keys(stats)) {
+					if isBelow(p) {
+						source.nodes = append(source.nodes, &node{path: path.Join("/", p[len(at):]), acl: open, stat: stats[p]})
+					}
+				}
+				for p, old := range copies {
+					if !isBelow(p) {
+						continue
+					}
+					to.nodes[path.Join("/zk", p)] = old
+					if stats[p] == nil {
+						deleted = append(deleted, p)
+						delete(copies, p) // as the refusal advises
+					}
+				}
+				txns, err := source.Plan(to, transfer.Options{Overwrite: true})
+				if (err != nil) != (len(deleted) > 0) {
+					t.Fatalf("seed %d: with %v deleted, the import of %s gave %v", seed, deleted, at, err)
+				}
+				noteCopies(copies, txns)
+			}
+		}
+	}
+}
+
+func noteCopies(copies map[string]*existing, txns []*pb.Txn) {
+	for _, txn := range txns {
+		for _, op := range txn.Ops {
+			n, _ := op.Imported()
+			copies[path.Join("/", op.Path[len(n.Mount):])] = &existing{&pb.Stat{Created: stampOf(n.Stat.Ctime)}, &pb.ZKNodeRecord{Origin: n.Origin}}
+		}
 	}
 }
