@@ -1,6 +1,9 @@
 package node
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -83,6 +86,23 @@ func (n *Node) CheckStore() error {
 		return n.doubt()
 	}
 	return n.halted
+}
+
+// SoleCopy returns the state and its position if this replica is the cell's only voter, and they are fit to be saved.
+// Otherwise the state is nil. It is for a caller whose store is damaged, and who has finished with the node.
+func (n *Node) SoleCopy() (*state.State, consensus.Position) {
+	at := n.consensus.Position()
+	voters := slices.DeleteFunc(at.Members(), func(m consensus.Member) bool { return m.Learner })
+	switch {
+	case len(voters) != 1 || keyOf(voters[0]) != memberKey{n.cfg.Consensus.Name, n.consensus.MemberID()}:
+	case n.halted != nil && !errors.Is(n.halted, state.ErrBadContents): // the position may be past entries that were not applied
+	case n.incoming != nil, n.sums.applied != at.Index:
+	case n.inDoubt(), !n.sums.isSound(), n.sum() != n.sums.latest().sum: // otherwise it is its own majority (V4)
+	case n.state.Damage() != nil, at.Check() != nil:
+	default:
+		return n.state, at
+	}
+	return nil, at
 }
 
 func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {

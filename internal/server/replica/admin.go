@@ -89,6 +89,7 @@ func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
 	if distrust := r.checkState(); distrust != nil { // the operator's command tries another replica (V4)
 		return wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s gives no backup: %v", r.cfg.Name, distrust)})
 	}
+	defer r.checkStoreSoon() // the operator's command loads the backup, but does not tell us what it finds
 	defer r.streams.add(conn)()
 	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
 		return err

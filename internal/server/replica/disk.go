@@ -59,6 +59,7 @@ func (r *Replica) writeStore() {
 		r.writer.saving.Done()
 		if err != nil {
 			r.stop(fmt.Errorf("cannot write the store in %s: %w", r.cfg.Dir, err))
+			continue // the state must keep the contents that were not saved, for rebuildStore
 		}
 		r.inputs.postUrgent(func(clock.Instant) { r.node.Saved() })
 	}

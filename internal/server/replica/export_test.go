@@ -91,3 +91,9 @@ func (r *Replica) Marks() (marks node.Marks, err error) {
 
 // CheckState is the node's CheckStore.
 func (r *Replica) CheckState() error { return r.checkState() }
+
+// CheckStoreSoon cuts short the rest between two checks of the store.
+func (r *Replica) CheckStoreSoon() { r.checkStoreSoon() }
+
+// CheckStore makes one such check.
+func (r *Replica) CheckStore(room int) error { return r.checkStore(room) }

@@ -45,6 +45,7 @@ type Replica struct {
 	snapshots snapshotGate
 	unsent    snapshotFailures
 	streams   storeStreams
+	checkNow  chan struct{} // see checkStoreSoon
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -88,6 +89,7 @@ func start(cfg Config) (r *Replica, err error) {
 	cfg.ElectionTimeout = consensusConfig.ElectionTimeout
 	r = &Replica{cfg: cfg, refusals: trust.NewRefusalLog(cfg.Logger), done: make(chan struct{}), links: map[master.LinkID]*wire.Conn{}}
 	r.shards = workers.New()
+	r.checkNow = make(chan struct{}, 1)
 	r.toProxies = newLinkWriters()
 	if r.disk, err = lockDisk(cfg); errors.Is(err, syscall.EIO) { // the kernel may go on showing what it could not write
 		return nil, errors.Join(err, eraseWitness(cfg))
@@ -109,6 +111,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r.watchDisk()
 	r.refresh(clock.Now())
 	r.running.Go(r.reclaim)
+	r.running.Go(r.keepCheckingStore)
 	r.running.Go(r.loop)
 	r.running.Go(func() { r.peers.repeater.run(r.ctx) })
 	r.running.Go(r.writeLog)
@@ -223,8 +226,12 @@ func (r *Replica) shutDown() {
 		(<-r.writer.staged).Discard()
 	}
 	switch cause := context.Cause(r.ctx); {
+	case errors.Is(cause, storage.ErrDamaged) && r.rebuildStore(cause):
+		r.err = fmt.Errorf("%w: its store has been rebuilt after this: %w", ErrStartAgain, cause)
 	case errors.Is(cause, storage.ErrDamaged):
 		r.err = errors.Join(fmt.Errorf("%w; start it again, and it will repair itself from the others", cause), r.disk.quarantine(cause))
+	case errors.Is(r.disk.store.Err(), syscall.EIO) && r.rebuildStore(cause): // the next start would take a bad sector for damage
+		r.err = fmt.Errorf("%w; its store has been rebuilt, so start it again", cause)
 	case storage.IsFull(cause): // a sync has failed, so what is on disk must be read again
 		r.err = fmt.Errorf("%w: %w", ErrStartAgain, cause)
 	case !errors.Is(cause, errStopped):

@@ -1,17 +1,107 @@
 package replica
 
-// A store that has dropped or altered a record shows it only to whoever loads it all (S5). If that is the receiver of
-// a snapshot it tells the sender, who would otherwise send the same again for ever. The fault may be the
-// receiver's own, so the sender loads its store to see for itself.
+// A store that has dropped or altered a record shows it only to whoever loads it all (S5). So a replica
+// loads its own now and then, to find that while its memory, and the other replicas' stores, are still right.
+//
+// If the receiver of a snapshot finds it first it tells the sender, who would otherwise send the same again.
+// The fault may be the receiver's own, so the sender loads its store to see for itself.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
+
+const (
+	// After a check a replica rests for checkRestFactor times as long as that took, and for minCheckRest at
+	// least. It adds up to a quarter, so that the replicas do not all check at once.
+	minCheckRest    = time.Minute
+	checkRestFactor = 100
+
+	// A load makes a second copy of the state, so it is left out if the first takes over 1/checkMemoryDivisor of the memory.
+	checkMemoryDivisor = 5
+)
+
+var errSnapshotComing = errors.New("a snapshot is coming, and needs the memory")
+
+// keepCheckingStore stops the replica if it finds the store damaged.
+func (r *Replica) keepCheckingStore() {
+	for rest := minCheckRest; ; {
+		select {
+		case <-time.After(rest + rand.N(rest/4)):
+		case <-r.checkNow:
+		case <-r.ctx.Done():
+			return
+		}
+		began := clock.Now()
+		// Any other error has only cut the check short, or has stopped the store, which the next Save reports.
+		if err := r.checkStore(r.cfg.MemoryBytes / checkMemoryDivisor); errors.Is(err, storage.ErrDamaged) {
+			r.stop(fmt.Errorf("a check of the store in %s failed: %w", r.cfg.Dir, err))
+		}
+		rest = max(minCheckRest, checkRestFactor*min(clock.Now().Sub(began), minCheckRest)) // a pause of the process counts for little
+	}
+}
+
+// checkStoreSoon cuts the rest before the next check short.
+func (r *Replica) checkStoreSoon() {
+	select {
+	case r.checkNow <- struct{}{}:
+	default:
+	}
+}
+
+// A canceller lets storeStreams end a check, which keeps old files as a stream does.
+type canceller struct{ cancel context.CancelFunc }
+
+func (c *canceller) Close() error {
+	c.cancel()
+	return nil
+}
+
+// checkStore reads the store, and loads it too if the state takes at most room bytes.
+func (r *Replica) checkStore(room int) error {
+	if err := r.checkState(); err != nil {
+		return err // a replica that has halted keeps its data as it is
+	}
+	view, err := r.disk.store.View()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	defer r.streams.add(&canceller{cancel})()
+	if err := view.CheckFiles(ctx); err != nil {
+		return err
+	}
+	if size := r.Metrics().Size; size.Footprint.Memory+size.SessionMemory > room {
+		return view.Scan(func(_, _ []byte) error { return ctx.Err() })
+	}
+	_, err = loadView(view, func() error {
+		if r.snapshots.isReceiving() {
+			return errSnapshotComing
+		}
+		return ctx.Err()
+	})
+	return err
+}
+
+// loadView builds and checks the state that a view of this replica's store holds, on one core. It gives up if interrupted fails.
+func loadView(view *storage.View, interrupted func() error) (*state.State, error) {
+	st := state.New()
+	err := view.Scan(func(key, value []byte) error { return errors.Join(interrupted(), st.Restore(key, value)) })
+	if err == nil {
+		err = st.Restored() // mutant:S5-sender
+	}
+	return st, ownDamage(err)
+}
 
 func isCorrupt(err error) bool {
 	return errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrBadContents)
@@ -39,13 +129,8 @@ func (r *Replica) awaitVerdict(conn io.ReadCloser, sent *storage.View) error {
 		return err
 	}
 	_ = conn.Close() // so that the receiver is free for another sender
-	st := state.New()
-	err := sent.Scan(func(key, value []byte) error { return errors.Join(r.ctx.Err(), st.Restore(key, value)) })
-	if err == nil {
-		err = st.Restored() // mutant:S5-sender
+	if _, err := loadView(sent, r.ctx.Err); err != nil {
+		return err
 	}
-	if err == nil {
-		return errors.New("it found the snapshot corrupt, but this replica's store is sound; look at its memory")
-	}
-	return ownDamage(err)
+	return errors.New("it found the snapshot corrupt, but this replica's store is sound; look at its memory")
 }

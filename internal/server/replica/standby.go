@@ -16,8 +16,8 @@ import (
 
 const probeEvery = 500 * time.Millisecond
 
-// ErrStartAgain is in the Err of a replica that stopped because its disk was full. It has
-// lost nothing, and Start may be called again at once.
+// ErrStartAgain is in the Err of a replica that stopped because its disk was full, or that has rebuilt
+// its store. It has lost nothing, and Start may be called again at once.
 var ErrStartAgain = errors.New("the replica must be started again")
 
 // Start opens the data directory and begins to serve. With an empty directory the replica

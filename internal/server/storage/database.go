@@ -23,6 +23,7 @@ const (
 type database struct {
 	dir       folder
 	pebble    *pebble.DB
+	options   *pebble.Options // that it was opened with
 	latch     *failureLatch
 	flushSize int64
 	reclaimer reclaimer
@@ -73,6 +74,10 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		return nil, db.fail(err)
 	}
 	o.Experimental.CompactionScheduler = &db.scheduler
+	o.Cache = pebble.NewCache(o.CacheSize)
+	defer o.Cache.Unref() // Pebble holds it until it is closed
+	db.options = o.Clone()
+	db.options.EnsureDefaults()
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
 		return nil, db.fail(err)
 	}

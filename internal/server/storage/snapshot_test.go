@@ -125,6 +125,38 @@ func TestInstallIsAtomicUnderPowerCuts(t *testing.T) {
 	}
 }
 
+func TestRebuildIsAtomicUnderPowerCuts(t *testing.T) {
+	stream, disk := snapshotAt(30), newTestDisk(vfs.NewCrashableMem())
+	export := func(_ func(string) ([]byte, error), add func(Record) error) error {
+		_, err := ReadSnapshot(bytes.NewReader(stream), func(key, value []byte) error {
+			return add(Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		})
+		return err
+	}
+	at := Position{Index: 30, Data: []byte(positionAt(30))}
+	s := openTestStore(disk)
+	check(errors.Join(saveRange(s, 0, 5), s.Sync()))
+	var survivors []*vfs.MemFS
+	disk.cutPowerAtEverySync(func(left *vfs.MemFS) { survivors = append(survivors, left) })
+
+	refusal := errors.New("no")
+	if err := s.Rebuild(at, export, func(*View) error { return refusal }); !errors.Is(err, refusal) {
+		t.Fatalf("a check that failed gave %v", err)
+	}
+	refused := afterPowerCut(disk.mem)
+	check(s.Rebuild(at, export, func(*View) error { return nil }))
+	rebuilt := afterPowerCut(disk.mem)
+	_ = s.Close() // it has stopped
+	if before, after := must(loadStore(t, refused, 0)), must(loadStore(t, rebuilt, 0)); before != 5 || after != 30 {
+		t.Errorf("restarted at %d after a Rebuild that failed, and at %d after one that succeeded", before, after)
+	}
+	for _, left := range survivors {
+		if index := must(loadStore(t, left, 0)); index != 5 && index != 30 || storeFolders(left) != 1 {
+			t.Fatalf("restarted at %d with %d store folders", index, storeFolders(left))
+		}
+	}
+}
+
 func TestStageAndInstallOnFullDisk(t *testing.T) {
 	stream := snapshotAt(8)
 	for n := 0; ; n++ {

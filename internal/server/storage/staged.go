@@ -22,26 +22,31 @@ func (s *Store) Stage(r io.Reader, visit func(key, value []byte) error) (*Staged
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	id := s.lastID.Add(1)
-	dir := s.root.sub(storeName(id))
-	db, err := openDatabase(dir, s.opts, true)
+	staged, err := s.stage(func(add func([]Record) error) (Position, error) { return readSnapshot(r, visit, add) })
 	if err != nil {
-		s.remove(dir)
-		return nil, fmt.Errorf("stage snapshot: %w", err)
-	}
-	staged := &Staged{store: s, id: id, db: db}
-	if err := staged.fill(r, visit); err != nil {
-		staged.Discard()
 		return nil, fmt.Errorf("stage snapshot: %w", err)
 	}
 	return staged, nil
 }
 
-func (st *Staged) fill(r io.Reader, visit func(key, value []byte) error) error {
-	return st.db.fill(func(add func([]Record) error) (_ Position, err error) {
-		st.Position, err = readSnapshot(r, visit, add)
-		return st.Position, err
+func (s *Store) stage(source Source) (*Staged, error) {
+	id := s.lastID.Add(1)
+	dir := s.root.sub(storeName(id))
+	db, err := openDatabase(dir, s.opts, true)
+	if err != nil {
+		s.remove(dir)
+		return nil, err
+	}
+	staged := &Staged{store: s, id: id, db: db}
+	err = db.fill(func(add func([]Record) error) (_ Position, err error) {
+		staged.Position, err = source(add)
+		return staged.Position, err
 	})
+	if err != nil {
+		staged.Discard()
+		return nil, err
+	}
+	return staged, nil
 }
 
 // Install makes the snapshot the Store's contents, atomically and durably, in the

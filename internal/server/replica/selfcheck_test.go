@@ -1,0 +1,171 @@
+package replica_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/test/testcell"
+)
+
+const smallContents = "the contents of a small file"
+
+var dropSmall = storage.Record{Key: []byte(nodeKind + "/small"), Delete: true}
+
+// startWithFiles returns a cell whose last replica has stored /small, and /f, whose contents it has no room for in memory.
+func startWithFiles(t *testing.T, replicas int) (context.Context, *testcell.Cell, *bastion.Client) {
+	ctx, cell, c := startWith(t, replicas, replica.Config{ContentsBytes: 1})
+	_, err := c.Commit(ctx, bastion.OpWrite("/small", []byte(smallContents)), bastion.OpWrite("/f", []byte(trueContents)))
+	must(t, err)
+	awaitStored(ctx, t, cell.Replicas[replicas-1])
+	return ctx, cell, c
+}
+
+func awaitStop(ctx context.Context, t *testing.T, r *replica.Replica, causes ...error) {
+	t.Helper()
+	select {
+	case <-r.Done():
+	case <-ctx.Done():
+		t.Fatal("the replica went on with a damaged store")
+	}
+	for _, cause := range causes {
+		if !errors.Is(r.Err(), cause) {
+			t.Fatalf("it stopped with %v, want %v", r.Err(), cause)
+		}
+	}
+}
+
+func expectFiles(ctx context.Context, t *testing.T, c *bastion.Client) {
+	t.Helper()
+	for path, want := range map[string]string{"/small": smallContents, "/f": trueContents} {
+		if f, err := c.Fetch(ctx, path); err != nil || f.Data != want {
+			t.Fatalf("%s has %.20q, %v", path, f.Data, err)
+		}
+	}
+}
+
+func TestRunningReplicaFindsADroppedRecordAndIsRepaired(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 3)
+	must(t, cell.Replicas[2].Forge(dropSmall))
+	cell.Replicas[2].CheckStoreSoon()
+	awaitStop(ctx, t, cell.Replicas[2], storage.ErrDamaged, state.ErrWrongSum)
+	must(t, cell.Restart(2))
+	expectRepair(ctx, t, cell, c)
+	expectFiles(ctx, t, c)
+}
+
+func TestBackupThatFindsADroppedRecordHasACellOfOneRepaired(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 1)
+	_, err := c.Write(ctx, "/alive", nil, bastion.Ephemeral())
+	must(t, err)
+	must(t, cell.Replicas[0].Forge(dropSmall))
+	operator, file := admin.Cell{Addrs: cell.Addrs()}, filepath.Join(t.TempDir(), "backup")
+	if _, err := operator.Backup(ctx, ctx, file); err == nil {
+		t.Fatal("a backup that lacks a file was saved")
+	}
+	awaitStop(ctx, t, cell.Replicas[0], replica.ErrStartAgain, state.ErrWrongSum)
+	must(t, cell.Restart(0))
+	expectFiles(ctx, t, c)
+	_, err = c.Fetch(ctx, "/alive")
+	must(t, err)
+	_, err = operator.Backup(ctx, ctx, file)
+	must(t, err)
+}
+
+func TestCellOfOneOutlivesRotInATableThatItHasCached(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 1)
+	_, err := c.Commit(ctx, fillers()...) // so that /small shares no block with what only the store has
+	must(t, err)
+	_, err = admin.Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(t.TempDir(), "backup")) // which waits for the store
+	must(t, err)
+	must(t, cell.Replicas[0].Close())
+	must(t, cell.Restart(0))
+	expectFiles(ctx, t, c)
+	for cell.Replicas[0].CheckState() != nil { // until then it makes no check
+		must(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	rot(t, cell.Configs[0].Dir, smallContents)
+	cell.Replicas[0].CheckStoreSoon()
+	awaitStop(ctx, t, cell.Replicas[0], replica.ErrStartAgain, storage.ErrDamaged)
+	must(t, cell.Restart(0))
+	expectFiles(ctx, t, c)
+}
+
+func fillers() (ops []bastion.Op) {
+	for i := range 100 {
+		ops = append(ops, bastion.OpWrite(fmt.Sprint("/z", i), bytes.Repeat([]byte("z"), 250)))
+	}
+	return ops
+}
+
+// rot alters a byte of some text, in place, in the tables of a store.
+func rot(t *testing.T, dir, text string) {
+	tables, err := filepath.Glob(filepath.Join(dir, "store-*", "*.sst"))
+	must(t, err)
+	for _, table := range tables {
+		data, err := os.ReadFile(table)
+		must(t, err)
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			f, err := os.OpenFile(table, os.O_WRONLY, 0)
+			must(t, err)
+			_, err = f.WriteAt([]byte{^data[at]}, int64(at))
+			must(t, errors.Join(err, f.Close()))
+			return
+		}
+	}
+	t.Fatalf("no table has %q", text)
+}
+
+func TestCellOfOneKeepsItsOldStoreIfMemoryLacksWhatWasLost(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 1)
+	must(t, cell.Replicas[0].Close())
+	must(t, cell.Restart(0)) // with no contents in memory
+	_, err := c.Fetch(ctx, "/small")
+	must(t, errors.Join(err, c.Close()))
+	must(t, cell.Replicas[0].Forge(storage.Record{Key: contentsKey, Value: []byte("other contents")}))
+	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
+	if _, err := os.Stat(filepath.Join(cell.Configs[0].Dir, "quarantine", "1", "store-1")); err != nil {
+		t.Fatal(err)
+	}
+	must(t, cell.Restart(0))
+}
+
+func TestChecksFindNothingInAStoreThatIsBeingWritten(t *testing.T) {
+	ctx, cell, c := startWith(t, 1, replica.Config{LogBytes: 64 << 10})
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < 50 && err == nil; i++ {
+			_, err = c.Write(ctx, fmt.Sprint("/f", i%7), []byte(contents(i)))
+		}
+		written <- err
+	}()
+	for done := false; !done; {
+		done = len(written) > 0
+		must(t, cell.Replicas[0].CheckStore(1<<30))
+	}
+	must(t, <-written)
+}
+
+func TestKnownIssueLargeStateIsNotCheckedForADroppedRecord(t *testing.T) {
+	_, cell, _ := startWithFiles(t, 1)
+	must(t, cell.Replicas[0].Forge(dropSmall))
+	knownbug.Expect(t, func() error {
+		if !errors.Is(cell.Replicas[0].CheckStore(-1), storage.ErrDamaged) {
+			return errors.New("with no room for a second state, the check missed a dropped record")
+		}
+		return nil
+	})
+}
