@@ -8,13 +8,11 @@ import (
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
-func TestListIsRefusedIfAByteOrderMarkWouldShutOutItsFirstName(t *testing.T) {
+func TestListWithAByteOrderMarkReadsLikeACleanOne(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t)
 	ctx, admin := cell.Context(), cell.Dial()
-	_, err := admin.Write(ctx, "/acl/team", []byte("\ufeffann\nbob\n"), bastion.Parents())
-	expect.Is(t, err, bastion.ErrInvalid)
-	expect.That(admin.Write(ctx, "/acl/team", []byte("\ufeff# the team\nann\nbob\n"), bastion.Parents())).OK(t)
+	expect.That(admin.Write(ctx, "/acl/team", []byte("\ufeffann\n\ufeffbob\n"), bastion.Parents())).OK(t) // two such files, joined
 	expect.That(admin.Write(ctx, "/file", []byte("\ufeffnot a list"))).OK(t)
 	expect.That(admin.SetACL(ctx, "/file", bastion.ACL{Read: "team"})).OK(t)
 	expect.That(cell.Dial(bastion.WithPrincipal("bob", false)).Read(ctx, "/file")).OK(t)

@@ -11,6 +11,9 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
+// maxCounterBytes is the largest file that the cell adds to.
+const maxCounterBytes = 256
+
 // A Counter is a decimal number in a file. It begins at 0.
 type Counter struct {
 	Client *bastion.Client
@@ -28,8 +31,9 @@ func (n Counter) Value(ctx context.Context) (int64, error) {
 	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
 		return 0, err
 	}
-	value, err := strconv.ParseInt(cmp.Or(strings.Trim(f.Data, "\ufeff \t\r\n"), "0"), 10, 64)
-	if err != nil {
+	digits := strings.Trim(strings.TrimPrefix(f.Data, "\ufeff"), " \t\r\n")
+	value, err := strconv.ParseInt(cmp.Or(digits, "0"), 10, 64)
+	if err != nil || len(f.Data) > maxCounterBytes {
 		return 0, fmt.Errorf("%w: %s is not a counter", bastion.ErrInvalid, n.Path)
 	}
 	return value, nil

@@ -7,12 +7,13 @@ import (
 	"sync"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 // An item is a sequential file. While it is taken there is an ephemeral file beside it, which sorts next.
 const (
 	itemPrefix  = "item-"
-	takenSuffix = "+taken"
+	takenSuffix = "+taken" // the cell knows it too, and needs no room in a quota for such a file
 )
 
 // A Queue gives each item to one consumer at a time, oldest first. An item stays
@@ -43,12 +44,15 @@ func (q Queue) Put(ctx context.Context, data []byte) (path string, err error) {
 }
 
 // Take waits for the oldest item that nobody has. If it fails, it leaves none taken.
+// A backlog that fills its principal's quota of files can still be taken. If a quota does refuse it, it tries again for 30 s.
 func (q Queue) Take(ctx context.Context) (item *Item, err error) {
-	err = await(ctx, q.Client, q.Dir, func(listing bastion.Listing) (done bool, err error) {
-		if name, ok := firstFree(listing); ok {
-			item, err = q.claim(ctx, q.Dir+"/"+name)
-		}
-		return item != nil, err
+	err = recipe.RetryOverQuota(ctx, func() error {
+		return await(ctx, q.Client, q.Dir, func(listing bastion.Listing) (done bool, err error) {
+			if name, ok := firstFree(listing); ok {
+				item, err = q.claim(ctx, q.Dir+"/"+name)
+			}
+			return item != nil, err
+		})
 	})
 	if err == nil {
 		err = item.awaitSure(ctx)

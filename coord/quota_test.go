@@ -43,3 +43,24 @@ func TestAConflictOfTheCallersOwnKeepsTheItemAtAQuotaOfWrites(t *testing.T) {
 	expect.Is(t, item.Done(cell.Context(), bastion.OpCheck(dir, bastion.IfGeneration(0))), bastion.ErrConflict)
 	expect.Is(t, item.Done(cell.Context()), nil)
 }
+
+func TestAQueueAtItsQuotaOfFilesCanBeDrained(t *testing.T) {
+	t.Parallel()
+	cell, q := queueUnder(t, bastion.Quota{Files: 1})
+	ctx := cell.Context()
+	first, second := expect.That(q.Take(ctx)).OK(t), expect.That(q.Take(ctx)).OK(t)
+	expect.Is(t, first.Done(ctx), nil)
+	_, err := q.Put(ctx, nil)
+	expect.Is(t, err, bastion.ErrLimit)
+	expect.Is(t, second.Done(ctx), nil)
+	expect.That(q.Put(ctx, nil)).OK(t)
+}
+
+func TestAQueueAtItsQuotaOfWritesCanBeDrained(t *testing.T) {
+	t.Parallel()
+	cell, q := queueUnder(t, bastion.Quota{Writes: 1})
+	useUpWrites(t, q)
+	for range 2 {
+		expect.Is(t, expect.That(q.Take(cell.Context())).OK(t).Done(cell.Context()), nil)
+	}
+}

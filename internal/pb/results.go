@@ -80,6 +80,9 @@ func (op *Op) validateTarget() *Error {
 	return CheckPrefix(op.Path)
 }
 
+// TakenSuffix turns the path of a queue's item into that of the ephemeral file which claims it.
+const TakenSuffix = "+taken"
+
 // maxCounterBytes is the largest file that can hold a counter.
 const maxCounterBytes = 256
 

@@ -11,13 +11,15 @@ The mark was read as part of the name. The hint was given for only one kind of f
 
 ## Fix
 
-From cell version 7 the state refuses such a list from any client. To ignore the mark would change the meaning of stored lists at the moment of the raise,
-and give rights that nobody had just granted. A mark before a comment or a blank line does no harm, and is allowed. Both errors name their cures.
+From cell version 7 a line is also read without its mark. The rise reads stored lists again, at a revision of its own, so that no feed crosses it.
+The name with the mark stays a member, so the rise takes no right away and no cache need be told. Both errors name their cures.
+
+The first fix refused such a list. That left stored ones broken, and refused the import of a sound export.
 
 ## Test
 
-`TestListIsRefusedIfAByteOrderMarkWouldShutOutItsFirstName`, and cases in `TestCommonMistakesAreToldTheirCure` and `TestLoadSaysWhatIsWrong`.
+`TestListWithAByteOrderMarkReadsLikeACleanOne`, `TestAStoredListLosesItsByteOrderMarkAtTheRise`, and cases in `TestCommonMistakesAreToldTheirCure` and `TestLoadSaysWhatIsWrong`.
 
 ## Cost
 
-A list that is already stored with the mark stays as it is.
+At the rise a principal can gain the rights that a stored list appeared to give it. If such a list guards ZooKeeper's nodes, a replica that restarts takes it to have just changed.

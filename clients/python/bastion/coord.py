@@ -15,7 +15,7 @@ from ._core import messages
 from ._core.protocol import check_path
 from ._driver import Outcome
 from ._hold import Hold
-from ._recipe import await_children, children, out_of_jeopardy
+from ._recipe import await_children, children, out_of_jeopardy, retry_over_quota
 from .client import Client, _txn
 from .lock import Lock
 from .values import Entry
@@ -26,6 +26,7 @@ _ITEM = "item-"
 _TAKEN = "+taken"
 _PERMIT = "permit-of-"
 _TICKET = "+"
+_MAX_COUNTER_BYTES = 256
 _POLL_TIMEOUT = 10.0  # seconds for which a take that waits for no item waits for the cell
 
 
@@ -43,10 +44,12 @@ class Counter:
     def value(self, *, timeout: float | None = None) -> int:
         """Read past the cache, so that no add waits for this client."""
         try:
-            digits = self.client.fetch(self.path, timeout=timeout).data.removeprefix("\ufeff".encode()).strip() or b"0"
+            data = self.client.fetch(self.path, timeout=timeout).data
         except errors.NotFound:
             return 0
-        if not re.fullmatch(rb"[-+]?[0-9]{1,256}", digits):
+        digits = data.removeprefix("\ufeff".encode()).strip(b" \t\r\n") or b"0"
+        is_decimal = len(data) <= _MAX_COUNTER_BYTES and re.fullmatch(rb"[-+]?[0-9]+", digits)
+        if not is_decimal or not -(2**63) <= int(digits) < 2**63:
             raise errors.Invalid(f"{self.path} is not a counter")
         return int(digits)
 
@@ -162,11 +165,16 @@ class Queue:
         """Wait for the oldest item that nobody has, or raise Unavailable after the timeout. If this raises, it leaves none taken.
 
         With a timeout of 0 it takes an item only if one is free now, and waits up to 10 s for the cell's answers.
+        A backlog that fills its principal's quota of files can still be taken. If a quota does refuse it, it tries again for up to 30 s.
         """
-        if timeout == 0:
-            return self._poll(_clock.deadline(_POLL_TIMEOUT))
-        deadline = _clock.deadline(timeout)
-        return await_children(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
+        deadline = _clock.deadline(_POLL_TIMEOUT if timeout == 0 else timeout)
+
+        def attempt() -> Item:
+            if timeout == 0:
+                return self._poll(deadline)
+            return await_children(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
+
+        return retry_over_quota(attempt, deadline)
 
     def _poll(self, deadline: int) -> Item:
         def attempt() -> Item | None:

@@ -201,6 +201,23 @@ class CoordTest(unittest.TestCase):
             while True:
                 queue.client.commit(op.check(queue.path))
 
+    def test_a_queue_at_its_quotas_can_be_drained(self) -> None:
+        queue = self.queue_under("drains", "--writes=1", "--files=2")
+        self.use_up_writes(queue)
+        for data in b"a", b"b":
+            with queue.take(timeout=PATIENCE) as item:
+                self.assertEqual(item.data, data)
+
+    def test_value_reads_what_add_does(self) -> None:
+        counter = coord.Counter(self.cell.connect(), "/parsed")
+        for text in "", "\ufeff -7\r\n", str(-(2**63)):
+            counter.client.write(counter.path, text)
+            self.assertEqual(counter.value(), counter.add(0))
+        for text in "7\ufeff", "7\f", str(2**63), "7" + " " * 256:
+            counter.client.write(counter.path, text)
+            self.assertRaises(bastion.Invalid, counter.add, 0)
+            self.assertRaises(bastion.Invalid, counter.value)
+
     def test_a_conflict_of_the_callers_own_keeps_the_item_at_a_quota_of_writes(self) -> None:
         queue = self.queue_under("keeps", "--writes=1")
         item = queue.take(timeout=PATIENCE)

@@ -85,7 +85,7 @@ func TestReadersAreInvalidatedBeforeTheirAccessIsRevoked(t *testing.T) {
 }
 
 func TestListIsAPrincipalToALine(t *testing.T) {
-	l := parseList("/acl/x", &node{contents: "# bob\n  alice \r\n\ncarol dave\nerin"})
+	l := parseList("/acl/x", &node{contents: "# bob\n  alice \r\n\ncarol dave\nerin"}, firstVersion)
 	for principal, want := range map[string]bool{"alice": true, "erin": true, "carol dave": true, "carol": false, "bob": false, "# bob": false, "": false} {
 		if l.has(principal) != want {
 			t.Errorf("has(%q) = %v", principal, !want)

@@ -51,7 +51,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 
 func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.noteRise(b.Version)
-	s.meta.raiseVersion(b.Version)
+	s.raiseVersion(b.Version)
 	s.meta.skip(b.SkipTo)
 	s.Locks.beginEntry()
 	s.limits = s.meta.limits(capOf(b))

@@ -46,11 +46,6 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 			return nil, err
 		}
 	}
-	if s.Version() >= listMarkVersion {
-		if err := checkListMarks(ops); err != nil {
-			return nil, err
-		}
-	}
 	d := s.newDraft(sess)
 	for _, op := range ops {
 		if err := d.do(op); err != nil {
@@ -132,6 +127,14 @@ func (d *draft) touchedIn(names []string) []string {
 
 func (d *draft) at(path string) *node     { return d.edits.at(&d.state.tree, path).next }
 func (d *draft) set(path string, n *node) { d.edits.at(&d.state.tree, path).next = n }
+
+// peek is at, but leaves no record of the look.
+func (d *draft) peek(path string) *node {
+	if e := d.edits.find(path); e != nil {
+		return e.next
+	}
+	return d.state.tree.find(path)
+}
 
 func (d *draft) do(op *pb.Op) *pb.Error {
 	if op.Kind == pb.Op_IMPORT_ZK {

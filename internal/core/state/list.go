@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -32,6 +31,7 @@ const maxRevocationBytes = 64 << 10
 type aclList struct {
 	path     string
 	everyone bool
+	hasMarks bool // see listMarkVersion
 	members  map[string]struct{}
 
 	// A second opinion, for a list that is in force (S5). It is smaller than a roster, since a list never changes.
@@ -44,38 +44,54 @@ func listPath(aclName string) string { return pb.ListDir + "/" + aclName }
 // listName returns the ACL name that stands for the node at a path, if one does.
 func listName(path string) (string, bool) { return strings.CutPrefix(path, pb.ListDir+"/") }
 
+// From this cell version, a line of a list is read without the byte order mark that an editor may have put before it.
+const listMarkVersion = 7
+
 // parseList returns the list in a node, which may be nil.
-func parseList(path string, n *node) *aclList {
+func parseList(path string, n *node, cellVersion uint32) *aclList {
 	if n == nil || n.dir {
 		return nil
 	}
 	l := &aclList{path: path, members: make(map[string]struct{}, min(countLines(n.sharedContents()), maxListLines))}
 	for line := range strings.Lines(n.contents) {
-		if member := strings.TrimSpace(line); member == pb.Everyone {
-			l.everyone = true
-		} else if member != "" && member[0] != '#' {
-			l.members[member] = struct{}{}
+		l.add(line) // even with a mark, which may be part of a principal's name
+		if rest, isMarked := strings.CutPrefix(line, "\ufeff"); isMarked {
+			l.hasMarks = true
+			if cellVersion >= listMarkVersion {
+				l.add(rest)
+			}
 		}
 	}
 	return l
 }
 
-// listMarkVersion is the cell version from which checkListMarks applies.
-const listMarkVersion = 7
+// add takes a line of a list's file.
+func (l *aclList) add(line string) {
+	if member := strings.TrimSpace(line); member == pb.Everyone {
+		l.everyone = true
+	} else if member != "" && member[0] != '#' {
+		l.members[member] = struct{}{}
+	}
+}
 
-// checkListMarks refuses a list in which a byte order mark would be read as part of the first name.
-func checkListMarks(ops []*pb.Op) *pb.Error {
-	for _, op := range ops {
-		text, isMarked := bytes.CutPrefix(op.Contents, []byte("\ufeff"))
-		if !isMarked || !writesList(op) {
+// rereadMarkedLists is for the rise to listMarkVersion. That only grants, so it needs no revocation. But no feed may cross it.
+func (s *State) rereadMarkedLists() {
+	var revision uint64
+	for aclName, before := range s.Access.lists {
+		if !before.hasMarks {
 			continue
 		}
-		line, _, _ := bytes.Cut(text, []byte("\n"))
-		if first := bytes.TrimSpace(line); len(first) > 0 && first[0] != '#' {
-			return pb.Errorf(pb.Code_INVALID, "%s begins with a byte order mark, which would shut out its first name; save it without", op.Path)
+		if revision == 0 {
+			revision = s.meta.nextRevision()
 		}
+		n := s.tree.get(before.path)
+		s.tree.verifyContents(before.path, n)
+		after := parseList(before.path, n, listMarkVersion)
+		after.hashMembers()
+		s.Access.lists[aclName] = after
+		s.feed.rights.noteList(before, after, revision)
+		s.zkRights.noteListAt(before.path, before, after, revision)
 	}
-	return nil
 }
 
 func (l *aclList) has(principal string) bool {
@@ -112,7 +128,7 @@ func (ac *AccessControl) reloadList(path string, old, n *node) (before, after *a
 		return nil, nil
 	}
 	before = ac.lists[aclName]
-	if l := parseList(path, n); l != nil {
+	if l := parseList(path, n, ac.meta.version); l != nil {
 		l.hashMembers()
 		ac.lists[aclName] = l
 	} else {
@@ -133,7 +149,7 @@ func (d *draft) revocations() []string {
 		if !ok || sameContents(e.old, e.next) || d.state.Access.lists[aclName] == nil {
 			continue
 		}
-		old, next := d.state.Access.lists[aclName], parseList(e.path, e.next)
+		old, next := d.state.Access.lists[aclName], parseList(e.path, e.next, d.state.Version())
 		if size > d.state.meta.stepLimit(maxRevocationBytes) { // only whether it drops anybody matters now
 			if len(old.dropped(next, 0)) > 0 {
 				everyone = append(everyone, Revocation(e.path, pb.Everyone))

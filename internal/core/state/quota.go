@@ -73,21 +73,66 @@ func (d *draft) overQuota() *pb.Error {
 		return nil
 	}
 	var added fileUsage
+	isOver := q.Files != 0 && uint64(a.files) > q.Files
 	for e := range d.edits.made {
 		if e.next != nil && e.next.writer == a {
 			added.count(e.next, +1)
 		}
 		if e.old != nil && e.old.writer == a {
+			if isOver && d.freesNoFile(e.path, e.next) {
+				added.files++
+			}
 			added.count(e.old, -1)
 		}
 	}
 	switch {
-	case exceeds(q.Files, a.files, added.files):
+	case exceeds(q.Files, a.files, added.files) && !d.isClaimWithoutRoom(isOver):
 		return OverQuota(a.name, q.Files, "files")
 	case exceeds(q.Bytes, a.bytes, added.bytes):
 		return OverQuota(a.name, q.Bytes, "bytes")
 	}
 	return nil
+}
+
+// A consumer of a queue claims an item by making an empty ephemeral file beside it. That is the first step in making room,
+// so from this cell version it needs none. Each file can have one such claim, so they at most double a principal's files.
+const freeClaimsVersion = 7
+
+// isClaimWithoutRoom reports whether the draft only claims an item, and may do so beyond the quota of files.
+// Others' items are not bounded by that quota, so for those it may be passed by one file.
+func (d *draft) isClaimWithoutRoom(isOverAlready bool) bool {
+	claims := 0
+	for e := range d.edits.made {
+		if e.old.sameInstance(e.next) && e.old.writer == e.next.writer {
+			continue // such as the directory
+		}
+		itemPath, isClaim := strings.CutSuffix(e.path, pb.TakenSuffix)
+		isNewAndEmpty := e.old == nil && e.next != nil && e.next.size() == 0
+		if !isClaim || !isNewAndEmpty || e.next.owner == 0 {
+			return false
+		}
+		item := d.peek(itemPath)
+		if item == nil || item.owner != 0 {
+			return false
+		}
+		if isOverAlready && item.writer != d.session.account {
+			return false
+		}
+		claims++
+	}
+	return claims == 1 && d.state.Version() >= freeClaimsVersion
+}
+
+// freesNoFile reports whether an edit removes a claim, or an item from under one. If those made room for
+// other files, a principal could trade them for new items, claim those, and so grow for ever.
+func (d *draft) freesNoFile(path string, next *node) bool {
+	if d.state.Version() < freeClaimsVersion {
+		return false
+	}
+	if strings.HasSuffix(path, pb.TakenSuffix) {
+		return next == nil || next.instance == d.revision
+	}
+	return next == nil && d.peek(path+pb.TakenSuffix) != nil
 }
 
 // AdmitSession refuses a principal that has all the sessions that it may.

@@ -21,8 +21,15 @@ func (s *State) Version() uint32 { return s.meta.version }
 // BeginAtLeastAt raises the version of a state that is about to found a cell. A running cell's is raised only by its log.
 func (s *State) BeginAtLeastAt(cellVersion uint32) {
 	s.meta.verify()
-	s.meta.raiseVersion(cellVersion)
+	s.raiseVersion(cellVersion)
 	s.meta.reseal()
+}
+
+func (s *State) raiseVersion(to uint32) {
+	if s.meta.version < listMarkVersion && to >= listMarkVersion {
+		s.rereadMarkedLists()
+	}
+	s.meta.raiseVersion(to)
 }
 
 // VersionToPropose returns the version for a new master's entries. The first

@@ -76,6 +76,9 @@ func (s *State) listChangedAt(aclName string) uint64 {
 	if aclName == "" || aclName == pb.Everyone {
 		return 0
 	}
+	if l := s.Access.lists[aclName]; l != nil && l.hasMarks && s.Version() >= listMarkVersion {
+		return s.meta.revision // that of the rise is not kept
+	}
 	if list := s.tree.find(pb.ListDir + "/" + aclName); list != nil {
 		return list.generation
 	}

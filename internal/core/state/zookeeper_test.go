@@ -68,8 +68,8 @@ func (c *zkConn) command(change *pb.Change) *pb.Command {
 	return command
 }
 
-func (c *zkConn) native(op *pb.Op) *pb.Error {
-	return c.log(c.command(&pb.Change{Lane: 1, Txn: &pb.Txn{Ops: []*pb.Op{op}}})).Reply.Error
+func (c *zkConn) native(ops ...*pb.Op) *pb.Error {
+	return c.log(c.command(&pb.Change{Lane: 1, Txn: &pb.Txn{Ops: ops}})).Reply.Error
 }
 
 func (c *zkConn) reconnect() *zkConn {
