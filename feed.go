@@ -164,13 +164,20 @@ func (c *Client) fillTree(ctx context.Context, read *session.TreeRead, paths []s
 }
 
 // A Feed gives every change to a subtree, once and in order, with transactions whole. It goes on through
-// new connections and new masters. It holds nothing in the cell between calls of Next, so it delays
+// new connections and new masters. The cell holds only its one request, for a second at most, so it delays
 // no writer and need not be closed. It is not safe for concurrent use.
 type Feed struct {
 	client   *Client
 	place    session.Feed
 	pending  []*pb.FeedChange // whole revisions, not yet returned
 	hasBegun bool
+	asked    *feedCall // whose answer no call of Next has taken
+}
+
+// A feedCall outlasts a Next that gives up. The cell would answer it all the same, so to ask again would bring a second copy.
+type feedCall struct {
+	place  session.Feed // the session's, until there is an answer
+	answer results[session.Page]
 }
 
 // Follow returns the feed of the changes to a path, and to all below it, after a revision. That is usually a Tree's, or
@@ -188,8 +195,7 @@ func (f *Feed) Next(ctx context.Context) (Commit, error) {
 		return Commit{}, pb.Errorf(pb.Code_INVALID, "0 is not a revision; follow %s from that of ReadTree", f.place.Path)
 	}
 	for len(f.pending) == 0 {
-		// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
-		page, err := f.client.nextChanges(ctx, &f.place, f.hasBegun)
+		page, err := f.nextPage(ctx)
 		if err != nil {
 			return Commit{}, err
 		}
@@ -204,6 +210,29 @@ func (f *Feed) Next(ctx context.Context) (Commit, error) {
 	}
 	slices.SortFunc(commit.Changes, func(a, b Change) int { return strings.Compare(a.Path, b.Path) })
 	return commit, nil
+}
+
+func (f *Feed) nextPage(ctx context.Context) (session.Page, error) {
+	c := f.client
+	if !f.hasBegun { // a call that does not wait is never answered by a proxy, so a feed begins with the rights of the present
+		return c.nextChanges(ctx, &f.place, false)
+	}
+	if ctx.Err() != nil {
+		return session.Page{}, unavailable(ctx)
+	}
+	if f.asked == nil {
+		asked := &feedCall{place: f.place, answer: newResults[session.Page]()}
+		c.driver.stepInTurn(func(now clock.Instant) { c.driver.session.NextChanges(now, &asked.place, true, asked.answer.put) })
+		f.asked = asked
+	}
+	select {
+	case r := <-f.asked.answer:
+		f.place = f.asked.place
+		f.asked = nil
+		return r.value, c.explain(r.err)
+	case <-ctx.Done():
+		return session.Page{}, c.explain(unavailable(ctx))
+	}
 }
 
 // Revision returns one from which Follow would go on where this feed is. It also rises while Next waits.

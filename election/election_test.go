@@ -161,14 +161,14 @@ func TestAddressGoesWithTheSessionDespiteLockDelay(t *testing.T) {
 func TestCandidatesThatTimeOutLeaveNoAddressBehind(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t, bastiontest.Leases(12*time.Second, time.Minute))
-	ctx, observer := cell.Context(), cell.Dial()
+	observer := cell.Dial()
 	var terms atomic.Int64
 	var candidates sync.WaitGroup
 	for range 3 {
 		c := cell.Dial()
 		candidates.Go(func() {
-			for terms.Load() < 200 && !t.Failed() && ctx.Err() == nil {
-				if err := leadBriefly(ctx, c); err != nil {
+			for terms.Load() < 200 && !t.Failed() {
+				if err := leadBriefly(cell.Context(), c); err != nil {
 					t.Error(err)
 				}
 				terms.Add(1)
@@ -178,6 +178,7 @@ func TestCandidatesThatTimeOutLeaveNoAddressBehind(t *testing.T) {
 	cell.FailOver()
 	candidates.Wait()
 
+	ctx := cell.Context()
 	expect.That(election.Campaign(ctx, observer, dir)).OK(t)
 	expect.That(election.Current(ctx, observer, dir)).Fails(t, election.ErrNoLeader)
 }

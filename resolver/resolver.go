@@ -115,6 +115,8 @@ func (f *feeder) run(ctx context.Context) {
 			continue
 		case f.keeps && errors.Is(err, bastion.ErrJeopardy):
 			f.fallBack()
+		case errors.Is(err, bastion.ErrJeopardy):
+			f.withhold()
 		default: // this may last for ever, with nothing to keep the addresses current
 			f.set(nil)
 		}
@@ -127,6 +129,13 @@ func (f *feeder) set(addresses []string) {
 	defer f.mu.Unlock()
 	f.lastKnown[f.path] = addresses
 	f.update(addresses)
+}
+
+// withhold takes the addresses from this channel alone. An idle one may yet wake, and keep them.
+func (f *feeder) withhold() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.update(nil)
 }
 
 // fallBack gives a channel that has had no addresses those from before it went idle.

@@ -35,6 +35,7 @@ class Recovery:
         self._attempts: dict[Client, futures.Future[None]] = {}  # under way, by the client that each replaces
         self._backoff = FIRST_BACKOFF  # of the last attempt
         self._resets_at = 0
+        self._prompt_until = 0  # current waits for the last attempt until then
 
     def recover(self, deadline: int, is_cancelled: Callable[[], bool] = lambda: False) -> "Client":
         while True:
@@ -52,6 +53,15 @@ class Recovery:
                 attempt.result()
             elif left <= 0 or is_cancelled():
                 raise errors.Unavailable("the session has expired, and there is no new one within the timeout")
+
+    def current(self, deadline: int) -> "Client":
+        """Like recover, for a call that should fail in an outage. If there is no new session, return the client of the last."""
+        latest = self._latest
+        if latest.state is State.EXPIRED and not self._closed:
+            with contextlib.suppress(errors.Error):
+                self._attempt_to_replace(latest)
+                return self.recover(min(deadline, self._prompt_until))
+        return self._latest
 
     def stop(self) -> "Client":
         """End recovery for good, and return the last client. One that is being opened is closed when it comes."""
@@ -71,6 +81,8 @@ class Recovery:
                 self._attempts.pop(expired, None)
                 new.set_result(None)
 
+        if expired not in self._attempts:
+            self._prompt_until = _clock.deadline(PROMPT_RECOVERY)
         attempt = self._attempts.setdefault(expired, new)
         if attempt is new:
             try:

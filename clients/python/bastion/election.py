@@ -47,8 +47,14 @@ class Leader(NamedTuple):
 def current(client: Client, path: str, *, timeout: float | None = None) -> Leader | None:
     """Return a leader that held the lock at some moment during the call, or None if none has published an address.
 
-    It is usually a cache hit, so call it each time rather than keep the answer.
+    It is usually a cache hit, so call it each time rather than keep the answer. After an expiry it uses the session
+    of client.recover. It waits for that only during the first two seconds of a recovery, and then raises Expired.
     """
+    deadline = _clock.deadline(timeout)
+    return _read_leader(client._recovery.current(deadline), path, _clock.remaining(deadline))
+
+
+def _read_leader(client: Client, path: str, timeout: float | None = None) -> Leader | None:
     try:
         file = client.read(_leader_file(path), timeout=timeout)
     except errors.NotFound:
@@ -73,7 +79,7 @@ def observe(client: Client, path: str) -> Iterator[Leader | None]:
 
 def _read_leaders(client: Client, path: str) -> Iterator[Leader | None | errors.Error]:
     file = _leader_file(path)
-    return _reads(client, file, file, lambda _: current(client, path))
+    return _reads(client, file, file, lambda _: _read_leader(client, path))
 
 
 def _leaders(states: Iterator[Leader | None | errors.Error]) -> Iterator[Leader | None]:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent import futures
 from typing import Any, NamedTuple
 from urllib import parse
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import tooz
 from tooz import coordination, utils
@@ -108,8 +108,9 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         self._memberships: dict[bytes, _Membership] = {}
         # A group's membership is changed, in the cell and here together, under its mutex. Otherwise
         # a heartbeat could undo a leave, or write capabilities that have since been replaced.
-        self._mutexes: dict[bytes, threading.Lock] = {}
-        self._last_changes: dict[bytes, futures.Future[Any]] = {}  # of each membership; see _change
+        self._mutexes: WeakValueDictionary[bytes, threading.Lock] = WeakValueDictionary()
+        self._finding_mutex = threading.Lock()
+        self._last_changes: WeakValueDictionary[bytes, futures.Future[Any]] = WeakValueDictionary()  # while under way; see _change
         self._leaving: set[bytes] = set()  # groups whose leave has yet to be confirmed
         # By client too, since a thread may record a term after another has replaced the session that it was lost with.
         self._terms: dict[tuple[Client | None, bytes], election.Term] = {}
@@ -158,7 +159,8 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     def _forget_parent(self) -> None:
         if self._pid != os.getpid():  # the groups and terms are the parent's, and its threads may have held the mutexes
-            self._pid, self._reopening, self._mutexes, self._last_changes = os.getpid(), threading.Lock(), {}, {}
+            self._pid, self._reopening, self._finding_mutex = os.getpid(), threading.Lock(), threading.Lock()
+            self._mutexes, self._last_changes = WeakValueDictionary(), WeakValueDictionary()
             self._memberships, self._leaving, self._terms = {}, set(), {}
 
     def _replace(self, lost: Client, deadline: int) -> None:
@@ -171,7 +173,9 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     @contextlib.contextmanager
     def _changing_membership(self, group_id: Name, deadline: int) -> Iterator[Client]:
         self._forget_parent()
-        with _in_turn(self._mutexes.setdefault(_key(group_id), threading.Lock()), deadline):
+        with _in_turn(self._finding_mutex, deadline):
+            mutex = self._mutexes.setdefault(_key(group_id), threading.Lock())
+        with _in_turn(mutex, deadline):
             last = self._last_changes.get(_key(group_id))
             if last:
                 try:
@@ -386,7 +390,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         client, path = self._client_by(deadline), self._election(group_id)
         term = self._terms.get((client, _key(group_id)))
         # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
-        if term or election.current(client, path, timeout=remaining(deadline)):
+        if term or election._read_leader(client, path, timeout=remaining(deadline)):
             return term
         with contextlib.suppress(errors.Busy):
             term = election.campaign(client, path, quote(self._member_id), wait=False, timeout=remaining(deadline))
@@ -405,7 +409,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     @_as_result
     def get_leader(self, group_id: Name) -> Name | None:
         deadline = self._deadline()
-        leader = election.current(self._client_by(deadline), self._election(group_id), timeout=remaining(deadline))
+        leader = election._read_leader(self._client_by(deadline), self._election(group_id), timeout=remaining(deadline))
         return unquote(leader.address, like=self._member_id) if leader else None
 
     def get_lock(self, name: Name) -> BastionLock:

@@ -45,6 +45,22 @@ class RecoveryTest(unittest.TestCase):
         client.close()
         self.assertEqual([*files, *listings, *leaders], [])
 
+    def test_the_current_leader_is_known_again_after_an_expiry(self) -> None:
+        client = self.cell.connect()
+        term = election.campaign(self.cell.connect(), "/current", "a:1")
+        give_up(client)
+
+        def address() -> str | None:
+            try:
+                return election.current(client, "/current").address
+            except bastion.Expired:
+                return None
+
+        eventually(lambda: address() == "a:1")
+        term.resign()
+        client.close()
+        self.assertRaises(bastion.Closed, election.current, client, "/current")
+
     def test_a_follower_that_begins_after_an_expiry_says_so(self):
         client = self.cell.connect()
         self.addCleanup(client.close)

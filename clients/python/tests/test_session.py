@@ -208,6 +208,16 @@ class Cache(SessionTest):
         self.assertIsNone(self.cached("/f"))
         self.assertEqual(self.frames[0].acks, [m.Ack(epoch=3, id=7)])
 
+    def test_it_keeps_its_bound_beside_many_watches(self) -> None:
+        for i in range(500):
+            self.fill(f"/watched{i}", 1)
+            self.watch(f"/watched{i}")
+        for i in range(100):
+            self.read(f"/f{i}")
+            self.answer(next(r for r in self.requests() if r.read), 1, contents=bytes(100 << 10))
+        self.assertIn(sum(bool(self.cached(f"/f{i}")) for i in range(100)), range(1, 11))
+        self.assertTrue(all(self.cached(f"/watched{i}") for i in range(500)))
+
     def test_a_revocation_voids_every_name(self):
         self.fill("/f", 1)
         self.receive(invalidations=[m.Invalidation(all=True)])

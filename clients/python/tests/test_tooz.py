@@ -1,6 +1,7 @@
 """What tooz's own tests do not try: the loss of a session, and a fork. python_test.go runs those."""
 
 import contextlib
+import gc
 import importlib.util
 import json
 import os
@@ -52,6 +53,18 @@ class ToozTest(ToozCase):
             self.assertEqual(list(self.start(b"a", identity + "@").get_groups().get()), [])
         with self.assertRaises(tooz.coordination.ToozConnectionError):
             self.start(b"a", "another@", timeout=["0.5"])
+
+    def test_nothing_is_kept_of_a_group_that_was_left(self) -> None:
+        driver = self.start(b"a")
+        for group in b"x", b"y":
+            driver.join_group_create(group)
+            driver.leave_group(group).get()
+
+        def is_empty() -> bool:
+            gc.collect()
+            return not driver._mutexes and not driver._last_changes
+
+        eventually(is_empty)
 
     def test_the_url_chooses_a_grace_period(self):
         self.assertEqual(self.start(b"a", grace=["7"])._client.grace, 7)

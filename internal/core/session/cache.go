@@ -30,9 +30,10 @@ type entry struct {
 
 	noticeUntil clock.Instant // the answer is invalid, but may be read until then (notice.go)
 
-	interest uint64
-	index    int // in cache.all
-	size     int
+	interest       uint64
+	index          int // in cache.all
+	unwatchedIndex int // in cache.unwatched, if it is there
+	size           int
 
 	// The rest belongs to the reader. The cache only asks whether the entry is idle.
 	interestSent bool          // a read has carried it
@@ -69,10 +70,11 @@ type cache struct {
 	byName        nameIndex
 	invalidations uint64 // of every entry at once; from 1, so that a new entry is not valid
 	all           []*entry
-	validEntries  int // of all
-	freeBytes     int // negative until evict has made room
-	sweepIndex    int // in all, of the last that sweep looked at
-	unscanned     int // of all, so many may still need revalidating since invalidateAll
+	unwatched     []*entry // of all, those that evict chooses among
+	validEntries  int      // of all
+	freeBytes     int      // negative until evict has made room
+	sweepIndex    int      // in all, of the last that sweep looked at
+	unscanned     int      // of all, so many may still need revalidating since invalidateAll
 	forgets       forgetQueue
 	rand          *rand.Rand
 }
@@ -97,8 +99,21 @@ func (c *cache) add(name string, interest uint64) *entry {
 	e := &entry{name: name, interest: interest, index: len(c.all)}
 	c.byName.add(e)
 	c.all = append(c.all, e)
+	c.addUnwatched(e)
 	c.resize(e, 0)
 	return e
+}
+
+func (c *cache) addUnwatched(e *entry) {
+	e.unwatchedIndex = len(c.unwatched)
+	c.unwatched = append(c.unwatched, e)
+}
+
+func (c *cache) removeUnwatched(e *entry) {
+	last := len(c.unwatched) - 1
+	c.unwatched[e.unwatchedIndex] = c.unwatched[last]
+	c.unwatched[e.unwatchedIndex].unwatchedIndex = e.unwatchedIndex
+	c.unwatched = slices.Delete(c.unwatched, last, last+1)
 }
 
 // keep stores an answer, given the entry's generation from before it was asked for.
@@ -174,10 +189,10 @@ func (c *cache) nextToRevalidate(now clock.Instant, canKeep bool) *entry {
 
 // evict makes room, each time dropping the least recently used of a few entries.
 func (c *cache) evict(lastID uint64) {
-	for len(c.all) > 0 && (c.freeBytes < 0 || len(c.all) > maxEntries) {
+	for len(c.unwatched) > 0 && (c.freeBytes < 0 || len(c.all) > maxEntries) {
 		var victim *entry
 		for range 5 {
-			if e := c.all[c.rand.IntN(len(c.all))]; e.idle() && (victim == nil || e.lastUsed < victim.lastUsed) {
+			if e := c.unwatched[c.rand.IntN(len(c.unwatched))]; e.idle() && (victim == nil || e.lastUsed < victim.lastUsed) {
 				victim = e
 			}
 		}
@@ -205,6 +220,7 @@ func (c *cache) drop(e *entry, lastID uint64) {
 	c.all[e.index] = c.all[last]
 	c.all[e.index].index = e.index
 	c.all = slices.Delete(c.all, last, last+1)
+	c.removeUnwatched(e)
 	c.byName.remove(e) // mutant:L4-drop
 	if c.valid(e) {
 		c.validEntries--

@@ -81,6 +81,9 @@ func (g *watchGroup) needsPoll(valid *Answer) bool {
 func (r *reader) watch(name string, notify func(*Answer, error)) *Watch {
 	e := r.entry(name)
 	g, w := &e.watchers, &Watch{entry: e, notify: notify}
+	if g.empty() {
+		r.cache.removeUnwatched(e)
+	}
 	g.watches = append(g.watches, w)
 	switch a := r.current(r.lease.now, e, false); {
 	case a != nil:
@@ -101,6 +104,9 @@ func (r *reader) endWatch(w *Watch, cause error) {
 	w.ended = true
 	g := &w.entry.watchers
 	g.remove(w)
+	if g.empty() {
+		r.cache.addUnwatched(w.entry)
+	}
 	if g.empty() && g.poll != nil {
 		r.abandonPoll(w.entry)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 // hostPrefix begins the label that is made up for an IP address, since an SRV
@@ -52,28 +51,28 @@ func parseEndpoint(address string) (e endpoint, ok bool) {
 	return endpoint{host: dns.Fqdn(host), port: uint16(number)}, ok
 }
 
-// shuffledMembers yields the address of each member's file in random order, since many clients use only the
-// first answer. It is Fisher and Yates's shuffle, a step at a time, so that a sample costs only its own size.
-func shuffledMembers(listing bastion.Listing) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		moved := map[int]int{} // by place, how far from it the entry that is now there began
-		for left := listing.Len(); left > 0; left-- {
+// shuffled yields n values in random order, since many clients use only the first answer.
+// It is Fisher and Yates's shuffle, a step at a time, so that a sample costs only its own size.
+func shuffled[T any](n int, at func(int) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		moved := map[int]int{} // by place, how far from it the value that is now there began
+		for left := n; left > 0; left-- {
 			place, last := rand.IntN(left), left-1
-			e := listing.At(place + moved[place])
+			value := at(place + moved[place])
 			moved[place] = last + moved[last] - place
-			if address, ok := recipe.MemberAddress(e); ok && !yield(address) {
+			if !yield(value) {
 				return
 			}
 		}
 	}
 }
 
-// membersFrom yields the address of each member's file, from a name on and then from the first.
-func membersFrom(listing bastion.Listing, name string) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// childrenFrom yields them from a name on, and then from the first.
+func childrenFrom(listing bastion.Listing, name string) iter.Seq[bastion.Entry] {
+	return func(yield func(bastion.Entry) bool) {
 		for _, from := range []string{name, ""} {
 			for e := range listing.From(from) {
-				if address, ok := recipe.MemberAddress(e); ok && !yield(address) {
+				if !yield(e) {
 					return
 				}
 			}

@@ -43,6 +43,7 @@ type Server struct {
 	cfg     Config
 	client  atomic.Pointer[bastion.Client]
 	queries *fair.HeadroomLimiter
+	indexes indexes
 	udp     net.PacketConn
 	tcp     net.Listener
 }
@@ -166,7 +167,7 @@ func (s *Server) answer(network string, q dns.Question, reply *dns.Msg) (code in
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	labels := dns.SplitDomainName(dns.CanonicalName(q.Name))
-	switch n, err := s.find(ctx, s.client.Load(), labels[:len(labels)-dns.CountLabel(s.cfg.Zone)]); {
+	switch n, err := s.find(ctx, s.client.Load(), labels[:len(labels)-dns.CountLabel(s.cfg.Zone)], q.Qtype); {
 	case err == nil:
 		reply.Answer, reply.Extra = s.records(q, n)
 	case errors.Is(err, errNoSuchName):

@@ -51,7 +51,7 @@ type node struct {
 }
 
 // find looks up the labels, in lower case, that come before the zone's.
-func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (node, error) {
+func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string, recordType uint16) (node, error) {
 	dir, rest, err := descend(ctx, c, s.cfg.Root, labels)
 	service := 0
 	if err == nil && len(rest) > 0 { // or else it is a directory's own name, however it looks
@@ -67,11 +67,11 @@ func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (
 	if len(rest) > 1 || len(rest) == 1 && (service > 0 || !strings.HasPrefix(rest[0], hostPrefix)) {
 		return node{}, errNoSuchName
 	}
-	order := shuffledMembers
+	wanted := need{recordType: recordType}
 	if len(rest) == 1 {
-		order = func(l bastion.Listing) iter.Seq[string] { return membersFrom(l, addressPrefix(rest[0])) }
+		wanted = need{label: rest[0]}
 	}
-	found, err := endpointsAt(ctx, c, dir, order)
+	found, err := endpointsAt(ctx, c, dir, func(l bastion.Listing) iter.Seq[string] { return s.indexes.members(dir, l, wanted) })
 	n := node{name: strings.Join(append(slices.Clip(labels), s.cfg.Zone), ".")}
 	switch {
 	case errors.Is(err, errNoSuchName) && len(labels) == 0:

@@ -79,6 +79,7 @@ class Entry:
     name: str
     interest: int
     index: int  # in Cache.entries
+    unwatched_index: int = 0  # in Cache._unwatched, if it is there
     size: int = 0
     last_used: int = 0
 
@@ -118,6 +119,7 @@ class Cache:
         """The cache calls forget with the name of each entry that it has dropped."""
         self.by_name: dict[str, Entry] = {}
         self.entries: list[Entry] = []
+        self._unwatched: list[Entry] = []  # of those, the ones that _evict chooses among
         self._rand, self._forget = rand, forget
         self._free_bytes = max_bytes  # negative until _evict has made room
         self._invalidations = 1  # of every entry at once; from 1, so that a new entry is not valid
@@ -133,8 +135,19 @@ class Cache:
     def add(self, name: str, interest: int) -> Entry:
         entry = self.by_name[name] = Entry(name, interest, len(self.entries))
         self.entries.append(entry)
+        self.add_unwatched(entry)
         self._resize(entry, 0)
         return entry
+
+    def add_unwatched(self, entry: Entry) -> None:
+        entry.unwatched_index = len(self._unwatched)
+        self._unwatched.append(entry)
+
+    def remove_unwatched(self, entry: Entry) -> None:
+        last = self._unwatched.pop()
+        if last is not entry:
+            self._unwatched[entry.unwatched_index] = last
+            last.unwatched_index = entry.unwatched_index
 
     def keep(self, entry: Entry, answer: Answer, generation: int) -> None:
         """Store an answer that may be cached, given the entry's generation from before it was asked for."""
@@ -178,6 +191,7 @@ class Cache:
             self.invalidate(entry)
             self._free_bytes += entry.size
         self.by_name, self.entries = {}, []
+        self._unwatched = []
 
     def voided(self, used_since: int) -> Iterator[Entry]:
         """Yield the idle entries that invalidate_all voided, and that were used lately. Each is looked at once."""
@@ -199,8 +213,8 @@ class Cache:
 
     def _evict(self) -> None:
         """Make room, each time dropping the least recently used of a few entries."""
-        while self.entries and (self._free_bytes < 0 or len(self.entries) > MAX_ENTRIES):
-            idle = [entry for entry in self._rand.choices(self.entries, k=5) if entry.idle]
+        while self._unwatched and (self._free_bytes < 0 or len(self.entries) > MAX_ENTRIES):
+            idle = [entry for entry in self._rand.choices(self._unwatched, k=5) if entry.idle]
             if not idle:
                 return
             self._drop(min(idle, key=lambda entry: entry.last_used))
@@ -210,6 +224,7 @@ class Cache:
         last = self.entries.pop()
         if last is not entry:
             self.entries[entry.index], last.index = last, entry.index
+        self.remove_unwatched(entry)
         del self.by_name[entry.name]
         self._free_bytes += entry.size
         self._forget(entry.name)

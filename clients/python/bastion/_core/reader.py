@@ -206,6 +206,8 @@ class Reader:
         """Tell of the present answer under a name, then of each later one seen, and last of the error that ends the watch."""
         entry = self._entry(name)
         watch = Watch(entry, notify)
+        if not entry.watches:
+            self._cache.remove_unwatched(entry)
         entry.watches.append(watch)
         if (answer := self._current(self._leases.now, entry, False)) is not None:
             watch.deliver(answer)
@@ -220,6 +222,7 @@ class Reader:
             return
         entry.watches.remove(watch)
         if not entry.watches:
+            self._cache.add_unwatched(entry)
             self._abandon_poll(entry)
         watch.notify(cause)
 

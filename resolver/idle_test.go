@@ -2,14 +2,12 @@ package resolver
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"testing"
 
 	"google.golang.org/grpc/resolver"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A recordingChannel keeps the addresses that it was last given.
@@ -25,7 +23,7 @@ func (c *recordingChannel) UpdateState(s resolver.State) error {
 
 func (*recordingChannel) ReportError(error) {}
 
-func TestKnownIssueIdleChannelLosesItsAddressesToAnother(t *testing.T) {
+func TestIdleChannelKeepsItsAddressesBesideOneThatFails(t *testing.T) {
 	b := &builder{lastKnown: map[string][]string{}}
 	// hasAddresses wakes a channel, which hears one thing of the cell.
 	hasAddresses := func(keeps bool, addresses []string, err error) bool {
@@ -42,10 +40,10 @@ func TestKnownIssueIdleChannelLosesItsAddressesToAnother(t *testing.T) {
 	if hasAddresses(false, nil, bastion.ErrJeopardy) {
 		t.Fatal("the other channel has addresses in jeopardy")
 	}
-	knownbug.Expect(t, func() error {
-		if !hasAddresses(true, nil, bastion.ErrJeopardy) {
-			return errors.New("it woke in jeopardy with no addresses")
-		}
-		return nil
-	})
+	if !hasAddresses(true, nil, bastion.ErrJeopardy) {
+		t.Error("it woke in jeopardy with no addresses")
+	}
+	if hasAddresses(false, nil, bastion.ErrExpired) || hasAddresses(true, nil, bastion.ErrJeopardy) {
+		t.Error("the addresses outlasted the session")
+	}
 }
