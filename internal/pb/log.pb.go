@@ -561,22 +561,23 @@ func (x *HandoverState) GetBasis() uint64 {
 
 // A Command sets exactly one of the fields from change on.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Request       uint64                 `protobuf:"varint,2,opt,name=request,proto3" json:"request,omitempty"`
-	Invalidated   []string               `protobuf:"bytes,3,rep,name=invalidated,proto3" json:"invalidated,omitempty"` // the only names that it may touch
-	Refusal       *Error                 `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`        // the result of a change that is over its rate, of which only the lane and fingerprint are left
-	Change        *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	Open          *Open                  `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
-	Expire        bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
-	EndDelay      *Sequencer             `protobuf:"bytes,7,opt,name=end_delay,json=endDelay,proto3" json:"end_delay,omitempty"`
-	Leases        *Leases                `protobuf:"bytes,8,opt,name=leases,proto3" json:"leases,omitempty"`
-	UnblockLocks  bool                   `protobuf:"varint,9,opt,name=unblock_locks,json=unblockLocks,proto3" json:"unblock_locks,omitempty"`     // a restored cell may now grant locks (R1)
-	UnblockWrites bool                   `protobuf:"varint,20,opt,name=unblock_writes,json=unblockWrites,proto3" json:"unblock_writes,omitempty"` // and make writes
-	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                      // a session's public id
-	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                   // the path of a lock that is to be granted to more of its waiters; from cell version 2
-	Reap          []string               `protobuf:"bytes,48,rep,name=reap,proto3" json:"reap,omitempty"`                                         // from cell version 5: ZooKeeper nodes that are to go if they are due
-	ReapAsOf      uint64                 `protobuf:"varint,49,opt,name=reap_as_of,json=reapAsOf,proto3" json:"reap_as_of,omitempty"`              // from cell version 7: the revision at which the master found those due
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Session           uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Request           uint64                 `protobuf:"varint,2,opt,name=request,proto3" json:"request,omitempty"`
+	Invalidated       []string               `protobuf:"bytes,3,rep,name=invalidated,proto3" json:"invalidated,omitempty"` // the only names that it may touch
+	Refusal           *Error                 `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`        // the result of a change that is over its rate, of which only the lane and fingerprint are left
+	Change            *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Open              *Open                  `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
+	Expire            bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
+	EndDelay          *Sequencer             `protobuf:"bytes,7,opt,name=end_delay,json=endDelay,proto3" json:"end_delay,omitempty"`
+	Leases            *Leases                `protobuf:"bytes,8,opt,name=leases,proto3" json:"leases,omitempty"`
+	UnblockLocks      bool                   `protobuf:"varint,9,opt,name=unblock_locks,json=unblockLocks,proto3" json:"unblock_locks,omitempty"`                 // a restored cell may now grant locks (R1)
+	UnblockWrites     bool                   `protobuf:"varint,20,opt,name=unblock_writes,json=unblockWrites,proto3" json:"unblock_writes,omitempty"`             // and make writes
+	UnblockEphemerals bool                   `protobuf:"varint,22,opt,name=unblock_ephemerals,json=unblockEphemerals,proto3" json:"unblock_ephemerals,omitempty"` // and, from cell version 7, ephemeral files
+	Evict             uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                                  // a session's public id
+	Promote           string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                               // the path of a lock that is to be granted to more of its waiters; from cell version 2
+	Reap              []string               `protobuf:"bytes,48,rep,name=reap,proto3" json:"reap,omitempty"`                                                     // from cell version 5: ZooKeeper nodes that are to go if they are due
+	ReapAsOf          uint64                 `protobuf:"varint,49,opt,name=reap_as_of,json=reapAsOf,proto3" json:"reap_as_of,omitempty"`                          // from cell version 7: the revision at which the master found those due
 	// With a refusal or a release, from cell version 3: the session is given no new lane for the change,
 	// and no record of a claim that it cancels. See state/lanes.go.
 	NoNewLane     bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
@@ -692,6 +693,13 @@ func (x *Command) GetUnblockWrites() bool {
 	return false
 }
 
+func (x *Command) GetUnblockEphemerals() bool {
+	if x != nil {
+		return x.UnblockEphemerals
+	}
+	return false
+}
+
 func (x *Command) GetEvict() uint64 {
 	if x != nil {
 		return x.Evict
@@ -735,23 +743,24 @@ func (x *Command) GetBriefError() bool {
 }
 
 type CellRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
-	LocksBlocked  bool                   `protobuf:"varint,3,opt,name=locks_blocked,json=locksBlocked,proto3" json:"locks_blocked,omitempty"`
-	AuditCursor   string                 `protobuf:"bytes,4,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
-	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
-	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
-	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`                   // from cell version 3: the cap of the last entry that had one
-	MemberCaps    []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"`          // from cell version 3: those of the last entry that had any
-	Gaps          []uint64               `protobuf:"varint,90,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`                                // from cell version 4: the revisions that were skipped, as in a History
-	Sum           uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                                        // from cell version 4: of the checksums of all logical records; see state/sum.go
-	Outcomes      uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                              // from cell version 4: a checksum of the outcomes of all commands since then, in order
-	ZkRevision    uint64                 `protobuf:"varint,48,opt,name=zk_revision,json=zkRevision,proto3" json:"zk_revision,omitempty"`         // from cell version 5: the last that changed a ZooKeeper node
-	Age           uint64                 `protobuf:"varint,49,opt,name=age,proto3" json:"age,omitempty"`                                         // from cell version 7: that of the last entry
-	RecentSums    []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"` // from cell version 4: the sums before the last few entries, newest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Revision            uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Leases              *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
+	LocksBlocked        bool                   `protobuf:"varint,3,opt,name=locks_blocked,json=locksBlocked,proto3" json:"locks_blocked,omitempty"`
+	AuditCursor         string                 `protobuf:"bytes,4,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
+	Version             uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
+	WritesBlocked       bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
+	EphemeralsUnblocked bool                   `protobuf:"varint,22,opt,name=ephemerals_unblocked,json=ephemeralsUnblocked,proto3" json:"ephemerals_unblocked,omitempty"` // from cell version 7, while locks are blocked
+	LastCap             *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`                                      // from cell version 3: the cap of the last entry that had one
+	MemberCaps          []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"`                             // from cell version 3: those of the last entry that had any
+	Gaps                []uint64               `protobuf:"varint,90,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`                                                   // from cell version 4: the revisions that were skipped, as in a History
+	Sum                 uint64                 `protobuf:"fixed64,80,opt,name=sum,proto3" json:"sum,omitempty"`                                                           // from cell version 4: of the checksums of all logical records; see state/sum.go
+	Outcomes            uint64                 `protobuf:"fixed64,81,opt,name=outcomes,proto3" json:"outcomes,omitempty"`                                                 // from cell version 4: a checksum of the outcomes of all commands since then, in order
+	ZkRevision          uint64                 `protobuf:"varint,48,opt,name=zk_revision,json=zkRevision,proto3" json:"zk_revision,omitempty"`                            // from cell version 5: the last that changed a ZooKeeper node
+	Age                 uint64                 `protobuf:"varint,49,opt,name=age,proto3" json:"age,omitempty"`                                                            // from cell version 7: that of the last entry
+	RecentSums          []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"`                    // from cell version 4: the sums before the last few entries, newest first
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CellRecord) Reset() {
@@ -822,6 +831,13 @@ func (x *CellRecord) GetVersion() uint32 {
 func (x *CellRecord) GetWritesBlocked() bool {
 	if x != nil {
 		return x.WritesBlocked
+	}
+	return false
+}
+
+func (x *CellRecord) GetEphemeralsUnblocked() bool {
+	if x != nil {
+		return x.EphemeralsUnblocked
 	}
 	return false
 }
@@ -1849,7 +1865,7 @@ const file_log_proto_rawDesc = "" +
 	"\rearlier_grace\x18\x05 \x01(\x03R\fearlierGrace\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\xc5\x04\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\xf4\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1861,7 +1877,8 @@ const file_log_proto_rawDesc = "" +
 	"\tend_delay\x18\a \x01(\v2\x15.bastion.v1.SequencerR\bendDelay\x12*\n" +
 	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12#\n" +
 	"\runblock_locks\x18\t \x01(\bR\funblockLocks\x12%\n" +
-	"\x0eunblock_writes\x18\x14 \x01(\bR\runblockWrites\x12\x14\n" +
+	"\x0eunblock_writes\x18\x14 \x01(\bR\runblockWrites\x12-\n" +
+	"\x12unblock_ephemerals\x18\x16 \x01(\bR\x11unblockEphemerals\x12\x14\n" +
 	"\x05evict\x18\n" +
 	" \x01(\x04R\x05evict\x12\x18\n" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x12\n" +
@@ -1870,7 +1887,7 @@ const file_log_proto_rawDesc = "" +
 	"reap_as_of\x181 \x01(\x04R\breapAsOf\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\xdd\x03\n" +
+	"briefError\"\x90\x04\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1878,7 +1895,8 @@ const file_log_proto_rawDesc = "" +
 	"\rlocks_blocked\x18\x03 \x01(\bR\flocksBlocked\x12!\n" +
 	"\faudit_cursor\x18\x04 \x01(\tR\vauditCursor\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12%\n" +
-	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\x120\n" +
+	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\x121\n" +
+	"\x14ephemerals_unblocked\x18\x16 \x01(\bR\x13ephemeralsUnblocked\x120\n" +
 	"\blast_cap\x18\x1f \x01(\v2\x15.bastion.v1.FootprintR\alastCap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
 	"memberCaps\x12\x12\n" +

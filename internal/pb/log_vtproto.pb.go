@@ -772,6 +772,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.UnblockEphemerals {
+		i--
+		if m.UnblockEphemerals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Promote) > 0 {
 		i -= len(m.Promote)
 		copy(dAtA[i:], m.Promote)
@@ -1016,6 +1028,18 @@ func (m *CellRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.EphemeralsUnblocked {
+		i--
+		if m.EphemeralsUnblocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WritesBlocked {
 		i--
@@ -1999,6 +2023,9 @@ func (m *Command) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnblockEphemerals {
+		n += 3
+	}
 	if len(m.Reap) > 0 {
 		for _, s := range m.Reap {
 			l = len(s)
@@ -2039,6 +2066,9 @@ func (m *CellRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WritesBlocked {
+		n += 3
+	}
+	if m.EphemeralsUnblocked {
 		n += 3
 	}
 	if m.Version != 0 {
@@ -4332,6 +4362,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Promote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockEphemerals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnblockEphemerals = bool(v != 0)
 		case 48:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reap", wireType)
@@ -4601,6 +4651,26 @@ func (m *CellRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WritesBlocked = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EphemeralsUnblocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EphemeralsUnblocked = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

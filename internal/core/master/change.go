@@ -100,6 +100,9 @@ func (m *Master) change(from link.Caller, sess *state.Session, ch *change) {
 	if movesOrCloses {
 		m.zkTurns.take(c)
 	}
+	if c.Change.Close && sess.InterestCount() > 0 && !m.sessions.IsRoute(sess, from.Link) {
+		m.invalidator.noteMoved(m.now) // it may end before its first KeepAlive from there
+	}
 	m.changes.Set(id, ch)
 	m.invalidate(ch, touches)
 }

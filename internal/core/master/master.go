@@ -303,10 +303,7 @@ func (m *Master) Tick(now clock.Instant) {
 	m.delays.queueEnded(now, &m.steps)
 	m.expireSessions()
 	m.reap()
-	for _, held := range m.restore.releaseEphemeral(now) {
-		held.chargeTo(m.admission.pools.changes)
-		m.invalidate(held, m.state.Touches(held.command))
-	}
+	m.endEphemeralWait()
 	for _, ch := range m.steps.start(m.state, m.batcher.stepWork) {
 		m.accept(ch)
 	}

@@ -10,8 +10,7 @@ package master
 //
 // Each replica counts the waits from the first entry of the new cell that it applies, by
 // when the operator has stopped the old cell. So a change of master does not start them
-// again, but a restart of the successor does. The ends of the waits for writes and locks are written
-// in the log. That for ephemeral files lies within the one for locks, and needs no entry.
+// again, but a restart of the successor does. The end of each wait is written in the log.
 
 import (
 	"fmt"
@@ -44,6 +43,8 @@ func newRestoreWait(since clock.Instant, st *state.State, delays *lockDelays) (w
 	}
 	if st.LocksBlocked() {
 		w.locksAt = delays.add(since, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{UnblockLocks: true})
+	}
+	if st.EphemeralsBlocked() {
 		w.ephemeralAt = since.Add(clock.PlusDrift(session)) // mutant:R1-newRestoreWait
 	}
 	return w
@@ -70,12 +71,21 @@ func (w *restoreWait) mustWait(now clock.Instant, c *pb.Change) bool {
 // holdEphemeral keeps back such a change.
 func (w *restoreWait) holdEphemeral(ch *change) { w.heldEphemeral = append(w.heldEphemeral, ch) }
 
-// releaseEphemeral returns those changes, once their wait is over.
-func (w *restoreWait) releaseEphemeral(now clock.Instant) (held []*change) {
-	if now >= w.ephemeralAt {
-		held, w.heldEphemeral = w.heldEphemeral, nil
+// endEphemeralWait lets those changes go on once their wait is over, and logs that for later masters.
+func (m *Master) endEphemeralWait() {
+	w := &m.restore
+	if w.ephemeralAt == 0 || m.now < w.ephemeralAt {
+		return
 	}
-	return held
+	w.ephemeralAt = 0
+	if m.state.Version() >= state.UnblockEphemeralsVersion {
+		m.accept(&change{command: &pb.Command{UnblockEphemerals: true}})
+	}
+	for _, held := range w.heldEphemeral {
+		held.chargeTo(m.admission.pools.changes)
+		m.invalidate(held, m.state.Touches(held.command))
+	}
+	w.heldEphemeral = nil
 }
 
 // RestoreStatus says what a restored cell is still waiting for, or returns "".

@@ -57,7 +57,7 @@ func (m *Master) commitLeases(l *pb.Leases) {
 func (m *Master) Lagged(now clock.Instant, gap time.Duration) { m.sessions.Lagged(now, gap) }
 
 // Evict starts to be rid of a session, and reports whether that is now certain:
-// the log has marked it, or it has ended. Until then, ask again.
+// the log has marked it and taken it out of every queue, or it has ended. Until then, ask again.
 //
 // An eviction takes away nothing that the session holds. It ends the renewals
 // (shard.KeepAlive) and the granting of further locks, so the session expires as one
@@ -67,7 +67,7 @@ func (m *Master) Lagged(now clock.Instant, gap time.Duration) { m.sessions.Lagge
 func (m *Master) Evict(now clock.Instant, id uint64) (certain bool) {
 	m.now = now
 	sess := m.state.Sessions.ByID(id)
-	if sess == nil || sess.Evicted {
+	if sess == nil || sess.Evicted && !sess.IsWaiting() {
 		return true
 	}
 	m.accept(&change{command: &pb.Command{Evict: id}})

@@ -137,9 +137,7 @@ func (iv *invalidator) admitListing(now clock.Instant, interests int) bool {
 func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r shard.Renewal) shard.Renewal {
 	if sess.InterestCount() > 0 {
 		r.Owed = iv.withOpenWide(sess, r.Owed)
-		iv.mu.Lock()
-		iv.wide.NoteMoved(now)
-		iv.mu.Unlock()
+		iv.noteMoved(now)
 	}
 	if iv.wide.AnyEnded() { // mutant:C6-completeUntracked
 		r.Epoch = 0
@@ -148,6 +146,13 @@ func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session,
 		r.Interests = iv.listInterests(now, sess, tracker)
 	}
 	return r
+}
+
+// noteMoved notes that a session with a cache has left a connection, whose lease its proxy would wait out.
+func (iv *invalidator) noteMoved(now clock.Instant) {
+	iv.mu.Lock()
+	defer iv.mu.Unlock()
+	iv.wide.NoteMoved(now)
 }
 
 // A heldUplink waits for the log to have a roster that allows its proxy (F6).

@@ -121,3 +121,27 @@ func TestSlowWritesNameTheProxyThatAWideInvalidationAwaits(t *testing.T) {
 		t.Errorf("afterwards: %v", slow)
 	}
 }
+
+// The proxy that it left is not told of its end, and would wait out its lease.
+func TestPopularWriteDoesNotWaitForACacherThatClosedAtAnotherProxy(t *testing.T) {
+	c := newPopularCell(t)
+	c.script("open mover\nmover read /f\nadvance 3s\nmover cut")
+	var token uint64
+	for _, cl := range c.clients {
+		if cl.name == "mover" {
+			token = pb.Token(cl.session.Secret(), administrator)
+			c.relay.Disconnect(cl.conn)
+		}
+	}
+	const other = master.LinkID(9)
+	c.master.LinkUp(c.now, other)
+	closing := &pb.Call{Client: 1 << 40, Session: token, Request: &pb.Request{Id: 1000, Change: &pb.Change{Close: true}}}
+	c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), Calls: []*pb.Call{closing}})
+	c.advance(10 * time.Millisecond)
+	if c.state.Session(token) != nil {
+		t.Fatal("the session did not close")
+	}
+	if revision := c.write("/f"); *revision == 0 {
+		t.Error("the write waits")
+	}
+}

@@ -190,6 +190,9 @@ func (c *client) noteLeaseFrame(now clock.Instant, f *pb.ServerFrame) {
 	if f.Ended || f.Renewal.GetKeepAlive() >= c.stamp {
 		c.unrenewed = false
 	}
+	if f.Ended {
+		c.sentStamps = nil // a renewal that the end has overtaken would be a lease for writes to wait out
+	}
 }
 
 func (c *client) extendLease(now clock.Instant, leases *pb.Leases) {

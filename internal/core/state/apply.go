@@ -83,6 +83,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.Locks.promoteAfterUnblock(out)
 	case c.UnblockWrites:
 		s.meta.unblockWrites()
+	case c.UnblockEphemerals:
+		s.meta.unblockEphemerals()
 	case c.Evict != 0:
 		s.evict(c.Evict, out)
 	case c.EndDelay != nil:

@@ -66,7 +66,7 @@ func sealOf(sum uint64) seal { return seal{byte(sum), byte(sum >> 8), byte(sum >
 func (m *cellMeta) computeSum() uint64 {
 	h := cellChecksum.number(uint64(m.version)).number(m.revision)
 	h = h.number(uint64(m.leases.GetSession())).number(uint64(m.leases.GetCache())).number(uint64(m.leases.GetGrace()))
-	h = h.text(m.auditCursor).flags(m.locksBlocked, m.writesBlocked)
+	h = h.text(m.auditCursor).flags(m.ephemeralsUnblocked, m.locksBlocked, m.writesBlocked) // an unset first flag adds nothing
 	if m.version >= savedCapVersion {
 		h = h.footprint(m.lastCap)
 	}

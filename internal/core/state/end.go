@@ -87,7 +87,7 @@ func (it *InterestTable) NextToRemove(token uint64) []*pb.Interest {
 
 // evict marks a session, if it is still open, for no master to renew. The session
 // keeps the locks that it holds, and loses its place in every queue. If it waits in more
-// than a step's worth, the rest go when their turn comes or when it ends.
+// than a step's worth, the command must be repeated.
 func (s *State) evict(id uint64, out *Outcome) {
 	sess := s.Sessions.ByID(id)
 	if sess == nil {
@@ -114,4 +114,14 @@ func (lt *LockTable) withdrawWaiting(sess *Session, out *Outcome) {
 			lt.withdraw(c, out)
 		}
 	}
+}
+
+// IsWaiting reports whether a session is in any lock's queue.
+func (sess *Session) IsWaiting() bool {
+	for c := range sess.claims.from(0) {
+		if !c.Granted() {
+			return true
+		}
+	}
+	return false
 }

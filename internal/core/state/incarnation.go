@@ -64,3 +64,9 @@ func (s *State) LocksBlocked() bool { return s.meta.locksBlocked }
 
 // WritesBlocked reports whether a restored cell has yet to start making writes.
 func (s *State) WritesBlocked() bool { return s.meta.writesBlocked }
+
+// UnblockEphemeralsVersion is the cell version from which the end of the wait for ephemeral files is in the log.
+const UnblockEphemeralsVersion = 7
+
+// EphemeralsBlocked reports whether a restored cell may have yet to start making ephemeral files.
+func (s *State) EphemeralsBlocked() bool { return s.meta.locksBlocked && !s.meta.ephemeralsUnblocked }

@@ -33,6 +33,7 @@ type cellMeta struct {
 
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool
+	ephemeralsUnblocked         bool // set only while locks are blocked
 
 	savedSum uint64 // the whole state's, as of the last TakeChanges or the records that were loaded; 0 before SumVersion
 	sum      uint64 // this record's checksum; each of State's methods that changes the record ends with reseal
@@ -103,6 +104,12 @@ func (m *cellMeta) setAuditCursor(path string) {
 
 func (m *cellMeta) unblockLocks() {
 	m.locksBlocked = false
+	m.ephemeralsUnblocked = false
+	m.changes.mark(cellKey)
+}
+
+func (m *cellMeta) unblockEphemerals() {
+	m.ephemeralsUnblocked = m.locksBlocked
 	m.changes.mark(cellKey)
 }
 
@@ -121,6 +128,7 @@ func (m *cellMeta) reincarnate(incarnation uint64) error {
 		m.zkRevision = m.revision // events can be asked for only since a revision of this incarnation
 	}
 	m.locksBlocked, m.writesBlocked = true, true
+	m.ephemeralsUnblocked = false
 	m.memberCaps = nil           // a founder's id goes by its name, so a new one would be taken for its namesake
 	m.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
 	m.changes.mark(cellKey)
@@ -140,6 +148,7 @@ func (m *cellMeta) stepLimit(limit int) int {
 
 func (m *cellMeta) record() *pb.CellRecord {
 	r := &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
+	r.EphemeralsUnblocked = m.ephemeralsUnblocked
 	r.MemberCaps = m.memberCaps.Proto()
 	r.Gaps = m.gaps
 	r.ZkRevision = m.zkRevision
@@ -161,6 +170,7 @@ func (m *cellMeta) restore(value []byte) error {
 	err := decode(&r, value)
 	m.version, m.revision, m.leases, m.auditCursor = r.Version, r.Revision, r.Leases, r.AuditCursor
 	m.locksBlocked, m.writesBlocked = r.LocksBlocked, r.WritesBlocked
+	m.ephemeralsUnblocked = r.EphemeralsUnblocked
 	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
 	m.gaps = r.Gaps

@@ -18,6 +18,10 @@ import (
 // statusAge is longer than a status takes to show that a server has started or stopped.
 const statusAge = 2 * time.Second
 
+// settleTime is how long a replica follows before the master is stopped. Any sooner, it would
+// take the handover for a failover, and give dead holders a grace period: see core/node/handover.go.
+const settleTime = 2 * time.Second
+
 // The roles of a Server.
 const (
 	RoleReplica = "replica"
@@ -93,17 +97,41 @@ func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Serve
 
 // AwaitReturn returns once a server has been restarted and serves again, and the cell is whole.
 func (c Cell) AwaitReturn(ctx context.Context, roll Roll, s Server) error {
+	lastAway := time.Now()
 	return c.retry(ctx, func(status bastion.Status) error {
 		status, err := c.withRuns(ctx, status)
+		if err == nil {
+			err = roll.checkReturn(status, s)
+		}
 		if err != nil {
+			lastAway = time.Now()
 			return err
+		}
+		if s.Role == RoleReplica && roll.after(s).Name == status.Master && time.Since(lastAway) < settleTime {
+			return notYet("%s has only just returned", s.Name)
 		}
 		return roll.advance(status, s)
 	})
 }
 
+// after returns the server whose turn is next, if any.
+func (roll Roll) after(s Server) Server {
+	if next := slices.Index(roll.Servers, s) + 1; next < len(roll.Servers) {
+		return roll.Servers[next]
+	}
+	return Server{}
+}
+
 // advance fails unless the roll may go on from a server whose command has ended.
 func (roll Roll) advance(status bastion.Status, s Server) error {
+	if err := roll.checkReturn(status, s); err != nil {
+		return err
+	}
+	maps.Copy(roll.processes, processesOf(status))
+	return nil
+}
+
+func (roll Roll) checkReturn(status bastion.Status, s Server) error {
 	if s.Role == RoleProxy && !proxyServes(status, s.Addr) {
 		return notYet("proxy %s does not serve", s.Addr)
 	}
@@ -123,7 +151,6 @@ func (roll Roll) advance(status bastion.Status, s Server) error {
 			return pb.Errorf(pb.Code_CONFLICT, "%s has restarted too; see if it crashed, or if somebody else is rolling the cell", r.Name)
 		}
 	}
-	maps.Copy(roll.processes, processes)
 	return nil
 }
 

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // statusWith returns the status of replicas r1, r2 and so on, which are in the states given.
@@ -132,4 +135,36 @@ func TestARollRefusesProxiesThatShareAnAddress(t *testing.T) {
 	}
 	_, err := planRoll(status, []string{"p:1"}, []string{"replicas"})
 	must(t, err)
+}
+
+// A successor takes a handover for a failover unless it has seen commits for 1.5 s.
+func TestARollLetsTheLastFollowerSettleBeforeTheMaster(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	cell, err := testcell.Start(3, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	operated := Cell{Addrs: cell.Addrs()}
+	for { // until the master stays the same throughout
+		before, err := cell.AwaitHealthy()
+		must(t, err)
+		roll, err := operated.PlanRoll(ctx, []string{"replicas"})
+		must(t, err)
+		last := roll.Servers[1]
+		i := int(last.Name[1] - '0')
+		must(t, cell.Replicas[i].Close())
+		restartedAt := time.Now()
+		must(t, cell.Restart(i))
+		must(t, operated.AwaitReturn(ctx, roll, last))
+		waited := time.Since(restartedAt)
+		after, err := cell.AwaitHealthy()
+		must(t, err)
+		if after.Epoch != before.Epoch {
+			continue
+		}
+		if waited < 1500*time.Millisecond {
+			t.Errorf("the master's turn came after %v", waited)
+		}
+		return
+	}
 }

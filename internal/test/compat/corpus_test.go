@@ -52,6 +52,9 @@ func generateCorpus(t *testing.T, version uint32) []string {
 	g.sessions = nil
 	g.proposeRandom(50)
 	g.propose(&pb.Batch{Commands: []*pb.Command{{UnblockWrites: true}}})
+	if version >= state.UnblockEphemeralsVersion {
+		g.propose(&pb.Batch{Commands: []*pb.Command{{UnblockEphemerals: true}}})
+	}
 	g.proposeRandom(100)
 	g.propose(&pb.Batch{Commands: []*pb.Command{{UnblockLocks: true}}})
 	for path := g.state.Locks.NextGrantable(""); path != ""; path = g.state.Locks.NextGrantable(path) {

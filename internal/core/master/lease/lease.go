@@ -112,6 +112,14 @@ func (l *Record) NoteKeepAlive(by *link.Link, stamp int64) {
 	}
 }
 
+// IsRoute reports whether a session was last heard by a link.
+func (t *Table) IsRoute(sess *state.Session, by *link.Link) bool {
+	l := t.Of(sess)
+	l.Lock()
+	defer l.Unlock()
+	return l.Reachable() && l.Route == by
+}
+
 // NoteCall takes the link by which a call has come for a session's route, if there is no better. That is of use only
 // to a new master, since a session whose cache lease is this master's has sent it a KeepAlive. Shards may call it.
 func (t *Table) NoteCall(now clock.Instant, sess *state.Session, by *link.Link) {

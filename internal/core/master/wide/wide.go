@@ -174,7 +174,7 @@ func (t *Table) Open() []*Invalidation { return t.open }
 // AnyEnded reports whether a change may have gone ahead with no record at the master of who missed it (C6).
 func (t *Table) AnyEnded() bool { return t.anyEnded }
 
-// NoteMoved notes that an untracked session with a cache has been renewed.
+// NoteMoved notes that a session with a cache has come by a new connection.
 func (t *Table) NoteMoved(now clock.Instant) { t.movedUntil = now.Add(t.lease()) }
 
 // IsPrompt reports whether an invalidation would end as soon as its cachers had answered. If not it is
