@@ -57,10 +57,12 @@ func TestCellThatGoesBackInTimeIsRefused(t *testing.T) {
 	}
 
 	// After a slow restart its lease has run out before it is refused.
-	for file, err := direct.Fetch(ctx, "/file"); !saysSo(err); file, err = direct.Fetch(ctx, "/file") {
+	for isRefused := false; !isRefused; {
+		file, err := direct.Fetch(ctx, "/file")
 		if !errors.Is(err, bastion.ErrJeopardy) || !clock.Sleep(ctx, 10*time.Millisecond) {
 			t.Fatalf("the client that wrote the new value reads %+v, %v", file, err)
 		}
+		isRefused = saysSo(err)
 	}
 	<-direct.Done()
 	if _, err := direct.Redial(ctx); !errors.Is(err, bastion.ErrInvalid) || !saysSo(err) {
