@@ -24,11 +24,14 @@ the rest, and then fails.`,
 		Example: `  bastion export /config > config.jsonl`,
 		Args:    pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			tree, err := g.conn.readTree(args[0])
+			tree, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (bastion.Tree, error) {
+				tree, err := readExisting(ctx, c, args[0], progress.ofReading())
+				if err != nil {
+					return tree, err
+				}
+				return tree, transfer.Check(ctx, c, args[0], tree)
+			})
 			if err != nil {
-				return err
-			}
-			if err := transfer.Check(tree); err != nil {
 				return err
 			}
 			leftOut, err := transfer.Write(os.Stdout, args[0], tree)

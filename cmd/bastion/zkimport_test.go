@@ -93,6 +93,7 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 	run(0, "/zookeeper/q/n-0000000004\n/zookeeper/secret\n", "ls", "-R", "/zookeeper")
 	run(4, "only ZooKeeper's clients", "rm", "/zookeeper/secret")
 	run(2, "cannot be exported", "export", "/")
+	run(2, "cannot be exported", "export", "/zookeeper/secret")
 	run(0, "/zookeeper/q/n-0000000004", "--json", "acl", "set", "--recursive", "/zookeeper", "--read", "*")
 	watch := c.bastion("watch", "--children", "/zookeeper/q")
 	for _, child := range []string{"first", "second"} {

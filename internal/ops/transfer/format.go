@@ -6,6 +6,7 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,17 +63,22 @@ func (l *line) contents() string {
 	return string(l.Binary)
 }
 
-// Check refuses a tree that an import could not make again.
-func Check(tree bastion.Tree) error {
+// Check refuses a tree with any of ZooKeeper's nodes. An import could not make those again, and would drop their ACLs.
+func Check(ctx context.Context, c *bastion.Client, root string, tree bastion.Tree) error {
 	for mount := range filesWithChildren(tree) {
 		return fmt.Errorf("%s is a tree of ZooKeeper's nodes, which cannot be exported; export what is beside it, or use 'bastion backup'", mount)
 	}
-	for path, f := range tree.All() {
-		if f.Size > bastion.MaxFileSize {
-			return fmt.Errorf("%s is a ZooKeeper node that is larger than a file may be, and cannot be exported; use 'bastion get'", path)
-		}
+	if top, _ := tree.Get(root); top.Dir {
+		return nil
 	}
-	return nil
+	switch _, err := c.List(ctx, root); { // no other file can be listed
+	case err == nil:
+		return fmt.Errorf("%s is a ZooKeeper node, which cannot be exported; use 'bastion get'", root)
+	case errors.Is(err, bastion.ErrNotDir):
+		return nil
+	default:
+		return err
+	}
 }
 
 // filesWithChildren yields each of them, which are ZooKeeper's nodes, once for each child.
