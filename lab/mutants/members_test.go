@@ -72,6 +72,9 @@ func init() {
 			edit("vouch-couldMislead-2", "> 0", "< 0")},
 		{"history", "an earlier release commits beside an empty disk", catcher{"consensus", "TestOneUpgradedReplicaKeepsAnOldMasterFromCommitting"},
 			never("vouch-roundToEcho")},
+		{"history", "an earlier release is told of a vouch", catcher{"consensus", "TestEarlierReleaseIsNotToldOfAVouch"}, never("vouch-hideVouch")},
+		{"history", "an earlier release is elected on its own vouch", catcher{"consensus", "TestVouchedCandidateOfAnEarlierReleaseGetsNoVote"},
+			edit("vouch-handleVoteRequest", "reliesOnOldVouch(msg), ", "")},
 		{"history", "the refusal names too few images", catcher{"consensus", "TestRefusalNamesEveryImageIfMoreThanABareMajorityStay"},
 			edit("vouch-electsWithoutFormers", "staying > bareMajority", "bareMajority < 0")},
 	}...)

@@ -99,7 +99,7 @@ func (n *Node) handleVoteRequest(now clock.Instant, msg *pb.PeerMessage) {
 	case n.log.diskIsBehind():
 	case pre && !msg.Urgent && n.follower.hasLiveMaster(now): // mutant:P10-handleVoteRequest
 		n.follower.deferred = msg
-	case n.peers.couldMislead(now, msg):
+	case reliesOnOldVouch(msg), n.peers.couldMislead(now, msg): // mutant:vouch-handleVoteRequest
 		n.withholdVote(now, msg)
 	case n.self.state == lost, n.log.isUnpromoted(msg):
 		n.out.send(n.self.reply(reply, msg, msg.Term))

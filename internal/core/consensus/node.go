@@ -121,6 +121,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	n.peers.adoptSilences(now, msg)
 	n.peers.noteReached(now, msg)
+	n.peers.noteRelease(msg)
 	n.peers.applyVouch(msg)
 	switch msg.Kind {
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:

@@ -6,6 +6,9 @@ package consensus
 // A candidate gets no reply. A master must still send entries and admit the run, which a sure majority can commit. So it gets
 // replies that never echo its latest round, and those count in no quorum of every voter (progressTracker.isHeldByQuorum).
 // Either looks like a lost or late message, and can only cost time.
+//
+// Such a release also takes a suspended voter for sure if it is vouched for. Our own log may lack the suspension, so no
+// vouch is used with it at all: it is not told of ours, and gets no vote if it has one itself.
 
 import (
 	"fmt"
@@ -16,13 +19,12 @@ import (
 
 // couldMislead reports whether a candidate or master might count this replica's answer in a quorum that this release would refuse.
 func (h *peerHealth) couldMislead(now clock.Instant, asker *pb.PeerMessage) bool {
-	mayBeSure := func(s rejoinState) bool { return s == proven || s == vouched }
 	switch {
 	case asker.SupportsVersion7:
 		return false
 	case h.self.state == lost:
 		return h.self.anonymous // mutant:vouch-couldMislead
-	case mayBeSure(h.self.state) && mayBeSure(asker.RejoinState):
+	case h.self.state == proven && asker.RejoinState == proven:
 		return false // as in any failover
 	}
 	return len(h.unidentifiedVoters(now)) > 0 // mutant:vouch-couldMislead-2
@@ -71,4 +73,44 @@ func (n *Node) withholdVote(now clock.Instant, request *pb.PeerMessage) {
 		n.follower.waitReason = fmt.Sprintf("the disk is empty, as a former member's might be, and the candidates run an earlier release that does not "+
 			"allow for that: upgrade them or, if you know that this replica is still a member, %s", vouchAdvice("--empty", n.self.name))
 	}
+}
+
+// reliesOnOldVouch reports whether the sender is vouched for, and would count that in spite of a suspension.
+func reliesOnOldVouch(msg *pb.PeerMessage) bool {
+	return !msg.SupportsVersion7 && msg.RejoinState == vouched
+}
+
+func (h *peerHealth) noteRelease(msg *pb.PeerMessage) {
+	if msg.SupportsVersion7 {
+		delete(h.runsEarlierRelease, msg.From)
+	} else {
+		h.runsEarlierRelease[msg.From] = true
+	}
+}
+
+// hideVouch makes this run look unproven in those of its messages that go to an earlier release.
+func (h *peerHealth) hideVouch(messages []*pb.PeerMessage) {
+	for _, msg := range messages {
+		if msg.RejoinState == vouched && h.runsEarlierRelease[msg.To] { // mutant:vouch-hideVouch
+			msg.RejoinState = unproven
+			msg.ProofIndex = 0
+			msg.ProofTerm = 0
+			msg.ConfiguredMembers = h.cfg.Listed
+		}
+	}
+}
+
+// explainOldVouch advises an upgrade if a vouch is of no use because an earlier release has a longer log. Otherwise it returns "".
+func (e *election) explainOldVouch() string {
+	for _, m := range e.log.electorate.voters() {
+		r := e.rejections[m.Name]
+		if r == nil || r.SupportsVersion7 {
+			continue
+		}
+		if e.self.state == vouched || r.RejoinState == vouched || BlamesSuspension(r.Reason) {
+			return fmt.Sprintf("%s has a longer log, and runs an earlier release, which cannot safely be elected on a vouch: "+
+				"upgrade it, and start any missing replicas", m.Name)
+		}
+	}
+	return ""
 }

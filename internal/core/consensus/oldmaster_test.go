@@ -142,3 +142,48 @@ func TestRandomFaultsInAnUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierReleaseIsNotToldOfAVouch(t *testing.T) {
+	c, old, rest := servingCell(t, 3, leavingEmptyDisks)
+	behind := rest[0]
+	c.crash(rest...)
+	old.node.Propose(old.clock(), []byte("for all that the others know, this is a suspension"))
+	c.run(timeout)
+	c.crash(c.replicas...)
+	c.intercept = func(m *pb.PeerMessage) bool {
+		m.SupportsVersion7 = m.From != old.name
+		return false
+	}
+	c.start(old, behind)
+	c.run(5 * timeout)
+	c.check(behind.node.Vouch(behind.clock()))
+	asOld := c.intercept
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if m.To == old.name && m.RejoinState == vouched {
+			c.fail("it was told, and would count a suspended voter as sure")
+		}
+		return asOld(m)
+	}
+	c.run(5 * timeout)
+	behind.awaitDetail("upgrade it")
+}
+
+func TestVouchedCandidateOfAnEarlierReleaseGetsNoVote(t *testing.T) {
+	c, old, rest := servingCell(t, 3, leavingEmptyDisks)
+	voter := rest[0]
+	c.crash(old, rest[1])
+	c.intercept = func(m *pb.PeerMessage) bool {
+		m.SupportsVersion7 = m.From != old.name
+		return m.From == voter.name && m.Kind == pb.PeerMessage_PRE_VOTE
+	}
+	old.start()
+	c.check(old.node.Vouch(old.clock()))
+	c.never("it was elected, as it would be if it were suspended", leads(old))
+	c.intercept = func(m *pb.PeerMessage) bool {
+		m.SupportsVersion7 = m.From != old.name
+		return false
+	}
+	if c.settle() != voter {
+		c.fail("the upgraded replica did not use the vouch")
+	}
+}

@@ -159,6 +159,8 @@ type peerHealth struct {
 
 	tripWithoutMaster time.Duration // to a majority that leaves it out, likewise
 	isLateAsMaster    bool          // see watchSymptoms
+
+	runsEarlierRelease map[string]bool // by name, going by its last message; it need not be a member that we know of
 }
 
 // ping checks the known master, if any, by the pings so far, and sends the next, if it is time.

@@ -148,6 +148,9 @@ func (c Cell) vouch(ctx context.Context, status bastion.Status, name string, wor
 	if word.VouchEmpty && predatesVouchEmpty(statusOf(status, name)) {
 		return c.vouchToTheOthers(ctx, status, name)
 	}
+	if word.Vouch && predatesVouchEmpty(statusOf(status, name)) && needsSuspendedVoter(status) {
+		return pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release, in which a vouch for a suspended voter can lose writes: upgrade it first")
+	}
 	_, err := c.ask(ctx, status, name, word)
 	return err
 }
@@ -157,6 +160,10 @@ const vouchEmptyVersion = 7
 
 func predatesVouchEmpty(r bastion.ReplicaStatus) bool {
 	return r.NewestVersion != 0 && r.NewestVersion < vouchEmptyVersion
+}
+
+func needsSuspendedVoter(status bastion.Status) bool {
+	return slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.BlamesSuspension(r.Detail) })
 }
 
 // vouchToTheOthers gives the word about an empty disk to the upgraded replicas, which alone wait for it. It fails if none takes it.

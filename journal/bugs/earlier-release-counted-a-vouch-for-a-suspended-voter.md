@@ -1,0 +1,18 @@
+# A vouch for a suspended voter lost a write during an upgrade
+
+**Found by** an independent test of the operator's commands.
+
+**How it showed.** As [before](vouch-for-a-suspended-voter-loses-a-write.md), with two replicas of three upgraded. It did not matter whether the sound voter ran `10c139ec`, or the suspended one.
+
+**Cause.** Only the candidate kept the rule. One of `10c139ec` counts any voter that is vouched for as sure, itself too.
+
+**Fix.** No vouch is used with such a release (`consensus/oldmaster.go`). A replica that is vouched for tells it that it is unproven, and a candidate of that release that is vouched for gets no vote.
+`bastion vouch` also refuses a replica of that release while status blames a suspension.
+
+To do this only for a suspended voter would not be safe. A voter helps only a candidate whose log is at least as long as its own, and the suspension may be in the part that it lacks.
+
+**What no fix can reach.** In a cell of five, the candidate, the suspended voter and the operator's command may all be of the earlier release. An upgraded voter then sees an ordinary failover.
+
+**Tests.** `TestEarlierReleaseIsNotToldOfAVouch` and `TestVouchedCandidateOfAnEarlierReleaseGetsNoVote`, each with a mutant.
+
+**Cost.** If a cell needs a vouch in the middle of an upgrade, a replica with the longest log must be upgraded first. Status names it.
