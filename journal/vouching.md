@@ -40,7 +40,7 @@ Nobody need give that wider word: the same refusal says to start the suspended v
 `vouch --empty` is a word of its own. A plain vouch for the others would do too, but says that their disks are current, which the cell can find out for itself.
 At first a plain `vouch` of an empty replica meant this. But a disk may be replaced between the status and the command, and the weak word would then be taken for the strong.
 
-A directory that has set a cell's state aside counts as its member's, so damage needs no person unless it is to the directory's label. The word about former members' disks covers it.
+A directory that has set a cell's state aside counts as [the member whose id its label states](bugs/damaged-disk-answered-as-a-former-member.md), so damage needs no person unless it is to the directory's label. The word about former members' disks covers it.
 
 ## What an independent test of the first version found
 

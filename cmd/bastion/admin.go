@@ -199,7 +199,8 @@ If a disk that you vouch for is in fact an old copy, or a copy of it runs elsewh
 writes may be lost and a lock may be granted twice. Name only the replicas that status does.
 
 A replica on an empty disk cannot know that it has not been removed. If an election depends on
-that, status asks for --empty, which says only that the replicas named are still members.`,
+that, status asks for --empty, which says only that the replicas named are still members.
+That word goes to the address in the cell's log. For a replica that is elsewhere, give NAME=ADDR.`,
 		Example: "  bastion vouch r1 r2 r3",
 		Args:    argCount(1, math.MaxInt),
 		RunE: func(_ *cobra.Command, names []string) error {

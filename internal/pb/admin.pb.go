@@ -41,6 +41,7 @@ type AdminRequest struct {
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	VouchEmpty    bool   `protobuf:"varint,40,opt,name=vouch_empty,json=vouchEmpty,proto3" json:"vouch_empty,omitempty"`           // the operator's word that the replica, if its disk is empty, is still a member
 	VouchEmptyFor string `protobuf:"bytes,49,opt,name=vouch_empty_for,json=vouchEmptyFor,proto3" json:"vouch_empty_for,omitempty"` // the same word about another replica, whose release cannot take it
+	AddressOf     string `protobuf:"bytes,50,opt,name=address_of,json=addressOf,proto3" json:"address_of,omitempty"`               // asks where its log has that member
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"`                                      // a snapshot that reaches this index follows the reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -167,6 +168,13 @@ func (x *AdminRequest) GetVouchEmptyFor() string {
 	return ""
 }
 
+func (x *AdminRequest) GetAddressOf() string {
+	if x != nil {
+		return x.AddressOf
+	}
+	return ""
+}
+
 func (x *AdminRequest) GetBackup() uint64 {
 	if x != nil {
 		return x.Backup
@@ -234,6 +242,7 @@ type AdminReply struct {
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"` // OVERLOADED: ask again, of whoever is master by then
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"` // the member that was added has no vote yet; with no error, it has caught up
+	Address       string                 `protobuf:"bytes,50,opt,name=address,proto3" json:"address,omitempty"` // the answer to address_of; empty if it has no such member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,12 +298,19 @@ func (x *AdminReply) GetLearner() bool {
 	return false
 }
 
+func (x *AdminReply) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xf8\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x97\x04\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -310,18 +326,21 @@ const file_admin_proto_rawDesc = "" +
 	"\x05vouch\x18\x05 \x01(\bR\x05vouch\x12\x1f\n" +
 	"\vvouch_empty\x18( \x01(\bR\n" +
 	"vouchEmpty\x12&\n" +
-	"\x0fvouch_empty_for\x181 \x01(\tR\rvouchEmptyFor\x12\x16\n" +
+	"\x0fvouch_empty_for\x181 \x01(\tR\rvouchEmptyFor\x12\x1d\n" +
+	"\n" +
+	"address_of\x182 \x01(\tR\taddressOf\x12\x16\n" +
 	"\x06backup\x18\x06 \x01(\x04R\x06backupB\f\n" +
 	"\n" +
 	"_hand_over\">\n" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"e\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\x7f\n" +
 	"\n" +
 	"AdminReply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearnerB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\alearner\x18\x03 \x01(\bR\alearner\x12\x18\n" +
+	"\aaddress\x182 \x01(\tR\aaddressB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once

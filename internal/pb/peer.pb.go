@@ -227,8 +227,8 @@ type PeerMessage struct {
 	ConfiguredMembers []string `protobuf:"bytes,23,rep,name=configured_members,json=configuredMembers,proto3" json:"configured_members,omitempty"`
 	// From a run that is lost: its disk shows whose it is, or an operator has vouched that it is a member. Any other may be a former member.
 	Identified bool `protobuf:"varint,182,opt,name=identified,proto3" json:"identified,omitempty"`
-	// With identified: only by data that it has set aside. It has no id, and answers as the member that it is asked as.
-	LacksId bool `protobuf:"varint,183,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
+	// From a lost run that is not identified: the address that its own --members has for it.
+	OwnAddress string `protobuf:"bytes,183,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	// On PONG: the sender's time of day.
 	UnixSeconds *int64 `protobuf:"varint,181,opt,name=unix_seconds,json=unixSeconds,proto3,oneof" json:"unix_seconds,omitempty"`
 	// These have the meanings of raftpb.Message. But on PRE_VOTE_REPLY, index and log_term name the
@@ -435,11 +435,11 @@ func (x *PeerMessage) GetIdentified() bool {
 	return false
 }
 
-func (x *PeerMessage) GetLacksId() bool {
+func (x *PeerMessage) GetOwnAddress() string {
 	if x != nil {
-		return x.LacksId
+		return x.OwnAddress
 	}
-	return false
+	return ""
 }
 
 func (x *PeerMessage) GetUnixSeconds() int64 {
@@ -1822,7 +1822,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xc7\x11\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xcd\x11\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1840,8 +1840,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x12configured_members\x18\x17 \x03(\tR\x11configuredMembers\x12\x1f\n" +
 	"\n" +
 	"identified\x18\xb6\x01 \x01(\bR\n" +
-	"identified\x12\x1a\n" +
-	"\blacks_id\x18\xb7\x01 \x01(\bR\alacksId\x12'\n" +
+	"identified\x12 \n" +
+	"\vown_address\x18\xb7\x01 \x01(\tR\n" +
+	"ownAddress\x12'\n" +
 	"\funix_seconds\x18\xb5\x01 \x01(\x03H\x00R\vunixSeconds\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x19\n" +

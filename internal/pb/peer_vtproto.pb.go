@@ -49,17 +49,14 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LacksId {
-		i--
-		if m.LacksId {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if len(m.OwnAddress) > 0 {
+		i -= len(m.OwnAddress)
+		copy(dAtA[i:], m.OwnAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnAddress)))
 		i--
 		dAtA[i] = 0xb
 		i--
-		dAtA[i] = 0xb8
+		dAtA[i] = 0xba
 	}
 	if m.Identified {
 		i--
@@ -1768,8 +1765,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Identified {
 		n += 3
 	}
-	if m.LacksId {
-		n += 3
+	l = len(m.OwnAddress)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3412,10 +3410,10 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Identified = bool(v != 0)
 		case 183:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksId", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnAddress", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3425,12 +3423,24 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.LacksId = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

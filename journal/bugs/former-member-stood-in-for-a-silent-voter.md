@@ -7,7 +7,7 @@ The former member ran on an empty disk, and after a true vouch it was admitted a
 
 **Cause.** [The search for a lost voter](../vouching.md) believed whatever answered at an address that only `--members` had.
 
-**Fix.** A disk with no id, empty or set aside, is not heard at such an address until it has had `vouch --empty`. Status gives both addresses, and says when that word is true.
+**Fix.** A disk with no id is not heard at such an address until it has had `vouch --empty`. Status gives both addresses, and says when that word is true. The model's control is `FormerStandsIn`.
 At the address that the log has, an empty disk is the member's own, and needs no word.
 
 **Tests.** `TestDiskWithNoIDIsNotHeardWhereAVoterIsSought` and `TestDiskWithNoIDSaysSoUntilItIsVouchedFor`.

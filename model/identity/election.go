@@ -125,11 +125,15 @@ func (m *model) impostorsVote(s *state, i int, b bid) answer {
 		if s.members[i].admittedBy != only(0) {
 			return lost
 		}
-	case noMemberIDs:
+	case noMemberIDs, formerStandsIn:
 		for j := range m.size {
 			namesake := &s.members[j]
 			reused := m.removed(s).has(j) && s.members[i].changedBy > namesake.changedBy
-			if reused && !s.members[i].changedBy.has(0) && m.voteOf(namesake, &namesake.runs[0], b) >= doubtful {
+			switch {
+			case !reused || s.members[i].changedBy.has(0):
+			case m.weakened == formerStandsIn:
+				return lost
+			case m.voteOf(namesake, &namesake.runs[0], b) >= doubtful:
 				return doubtful
 			}
 		}

@@ -53,7 +53,6 @@ func (mf *messageFilter) accepts(now clock.Instant, msg *pb.PeerMessage, ld *lea
 	case me.member == 0 && fromMaster(msg):
 		mf.self.identity = identity{cell: msg.Cell, member: msg.ToId}
 		mf.self.anonymous = false
-		mf.self.lacksID = false
 		mf.log.write(Write{Meta: mf.log.meta(), Sync: true})
 		mf.out.notice("joining cell %s", pb.CellID(msg.Cell))
 	case msg.Kind == pb.PeerMessage_PRE_VOTE:

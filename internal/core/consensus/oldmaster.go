@@ -23,7 +23,7 @@ func (h *peerHealth) couldMislead(now clock.Instant, asker *pb.PeerMessage) bool
 	case asker.SupportsVersion7:
 		return false
 	case h.self.state == lost:
-		return h.self.anonymous // mutant:vouch-couldMislead
+		return h.self.isAnonymousTo(asker) // mutant:vouch-couldMislead
 	case h.self.state == proven && asker.RejoinState == proven:
 		return false // as in any failover
 	}
@@ -69,7 +69,7 @@ func (h *peerHealth) roundToEcho(now clock.Instant, call *pb.PeerMessage) uint64
 // withholdVote passes over the request of a candidate that could be misled. A replica with a log explains the wait by its own campaigns.
 func (n *Node) withholdVote(now clock.Instant, request *pb.PeerMessage) {
 	n.learnMembership(now, request, n.self.term)
-	if n.self.anonymous {
+	if n.self.isAnonymousTo(request) {
 		n.follower.waitReason = fmt.Sprintf("the disk is empty, as a former member's might be, and the candidates run an earlier release that does not "+
 			"allow for that: upgrade them or, if you know that this replica is still a member, %s", vouchAdvice("--empty", n.self.name))
 	}

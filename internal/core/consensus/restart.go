@@ -31,8 +31,8 @@ type Disk struct {
 	// Damaged means that something once synced may be missing. A torn tail that
 	// was never synced is not damage: a cell with three damaged disks stops.
 	Damaged bool
-	// SetAside means that the directory keeps a cell's data that could not be used.
-	SetAside bool
+	// SetAside has the members whose data the directory keeps, though it could not be used.
+	SetAside []MemberID
 
 	// Witness, unless nil, may show that the disk is as the last run left it.
 	Witness *Witness
@@ -47,8 +47,16 @@ func (d Disk) lost() bool {
 	return d.Damaged || storeMissing || logMissing
 }
 
-// isEmpty reports whether d has no state, and no sign that it ever had any.
-func (d Disk) isEmpty() bool { return d.Position.Index == 0 && !d.SetAside }
+// owners returns the members whose data d holds, or has set aside, on a replica of that name.
+func (d Disk) owners(name string) (ids []identity) {
+	for _, id := range d.SetAside {
+		ids = append(ids, identity{id.Cell, id.Member})
+	}
+	if i := d.Position.members.find(name); i >= 0 {
+		ids = append(ids, identity{d.Position.founding.cell(), d.Position.members[i].ID})
+	}
+	return ids
+}
 
 // New starts a replica from its disk. Call Ready next: there are Writes to do.
 func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
@@ -66,8 +74,8 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 	if err := n.founder.recallIdentity(disk); err != nil {
 		return nil, err
 	}
-	n.self.anonymous = n.self.identity.member == 0 && disk.isEmpty()
-	n.self.lacksID = n.self.identity.member == 0 && !disk.isEmpty()
+	n.self.anonymous = n.self.identity.member == 0
+	n.self.once = disk.owners(cfg.Name)
 	n.log.recover(disk)
 	n.rejoin.inherit(disk)
 	n.raft = startRaft(n.self, n.log)

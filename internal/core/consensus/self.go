@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -16,9 +17,10 @@ type localReplica struct {
 	identity identity
 	runInfo
 	repaired bool // it was lost, and the Write that says otherwise is under way or done
-	lacksID  bool // it has set its data aside, and nobody has since said that it is a member
 	inDoubt  bool // see Node.SetInDoubt
 	diskFull bool // see Node.SetDiskFull
+
+	once []identity // the members whose data its disk shows that it has had
 
 	keepsHistory bool // see Node.KeepHistory
 
@@ -56,7 +58,7 @@ func (s *localReplica) message(kind pb.PeerMessage_Kind, to peer, term uint64) *
 		From: s.name, FromId: s.identity.member, FromRun: s.run,
 		To: to.name, ToId: to.id, ToRun: to.run,
 		RejoinState: s.state, ProofIndex: s.proof.index, ProofTerm: s.proof.term, ConfiguredMembers: s.listed,
-		Identified: s.state == lost && !s.anonymous, LacksId: s.lacksID, SupportsVersion7: true,
+		Identified: s.state == lost && !s.anonymous, SupportsVersion7: true,
 	}
 }
 
@@ -65,5 +67,21 @@ func (s *localReplica) message(kind pb.PeerMessage_Kind, to peer, term uint64) *
 func (s *localReplica) reply(kind pb.PeerMessage_Kind, request *pb.PeerMessage, term uint64) *pb.PeerMessage {
 	msg := s.message(kind, senderOf(request), term)
 	msg.Cell, msg.FromId = cmp.Or(msg.Cell, request.Cell), cmp.Or(msg.FromId, request.ToId)
+	msg.Identified = s.state == lost && !s.isAnonymousTo(request)
 	return msg
+}
+
+// isAnonymousTo reports whether nothing shows that this replica is the member whom a request is for.
+func (s *localReplica) isAnonymousTo(request *pb.PeerMessage) bool {
+	return s.anonymous && !slices.Contains(s.once, identity{request.Cell, request.ToId}) // mutant:vouch-isAnonymousTo
+}
+
+// A MemberID names a member of a cell.
+type MemberID struct{ Cell, Member uint64 }
+
+// MemberIDIn returns the member whose log has that Meta. It reports false if that names none.
+func MemberIDIn(meta []byte) (MemberID, bool) {
+	var saved pb.PeerIdentity
+	err := saved.UnmarshalVT(meta)
+	return MemberID{saved.Cell, saved.Member}, err == nil && saved.Cell != 0 && saved.Member != 0
 }

@@ -16,6 +16,7 @@ import (
 // stay among the bad disks until it holds the return too, so it is admitted after that return, and in the same commit.
 //
 // An empty disk is anonymous: it answers as whichever member it is asked as, even one that was removed long ago.
+// So is a damaged one, unless it is asked as the very member whose data it had.
 // The operator's word that former members' images are destroyed (announce.go) leaves at most a bare majority of any past.
 // So an anonymous answer counts only beside more voters than that, or once the operator says that it comes from a member.
 //
@@ -44,9 +45,8 @@ func (n *Node) Vouch(now clock.Instant) error {
 // VouchEmpty takes an operator's word that this replica, whose disk is empty, has not been removed from the cell.
 // It does nothing to a replica whose disk shows whose it is.
 func (n *Node) VouchEmpty() {
-	if n.self.anonymous || n.self.lacksID {
+	if n.self.anonymous {
 		n.self.anonymous = false
-		n.self.lacksID = false
 		n.out.notice("an operator vouches that this replica is still a member")
 	}
 }
@@ -71,7 +71,7 @@ func (h *peerHealth) applyVouch(msg *pb.PeerMessage) {
 }
 
 // MayBeFromFormerMember reports whether neither an id nor an operator says that the sender is the member that it answers as.
-func MayBeFromFormerMember(msg *pb.PeerMessage) bool { return msg.LacksId || runInfoOf(msg).anonymous }
+func MayBeFromFormerMember(msg *pb.PeerMessage) bool { return runInfoOf(msg).anonymous }
 
 func (r *rejoin) vouch() {
 	r.proving = admission{} // so that the next commit puts a proof in place of the operator's word

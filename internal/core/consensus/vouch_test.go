@@ -172,7 +172,7 @@ func TestLostReplicaOfAnEarlierReleaseIsAnonymous(t *testing.T) {
 }
 
 func TestDiskWithNoIDSaysSoUntilItIsVouchedFor(t *testing.T) {
-	for _, disk := range []Disk{{}, {SetAside: true}} {
+	for _, disk := range []Disk{{}, {SetAside: []MemberID{{1, 1}}}} {
 		c, master, rest := servingCell(t, 3, leavingEmptyDisks)
 		rest[0].restartWith(image{log: disk})
 		mayBeFormer := func() bool { return MayBeFromFormerMember(rest[0].node.Envelope(Member{Name: master.name})) }
@@ -185,23 +185,44 @@ func TestDiskWithNoIDSaysSoUntilItIsVouchedFor(t *testing.T) {
 	}
 }
 
+func TestDamagedDiskDoesNotAnswerAsAnEarlierMemberOfItsName(t *testing.T) {
+	c, master, rest := servingCell(t, 3, leavingEmptyDisks)
+	former := rest[0]
+	namesake := MemberID{Cell: former.node.Cell(), Member: former.node.MemberID() + 1}
+	disks := append(disksOf(master, rest[1]), image{log: Disk{SetAside: []MemberID{namesake}}})
+	c.replace(master, former)
+	c.images = ImagesDestroyed
+	c.add(master)
+	c.add(master)
+	c.wantVoters(master, 5)
+	c.write(master, 1)
+	if c.electsInThePast(disks, master, rest[1], former) {
+		c.fail("two old disks of five elected a master that lacks a write")
+	}
+}
+
 func TestEmptyDisksNeedAVouchOnlyBesideABareMajority(t *testing.T) {
 	for _, cut := range []struct {
 		size, emptied int
-		disk          Disk
+		isDamaged     bool
 		needsVouch    bool
 	}{
 		{size: 3, emptied: 1, needsVouch: true},
 		{size: 5, emptied: 2, needsVouch: true},
 		{size: 5, emptied: 1},
-		{size: 3, emptied: 1, disk: Disk{SetAside: true}},
-		{size: 5, emptied: 2, disk: Disk{SetAside: true}},
+		{size: 3, emptied: 1, isDamaged: true},
+		{size: 5, emptied: 2, isDamaged: true},
 	} {
 		c, _, _ := servingCell(t, cut.size, leavingEmptyDisks)
+		emptied, disks := c.replicas[:cut.emptied], make([]Disk, cut.emptied)
+		for i, r := range emptied {
+			if cut.isDamaged {
+				disks[i].SetAside = []MemberID{{r.node.Cell(), r.node.MemberID()}}
+			}
+		}
 		c.crash(c.replicas...)
-		emptied := c.replicas[:cut.emptied]
-		for _, r := range emptied {
-			r.restartWith(image{log: cut.disk})
+		for i, r := range emptied {
+			r.restartWith(image{log: disks[i]})
 		}
 		c.start(c.replicas...)
 		if cut.needsVouch {

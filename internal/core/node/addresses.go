@@ -14,10 +14,12 @@ package node
 // A cell that needs a suspended voter must hear every other, even one whose machine is gone (consensus/vouch.go).
 // So a replica then looks for a silent voter where its own list has it and where the log has it, by turns, since the list
 // may be out of date, or lead to another cell. That is only to elect a master, and logs nothing.
-// A former member of that name may run there, so a disk with no id is not heard until the operator has vouched for it.
 //
-// Otherwise a replica goes by its own list only while the log has its address wrong (see Replicas). So a
+// Otherwise a replica goes by its own list only while the log has its address wrong (see callAt). So a
 // move is logged whole or not at all: those that it moves must find every other member in the log.
+//
+// At any address but the log's, a former member of that name may run. So whatever has led this
+// replica to call there, a disk with no id is not heard until the operator has vouched for it.
 
 import (
 	"cmp"
@@ -42,23 +44,24 @@ const (
 
 // addressLists holds the members' --members lists, where those differ from the log.
 type addressLists struct {
-	name string        // this replica's
-	own  []*pb.Address // its list, less what forgetReplaced has dropped
+	name  string        // this replica's
+	given []*pb.Address // its list
+	own   []*pb.Address // the same, less what forgetReplaced has dropped
 
 	meant map[string]uint64 // the id of each member that has been seen in the log at the address that own has for it
 
 	sought    map[memberKey]int        // for each voter that the cell could not do without, in how many exchanges it has since been silent
-	wary      map[string]int           // for how many more exchanges each member's answers may come from where it was sought
+	wary      map[string]int           // for how many more exchanges each member's answers may come from another address than the log's
 	strangers map[string]clock.Instant // until when status tells of a disk with no id that has answered there
 
 	byMember map[string]addressList
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
-	dueAt    clock.Instant
-	settleAt clock.Instant     // until then, just after a start, members have yet to say that they stay
-	sending  bool              // own was worth sending at the last exchange
-	moving   bool              // some new address has had support lately, or may have it
-	doubts   int               // for how many more exchanges that holds without any
-	unlogged map[string]string // those addresses, once the lists have settled
+	dueAt    clock.Instant            // listEvery after the last exchange
+	settleAt clock.Instant            // until then, just after a start, members have yet to say that they stay
+	sending  bool                     // own was worth sending at the last exchange
+	moving   bool                     // some new address has had support lately, or may have it
+	doubts   int                      // for how many more exchanges that holds without any
+	unlogged map[string]string        // those addresses, once the lists have settled
 }
 
 type addressList struct {
@@ -165,19 +168,47 @@ func (l *addressLists) seek(now clock.Instant, members []consensus.Member, c *co
 		}
 	}
 	l.sought = sought
+}
+
+// callAt returns the address at which this replica calls one of the members.
+//
+// That is the log's, unless most voters' lists say that it has moved, or it is sought. But if this replica has been started at an
+// address other than its own there, the whole cell may have been moved, so it goes by its list for those that do not say that they stay.
+func (l *addressLists) callAt(m consensus.Member, members []consensus.Member) string {
+	given := func(name string) string { return pb.FindAddress(l.given, name).GetAddr() }
+	hasMoved := func(self consensus.Member) bool { return self.Name == l.name && self.Addr != given(l.name) }
+	addr := cmp.Or(l.unlogged[m.Name], l.soughtAt(m), m.Addr)
+	if stays := l.stays[m.Name] > l.dueAt; !stays && slices.ContainsFunc(members, hasMoved) {
+		return cmp.Or(given(m.Name), addr)
+	}
+	return addr
+}
+
+// noteCalls updates wary, which outlasts a call for as long as its connection may.
+func (l *addressLists) noteCalls(members []consensus.Member) {
 	wary := map[string]int{}
 	for _, m := range members {
 		wary[m.Name] = max(l.wary[m.Name]-1, 0)
-		if l.soughtAt(m) != "" {
+		if l.callAt(m, members) != m.Addr {
 			wary[m.Name] = searchTurn / 4
 		}
 	}
 	l.wary = wary
 }
 
-// distrusts reports whether a message may come from a former member that a search has found (P13).
-func (l *addressLists) distrusts(msg *pb.PeerMessage) bool {
-	return consensus.MayBeFromFormerMember(msg) && l.wary[msg.From] > 0
+// distrusts reports whether a message may come from a former member, at an address that the log does not have (P13).
+func (l *addressLists) distrusts(msg *pb.PeerMessage, c *consensus.Node) bool {
+	if !consensus.MayBeFromFormerMember(msg) {
+		return false
+	}
+	members := c.Position().Members()
+	i := slices.IndexFunc(members, func(m consensus.Member) bool { return m.Name == msg.From })
+	if i < 0 {
+		return false
+	}
+	m, listed := members[i], pb.FindAddress(l.given, msg.From)
+	isElsewhere := listed != nil && listed.Addr != m.Addr && msg.OwnAddress == listed.Addr // however late its answer is
+	return isElsewhere || l.wary[m.Name] > 0 || l.callAt(m, members) != m.Addr             // mutant:vouch-distrusts
 }
 
 func (l *addressLists) noteStranger(now clock.Instant, name string) {
@@ -187,13 +218,14 @@ func (l *addressLists) noteStranger(now clock.Instant, name string) {
 	l.strangers[name] = now.Add(2 * searchTurn * listEvery)
 }
 
-// describeStranger advises the operator if the cell waits for a voter, and a search has found a disk with no id under its name.
+// describeStranger advises the operator if a member is silent, and a disk with no id has answered under its name at its listed address.
 func (l *addressLists) describeStranger(now clock.Instant, c *consensus.Node) string {
 	for _, m := range c.Position().Members() {
-		if now < l.strangers[m.Name] && c.NeedsEveryVoter() && !c.Reaches(now, m.Name) {
+		listed := cmp.Or(pb.FindAddress(l.given, m.Name).GetAddr(), m.Addr)
+		if now < l.strangers[m.Name] && listed != m.Addr && !c.Reaches(now, m.Name) {
 			return fmt.Sprintf("the member %s is at %s, but an empty disk answers under its name at %s, and may be a former member's: "+
-				"only if the member's own disk is lost for good, and this one replaces it, run 'bastion vouch --empty %[1]s'",
-				m.Name, m.Addr, pb.FindAddress(l.own, m.Name).GetAddr())
+				"correct --members or, only if the member's own disk is lost for good, and this one replaces it, run 'bastion vouch --empty %[1]s=%[3]s'",
+				m.Name, m.Addr, listed)
 		}
 	}
 	return ""
@@ -246,6 +278,7 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	}
 	l.dueAt = now.Add(listEvery)
 	members := c.Position().Members()
+	defer l.noteCalls(members)
 	l.forgetReplaced(members)
 	l.seek(now, members, c)
 	l.sending = l.isWorthSending(now, members)

@@ -62,6 +62,9 @@ const successorWait = 2 * time.Second
 // or a successor is fit and, if it is named, has been heard from since: call it again.
 // So it does for an addition, until a new master has had time to hear whether the cell has been moved.
 func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
+	if r.AddressOf != "" {
+		return &pb.AdminReply{Address: n.loggedAddress(r.AddressOf)}
+	}
 	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
 	vouches := r.Vouch || r.VouchEmpty || r.VouchEmptyFor != ""
 	if n.serving(now) && !leaves && !vouches && !n.hasLedSince(now, askedAt) {
@@ -94,6 +97,15 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
 	}
 	return reply
+}
+
+func (n *Node) loggedAddress(name string) string {
+	for _, m := range n.consensus.Position().Members() {
+		if m.Name == name {
+			return m.Addr
+		}
+	}
+	return ""
 }
 
 func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {

@@ -183,16 +183,42 @@ func TestDiskWithNoIDIsNotHeardWhereAVoterIsSought(t *testing.T) {
 	survivor.paused = false
 	c.run(2 * time.Second)
 	away = ""
-	for _, isDamaged := range []bool{false, true} {
+	for _, ownAddress := range []string{"", "c:2"} { // an earlier release gives none
 		disguise = func(m *pb.PeerMessage) {
 			m.RejoinState = pb.PeerMessage_LOST
-			m.Identified = isDamaged
-			m.LacksId = isDamaged
+			m.OwnAddress = ownAddress
 		}
 		c.run(1500 * time.Millisecond)
 		detail := survivor.node.Status(c.now).Detail
 		if !strings.Contains(detail, "waiting for c") || !strings.Contains(detail, "answers under its name at c:2") {
-			t.Fatalf("with damage %v, the status is %q", isDamaged, detail)
+			t.Fatalf("with the address %q, the status is %q", ownAddress, detail)
+		}
+	}
+}
+
+// isTakenForAStranger gives r the answer of an empty disk called a, and reports whether it was set aside.
+func (r *replica) isTakenForAStranger(ownAddress string) bool {
+	r.node.FromPeer(r.cell.now, &pb.PeerMessage{Kind: pb.PeerMessage_HEARTBEAT_REPLY, From: "a", RejoinState: pb.PeerMessage_LOST, OwnAddress: ownAddress})
+	return strings.Contains(r.node.Status(r.cell.now).Detail, "'bastion vouch --empty a=a:2'")
+}
+
+func TestEmptyDiskIsNotHeardAtAnAddressThatOnlyAListHas(t *testing.T) {
+	for _, test := range []struct {
+		what, ours, theirs string
+		isStranger         bool
+	}{
+		{"a replica that has moved calls there", "c:2", "", true},
+		{"its answer comes long after the call", "c:1", "a:2", true},
+		{"it is where the log has it", "c:1", "a:1", false},
+	} {
+		c := newCellWith(t, 3, 0, foundersList...)
+		at, err := consensus.Found([]consensus.Member{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}, "c", 2, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := c.startC([]*pb.Address{{Name: "a", Addr: "a:2"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: test.ours}}, at)
+		if got := r.isTakenForAStranger(test.theirs); got != test.isStranger {
+			t.Errorf("%s: got %v", test.what, got)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout),
 		raiser:  raiser{startedAt: now, after: cmp.Or(cfg.RaiseAfter, DefaultRaiseAfter)},
 		fetches: fetcher{timeout: min(fetchTimeouts*cfg.Consensus.ElectionTimeout, maxFetchWait)},
-		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
+		lists:   addressLists{name: cfg.Consensus.Name, given: cfg.Seeds, own: cfg.Seeds},
 		saves:   saver{savedIndex: disk.Position.Index, loadedIndex: disk.Position.Index, marks: cfg.Marks},
 		sums:    sumHistory{record: out.RecordSum},
 	}
@@ -172,7 +172,7 @@ func (n *Node) Prefetch(batches []master.Screened) {
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case n.halted != nil:
-	case n.lists.distrusts(m):
+	case n.lists.distrusts(m, n.consensus):
 		n.lists.noteStranger(now, m.From)
 	case len(m.Addresses) > 0:
 		if n.consensus.FromMember(m) {
@@ -277,6 +277,9 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 	for _, m := range rd.Messages {
 		if m.Kind == pb.PeerMessage_HEARTBEAT {
 			m.Sum = n.sums.toTell()
+		}
+		if consensus.MayBeFromFormerMember(m) {
+			m.OwnAddress = pb.FindAddress(n.cfg.Seeds, m.From).GetAddr()
 		}
 		n.out.ToPeer(m)
 	}

@@ -1,13 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -69,11 +66,7 @@ func (n *Node) IsMember(name string, id uint64) bool {
 	return n.consensus.Position().HasMember(name, id)
 }
 
-// Replicas returns the cell's members, as far as this one knows.
-//
-// Their addresses are the log's, unless most voters' lists say that one has moved. But if this replica has been started at an
-// address other than its own there, the whole cell has been moved, and the
-// addresses that it was started with are the newer, until they reach the log (addresses.go).
+// Replicas returns the cell's members, as far as this one knows, and the addresses at which it calls them (addresses.go).
 func (n *Node) Replicas() []*pb.Address {
 	members := n.consensus.Position().Members()
 	if len(members) == 0 {
@@ -81,14 +74,7 @@ func (n *Node) Replicas() []*pb.Address {
 	}
 	replicas := make([]*pb.Address, len(members))
 	for i, m := range members {
-		replicas[i] = &pb.Address{Name: m.Name, Addr: cmp.Or(n.lists.unlogged[m.Name], n.lists.soughtAt(m), m.Addr)}
-	}
-	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
-	hasMoved := func(m consensus.Member) bool { return m.Name == n.cfg.Consensus.Name && m.Addr != given(m.Name) }
-	if slices.ContainsFunc(members, hasMoved) {
-		for _, r := range replicas {
-			r.Addr = cmp.Or(given(r.Name), r.Addr)
-		}
+		replicas[i] = &pb.Address{Name: m.Name, Addr: n.lists.callAt(m, members)}
 	}
 	return replicas
 }

@@ -48,7 +48,8 @@ type Cell struct {
 	// no other cell is acted on (P13). If it is nil, each method finds the cell for itself.
 	ID *uint64
 
-	repairing bool // the task needs no master
+	repairing     bool // the task needs no master
+	takesNoDetour bool // see reach.go
 }
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
@@ -111,73 +112,6 @@ func (c Cell) RemoveMember(ctx context.Context, names ...string) error {
 // Evict returns once no master will renew the session. It then expires when its lease runs out.
 func (c Cell) Evict(ctx context.Context, session uint64) error {
 	return c.askMaster(ctx, &pb.AdminRequest{Evict: session})
-}
-
-// Vouch tells each replica in turn that its disk has forgotten nothing. If that is not
-// so, acknowledged writes may be lost. An error names the replica at which it stopped.
-func (c Cell) Vouch(ctx context.Context, names ...string) error {
-	return c.vouchForEach(ctx, &pb.AdminRequest{Vouch: true}, names)
-}
-
-// VouchEmpty tells each replica in turn that it is still a member, which one on an empty disk cannot know.
-func (c Cell) VouchEmpty(ctx context.Context, names ...string) error {
-	return c.vouchForEach(ctx, &pb.AdminRequest{VouchEmpty: true}, names)
-}
-
-func (c Cell) vouchForEach(ctx context.Context, word *pb.AdminRequest, names []string) error {
-	c.repairing = true
-	// One status serves for them all, since beside a silent address each can take seconds.
-	err := c.retry(ctx, func(status bastion.Status) error {
-		for ; len(names) > 0; names = names[1:] {
-			if err := c.vouch(ctx, status, names[0], word); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil && len(names) > 0 {
-		return fmt.Errorf("%s: %w", names[0], err)
-	}
-	return err
-}
-
-func (c Cell) vouch(ctx context.Context, status bastion.Status, name string, word *pb.AdminRequest) error {
-	if statusOf(status, name).Addr == "" && mayBeOutOfDate(status) {
-		return unsentError{pb.Errorf(pb.Code_OVERLOADED, "the server that answered knows no replica %q, but reaches too few others to be sure", name)}
-	}
-	if word.VouchEmpty && predatesVouchEmpty(statusOf(status, name)) {
-		return c.vouchToTheOthers(ctx, status, name)
-	}
-	if word.Vouch && predatesVouchEmpty(statusOf(status, name)) && needsSuspendedVoter(status) {
-		return pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release, in which a vouch for a suspended voter can lose writes: upgrade it first")
-	}
-	_, err := c.ask(ctx, status, name, word)
-	return err
-}
-
-// vouchEmptyVersion is the newest cell version of the first release that takes VouchEmpty.
-const vouchEmptyVersion = 7
-
-func predatesVouchEmpty(r bastion.ReplicaStatus) bool {
-	return r.NewestVersion != 0 && r.NewestVersion < vouchEmptyVersion
-}
-
-func needsSuspendedVoter(status bastion.Status) bool {
-	return slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.BlamesSuspension(r.Detail) })
-}
-
-// vouchToTheOthers gives the word about an empty disk to the upgraded replicas, which alone wait for it. It fails if none takes it.
-func (c Cell) vouchToTheOthers(ctx context.Context, status bastion.Status, name string) error {
-	var failure error = pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release, as do all replicas that answer, and those need no --empty")
-	for _, r := range status.Replicas {
-		if r.NewestVersion < vouchEmptyVersion {
-			continue
-		}
-		if _, err := c.ask(ctx, status, r.Name, &pb.AdminRequest{VouchEmptyFor: name}); failure != nil {
-			failure = err
-		}
-	}
-	return failure
 }
 
 // noMaster returns the error for a status that has none.

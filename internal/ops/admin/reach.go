@@ -109,6 +109,9 @@ func (c Cell) forbids(addr string) bool { return c.Pinned && !slices.Contains(c.
 
 // detours returns the given addresses that the cell does not know as those of its servers.
 func (c Cell) detours(status bastion.Status) []string {
+	if c.takesNoDetour {
+		return nil
+	}
 	return slices.DeleteFunc(c.given(), func(addr string) bool {
 		return slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Addr == addr }) ||
 			slices.ContainsFunc(status.Proxies, func(p bastion.ProxyStatus) bool { return p.Addr == addr })

@@ -44,7 +44,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	}
 	reply := r.administer(request)
 	switch {
-	case request.Locate: // it changes nothing
+	case request.Locate, request.AddressOf != "": // it changes nothing
 	case reply.Error == nil:
 		log.Info("done for an operator")
 	case reply.Error.Code != pb.Code_OVERLOADED: // which is asked again and again

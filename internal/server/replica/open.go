@@ -123,9 +123,26 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 	}
 	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
 	found.Modified = modified
-	found.SetAside = d.dir.HasQuarantinedState()
+	for _, owner := range d.dir.QuarantinedOwners() {
+		found.SetAside = append(found.SetAside, consensus.MemberID(owner))
+	}
+	if err := d.recordOwner(log.Meta); err != nil { // an earlier release has not
+		return found, nil, err
+	}
 	found.Position, err = consensus.ParsePosition(at.Data)
 	return found, st, err
+}
+
+// recordOwner copies the member's id from the log's Meta to the directory's label. A full disk does without.
+func (d *disk) recordOwner(meta []byte) error {
+	id, ok := consensus.MemberIDIn(meta)
+	if !ok {
+		return nil
+	}
+	if err := d.dir.RecordOwner(storage.Owner(id)); !storage.IsFull(err) {
+		return err
+	}
+	return nil
 }
 
 // loadState keeps no contents, but checks them all (P7), beside the loading of the rest.

@@ -58,6 +58,9 @@ func (dw *diskWriter) write(w consensus.Write) (err error) {
 	if err == nil && (w.HardState != nil || len(w.Entries) > 0 || w.Meta != nil) {
 		err = log.Append(w.HardState, w.Entries, w.Meta)
 	}
+	if err == nil && w.Meta != nil {
+		err = dw.disk.recordOwner(w.Meta)
+	}
 	if err == nil && w.Compact != 0 {
 		err = log.Compact(w.Compact)
 	}

@@ -39,6 +39,13 @@ type identityLabel struct {
 	Format  int    `json:"format"`
 	Version uint32 `json:"cell_version"`
 	Identity
+	Owner Owner `json:"owner,omitzero"`
+}
+
+// An Owner holds the ids of a cell and of one of its members, which unlike their names are never used again.
+type Owner struct {
+	Cell   uint64 `json:"cell"`
+	Member uint64 `json:"member"`
 }
 
 // Options adjust a Dir and what is opened in it. The zero value suits production.
@@ -87,6 +94,7 @@ type Dir struct {
 
 	relabelling sync.Mutex
 	version     uint32 // the cell version that the label states
+	owner       Owner
 }
 
 var errUnformatted = errors.New("data directory is empty: format it first")
@@ -130,6 +138,7 @@ func (d *Dir) inspect() error {
 	err = d.root.readLabel(identityName, &label)
 	if err == nil {
 		d.empty, d.unusable, d.version = false, nil, label.Version
+		d.owner = label.Owner
 		if label.Version == 1 && formatOfLog(d.root) == earlyFrames {
 			return fmt.Errorf("%s was %w, from before cells had ids, and has not been changed: "+
 				"stop every replica, run 'bastion backup --data DIR FILE' on each, and restore the backup with the highest term and index", d.root.path, ErrOlderFormat)
@@ -211,11 +220,12 @@ func (d *Dir) Format() error {
 // writeTempIdentity is for a new directory, which may be about to join a cell of any supported version.
 func (d *Dir) writeTempIdentity() error {
 	d.version = version.Cell.Oldest
-	return d.writeTempIdentityAt(d.version)
+	d.owner = Owner{}
+	return d.writeTempIdentityAt(d.version, d.owner)
 }
 
-func (d *Dir) writeTempIdentityAt(cellVersion uint32) error {
-	if err := d.root.writeTempLabel(identityName, identityLabel{formatVersion, cellVersion, d.id}); err != nil {
+func (d *Dir) writeTempIdentityAt(cellVersion uint32, owner Owner) error {
+	if err := d.root.writeTempLabel(identityName, identityLabel{formatVersion, cellVersion, d.id, owner}); err != nil {
 		return err
 	}
 	return d.root.sync()

@@ -15,8 +15,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-
-	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -91,15 +89,36 @@ func (d *Dir) QuarantinePath() string { return d.root.join(quarantineName) }
 // beside any other method.
 func (d *Dir) QuarantineBytes() (int64, error) { return d.root.sub(quarantineName).size(anyName) }
 
-// HasQuarantinedState reports whether one of those copies is known to have held a cell's state.
-// No cell runs at the version that the label of a new directory states.
-func (d *Dir) HasQuarantinedState() bool {
+// RecordOwner durably states in the directory's label whose data it holds, so that this is
+// still known if the data is damaged. It may be called while the Log and Store are in use.
+func (d *Dir) RecordOwner(owner Owner) error {
+	d.relabelling.Lock()
+	defer d.relabelling.Unlock()
+	if owner == d.owner {
+		return nil
+	}
+	err := inOrder(
+		func() error { return d.writeTempIdentityAt(d.version, owner) },
+		func() error { return d.root.commitLabel(identityName) },
+	)
+	if err != nil {
+		return fmt.Errorf("state the member's id in %s: %w", d.root.join(identityName), err)
+	}
+	d.owner = owner
+	return nil
+}
+
+// QuarantinedOwners returns the owners that the labels of those copies state.
+func (d *Dir) QuarantinedOwners() (owners []Owner) {
 	quarantine := d.root.sub(quarantineName)
 	names, _ := quarantine.list() // what cannot be read shows nothing
-	return slices.ContainsFunc(names, func(name string) bool {
+	for _, name := range names {
 		var label identityLabel
-		return quarantine.sub(name).readLabel(identityName, &label) == nil && label.Version > version.Cell.Oldest
-	})
+		if quarantine.sub(name).readLabel(identityName, &label) == nil && label.Owner != (Owner{}) {
+			owners = append(owners, label.Owner)
+		}
+	}
+	return owners
 }
 
 // QuarantinedCopies returns the paths of the copies that were set aside in the data directory at path.

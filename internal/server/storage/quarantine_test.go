@@ -2,20 +2,23 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/version"
 )
 
 func TestOnlyADirectoryThatHadJoinedHasQuarantinedState(t *testing.T) {
-	for cellVersion, want := range map[uint32]bool{version.Cell.Oldest: false, version.Floor: true} {
+	for _, want := range [][]Owner{nil, {{Cell: 1, Member: 1<<64 - 1}}} {
 		d, err := OpenDir(t.TempDir(), Identity{Cell: "c", Replica: "r"}, Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = errors.Join(d.Format(), d.RaiseVersion(cellVersion), d.Quarantine(ErrDamaged))
-		if got := d.HasQuarantinedState(); got != want {
-			t.Errorf("at version %d it says %v", cellVersion, got)
+		err = d.Format()
+		for _, owner := range want {
+			err = errors.Join(err, d.RecordOwner(owner))
+		}
+		err = errors.Join(err, d.RaiseVersion(d.Version()+1), d.Quarantine(ErrDamaged), d.Quarantine(ErrDamaged))
+		if got := d.QuarantinedOwners(); !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
 		}
 		if err := errors.Join(err, d.Close()); err != nil {
 			t.Fatal(err)

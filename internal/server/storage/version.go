@@ -13,7 +13,7 @@ func (d *Dir) RaiseVersion(to uint32) error {
 		return nil
 	}
 	err := inOrder(
-		func() error { return d.writeTempIdentityAt(to) },
+		func() error { return d.writeTempIdentityAt(to, d.owner) },
 		func() error { return d.root.commitLabel(identityName) },
 	)
 	if err != nil {
