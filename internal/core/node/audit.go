@@ -15,6 +15,9 @@ package node
 //	as many share another as share its own it is in doubt, and does not serve
 //	most share its own                     it goes on
 //
+// A replica that restarts may replay an audit with another result. That takes nothing from a majority that
+// has already shared this one's sum, so only a majority for some other digest can then stop it.
+//
 // Below cell version 4 there are no sums, so a majority may all be copies of one wrong state.
 // There copies weigh less (marks.go), and a replica that is outvoted halts.
 //
@@ -136,6 +139,8 @@ func (as *auditor) evaluate(a *auditRecord) error {
 		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that may be copies of one state (%v)", ErrDisputed, a.own.Index, a)
 	case isOutvoted:
 		return fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a)
+	case a.wasAgreed:
+		return nil
 	case largest+unheard < majority: // mutant:V4-evaluate
 		return as.haltCell(a.own.Index, a.String())
 	case isOutweighed:
@@ -144,6 +149,7 @@ func (as *auditor) evaluate(a *auditRecord) error {
 	}
 	delete(as.doubts, a.own.Index)
 	if ours.holders >= majority {
+		a.wasAgreed = !a.lacksSums
 		as.agreedAt = max(as.agreedAt, a.own.Index)
 		maps.DeleteFunc(as.doubts, func(_ uint64, doubt *auditRecord) bool { return as.isSettled(doubt) })
 	}

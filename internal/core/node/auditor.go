@@ -67,6 +67,7 @@ type auditRecord struct {
 	progress  progress                     // before it
 	lacksSums bool
 	counted   bool // in disagreements
+	wasAgreed bool // a majority has had our sum and hash, whatever they have said since
 }
 
 func newAuditor(name string, program *pb.Program, resignAfter time.Duration) auditor {

@@ -86,3 +86,13 @@ func TestDigestOfAVotersNamesakeIsNotCounted(t *testing.T) {
 		t.Errorf("it concludes %v", err)
 	}
 }
+
+// The second replica is outvoted. The third then restarts, and goes wrong as it replays the audit.
+func TestReplayDoesNotUndoAnAuditThatAMajorityAgreedOn(t *testing.T) {
+	for replay, want := range map[string]error{"ABC": nil, "ABa": nil, "ABB": ErrDiverged} {
+		as := newAuditor("a", nil, time.Second)
+		if err := errors.Join(as.hear(7, "ABA"), as.hear(7, replay)); !errors.Is(err, want) || as.inDoubt() {
+			t.Errorf("%s: it concludes %v, and is in doubt: %v", replay, err, as.inDoubt())
+		}
+	}
+}
