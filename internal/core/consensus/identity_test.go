@@ -560,3 +560,21 @@ func TestTwoCopiesOfTheMasterAreToldWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedReplicaIsNotTakenForItsNamesakeByItsPongs(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	silent, former := rest[0], rest[0].node.ID()
+	former.Member++
+	if ping := (&pb.PeerMessage{Kind: pb.PeerMessage_PING, Cell: former.Cell, ToId: silent.node.MemberID()}); Pong(ping, former, time.Time{}) != nil {
+		c.fail("it answers a ping that is meant for another")
+	}
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if m.From == silent.name {
+			m.FromId = 0 // as in an earlier release
+		}
+		return m.From == silent.name && m.Kind != pb.PeerMessage_PONG
+	}
+	if c.run(2 * absentAfter); master.node.HasFound(master.clock(), silent.name) || !rest[1].node.HasFound(rest[1].clock(), master.name) {
+		c.fail("a search would end at whatever answers pings, or would never end")
+	}
+}

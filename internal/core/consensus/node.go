@@ -104,7 +104,7 @@ func (n *Node) Receiving(now clock.Instant, name string) {
 func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 	switch {
 	case IsPing(msg):
-		if pong := Pong(msg, n.self.identity.cell, n.cfg.TimeOfDay()); pong != nil && msg.To == n.cfg.Name {
+		if pong := Pong(msg, n.ID(), n.cfg.TimeOfDay()); pong != nil && msg.To == n.cfg.Name {
 			n.out.send(pong)
 		}
 		return
@@ -250,6 +250,9 @@ func (n *Node) Envelope(to Member) *pb.PeerMessage {
 
 // MemberID returns the id of the member that this replica is, or zero if it has none yet.
 func (n *Node) MemberID() uint64 { return n.self.identity.member }
+
+// ID returns both Cell and MemberID.
+func (n *Node) ID() MemberID { return MemberID{n.Cell(), n.MemberID()} }
 
 // SetInDoubt says whether an audit has left this replica's state in doubt. Such a replica
 // votes, but cannot serve. So it is not counted as spare, and is the last choice of successor.

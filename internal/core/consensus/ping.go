@@ -26,19 +26,20 @@ func IsPing(msg *pb.PeerMessage) bool {
 	return msg.GetKind() == pb.PeerMessage_PING || msg.GetKind() == pb.PeerMessage_PROBE
 }
 
-// Pong returns a cell's answer to a ping or a probe, or nil if that is from another cell.
+// Pong returns a member's answer to a ping or a probe, or nil if that is meant for another cell or member.
 //
 // It needs no Node, so that the caller can answer as soon as a ping arrives. The round
 // trip then shows a slow network or a starved process, but not a long queue of work,
 // which any other master would have too. The caller may add a delay that no load can cause.
-func Pong(ping *pb.PeerMessage, cell uint64, timeOfDay time.Time) *pb.PeerMessage {
-	if ping.Cell != cell {
+func Pong(ping *pb.PeerMessage, me MemberID, timeOfDay time.Time) *pb.PeerMessage {
+	if ping.Cell != me.Cell || ping.ToId != 0 && ping.ToId != me.Member {
 		return nil
 	}
 	pong := &pb.PeerMessage{Kind: pb.PeerMessage_PONG, From: ping.To, To: ping.From, ToRun: ping.FromRun, Round: ping.Round}
 	if ping.Kind == pb.PeerMessage_PROBE {
 		pong.Kind, pong.Padding = pb.PeerMessage_PROBE_REPLY, padding[:min(len(ping.Padding), len(padding))]
 	} else {
+		pong.FromId = me.Member
 		pong.UnixSeconds = new(timeOfDay.Unix())
 	}
 	return pong
@@ -62,6 +63,7 @@ type path struct {
 	silentFrom    time.Duration // on the listening clock: see silence.go
 	sharedSilence time.Duration
 	savedSilence  time.Duration // by an earlier run; it may be out of date, so it is not passed on
+	pausedFor     time.Duration // how much of the silence this run has slept through, and not yet made up
 }
 
 // maxJitter is how far the median round trip may exceed the quickest before that is put down to a queue.
@@ -212,6 +214,8 @@ func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 		p.silentFrom = h.self.listening.read(now)
 		p.sharedSilence = 0
 		p.savedSilence = 0
+		p.pausedFor = 0
+		h.noteReached(now, msg)
 		h.noteIdentified(now, msg)
 	}
 }
@@ -279,12 +283,18 @@ func (n *Node) RoundTrips(now clock.Instant) map[string]time.Duration {
 
 // Reaches reports whether a member has lately answered this replica. One whose disk is empty answers all but pings.
 func (n *Node) Reaches(now clock.Instant, name string) bool {
+	return n.HasFound(now, name) || n.peers.paths.answers(now, name)
+}
+
+// HasFound is Reaches for an answer that bore the member's id. A removed replica of an earlier release answers its namesake's pings too.
+func (n *Node) HasFound(now clock.Instant, name string) bool {
 	p := n.peers.paths[name]
-	return p != nil && now < p.reachedUntil || n.peers.paths.answers(now, name)
+	return p != nil && now < p.reachedUntil
 }
 
 func (h *peerHealth) noteReached(now clock.Instant, msg *pb.PeerMessage) {
-	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run && msg.Kind != pb.PeerMessage_REFUSAL {
+	isAnswer := msg.ToRun == h.self.run && msg.Kind != pb.PeerMessage_REFUSAL
+	if p := h.paths[msg.From]; p != nil && isAnswer && msg.FromId == p.member {
 		p.reachedUntil = now.Add(absentAfter)
 	}
 }

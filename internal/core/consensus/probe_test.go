@@ -32,7 +32,7 @@ func (r *replica) takeProbe(msg *pb.PeerMessage) {
 	case !IsPing(msg):
 		r.node.Step(r.clock(), msg)
 	case msg.Cell == r.node.Cell():
-		r.transmit(r, Pong(msg, msg.Cell, r.timeOfDay()))
+		r.transmit(r, Pong(msg, MemberID{msg.Cell, msg.ToId}, r.timeOfDay()))
 	}
 }
 

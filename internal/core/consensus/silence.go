@@ -4,7 +4,7 @@ package consensus
 //
 // A master counts that for its own term. For the time before, every replica counts by its pings, and tells
 // its counts in heartbeats and their replies. One that was itself cut off has counted too much, so a master goes by
-// the least count of the replicas that it hears. One that has restarted takes up only a silence that was shared:
+// the least count of the replicas that it hears. One that has restarted, or been paused, takes up only a silence that was shared:
 // the time for which the teller heard a majority, none of whom heard the member.
 // Each also saves that beside its log, in case they all restart at once.
 
@@ -89,17 +89,18 @@ func (h *peerHealth) saveSilences(now clock.Instant) {
 
 // listen lets time pass.
 func (h *peerHealth) listen(now clock.Instant) {
-	before := h.self.listening.total
+	before := h.self.listening
 	h.self.listening.tick(now)
-	if h.roundTrip == 0 { // it hears no majority
-		return
-	}
+	listened := h.self.listening.total - before.total
 	for _, p := range h.paths {
-		p.sharedSilence += h.self.listening.total - before
+		p.pausedFor += now.Sub(before.tickedAt) - listened
+		if h.roundTrip != 0 { // it hears a majority
+			p.sharedSilence += listened
+		}
 	}
 }
 
-// adoptSilences notes whom another replica hears, and takes up its counts for the members that this run has never heard.
+// adoptSilences notes whom another replica hears, and takes up its counts for the members that this run has never heard, and for its own pauses.
 func (h *peerHealth) adoptSilences(now clock.Instant, msg *pb.PeerMessage) {
 	if !msg.SupportsVersion7 || msg.Kind != pb.PeerMessage_HEARTBEAT && msg.Kind != pb.PeerMessage_HEARTBEAT_REPLY {
 		return
@@ -111,6 +112,11 @@ func (h *peerHealth) adoptSilences(now clock.Instant, msg *pb.PeerMessage) {
 			p.savedSilence = 0
 		case p.roundTrip == 0:
 			p.sharedSilence = max(p.sharedSilence, time.Duration(told.SharedNanoseconds))
+			p.silentFrom = min(p.silentFrom, h.self.listening.read(now)-p.sharedSilence)
+		default:
+			missed := min(max(time.Duration(told.SharedNanoseconds)-p.sharedSilence, 0), p.pausedFor)
+			p.pausedFor -= missed
+			p.sharedSilence += missed
 			p.silentFrom = min(p.silentFrom, h.self.listening.read(now)-p.sharedSilence)
 		}
 	}

@@ -172,3 +172,19 @@ func TestRestartedReplicasTakeUpNoSilenceThatWasOnlyAnothersDeafness(t *testing.
 		}
 	}
 }
+
+func TestPausedFollowerDoesNotPutOffASuspension(t *testing.T) {
+	c, master, rest := servingCell(t, 5, suspendingAfter(15*time.Second))
+	dead, paused, successor := rest[0], rest[1], rest[2]
+	dead.crash()
+	c.run(time.Second)
+	paused.pause(9 * time.Second)
+	c.run(10 * time.Second)
+	c.check(master.node.HandOver(master.clock(), successor.name, nil))
+	if c.run(3 * time.Second); successor.hasSuspension(dead) {
+		c.fail("it was suspended early")
+	}
+	if c.run(2 * time.Second); !successor.hasSuspension(dead) {
+		c.fail("the pause was added to the wait")
+	}
+}

@@ -159,7 +159,7 @@ func (l *addressLists) seek(now clock.Instant, members []consensus.Member, c *co
 		misses, wasSought := l.sought[keyOf(m)]
 		switch {
 		case m.Name == l.name, !l.listsElsewhere(m), now < l.stays[m.Name]:
-		case c.Reaches(now, m.Name):
+		case c.HasFound(now, m.Name):
 			if wasSought {
 				sought[keyOf(m)] = misses
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -60,6 +61,9 @@ func (n *Node) Lineage(now clock.Instant) *pb.Welcome {
 	hasMaster := n.halted == nil && n.consensus.Status(now).Master != ""
 	return &pb.Welcome{CellId: n.Cell(), Ancestors: n.consensus.Ancestors(), NoMaster: !hasMaster}
 }
+
+// ID returns the ids of this replica and its cell. Each is zero until it is known.
+func (n *Node) ID() consensus.MemberID { return n.consensus.ID() }
 
 // IsMember reports whether the member of that name has that id, as far as this replica knows.
 func (n *Node) IsMember(name string, id uint64) bool {

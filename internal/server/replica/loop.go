@@ -161,6 +161,7 @@ func (r *Replica) refresh(now clock.Instant) {
 
 // publishCell tells the other goroutines, and the replica's own proxy, once the node has joined a cell.
 func (r *Replica) publishCell() {
+	r.member.Store(r.node.ID().Member)
 	if cell := r.node.Cell(); r.cell.Load() != cell {
 		r.cell.Store(cell)
 		r.proxy.BelongTo(cell, r.node.Replicas())

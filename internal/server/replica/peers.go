@@ -49,7 +49,7 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 
 // pong answers a ping or a probe without the loop, and at once unless system calls are slow: see crawl.go.
 func (r *Replica) pong(conn *wire.Conn, ping *pb.PeerMessage) {
-	pong := consensus.Pong(ping, r.cell.Load(), time.Now())
+	pong := consensus.Pong(ping, consensus.MemberID{Cell: r.cell.Load(), Member: r.member.Load()}, time.Now())
 	switch delay := r.crawl.pongDelay(); {
 	case pong == nil:
 	case delay > 0 && ping.Kind == pb.PeerMessage_PING:

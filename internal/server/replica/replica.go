@@ -59,6 +59,7 @@ type Replica struct {
 	tunnels  atomic.Int32 // that are open
 	status   atomic.Pointer[pb.ReplicaStatus]
 	cell     atomic.Uint64 // its id, once known
+	member   atomic.Uint64 // this replica's, likewise
 	metrics  atomic.Pointer[Metrics]
 	silent   atomic.Pointer[[]string]   // see pb.Welcome.SilentReplicas
 	lineage  atomic.Pointer[pb.Welcome] // see superseded.go

@@ -81,7 +81,7 @@ func (r *replica) noteCaller(from dialler, m *pb.PeerMessage, dialled bool) {
 }
 
 func (r *replica) pong(ping *pb.PeerMessage, to *replica) {
-	if pong := consensus.Pong(ping, r.node.Cell(), r.timeOfDay()); pong != nil {
+	if pong := consensus.Pong(ping, r.node.ID(), r.timeOfDay()); pong != nil {
 		r.checkMessage(pong)
 		r.transmit(pong, to, false)
 	}
