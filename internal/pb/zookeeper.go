@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,7 +18,7 @@ const (
 	MaxZKRequest    = MaxZKData + 32<<10 // bytes in the encoded Request
 	MaxZKOps        = 5 << 10            // operations, and the grants that they list
 	MaxZKNote       = 32 << 10           // bytes
-	MaxZKResults    = 32 << 20           // bytes for one request of a client
+	MaxZKRoom       = 2 * MaxZKData      // in a ZKCall. Others wait behind its reply, on the link to their proxy
 	MaxZKIdentities = 32
 	MaxZKACL        = 4 << 10 // bytes in a node's ACL, and in a call's identities
 )
@@ -161,8 +162,8 @@ func (c *ZKCall) validate(isChange bool) *Error {
 	switch {
 	case isChange && !exactlyOne(c.Attach, len(c.Ops) > 0, len(c.Note) > 0), !isChange && (c.Attach || len(c.Note) > 0):
 		return Errorf(Code_INVALID, "a ZooKeeper call must attach, or write, or read, or leave a note")
-	case c.Room > MaxZKResults, isChange && c.Room != 0: // it would halt a replica of an earlier release
-		return Errorf(Code_INVALID, "only a ZooKeeper read can ask for more room, of up to %d bytes", MaxZKResults)
+	case c.Room > MaxZKRoom, isChange && c.Room != 0: // it would halt a replica of an earlier release
+		return Errorf(Code_INVALID, "only a ZooKeeper read can ask for more room, of up to %d bytes", MaxZKRoom)
 	case len(c.Note) > MaxZKNote:
 		return Errorf(Code_TOO_LARGE, "a ZooKeeper session's note may have %d bytes", MaxZKNote)
 	case len(c.Identities) > MaxZKIdentities || identityBytes > MaxZKACL:
@@ -214,3 +215,13 @@ func (op *Op) validateImport() *Error {
 // ZKClose returns the change by which a ZooKeeper connection closes its session. Its fingerprint is the connection's
 // attachment, which tells it from another connection's close. Zero is for a session that no connection has attached to.
 func ZKClose(attachment uint64) *Change { return &Change{Close: true, Fingerprint: attachment} }
+
+// ZKSequence returns the number of a sequential name, or -1 if a parent that has had so many children cannot have given it.
+func ZKSequence(name string, created int32) int32 {
+	const digits = 10
+	number, err := strconv.ParseUint(name[max(len(name)-digits, 0):], 10, 31)
+	if err != nil || len(name) < digits || int32(number) >= created {
+		return -1
+	}
+	return int32(number)
+}

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/zk"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
@@ -81,6 +83,16 @@ func TestKnownIssueSlowReplyRenewsASilentSession(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if len(c.keepAlives) > 0 {
 			return errors.New("the session was renewed, though its client has said nothing more")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueMultiReadOfMegabytesThatKeepChangingTimesOut(t *testing.T) {
+	c, _ := readBusyMegabytes(t)
+	knownbug.Expect(t, func() error {
+		if heard := fmt.Sprint(c.heard); strings.Contains(heard, fmt.Sprint(int32(jute.CodeTimeout))) {
+			return errors.New(heard)
 		}
 		return nil
 	})

@@ -2,7 +2,7 @@ package zk
 
 // An answer is of one moment, however many calls it takes (Z5). The master brings the earlier pages of a result up to date with each
 // later one. A multiRead whose results are of several moments is asked again, and is then sent only what has changed.
-// If that is too much for one call, the next may bring all of it.
+// If that is too much for one call, the next may bring about three times as much.
 
 import (
 	"encoding/binary"
@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxReply bounds the memory of one request's results. By default ZooKeeper's own client takes no reply of over 1 MiB.
-	maxReply = pb.MaxZKResults
+	maxReply = 32 << 20
 	// maxCallReply is more than the results of one call take.
 	maxCallReply = 2 * pb.MaxZKData
 	// maxRestarts is how often a result of several pages is begun again, or a multiRead is asked again.
@@ -150,5 +150,5 @@ func (q *request) room() uint32 {
 	if q.rereads < 2 {
 		return 0
 	}
-	return uint32(min(q.resultsCost, maxReply))
+	return uint32(min(q.resultsCost, pb.MaxZKRoom))
 }

@@ -161,3 +161,23 @@ func TestAMultiReadOfManyBusyListingsIsAnswered(t *testing.T) {
 		equal(t, len(reply.Texts()), 33)
 	}
 }
+
+// readBusyMegabytes makes a multiRead of 6 MB, all of which changes before each call. It returns the most room that a call asked for.
+func readBusyMegabytes(t *testing.T) (c *client, room uint32) {
+	z := newCell(t)
+	z.multi(z.admin, making("/a"))
+	c = z.open(named("alice"))
+	c.ask(zkpacket.Multi(jute.OpMultiRead, slices.Repeat([]fields{get("/a", false)}, 60)...))
+	for len(c.calls) > 0 {
+		z.multi(z.admin, writing("/a", fmt.Sprintf("%100000d", z.request)))
+		room = max(room, c.calls[0].ZkRead.Room)
+		z.answerRead(c)
+	}
+	return c, room
+}
+
+func TestNoCallOfABusyMultiReadHoldsUpTheLinkForLong(t *testing.T) {
+	if _, room := readBusyMegabytes(t); room > 2<<20 {
+		t.Errorf("one asked for %d bytes more than usual", room)
+	}
+}
