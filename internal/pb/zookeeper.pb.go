@@ -1475,6 +1475,7 @@ type ZKNodeRecord struct {
 	Awaited       uint32 `protobuf:"varint,11,opt,name=awaited,proto3" json:"awaited,omitempty"`                   // children that created counts, and that an import has yet to make
 	Origin        uint32 `protobuf:"varint,12,opt,name=origin,proto3" json:"origin,omitempty"`                     // that of the last ZKImport to it
 	IdleFrom      uint64 `protobuf:"varint,13,opt,name=idle_from,json=idleFrom,proto3" json:"idle_from,omitempty"` // the cell's age when a container last lost a child, or a node with a TTL was last written
+	Copied        int32  `protobuf:"varint,14,opt,name=copied,proto3" json:"copied,omitempty"`                     // while any is awaited: the import has passed the sequential names with lower numbers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,6 +1597,13 @@ func (x *ZKNodeRecord) GetOrigin() uint32 {
 func (x *ZKNodeRecord) GetIdleFrom() uint64 {
 	if x != nil {
 		return x.IdleFrom
+	}
+	return 0
+}
+
+func (x *ZKNodeRecord) GetCopied() int32 {
+	if x != nil {
+		return x.Copied
 	}
 	return 0
 }
@@ -1748,7 +1756,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\aawaited\x18\x06 \x01(\rR\aawaited\x12\x16\n" +
 	"\x06origin\x18\a \x01(\rR\x06originB\a\n" +
 	"\x05_dataB\x0e\n" +
-	"\f_if_aversion\"\xd8\x02\n" +
+	"\f_if_aversion\"\xf0\x02\n" +
 	"\fZKNodeRecord\x12\x14\n" +
 	"\x05pzxid\x18\x01 \x01(\x04R\x05pzxid\x12\x1a\n" +
 	"\bchildren\x18\x02 \x01(\x05R\bchildren\x12\x18\n" +
@@ -1763,7 +1771,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	" \x01(\fR\x03acl\x12\x18\n" +
 	"\aawaited\x18\v \x01(\rR\aawaited\x12\x16\n" +
 	"\x06origin\x18\f \x01(\rR\x06origin\x12\x1b\n" +
-	"\tidle_from\x18\r \x01(\x04R\bidleFrom*\x9f\x02\n" +
+	"\tidle_from\x18\r \x01(\x04R\bidleFrom\x12\x16\n" +
+	"\x06copied\x18\x0e \x01(\x05R\x06copied*\x9f\x02\n" +
 	"\x06ZKCode\x12\t\n" +
 	"\x05ZK_OK\x10\x00\x12\x1c\n" +
 	"\x18ZK_RUNTIME_INCONSISTENCY\x10\x02\x12\x18\n" +

@@ -1058,6 +1058,11 @@ func (m *ZKNodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Copied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Copied))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IdleFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleFrom))
 		i--
@@ -1612,6 +1617,9 @@ func (m *ZKNodeRecord) SizeVT() (n int) {
 	}
 	if m.IdleFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleFrom))
+	}
+	if m.Copied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Copied))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4576,6 +4584,25 @@ func (m *ZKNodeRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdleFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			m.Copied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Copied |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -57,12 +57,13 @@ func (d *draft) importZK(op *pb.Op) *pb.Error {
 	}
 	d.setZKData(op.Path, n, from.Data)
 	stampOf := func(ms int64) stamp { return stamp(min(max(ms, 1), maxStamp)) }
+	wasCopy := n.stamps.created == stampOf(from.Stat.GetCtime())
 	n.stamps = stamps{created: stampOf(from.Stat.GetCtime()), modified: stampOf(from.Stat.GetMtime())}
 	d.setZKACL(n, acl)
 	n.zk.version = from.Stat.GetVersion()
 	n.zk.aversion = from.Stat.GetAversion()
 	if d.countsImports() {
-		n.zk.await(from.Awaited)
+		n.zk.await(from.Awaited, wasCopy)
 		n.zk.origin = from.Origin
 	}
 	created := (uint32(from.Stat.GetCversion()) + uint32(from.Stat.GetNumChildren())) / 2 // cversion may have wrapped
@@ -74,15 +75,30 @@ func (d *draft) countsImports() bool { return d.state.meta.version >= zkImportVe
 
 // await makes a node an ordinary one, to which an import will give so many children. They are
 // counted at once in the numbers of sequential names, but in the cversion only as they come.
-func (z *znode) await(children uint32) {
+func (z *znode) await(children uint32, wasCopy bool) {
 	z.container = false
 	z.ttl = 0
 	z.idleFrom = 0
 	z.emptied = 0
+	switch {
+	case children == 0, !wasCopy:
+		z.copied = 0
+	case z.awaited == 0: // the last import gave it all that there were
+		z.copied = z.created
+	}
 	if children > z.awaited {
 		z.created += int32(children - z.awaited)
 	}
 	z.awaited = children
+}
+
+// takeAwaited counts a child that an import has made. Sequential ones come in the order of their numbers.
+func (z *znode) takeAwaited(path string) {
+	z.awaited--
+	z.copied = max(z.copied, pb.ZKSequence(path, z.created)+1)
+	if z.awaited == 0 {
+		z.copied = 0
+	}
 }
 
 // persistentZnode returns the draft's own copy of the node at a path within a mount, which it makes if need be, to be written.
@@ -102,7 +118,7 @@ func (d *draft) persistentZnode(path string) (*node, *pb.Error) {
 	n := d.newZnode(znode{})
 	switch parent := d.linkZnode(path, n); {
 	case parent.zk.awaited > 0:
-		parent.zk.awaited--
+		parent.zk.takeAwaited(path)
 	case d.countsImports():
 		parent.zk.created++
 	}

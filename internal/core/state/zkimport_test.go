@@ -52,3 +52,24 @@ func TestAnImportDoesNotUndoASetACLThatItHasNotSeen(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+func TestAParentKnowsHowFarItsImportHasGot(t *testing.T) {
+	c := newZKCellAt(t, zkImportVersion)
+	parent := func(ctime int64, created int32, awaited uint32) *pb.Op {
+		return importOf("/q", &pb.ZKImport{Awaited: awaited, Stat: &pb.ZKStat{Ctime: ctime, Cversion: 2 * created}})
+	}
+	item := func(n int) *pb.Op { return importOf(fmt.Sprintf("/q/%010d", n), &pb.ZKImport{}) }
+	for i, step := range []struct {
+		op     *pb.Op
+		copied int32
+	}{
+		{parent(5, 10, 3), 0}, {item(1700000000), 0}, {item(4), 5}, {parent(5, 10, 1), 5}, {item(7), 0},
+		{parent(5, 12, 2), 10}, {item(10), 11}, {parent(6, 2, 2), 0},
+	} {
+		c.native(step.op)
+		c.reloadZK(t)
+		if z := c.tree.find(testMount + "/q").zk; z.copied != step.copied || z.idleFrom != 0 {
+			t.Errorf("after step %d it is %+v", i, z)
+		}
+	}
+}

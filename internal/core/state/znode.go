@@ -16,8 +16,8 @@ const ZKVersion = 5
 const (
 	// znodeBytes is what a znode takes in its item, beside its ACL.
 	znodeBytes = 8 + 4*4 + 8 + 1
-	// idleFromBytes is added to that if it has that field.
-	idleFromBytes = 8
+	// optionalBytes is added to that if it has that field.
+	optionalBytes = 8
 	// reapableOverhead is a container's or a TTL node's place in the reapIndex, beside its path.
 	reapableOverhead = 48
 	// emptyContainerLife is within the minute that ZooKeeper may take, and spares the parent of a lock that is in steady use.
@@ -34,6 +34,7 @@ type znode struct {
 	emptied           stamp  // when a container last lost a child; no node has both this and a ttl
 	awaited           uint32 // children that created counts, and an import has yet to make; never in a container, or with a ttl
 	origin            uint32 // as in a ZKImport; likewise
+	copied            int32  // while any is awaited: the import has passed the sequential names with lower numbers
 	idleFrom          age    // the cell's when a container last lost a child, or a node with a ttl was last written
 
 	nullData, container bool
@@ -58,7 +59,7 @@ const (
 	nullDataFlag = 1 << iota
 	containerFlag
 	importedFlag
-	idleFromFlag
+	optionalFlag
 )
 
 // The highest two bits of the flags are the zkAudience.
@@ -66,6 +67,9 @@ const audienceShift = 6
 
 // imported packs the fields that only an import sets.
 func (z *znode) imported() uint64 { return uint64(z.origin)<<32 | uint64(z.awaited) }
+
+// optional packs the fields that few nodes have. None has both.
+func (z *znode) optional() uint64 { return uint64(z.idleFrom) | uint64(uint32(z.copied)) }
 
 // appendTo packs a znode, which may be nil, for its item.
 func (z *znode) appendTo(b []byte) []byte {
@@ -86,8 +90,8 @@ func (z *znode) appendTo(b []byte) []byte {
 	for _, n := range [...]int32{z.version, z.aversion, z.created, z.children} {
 		b = binary.LittleEndian.AppendUint32(b, uint32(n))
 	}
-	if z.idleFrom != 0 {
-		return append(appendNumbers(append(b, flags|idleFromFlag), uint64(z.idleFrom)), z.acl...)
+	if z.optional() != 0 {
+		return append(appendNumbers(append(b, flags|optionalFlag), z.optional()), z.acl...)
 	}
 	return append(append(b, flags), z.acl...)
 }
@@ -96,8 +100,8 @@ func (z *znode) packedSize() int {
 	if z == nil {
 		return 0
 	}
-	if z.idleFrom != 0 {
-		return znodeBytes + idleFromBytes + len(z.acl)
+	if z.optional() != 0 {
+		return znodeBytes + optionalBytes + len(z.acl)
 	}
 	return znodeBytes + len(z.acl)
 }
@@ -108,8 +112,8 @@ func aclInZnode(packed []byte) (zkAudience, zkACL) {
 		return noPrincipal, ""
 	}
 	flags, acl := packed[znodeBytes-1], packed[znodeBytes:]
-	if flags&idleFromFlag != 0 {
-		acl = acl[min(idleFromBytes, len(acl)):]
+	if flags&optionalFlag != 0 {
+		acl = acl[min(optionalBytes, len(acl)):]
 	}
 	return zkAudience(flags >> audienceShift), zkACL(asString(acl))
 }
@@ -135,8 +139,12 @@ func unpackZnode(f fields) *znode {
 		z.origin = uint32(z.ttl >> 32)
 		z.ttl = 0
 	}
-	if flags&idleFromFlag != 0 && len(f) >= idleFromBytes {
+	if flags&optionalFlag != 0 && len(f) >= optionalBytes {
 		z.idleFrom = age(f.number())
+	}
+	if z.awaited > 0 {
+		z.copied = int32(z.idleFrom)
+		z.idleFrom = 0
 	}
 	z.acl = zkACL(f)
 	return z
@@ -150,7 +158,7 @@ func (z *znode) record() *pb.ZKNodeRecord {
 	return &pb.ZKNodeRecord{
 		Pzxid: z.pzxid, Version: z.version, Aversion: z.aversion, Created: z.created, Children: z.children,
 		Ttl: uint64(z.ttl), Emptied: uint64(z.emptied), NullData: z.nullData, Container: z.container, Acl: []byte(z.acl),
-		Awaited: z.awaited, Origin: z.origin,
+		Awaited: z.awaited, Origin: z.origin, Copied: z.copied,
 		IdleFrom: uint64(z.idleFrom),
 	}
 }
@@ -162,7 +170,7 @@ func znodeOf(r *pb.ZKNodeRecord) *znode {
 	return &znode{
 		pzxid: r.Pzxid, version: r.Version, aversion: r.Aversion, created: r.Created, children: r.Children,
 		ttl: stamp(r.Ttl), emptied: stamp(r.Emptied), nullData: r.NullData, container: r.Container, acl: zkACL(r.Acl),
-		awaited: r.Awaited, origin: r.Origin,
+		awaited: r.Awaited, origin: r.Origin, copied: r.Copied,
 		idleFrom: age(r.IdleFrom),
 	}
 }
@@ -172,8 +180,8 @@ func (h checksum) znode(z *znode) checksum {
 	if z.imported() != 0 { // never below zkImportVersion
 		h = h.number(z.imported())
 	}
-	if z.idleFrom != 0 {
-		h = h.number(uint64(z.idleFrom))
+	if z.optional() != 0 {
+		h = h.number(z.optional())
 	}
 	return h.number(uint64(z.ttl)).number(uint64(z.emptied)).flags(z.nullData, z.container).text(string(z.acl))
 }

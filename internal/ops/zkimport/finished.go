@@ -5,23 +5,16 @@ package zkimport
 import (
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	sequenceDigits = 10
-	// maxNamed is how many nodes an error names.
-	maxNamed = 20
-)
+// maxNamed is how many nodes an error names.
+const maxNamed = 20
 
 // wasIssued reports whether a path has a sequential name that a parent's counter has passed.
-func wasIssued(path string, created int32) bool {
-	number, err := strconv.ParseUint(path[max(len(path)-sequenceDigits, 0):], 10, 31)
-	return err == nil && int32(number) < created
-}
+func wasIssued(path string, created int32) bool { return pb.ZKSequence(path, created) >= 0 }
 
 func (p *planner) checkFinished(t *Tree) error {
 	if stale := p.deletedAtSource(t); len(stale) > 0 {
@@ -47,7 +40,7 @@ func (p *planner) deletedAtSource(t *Tree) (paths []string) {
 }
 
 // deletedHere returns the source's sequential nodes that a copy of their parent has had. Children come
-// in order, so those that an unfinished import has yet to make are the last that are absent.
+// in order, so those that an unfinished import has yet to make are the last that are absent. The source may have lost some of those.
 func (p *planner) deletedHere(t *Tree) (paths []string) {
 	absent := map[string][]string{} // by parent
 	cutShort := map[string]bool{}   // below cell version 7 none is awaited, but a parent's last change may be the making of the child before
@@ -68,8 +61,9 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 	}
 	for dir := range absent {
 		parent := p.nodes[dir].zk
-		for _, at := range absent[dir][:max(len(absent[dir])-int(parent.Awaited), 0)] {
-			if wasIssued(at, parent.Created) {
+		for i, at := range absent[dir] {
+			isAwaited := len(absent[dir])-i <= int(parent.Awaited) && !wasIssued(at, parent.Copied)
+			if wasIssued(at, parent.Created) && !isAwaited {
 				paths = append(paths, at)
 			}
 		}

@@ -2,6 +2,7 @@ package zkimport
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -326,5 +327,27 @@ func noteCopies(copies map[string]*existing, txns []*pb.Txn) {
 			n, _ := op.Imported()
 			copies[path.Join("/", op.Path[len(n.Mount):])] = &existing{&pb.Stat{Created: stampOf(n.Stat.Ctime)}, &pb.ZKNodeRecord{Origin: n.Origin}}
 		}
+	}
+}
+
+func TestAnImportThatStoppedRevivesNoItemThoughItsSourceHasLostOthers(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	queue := &node{path: "/", children: []string{"a-0000000003", "a-0000000002", "b-0000000001", "b-0000000000", "at-1700000000"}}
+	queue.stat = &zk.Stat{Ctime: 5, Cversion: 5, NumChildren: 5}
+	source := &Tree{nodes: append([]*node{queue}, (&Source{}).takeChildren(queue)...)}
+	for _, n := range source.nodes {
+		n.acl = open
+		n.stat = cmp.Or(n.stat, &zk.Stat{Ctime: 6})
+	}
+	survey := func() *Destination { return must(Survey(t.Context(), c, "/zk", "/zk/q", func(int) {})) }
+	must(transfer.Commit(t.Context(), c, must(source.Plan(survey(), transfer.Options{}))[0].Ops[:4]))
+
+	source.nodes = source.nodes[:len(source.nodes)-1]
+	to := survey()
+	must(source.Plan(to, transfer.Options{}))
+	const finished = "/q/b-0000000001"
+	delete(to.nodes, "/zk"+finished)
+	if _, err := source.Plan(to, transfer.Options{}); !strings.HasSuffix(fmt.Sprint(err), ": "+finished) {
+		t.Errorf("with %s finished, it gave %v", finished, err)
 	}
 }

@@ -2,6 +2,7 @@
 package zkimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,8 +145,11 @@ func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
 	return tree, err
 }
 
+// takeChildren puts the sequential ones last, in the order of their numbers.
 func (s *Source) takeChildren(parent *node) (children []*node) {
+	created := parent.created()
 	slices.Sort(parent.children)
+	slices.SortStableFunc(parent.children, func(a, b string) int { return cmp.Compare(pb.ZKSequence(a, created), pb.ZKSequence(b, created)) })
 	for _, name := range parent.children {
 		if path.Join(s.root, parent.path, name) != systemTree {
 			children = append(children, &node{path: path.Join(parent.path, name)})
