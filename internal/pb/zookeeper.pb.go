@@ -670,7 +670,7 @@ type ZKOp struct {
 	Kind    ZKOp_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=bastion.v1.ZKOp_Kind" json:"kind,omitempty"`
 	Path    string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`          // as the client sent it; a bad one gives the code that ZooKeeper gives
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3,oneof" json:"data,omitempty"`    // absent for null
-	Version int32                  `protobuf:"zigzag32,4,opt,name=version,proto3" json:"version,omitempty"` // -1 for any
+	Version int32                  `protobuf:"zigzag32,4,opt,name=version,proto3" json:"version,omitempty"` // -1 for any. With known_at: zero, or one more than the aversion of the ACL that admitted the caller then.
 	Mode    ZKOp_Mode              `protobuf:"varint,5,opt,name=mode,proto3,enum=bastion.v1.ZKOp_Mode" json:"mode,omitempty"`
 	Ttl     int64                  `protobuf:"varint,6,opt,name=ttl,proto3" json:"ttl,omitempty"`                        // milliseconds
 	Acl     []*ZKGrant             `protobuf:"bytes,7,rep,name=acl,proto3" json:"acl,omitempty"`                         // as the client sent it

@@ -107,7 +107,7 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 		return pb.ZKCode_ZK_BAD_ARGUMENTS
 	case !n.isZK():
 		return pb.ZKCode_ZK_NO_NODE
-	case op.Kind == pb.ZKOp_EXISTS:
+	case op.Kind == pb.ZKOp_EXISTS, hasPassedACL(op, n):
 		isAllowed = access.allows(rd.session, n.acl.GetRead())
 	case op.Kind == pb.ZKOp_GET_ACL:
 		isAllowed = rd.allows(n, pb.ZKPermRead|pb.ZKPermAdmin)
@@ -119,6 +119,12 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 		return pb.ZKCode_ZK_NO_AUTH
 	}
 	return pb.ZKCode_ZK_OK
+}
+
+// hasPassedACL reports whether an earlier call of the same request passed the ZooKeeper ACL that the node still has.
+// To judge thousands again would take more work than one call may do.
+func hasPassedACL(op *pb.ZKOp, n *node) bool {
+	return n.instance <= op.KnownAt && op.Version != 0 && op.Version == n.zk.aversion+1
 }
 
 func (rd *zkReader) allows(n *node, rights int32) bool {

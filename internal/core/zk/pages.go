@@ -69,6 +69,9 @@ func (q *request) askBeyond(i int, known *pb.ZKResult) {
 	if known != nil && known.Code == pb.ZKCode_ZK_OK {
 		op.After = known.Next
 		op.KnownAt = known.Zxid
+		if known.Stat != nil {
+			op.Version = known.Stat.Aversion + 1
+		}
 	}
 	q.Ops[i] = op
 }

@@ -1,6 +1,7 @@
 package zk_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -179,5 +180,35 @@ func readBusyMegabytes(t *testing.T) (c *client, room uint32) {
 func TestNoCallOfABusyMultiReadHoldsUpTheLinkForLong(t *testing.T) {
 	if _, room := readBusyMegabytes(t); room > 2<<20 {
 		t.Errorf("one asked for %d bytes more than usual", room)
+	}
+}
+
+// makeWithLongACLs takes everybody's rights to the nodes.
+func (z *cell) makeWithLongACLs(anyones int32) (reads []fields) {
+	for i := range 700 {
+		op := making(fmt.Sprint("/", i))
+		op.OpenAcl = false
+		op.Acl = []*pb.ZKGrant{{Perms: anyones, Scheme: "world", Id: "anyone"}, {Perms: pb.ZKPermAll, Scheme: "digest", Id: fmt.Sprintf("%04000d:x", i)}}
+		z.multi(z.admin, op)
+		reads = append(reads, get(op.Path, false))
+	}
+	return reads
+}
+
+func TestAMultiReadOfNodesWithTheirOwnLongACLsIsAnsweredAsOfItsEnd(t *testing.T) {
+	z := newCell(t)
+	z.multi(z.admin, making("/other"))
+	reads := z.makeWithLongACLs(pb.ZKPermAll)
+	closed := []*pb.ZKGrant{{Perms: pb.ZKPermAdmin, Scheme: "world", Id: "anyone"}}
+	calls := 0
+	reply := z.askWhile(zkpacket.Multi(jute.OpMultiRead, reads...), func() {
+		z.multi(z.admin, writing("/other", ""))
+		if calls++; calls == 2 {
+			z.multi(z.admin, &pb.ZKOp{Kind: pb.ZKOp_SET_ACL, Path: "/0", Acl: closed})
+			z.multi(z.admin, deleting("/1"), &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/1", Acl: closed})
+		}
+	})
+	for range 2 {
+		equal(t, pb.ZKCode(binary.BigEndian.Uint32(reply.Take(13)[9:])), -pb.ZKCode_ZK_NO_AUTH)
 	}
 }
