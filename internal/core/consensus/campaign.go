@@ -31,6 +31,9 @@ func (n *Node) campaign(now clock.Instant, urgent bool) {
 	if n.log.installing != nil || n.log.diskIsBehind() || n.log.awaitsStore() {
 		return
 	}
+	if n.log.writes.isSavingVote() && !urgent {
+		return // the last election may yet be won; and disks that stall together would release all our campaigns at once
+	}
 	if n.log.isApplying() && !urgent {
 		return // it could not serve yet, and needs no master in order to finish
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -135,4 +136,9 @@ func (q *writeQueue) oldestWait(now clock.Instant) time.Duration {
 		}
 	}
 	return 0
+}
+
+// isSavingVote reports whether a new term or vote, which no master's entries came with, is waiting for the disk.
+func (q *writeQueue) isSavingVote() bool {
+	return slices.ContainsFunc(q.pending, func(p pendingWrite) bool { return p.queued != 0 && p.last == 0 })
 }
