@@ -122,6 +122,22 @@ func TestLockControlZ(t *testing.T) {
 		c.screen.await(t, "hello ann")
 		c.screen.await(t, "status 0")
 	})
+	t.Run("with its output redirected", func(t *testing.T) {
+		t.Parallel()
+		c := startConsole(t, "cd "+t.TempDir()+`; set -m; mkfifo go
+			bastion lock /l -- sh -c 'echo $$ >pid; echo held >&2; read x <go' >/dev/null
+			until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.05; done
+			echo >go &
+			fg %1 >/dev/null; echo status $?`, "--session-lease=1m")
+		c.answer("held", controlZ)
+		c.screen.await(t, "status 0")
+	})
+	t.Run("redirected, with nobody to continue it", func(t *testing.T) {
+		t.Parallel()
+		c := startConsole(t, `bastion lock /l -- sh -c 'trap "exit 7" CONT; echo held >&2; while :; do :; done' >/dev/null; echo status $?`, "--session-lease=1m")
+		c.answer("held", controlZ)
+		c.screen.await(t, "status 7")
+	})
 	t.Run("with nobody to continue it", func(t *testing.T) {
 		t.Parallel()
 		c := startConsole(t, ask)
