@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/dial"
@@ -23,7 +24,6 @@ type connector struct {
 // newConnector completes the caller from the options.
 func newConnector(caller dial.Caller, o options) (connector, error) {
 	caller.Zone = o.zone
-	caller.Lease = o.lease
 	caller.Placement = dial.Placement(o.placement)
 	caller.Certified = o.certified
 	past, principal, need := &pastSeen{}, o.principal, caller.Need
@@ -70,8 +70,9 @@ func (d *driver) stayConnected(ctx context.Context, k connector, giveUp func(err
 
 // A link passes what happens on one connection to the connector. Most frames need not touch that.
 type link struct {
-	seen        uint64 // as the connector knows it
-	hasSession  bool   // likewise
+	seen        uint64        // as the connector knows it
+	hasSession  bool          // likewise
+	lease       time.Duration // likewise
 	wasRenewed  bool
 	unreachable []string // the replicas that the proxy has just said that it cannot reach
 
@@ -114,13 +115,17 @@ func (d *driver) receive(f *pb.ServerFrame) {
 	}
 	d.step(func(now clock.Instant) {
 		d.session.Receive(now, f)
-		d.link.received(f, d.session.Secret(), d.session.Seen())
+		d.link.received(f, d.session.Secret(), d.session.Seen(), d.session.Granted())
 	})
 }
 
-// received takes a frame, and the session's secret and highest revision after it.
-func (l *link) received(f *pb.ServerFrame, secret, seen uint64) {
+// received takes a frame, and the session's secret, highest revision and length of lease after it.
+func (l *link) received(f *pb.ServerFrame, secret, seen uint64, lease time.Duration) {
 	l.unreachable = f.Unreachable
+	if lease != l.lease {
+		l.lease = lease
+		l.Tell(func(core *dial.Dialer, _ clock.Instant) { core.Granted(lease) })
+	}
 	if seen > l.seen {
 		l.seen = seen
 		l.past.note(seen)

@@ -123,6 +123,14 @@ func (o outage) check(t *testing.T) error {
 	return nil
 }
 
+func TestShortLeaseThatTheCellChoseOutlastsHungServers(t *testing.T) {
+	for turn := range 20 {
+		if outlasts, _ := (outage{lease: 3 * time.Second, hungProxies: 2}).run(t, turn%5); !outlasts {
+			t.Fatal("the session was lost")
+		}
+	}
+}
+
 func TestSessionNearItsEndPassesHungServers(t *testing.T) {
 	for _, o := range []outage{
 		{lease: 3 * time.Second, grace: 15 * time.Second, length: 13 * time.Second},

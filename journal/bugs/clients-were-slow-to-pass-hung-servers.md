@@ -11,12 +11,14 @@ Each hung server had a second, whatever the lease. And the pings that piled up i
 
 ## Fix
 
-In Go and Python, a session waits an eighth of the lease that it asked for between its first handshakes, if that is under a second. The allowance before a search is at most 3.5 s.
+In Go and Python, a session waits an eighth of its lease between its first handshakes, if that is under a second. The first fix went by the lease that the client asked for, and so missed a cell whose default is short. The allowance before a search is at most 3.5 s.
 
 ## Test
 
-The shared scenario "a short lease outlasts three hung servers", `TestACallSearchesInTimeThoughItsProxyHasBeenBusy`, and its namesake in `test_monitor.py`.
+The shared scenario "a short lease outlasts three hung servers", `TestShortLeaseThatTheCellChoseOutlastsHungServers`, `test_hung_servers_are_passed_by_the_lease_that_the_cell_chose`, `TestACallSearchesInTimeThoughItsProxyHasBeenBusy`, and its namesake in `test_monitor.py`.
 
 ## Cost
 
 Where servers are only slow, a session with a lease under 8 s begins its first five handshakes sooner. A waiting call leaves a proxy that is really busy up to 1.5 s sooner. Neither was measured with a large fleet.
+
+More than four hung servers still take over 5 s. A client cannot tell them from crowded ones, which more handshakes would crowd further, and no faster pace was tried.

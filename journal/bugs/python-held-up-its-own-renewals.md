@@ -28,3 +28,12 @@ In `test_driver.py`, the six tests from `test_a_finalizer_on_the_drivers_thread_
 ## Cost
 
 A client in TLS has a second thread, and a new connection may use credentials that were read up to a second before. Renewals still need the GIL, so 128 busy threads can still outlast a lease of 3 s.
+
+We tried `sys.setswitchinterval`, with a lease of 3 s and runs of 12 s on three shared cores. It only moves the limit, and slows the whole program, so the library leaves it alone.
+
+| busy threads | interval | runs that stayed safe | the program's work, in thousands of loops |
+|---|---|---|---|
+| 128 | 5 ms, the default | 0 of 2 | 459, 489 |
+| 128 | 0.5 ms | 2 of 2 | 210, 291 |
+| 512 | 0.5 ms | 0 of 1 | 40 |
+| 512 | 0.1 ms | 0 of 1 | 28 |

@@ -150,7 +150,7 @@ class Driver:
 
         rand = random.Random()  # which the system seeds. SystemRandom would make a system call for each number.
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
-        self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None, lease=lease)
+        self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None)
         self._resources = contextlib.ExitStack()
         try:
             self._start(transport)

@@ -75,6 +75,7 @@ class Link:
             self._has_session = True
             self._connector.opened(self._session.leases.now, self._connection.welcome)
         if self._session.secret:
+            self._connector.granted(self._session.leases.granted)
             self._connector.book.seen = max(self._connector.book.seen, self._session.seen)
         if frame.renewal:
             self._connector.renewed()

@@ -417,6 +417,11 @@ class DriverTest(unittest.TestCase):
         self.cell.sock.shutdown(socket.SHUT_RDWR)
         self.assertEqual(self.cell.hellos.get(timeout=PATIENCE), m.Hello(version=2, cell="fake", session=9, cell_id=5))
 
+    def test_hung_servers_are_passed_by_the_lease_that_the_cell_chose(self) -> None:
+        short = m.Leases(session=4 * SECOND, cache=SECOND, grace=LEASES.grace)
+        self.cell.send(renewal=m.Renewal(self.client._driver.session.leases.last_keep_alive, short))
+        eventually(lambda: self.client._driver.connector._effort.quick_wait == SECOND // 2)
+
     def test_a_change_that_times_out_has_an_unknown_outcome(self):
         def sleep_once_it_is_sent():
             self.cell.changes.get()

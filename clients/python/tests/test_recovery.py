@@ -1,5 +1,7 @@
 """What outlasts an expiry, against a real cell."""
 
+import subprocess
+import sys
 import time
 import unittest
 from concurrent import futures
@@ -8,7 +10,22 @@ from unittest import mock
 import bastion
 from bastion import _recovery, election, follow
 
+from . import knownbug
 from .cell import PATIENCE, Cell, eventually, needs_cell
+
+BUSY_THREADS = """
+import os, threading, time, bastion
+client, go, end = bastion.connect(os.environ["BASTION_CELL"], lease=3, timeout=60), threading.Event(), time.monotonic() + 90
+def compute():
+    go.wait()
+    while client.state is bastion.State.SAFE and time.monotonic() < end:
+        for _ in range(10_000): pass
+    os._exit(0 if time.monotonic() >= end else 5)
+for _ in range(300):
+    threading.Thread(target=compute).start()
+go.set()
+compute()
+"""
 
 
 def give_up(client):
@@ -44,6 +61,12 @@ class RecoveryTest(unittest.TestCase):
 
         client.close()
         self.assertEqual([*files, *listings, *leaders], [])
+
+    def test_known_issue_hundreds_of_busy_threads_keep_the_gil_from_renewals(self) -> None:
+        program = subprocess.run([sys.executable, "-c", BUSY_THREADS], env=self.cell.env, capture_output=True, check=False)
+        self.assertIn(program.returncode, (0, 5), program.stderr)
+        with knownbug.expect(self):
+            self.assertEqual(program.returncode, 0, "its lease ran out")
 
     def test_the_current_leader_is_known_again_after_an_expiry(self) -> None:
         client = self.cell.connect()

@@ -49,7 +49,7 @@ type Caller struct {
 	Cell      string // as address.ParseCell reads it
 	CellID    uint64 // unless it is zero, the cell that an earlier step has found
 	Zone      string
-	Lease     time.Duration // that its session asks for, or zero
+	Lease     time.Duration // of its session, or zero until Granted
 	Placement Placement
 	Need      Need
 	Purpose   Purpose
@@ -224,6 +224,9 @@ func (d *Dialer) Opened(now clock.Instant, cell string, id uint64) {
 		d.Move(now, asked)
 	}
 }
+
+// Granted gives the length of the session's lease, which the cell may have chosen.
+func (d *Dialer) Granted(lease time.Duration) { d.caller.Lease = lease }
 
 // Renewed says that the connection has been of use.
 func (d *Dialer) Renewed() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A scenario has the lines of one in testdata/scenarios.txt, which explains them, by their first words.
@@ -42,15 +43,32 @@ func fits(server string, patterns []string) bool {
 	})
 }
 
+func parseScenario(body string) scenario {
+	s := scenario{}
+	for line := range strings.Lines(strings.TrimSpace(body)) {
+		words := strings.Fields(line)
+		s[words[0]] = append(s[words[0]], words[1:])
+	}
+	return s
+}
+
+func TestKnownIssueManyHungServersHoldASessionForOverFiveSeconds(t *testing.T) {
+	s := parseScenario("proxies 8\nfault p0 r* refuses\nfault p[1-6] hung\nserved 5 p7")
+	knownbug.Expect(t, func() error {
+		for seed := range uint64(50) {
+			if err := s.check(play(t, s, 0, seed)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 func TestScenarios(t *testing.T) {
 	text := string(expect.That(os.ReadFile("testdata/scenarios.txt")).OK(t))
 	for _, block := range strings.Split(text, "\n== ")[1:] {
 		name, body, _ := strings.Cut(block, "\n")
-		s := scenario{}
-		for line := range strings.Lines(strings.TrimSpace(body)) {
-			words := strings.Fields(line)
-			s[words[0]] = append(s[words[0]], words[1:])
-		}
+		s := parseScenario(body)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			outages := s.args("outages", "0 0 1")

@@ -70,7 +70,7 @@ class Connector:
         self._effort = Effort(book, rand, self._actions.append, looks_up=looks_up)
         self._vote: Vote | None = None  # takes the place of the table while there is no telling which cell is meant
         self._has_session = False
-        self._lease = lease  # that its session asks for, or zero
+        self._lease = lease  # of its session, or zero until granted
         self._present: _Present | None = None
         self._goal = _Goal()
         self._no_move_till = LONG_AGO  # a move has failed, and till then only a drain prompts another
@@ -236,6 +236,10 @@ class Connector:
         self.renewed()
         if self._present and self._present.asked:
             self.move(now, self._present.asked)
+
+    def granted(self, lease: int) -> None:
+        """Note the length of the session's lease, which the cell may have chosen."""
+        self._lease = lease
 
     def renewed(self) -> None:
         """Note that the connection has been of use."""
