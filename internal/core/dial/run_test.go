@@ -77,6 +77,9 @@ func (r *run) caller() Caller {
 		given = append(given, host[0]+":1")
 	}
 	c := Caller{Cell: strings.Join(given, ","), Zone: strings.Join(r.args("zone", ""), ""), LooksUp: true}
+	if r.has("no-spare-sockets") {
+		c.MayHaveMore = func(int) bool { return false }
+	}
 	c.Lease = seconds(r.args("lease", "0")[0])
 	if r.has("id") {
 		c.Cell = pb.CellID(1) + "@" + c.Cell

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/test/expect"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A scenario has the lines of one in testdata/scenarios.txt, which explains them, by their first words.
@@ -50,18 +49,6 @@ func parseScenario(body string) scenario {
 		s[words[0]] = append(s[words[0]], words[1:])
 	}
 	return s
-}
-
-func TestKnownIssueManyHungServersHoldASessionForOverFiveSeconds(t *testing.T) {
-	s := parseScenario("proxies 8\nfault p0 r* refuses\nfault p[1-6] hung\nserved 5 p7")
-	knownbug.Expect(t, func() error {
-		for seed := range uint64(50) {
-			if err := s.check(play(t, s, 0, seed)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 func TestScenarios(t *testing.T) {
