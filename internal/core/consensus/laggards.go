@@ -49,6 +49,8 @@ func (ld *leader) keepsLogFor(now clock.Instant, f *progress) bool {
 		return false
 	case ld.streams[f.name], ld.tracker.answers(now, f):
 		return true
+	case f.needsAfter() < ld.log.replayCost.tooOld:
+		return false
 	}
 	return tail.bytesAfter(min(f.needsAfter(), tail.last())) <= ld.log.limits.awayBytes()
 }

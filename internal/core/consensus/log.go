@@ -18,6 +18,7 @@ type raftLog struct {
 
 	tail       tail
 	limits     logLimits
+	replayCost replayCost
 	laggards   laggards
 	silences   silences        // as last saved
 	commit     uint64          // raft's, as of the last call to Node.observe
@@ -214,15 +215,16 @@ func (l *raftLog) shorten(keepAfter uint64) {
 	l.compact(keepAfter)
 }
 
-// trim drops the oldest entries beyond retainedBytes, but none after keepAfter. Unlike
+// trim drops the oldest entries beyond retainedBytes, and those that are too costly to replay, but none after keepAfter. Unlike
 // compact it never asks for a flush, which would cost most when writes are heaviest.
 func (l *raftLog) trim(keepAfter uint64) {
 	retained := l.limits.retainedBytes()
-	if l.installing != nil || l.tail.bytes() < retained+trimStepBytes {
+	isCostly := l.tail.base < l.replayCost.tooOld && l.replayCost.tooOld <= min(keepAfter, l.durable)
+	if l.installing != nil || l.tail.bytes() < retained+trimStepBytes && !isCostly {
 		return
 	}
-	cut := min(l.tail.cutFor(retained), keepAfter, l.durable)
-	if cut > l.tail.base && l.tail.bytes()-l.tail.bytesAfter(cut) >= trimStepBytes {
+	cut := min(max(l.tail.cutFor(retained), l.replayCost.tooOld), keepAfter, l.durable)
+	if isCostly || cut > l.tail.base && l.tail.bytes()-l.tail.bytesAfter(cut) >= trimStepBytes {
 		l.tail.compact(cut)
 		l.write(Write{Compact: cut})
 	}

@@ -354,7 +354,9 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		n.diverge(now, fmt.Errorf("cannot apply log entry %d: %w: %w", e.Index, ErrFaultInMemory, damage))
 		return
 	}
-	n.saves.flushes.count(batch)
+	ops := countOps(batch)
+	n.saves.flushes.ops += ops
+	n.consensus.CountOps(e.Index, ops)
 	n.waits.Observe(now, e.Index, e.Term, batch, n.state)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)

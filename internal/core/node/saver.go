@@ -90,12 +90,13 @@ type flushTimer struct {
 	ops      int // applied since this run last asked
 }
 
-// count takes an entry that has been applied.
-func (t *flushTimer) count(batch *pb.Batch) {
+// countOps measures the work of applying an entry.
+func countOps(batch *pb.Batch) (ops int) {
 	for _, c := range batch.Commands {
 		change := c.GetChange()
-		t.ops += max(1, len(change.GetTxn().GetOps()), len(change.GetZk().GetOps()))
+		ops += max(1, len(change.GetTxn().GetOps()), len(change.GetZk().GetOps()))
 	}
+	return ops
 }
 
 // due reports whether to flush a store that has been saved up to an index.
