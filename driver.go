@@ -62,6 +62,8 @@ func (d *driver) init(o options, stop context.CancelFunc) {
 		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Notify:     d.notify,
 		Unread:     func() bool { return d.conn.Unread() },
+
+		HasSpareSocket: wire.HasSpareDescriptor,
 	})
 	d.alarm.Ring = d.ring
 	d.alarm.Needs = prefetch.RegionOf(d)

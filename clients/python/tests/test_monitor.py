@@ -35,6 +35,14 @@ class Monitor(SessionTest):
         self.receive(pong=True)
         self.assertIs(self.session.monitor.search_request, Search.STOP)
 
+    def test_a_connection_is_kept_through_a_stall_while_another_is_dialled(self) -> None:
+        for tenth in range(500):
+            self.now += SECOND // 10
+            self.assertFalse(self.step(self.session.tick))
+            if tenth > 200:
+                self.receive(pong=True, no_master=True, cut_off=True)
+        self.assertIs(self.session.monitor.search_request, Search.NEW_CONNECTION)
+
     def test_only_a_renewal_stops_the_search_that_is_to_save_the_lease(self):
         self.session.monitor._conn.renewal_timeout = 3 * SECOND
         self.run_until_it_leaves(lambda: self.receive(pong=True))

@@ -27,7 +27,9 @@ func (g goal) isNone() bool { return g.search == session.NoSearch && g.move == 0
 func (g goal) takesAny() bool { return g.takesPresent() || g.search == session.SearchAnyServer }
 
 // takesPresent reports whether even the present address will do. It may be a load balancer's.
-func (g goal) takesPresent() bool { return g.isDraining || g.search == session.SearchNewConnection }
+func (g goal) takesPresent() bool {
+	return g.isDraining || g.search == session.SearchNewConnection || g.search == session.SearchOverdue
+}
 
 func (d *Dialer) isPresent(p *endpoint) bool {
 	return p.server == d.present.server || p.server == d.present.remote

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 )
 
 // RanLate says how late the latest timer was. What has come for an attempt may be waiting as long to be read.
@@ -23,12 +24,12 @@ func (d *Dialer) Starved(now clock.Instant) {
 	e.isDue(now, e.pauseUntil)
 }
 
-// Sockets returns how many it has open, or on their way.
+// Sockets returns how many it has open, or on their way. A connection whose renewal is overdue does not count.
 func (d *Dialer) Sockets() (n int) {
 	if d.effort != nil {
 		n = len(d.effort.attempts)
 	}
-	if d.isConnected() {
+	if d.isConnected() && d.goal.search != session.SearchOverdue {
 		n++
 	}
 	return n

@@ -24,6 +24,9 @@ import (
 //     timers can be prompt while sockets wait, so we also look before we ping or leave.
 //     And if we have stalled, a move would take us longer than a KeepAlive does.
 //
+// An open session leaves by finding another connection, however long that takes. If servers were only stalled,
+// they can renew a fleet that is still connected in a moment, where its handshakes could outlast its grace period.
+//
 // A large frame on a slow link holds up all that is behind it, so its bytes count as an answer too.
 // search.go says how a session in a hurry leaves sooner than this.
 const (
@@ -49,8 +52,9 @@ const (
 // A connMonitor is the failure detector for the connection to the proxy. It is told what is
 // sent and received, and says when to ping, to search for another server, and to leave.
 type connMonitor struct {
-	idlePing bool        // Config.IdlePing
-	unread   func() bool // Config.Unread
+	idlePing  bool        // Config.IdlePing
+	unread    func() bool // Config.Unread
+	hasSocket func() bool // Config.HasSpareSocket
 
 	// These outlast a connection.
 	moves       int           // since a renewal last came promptly
@@ -109,7 +113,7 @@ func (m *connMonitor) connected(now clock.Instant, renewalTimeout time.Duration,
 	}
 	old := *m
 	*m = connMonitor{
-		idlePing: old.idlePing, unread: old.unread,
+		idlePing: old.idlePing, unread: old.unread, hasSocket: old.hasSocket,
 		moves: old.moves, lag: old.lag, lease: old.lease, renewedAt: old.renewedAt, leftBlocked: old.leftBlocked,
 		up: true, renewalTimeout: renewalTimeout, search: searchState{fewAt: old.search.fewAt},
 	}
@@ -130,8 +134,11 @@ func (m *connMonitor) deadline(d demand) clock.Instant {
 // tick does what has fallen due on a connection that is up.
 func (m *connMonitor) tick(now clock.Instant, d demand) connAction {
 	if m.mustLeave(now) {
-		m.leave()
-		return leaveProxy
+		if !m.isWorthKeeping() {
+			m.leave()
+			return leaveProxy
+		}
+		m.search.begin(now, SearchOverdue)
 	}
 	if now >= m.lastChanceAt() {
 		m.lastChance = 0
@@ -153,6 +160,12 @@ func (m *connMonitor) tick(now clock.Instant, d demand) connAction {
 		m.pinged(now)
 	}
 	return action
+}
+
+// isWorthKeeping reports whether the connection could still bring a renewal, and is not in the way of the next.
+func (m *connMonitor) isWorthKeeping() bool {
+	canRenew := m.lease != 0 && !m.garbled && m.blockedAt < m.firstKeepAlive
+	return canRenew && m.hasSocket != nil && m.hasSocket()
 }
 
 func (m *connMonitor) mustLeave(now clock.Instant) bool {
@@ -302,13 +315,16 @@ func (m *connMonitor) leaveAt() clock.Instant { // mutant:P10-leaveAt
 		unrenewed = min(unrenewed, m.lastChanceAt())
 	}
 	unrenewed = max(unrenewed, m.stalledAt.Add(m.minWait()))
+	if m.search.active == SearchOverdue { // the process may run short of sockets later
+		unrenewed = max(unrenewed, m.search.began.Add(maxRenewalTimeout))
+	}
 	// A frame can shorten the timeout, and a deadline before it came would be taken for a late timer.
 	return max(unrenewed, m.receivedAt)
 }
 
 // replaceAt returns when a connection has been silent for so long that any new one is better, or Never.
 func (m *connMonitor) replaceAt() clock.Instant {
-	if m.search.active == SearchNewConnection { // mutant:P10-replaceAt
+	if m.search.active == SearchNewConnection || m.search.active == SearchOverdue { // mutant:P10-replaceAt
 		return clock.Never
 	}
 	return max(after(m.pingedAt, pongTimeout<<m.moves+m.slack()-m.pingHoldback()), m.receivedAt)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -26,6 +27,44 @@ func TestALatePongKeepsAClientThatHasFoundNoOtherConnection(t *testing.T) {
 	before := s.TakeSearch()
 	if s.Receive(now, &pb.ServerFrame{Pong: true}); before != SearchNewConnection || s.TakeSearch() != StopSearch {
 		t.Errorf("it had asked for search %d, and did not stop that", before)
+	}
+}
+
+// After a long stall of every server, handshakes for a whole fleet could take more than is left of its grace period.
+func TestASessionKeepsItsConnectionThroughAStallWhileItDialsAnother(t *testing.T) {
+	for _, pong := range []*pb.ServerFrame{nil, {Pong: true}, {Pong: true, NoMaster: true, CutOff: true}} {
+		// run returns when a session hangs up, and when it first searches for want of a renewal.
+		run := func(socketsLast time.Duration) (hungUp, searched time.Duration) {
+			s, began := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+			now := began
+			s.monitor.hasSocket = func() bool { return now.Sub(began) < socketsLast }
+			for ; now.Sub(began) < 50*time.Second; now = s.Deadline() {
+				if s.Tick(now) {
+					return now.Sub(began), searched
+				}
+				if pong != nil && s.monitor.pingedAt != 0 {
+					s.Receive(now, pong)
+				}
+				if search := s.TakeSearch(); search == SearchOverdue {
+					searched = cmp.Or(searched, now.Sub(began))
+				} else if searched != 0 && search != NoSearch {
+					t.Fatalf("with pongs %v, search %d took its place", pong, search)
+				}
+			}
+			leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease)}
+			s.Receive(now, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: int64(s.lease.lastKeepAlive), Leases: leases}})
+			if s.Err(now) != nil || s.TakeSearch() != StopSearch {
+				t.Errorf("with pongs %v, a late renewal did not end the search and the jeopardy: %v", pong, s.Err(now))
+			}
+			return 0, searched
+		}
+		due, _ := run(0)
+		if hungUp, searched := run(time.Hour); hungUp != 0 || searched != due {
+			t.Errorf("with pongs %v it hung up after %v and searched after %v, want only a search after %v", pong, hungUp, searched, due)
+		}
+		if hungUp, _ := run(20 * time.Second); hungUp < 20*time.Second || hungUp > 20*time.Second+maxRenewalTimeout {
+			t.Errorf("with pongs %v, and no spare socket after 20 s, it hung up after %v", pong, hungUp)
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ const (
 	SearchReplicas                    // other proxies have none either: find a replica that has one
 	SearchFewReplicas                 // likewise, but no call waits and it has long been so: try only enough to meet any majority
 	SearchNewConnection               // it has long been silent, or the lease is nearly over: connect as after a break, if need be to the same server
+	SearchOverdue                     // a renewal is long overdue: likewise, until one comes
 )
 
 // A searchState is what the caller has been asked to search for, on one connection.
@@ -60,6 +61,9 @@ func (s *searchState) take() Search {
 
 // begin does nothing if such a search began lately, and so may still be dialling.
 func (s *searchState) begin(now clock.Instant, search Search) {
+	if s.active == SearchOverdue && search == SearchNewConnection {
+		return
+	}
 	if search != s.active || now.Sub(s.began) >= searchAgain {
 		s.request, s.active, s.began = search, search, now
 		s.untilRenewed = false
@@ -69,6 +73,7 @@ func (s *searchState) begin(now clock.Instant, search Search) {
 // received notes a frame from the proxy. Only a session that has been opened searches.
 func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, d demand, patient bool) {
 	switch {
+	case s.active == SearchOverdue && f.Renewal == nil && !f.Stay:
 	case f.CutOff && f.Outage && d.opened && patient:
 		if now >= s.fewAt {
 			s.begin(now, SearchFewReplicas)

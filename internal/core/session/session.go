@@ -53,6 +53,9 @@ type Config struct {
 	IdlePing bool
 	// Unread, unless nil, reports whether the connection has bytes that Receive is yet to be given.
 	Unread func() bool
+	// HasSpareSocket reports whether the process could open another beside the connection's.
+	// If not, or if it is nil, a session whose renewal is overdue hangs up before it dials.
+	HasSpareSocket func() bool
 }
 
 // Stats counts what the cache has done.
@@ -96,7 +99,7 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 		rand:    cfg.Rand,
 		notify:  cfg.Notify,
 		lease:   lease{now: now, renewAt: clock.Never},
-		monitor: connMonitor{idlePing: cfg.IdlePing, unread: cfg.Unread},
+		monitor: connMonitor{idlePing: cfg.IdlePing, unread: cfg.Unread, hasSocket: cfg.HasSpareSocket},
 
 		firstConnected: clock.Never,
 	}

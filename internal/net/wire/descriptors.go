@@ -11,6 +11,7 @@ package wire
 
 import (
 	"net"
+	"os"
 	"syscall"
 )
 
@@ -21,6 +22,17 @@ func descriptors() (limit, reserve int) {
 	}
 	limit = int(min(rlimit.Cur, 1<<20))
 	return limit, min(limit/4, 1000)
+}
+
+// HasSpareDescriptor reports whether the process has one free, besides its reserve.
+func HasSpareDescriptor() bool {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return false
+	}
+	defer func() { _, _ = r.Close(), w.Close() }() // never used
+	limit, reserve := descriptors()
+	return int(r.Fd()) < limit-reserve
 }
 
 // leavesDescriptors reports whether a connection's descriptor, if it has one, is below the last quarter of the reserve.

@@ -43,6 +43,8 @@ func newClient(w *world, m *machine, place int) *client {
 		Rand:       rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Notify:     c.notify,
 		Unread:     c.hasUnread,
+
+		HasSpareSocket: func() bool { return true },
 	})
 	c.drawActions()
 	c.actAfter(0, func(clock.Instant) {}) // it begins to dial

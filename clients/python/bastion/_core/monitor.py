@@ -10,6 +10,9 @@ Silence has four causes, and a fleet that moves for the wrong one is a storm tha
   that get through, and we allow it some seconds more.
 - This process is overloaded. Our own timers are then late, and we allow the proxy several times as much.
 
+An open session leaves by finding another connection, however long that takes. If servers were only stalled,
+they can renew a fleet that is still connected in a moment, where its handshakes could outlast its grace period.
+
 To leave is a guess, so that takes over a second. A session in a hurry, because a call is waiting or its
 lease is short, pings sooner, and if the pong is late it searches for another server while it keeps this
 one. Whichever answers first wins, so a wrong guess costs only a dial.
@@ -71,6 +74,7 @@ class _Connection:
     search: Search | None = None  # that is under way
     search_began: int = 0
     until_renewed: bool = False  # that search is to save the lease, so only a renewal stops it
+    overdue: bool = False  # that search is for want of a renewal, so no other replaces it
 
     quiet_until: int = 0  # we ping unless we hear something by then
     pinged_at: int = 0
@@ -160,6 +164,9 @@ class Monitor:
                 conn.no_master = frame.no_master and not frame.outage
         nothing_to_wait_for = frame.pong and conn.no_master and not conn.was_told_to_stay
         conn.cannot_open = not self._lease and (frame.cut_off or congested or nothing_to_wait_for)
+        conn.overdue &= frame.renewal is None and not frame.stay
+        if conn.overdue:
+            return
         if frame.cut_off and frame.outage and self._lease:
             self._search_replicas(now, reply_due)
         elif (frame.cut_off or congested) and self._lease:
@@ -177,8 +184,11 @@ class Monitor:
     def tick(self, now: int, reply_due: bool) -> Action | None:
         """Do what has fallen due. The caller has passed on every frame that had arrived by now."""
         if now >= self._leave_at():
-            self._leave()
-            return Action.LEAVE
+            if not self._is_worth_keeping():
+                self._leave()
+                return Action.LEAVE
+            self._begin_search(now, Search.NEW_CONNECTION)
+            self._conn.overdue = True
         if now >= self._last_chance_at():
             self._last_chance = 0
             self._begin_search(now, Search.NEW_CONNECTION)
@@ -233,11 +243,15 @@ class Monitor:
             self.search_request, conn.search, conn.search_began = search, search, now
             conn.until_renewed = False
 
+    def _is_worth_keeping(self) -> bool:
+        """Return whether the connection could still bring a renewal, and is not in the way of the next."""
+        return self._lease != 0 and self._conn.blocked_at < self._conn.first_keep_alive
+
     def _leave_at(self) -> int:
         conn = self._conn
         if conn.cannot_open:
             return 0
-        if not conn.first_keep_alive:
+        if not conn.first_keep_alive or (conn.overdue and self._is_worth_keeping()):
             return NEVER
         timeout = conn.renewal_timeout * (1 if conn.no_master else WITH_MASTER_FACTOR)
         unrenewed = max(_after(conn.first_keep_alive, 0), conn.blocked_at) + (timeout << self._moves) + self._slack()
