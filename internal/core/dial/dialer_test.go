@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
@@ -185,5 +186,18 @@ func TestACallerWhoseTimerIsLateGivesItsServerLonger(t *testing.T) {
 	d.RanLate(late)
 	if begun, _ := greetings(d, d.Deadline().Add(late)); len(begun) != 1 {
 		t.Errorf("one that is always late began %v", begun)
+	}
+}
+
+// The session does not hang up then, so others that hold the process's spare sockets could keep it on a dead connection.
+func TestASessionWhoseRenewalIsOverdueMayAlwaysDial(t *testing.T) {
+	d := expect.That(New(Caller{Cell: pb.CellID(1) + "@a:1,b:1", MayHaveMore: func(int) bool { return false }}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	d.Answered(0, first[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1})
+	greetings(d, 0)
+	d.Opened(0, "prod", 1)
+	d.Search(session.SearchOverdue, nil)
+	if begun, _ := greetings(d, clock.Instant(turn)); len(begun) != 1 {
+		t.Errorf("it began %d handshakes", len(begun))
 	}
 }

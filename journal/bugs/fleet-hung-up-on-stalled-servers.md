@@ -1,0 +1,23 @@
+# A fleet hung up on servers that were only stalled
+
+## How it showed
+
+Found by an independent test under overload. Every server stalled for 1 s at a time, for 35 s, under 8,000 clients in TLS. Up to 57% lost their sessions after the stalls had ended.
+
+## Cause
+
+A client closed its connection once a KeepAlive had gone unanswered for 9 s at most. So afterwards each needed a handshake, of which the servers made about 600 a second.
+On the machine of this fix the last client was back after 15 and 17 s, just in time. After stalls of 45 s, 2,192 sessions were lost.
+
+## Fix
+
+In Go and in Python, an open session now dials when it used to hang up, and keeps its connection until it has another or is renewed. The last client was then back after 3 s.
+It still hangs up on a large frame that is in the way. A Go client also does if its process has no descriptor to spare.
+
+## Test
+
+`TestASessionKeepsItsConnectionThroughAStallWhileItDialsAnother`, its twin in Python, and `TestASessionWhoseRenewalIsOverdueMayAlwaysDial`.
+
+## Cost
+
+Two sockets for each client during an outage. A change that is sent on the silent connection, and times out, has an unknown outcome where it might have been known not to have been sent.
