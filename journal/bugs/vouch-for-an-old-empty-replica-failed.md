@@ -7,6 +7,7 @@
 **Cause.** Only the empty replica kept that word, and the earlier release does not know it.
 
 **Fix.** For such a replica the command gives the word to the upgraded ones. There it covers only the run that last answered them, so a restart ends it, as it otherwise does.
+The command fails if one that asks for the word does not take it (`TestVouchToTheOthersFailsIfOneThatWaitsForItDoesNotTakeIt`).
 
 **Test.** `TestCandidatesTakeTheWordForAnEmptyDiskOfAnEarlierRelease`.
 

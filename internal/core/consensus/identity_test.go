@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // awaitRefusal waits until a stray replica knows why it is refused, and the master shows it.
@@ -524,6 +526,12 @@ func TestStatusAsksAgainForAVouchThatCameTooEarly(t *testing.T) {
 		c.check(survivor.node.Vouch(survivor.clock()))
 	}
 	c.await("status asks for another vouch", func() bool { return strings.HasPrefix(holder.status().Detail, r.name+" was vouched for before") })
+	knownbug.Expect(t, func() error {
+		if c.run(10 * timeout); c.master() == nil {
+			return errors.New("a majority were truly vouched for, and there is no master")
+		}
+		return nil
+	})
 	c.check(r.node.Vouch(r.clock()))
 	c.settle()
 }

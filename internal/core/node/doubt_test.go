@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // fill gives a replica so many files that the audits take 20 s to go round them. If the
@@ -177,4 +179,41 @@ func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
 	absent.paused = false
 	c.run(10 * time.Second)
 	damaged.wantHalted(node.ErrDisputed)
+}
+
+func (c *cell) outlastsAWrongStateBesideAnEmptyDisk() bool {
+	_, rs := c.settle()
+	emptied := rs[2]
+	emptied.paused = true
+	c.snapshots = true
+	rs[1].corrupt(1)
+	c.run(time.Second)
+
+	var err error
+	emptied.state, emptied.inbox, emptied.paused = state.New(), nil, false
+	cfg := node.Config{Consensus: consensus.Config{Name: emptied.name, Seed: 9}}
+	if emptied.node, err = node.New(c.now, cfg, consensus.Disk{}, emptied.state, emptied); err != nil {
+		c.t.Fatal(err)
+	}
+	c.run(10 * time.Second)
+	if c.server() == nil {
+		return false
+	}
+	rs[1].wantDiverged()
+	return true
+}
+
+func TestConfirmedStoreIsCopiedToSettleADoubt(t *testing.T) {
+	if !newCell(t).outlastsAWrongStateBesideAnEmptyDisk() {
+		t.Error("nobody serves")
+	}
+}
+
+func TestKnownIssueWrongStateBesideAnEmptyDiskStopsACellOfThree(t *testing.T) {
+	knownbug.Expect(t, func() error {
+		if !newCell(t).atVersion(3).outlastsAWrongStateBesideAnEmptyDisk() {
+			return errors.New("one replica has the right state, and nobody serves")
+		}
+		return nil
+	})
 }

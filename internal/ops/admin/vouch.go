@@ -73,6 +73,11 @@ func (c Cell) vouchEmpty(ctx context.Context, status bastion.Status, target stri
 	if reply.GetError().GetMessage() == consensus.ErrNotMaster.Error() { // as it says of any request that it does not know
 		return pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release: start it with this one, and vouch again")
 	}
+	for _, r := range status.Replicas {
+		if err != nil && !isElsewhere && strings.Contains(r.Detail, "--empty "+name+"=") {
+			return pb.Errorf(pb.Code_CONFLICT, "it does not answer at %s, where the log has it, and %s says: %s", addr, r.Name, r.Detail)
+		}
+	}
 	return err
 }
 
@@ -106,14 +111,25 @@ func needsSuspendedVoter(status bastion.Status) bool {
 	return slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.BlamesSuspension(r.Detail) })
 }
 
-// vouchToTheOthers gives the word about an empty disk to the upgraded replicas, which alone wait for it. It fails if none takes it.
+// vouchToTheOthers gives the word about an empty disk to the upgraded replicas, which alone wait for it.
+// It fails if none takes it, or if one that asks for it does not.
 func (c Cell) vouchToTheOthers(ctx context.Context, status bastion.Status, name string) error {
+	return vouchToEach(status, func(to string) error {
+		_, err := c.ask(ctx, status, to, &pb.AdminRequest{VouchEmptyFor: name})
+		return err
+	})
+}
+
+func vouchToEach(status bastion.Status, tell func(name string) error) error {
 	var failure error = pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release, as do all replicas that answer, and those need no --empty")
 	for _, r := range status.Replicas {
 		if r.NewestVersion < vouchEmptyVersion {
 			continue
 		}
-		if _, err := c.ask(ctx, status, r.Name, &pb.AdminRequest{VouchEmptyFor: name}); failure != nil {
+		switch err := tell(r.Name); {
+		case err != nil && r.Applied > 0 && consensus.AdvisesVouch(r.Detail):
+			return err
+		case failure != nil:
 			failure = err
 		}
 	}

@@ -33,6 +33,10 @@ func TestVouchForAnEmptyDiskGoesOnlyWhereItIsMeant(t *testing.T) {
 	if c.vouchEmpty(withLongTimeout(t), status, cfg.Name) == nil {
 		t.Error("the word went to an address that the log does not have")
 	}
+	status.Replicas[0].Detail = "run 'bastion vouch --empty " + cfg.Name + "=" + addr + "'"
+	if err := c.vouchEmpty(withLongTimeout(t), status, cfg.Name); err == nil || isTransient(err) {
+		t.Errorf("it does not stop at the advice to give an address: %v", err)
+	}
 	must(t, c.vouchEmpty(withLongTimeout(t), status, cfg.Name+"="+addr))
 }
 
@@ -41,5 +45,23 @@ func TestEarlierReleaseIsNotVouchedForBesideASuspension(t *testing.T) {
 	err := Cell{}.vouch(t.Context(), bastion.Status{Replicas: []bastion.ReplicaStatus{old}}, old.Name)
 	if err == nil || !strings.Contains(err.Error(), "upgrade it first") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestVouchToTheOthersFailsIfOneThatWaitsForItDoesNotTakeIt(t *testing.T) {
+	status := bastion.Status{Replicas: []bastion.ReplicaStatus{
+		{Name: "bystander", NewestVersion: 7, Applied: 1},
+		{Name: "candidate", NewestVersion: 7, Applied: 1, Detail: "run 'bastion vouch --empty r3'"},
+	}}
+	for _, r := range status.Replicas {
+		err := vouchToEach(status, func(name string) error {
+			if name == r.Name {
+				return errPinned
+			}
+			return nil
+		})
+		if (err != nil) != (r.Name == "candidate") {
+			t.Errorf("without the %s: got %v", r.Name, err)
+		}
 	}
 }

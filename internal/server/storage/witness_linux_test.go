@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A witnessSite is a folder in tmpfs and a data directory, whose witness file holds a 7.
@@ -227,4 +229,21 @@ func TestTruncatedWitnessIsSurvivedAndNotBelieved(t *testing.T) {
 		}
 		s.must(next.Close())
 	}
+}
+
+func TestKnownIssueChownCostsAWitnessItsProof(t *testing.T) {
+	s := newWitnessSite(t)
+	w := s.open(s.data)
+	w.Store(0, 7)
+	s.must(w.Close())
+	time.Sleep(20 * time.Millisecond) // a tick of the kernel's clock
+	s.must(os.Chown(s.file, os.Geteuid(), os.Getegid()))
+	w = s.open(s.data)
+	defer func() { s.must(w.Close()) }()
+	knownbug.Expect(t, func() error {
+		if w.Load(0) != 7 {
+			return errors.New("its words were discarded, though none had changed")
+		}
+		return nil
+	})
 }
