@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"iter"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,4 +45,12 @@ func (d discovery[T]) follow(ctx context.Context, g *globals, c *bastion.Client,
 		}
 	}
 	return last
+}
+
+// asOneItem quotes an address that would otherwise be read as several.
+func asOneItem(address, separators string) string {
+	if strings.ContainsAny(strings.TrimSuffix(address, "\n"), separators) {
+		return strconv.Quote(address)
+	}
+	return strings.TrimSuffix(address, "\n")
 }

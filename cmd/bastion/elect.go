@@ -101,7 +101,7 @@ func (g *globals) leader() *cobra.Command {
 	}
 	return discovery[election.Leader]{
 		once: election.Current, watch: election.Follow,
-		show: func(l election.Leader, _ bool) (any, string) { return result(l), l.Address + "\n" },
+		show: func(l election.Leader, _ bool) (any, string) { return result(l), asOneItem(l.Address, "\n") + "\n" },
 	}.command(g, &cobra.Command{
 		Use:   "leader PATH",
 		Short: "Print the address of an election's leader; exit 1 if there is none",

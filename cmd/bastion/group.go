@@ -64,8 +64,14 @@ func (g *globals) group() *cobra.Command {
 
 func showMembers(members []string, oneLine bool) (result any, text string) {
 	result = map[string][]string{"members": append([]string{}, members...)}
-	if oneLine {
-		return result, strings.Join(members, " ") + "\n"
+	items := func(separators string) (items []string) {
+		for _, member := range members {
+			items = append(items, asOneItem(member, separators))
+		}
+		return items
 	}
-	return result, table(members...)
+	if oneLine {
+		return result, strings.Join(items(" \t\n"), " ") + "\n"
+	}
+	return result, table(items("\n")...)
 }

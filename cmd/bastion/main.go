@@ -83,6 +83,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	addGroup(root, "Operations", g.handover(), g.member(), g.roll(), g.vouch(), g.raiseVersion(), g.evict(), g.backup(), g.verify(), g.restore())
 	g.addCompletion(root)
 	eachCommand(root, requireSubcommand)
+	eachCommand(root, readNoOctal)
 	requireHelpTopic(root)
 	return root
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -34,6 +35,24 @@ func explainValue(err error) error {
 		return errors.New("give a smaller number")
 	}
 	return errors.New("give a number in plain digits, with no sign or unit")
+}
+
+// readNoOctal keeps the flag library from taking 010 for eight.
+func readNoOctal(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if strings.HasPrefix(strings.TrimPrefix(f.Value.Type(), "u"), "int") {
+			f.Value = decimal{f.Value}
+		}
+	})
+}
+
+type decimal struct{ pflag.Value }
+
+func (d decimal) Set(text string) error {
+	if n, err := strconv.ParseUint(text, 10, 64); err == nil {
+		text = strconv.FormatUint(n, 10)
+	}
+	return d.Value.Set(text)
 }
 
 // A listenAddress is a flag of the form HOST:PORT.

@@ -156,7 +156,7 @@ func meaning(name, text string) string {
 	switch {
 	case name == "cell" || name == "members":
 		at := strings.LastIndex(text, "@") + 1
-		return text[:at] + strings.Join(slices.Sorted(slices.Values(address.Split(text[at:]))), ",")
+		return strings.Join(strings.Fields(text[:at]), "") + strings.Join(slices.Sorted(slices.Values(address.Split(text[at:]))), ",")
 	case name == "pin" || name == "insecure":
 		if on, err := strconv.ParseBool(text); err == nil {
 			return strconv.FormatBool(on)

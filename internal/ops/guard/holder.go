@@ -251,9 +251,9 @@ func (h *holder) killJob() (Result, error) {
 	case h.abortedBy != 0:
 		return Result{Status: SignalStatus(syscall.SIGKILL)}, nil
 	case cause != nil:
-		return Result{}, fmt.Errorf("%w, so the command was killed: %w", ErrLost, cause)
+		return Result{}, fmt.Errorf("%w, so the command was killed, unless it had ended: %w", ErrLost, cause)
 	}
-	return Result{}, fmt.Errorf("%w: the guardian process died or did not act in time, so the command was killed", ErrLost)
+	return Result{}, fmt.Errorf("%w: the guardian process died or did not act in time, so the command was killed, unless it had ended", ErrLost)
 }
 
 // finish interprets the guardian's last report. Unless that says otherwise, the
