@@ -32,7 +32,7 @@ groups:
           summary: "{{ $labels.job }} is held below cell version 4, where only audits find a wrong state. 'bastion status' says why."
 
       - alert: BastionProcessDown
-        expr: up == 0 and on (job, instance) max_over_time(bastion_ready[1d]) >= 0
+        expr: up == 0 and on (job, instance) (max_over_time(bastion_ready[1d]) or max_over_time(ALERTS{alertname="BastionProcessDown"}[1d]))
         for: 5m
         labels: {severity: ticket}
         annotations:

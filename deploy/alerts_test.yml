@@ -63,6 +63,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'up{job="c", instance="a"}', values: 1x20 0x1560}
+      - {series: 'bastion_ready{job="c", instance="a"}', values: 1x20}
+    alert_rule_test:
+      - alertname: BastionProcessDown
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a does not answer scrapes."}
+
+  - interval: 1m
+    input_series:
       - {series: 'bastion_spare_replicas{job="c", instance="a"}', values: 1x20 0x39}
     alert_rule_test:
       - {alertname: BastionNoSpareReplica, eval_time: 20m}
