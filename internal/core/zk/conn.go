@@ -51,6 +51,9 @@ type conn struct {
 	isGivenUp      bool          // the client has closed its session, so no renewal will come
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
+	lastPacketAt clock.Instant
+	pingsOften   bool // so it is of a library that tells pongs from replies
+
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results
 	call     call       // for the next few

@@ -76,6 +76,20 @@ func TestKnownIssueShortChangeOfMasterSuspendsKazoo(t *testing.T) {
 	})
 }
 
+func TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(set("/a"))
+	c.unread = true
+	c.pass(timeout / 2)
+	c.renewLast()
+	knownbug.Expect(t, func() error {
+		if !slices.Contains(c.heard, "pong") {
+			return errors.New("its library would give the connection up")
+		}
+		return nil
+	})
+}
+
 func TestKnownIssueSlowReplyRenewsASilentSession(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.ask(set("/a"))

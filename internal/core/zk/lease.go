@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -241,11 +242,23 @@ func (c *conn) takePing() {
 	c.lease.hear()
 }
 
+func (c *conn) noteHabit(q *jute.Request) {
+	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt))
+	c.lastPacketAt = c.front.now
+	if q.Opcode == jute.OpPing && silence < c.lease.timeout/2 {
+		c.pingsOften = true
+	}
+}
+
 // presumePing acts for a client whose pings are not being read, unless that is because it takes no replies (L5).
+// Some are only renewed: Rust's library would take a pong for the answer to its oldest request.
 func (c *conn) presumePing() {
 	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
 	if isDue && c.front.out.Unread(c.id) && !c.front.out.Backlogged(c.id) { // mutant:Z1-unread
-		c.takePing()
+		c.lease.hear()
+		if c.pingsOften {
+			c.takePing()
+		}
 		c.wake()
 	}
 }

@@ -109,6 +109,7 @@ func (f *Front) Connect(now clock.Instant, id ConnID, who Caller, first jute.Con
 func (f *Front) FromClient(id ConnID, q *jute.Request) {
 	if c := f.conns[id]; c != nil {
 		c.lease.hear()
+		c.noteHabit(q)
 		c.enqueue(q)
 		c.wake()
 	}

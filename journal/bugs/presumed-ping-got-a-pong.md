@@ -1,0 +1,16 @@
+# A client got a pong for no ping
+
+**Found by** reading Rust's `zookeeper` library, for an independent test's lead that a pong can overtake a reply. It pings only when it has no request out, so that lead does not apply.
+
+**How it showed.** A client that never pinged had two writes of 600 KB held, and sent a third. It was sent a pong. That library matches answers by their order alone:
+it would drop its first request, and give that one's result to the second. We showed the pong with a raw client, and did not run the library.
+
+**Cause.** [An earlier fix](zookeeper-clients-waited-for-their-own-packets.md) presumes the pings of any client that the server has stopped reading.
+
+**Fix.** Every such client is still renewed. But it gets pongs only if it has once pinged within half of its timeout of its last packet. Libraries that ping at a third do that, and Rust's wait two thirds.
+An event in place of the pong was considered, but a library would pass it to a recursive watch, or to its channel of all events.
+
+**Test.** `TestAClientThatMayPingOnlyWhenIdleGetsNoPongUnasked`.
+
+**Cost.** A client that has not pinged since it connected, and has over 1 MiB of requests held for two thirds of its timeout, gives its connection up. It keeps its session
+(`TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong`). Until it pings, the server cannot tell it from Rust's.
