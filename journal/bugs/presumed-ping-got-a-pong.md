@@ -14,3 +14,4 @@ An event in place of the pong was considered, but a library would pass it to a r
 
 **Cost.** A client that has not pinged since it connected, and has over 1 MiB of requests held for two thirds of its timeout, gives its connection up. It keeps its session
 (`TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong`). Until it pings, the server cannot tell it from Rust's.
+So the client of the earlier find, which sends 2,000 writes before its first ping, is no longer hung up on but gets no pong.

@@ -82,7 +82,7 @@ func (s *State) listChangedAt(aclName string) uint64 {
 	if list := s.tree.find(pb.ListDir + "/" + aclName); list != nil {
 		return list.generation
 	}
-	return cmp.Or(s.tree.find(pb.ListDir), &node{listing: s.meta.revision}).listing
+	return cmp.Or(s.tree.find(pb.ListDir), s.tree.find("/")).listing
 }
 
 // zkNewsRevision returns the last revision that a reply to any ZooKeeper client may wait for.

@@ -61,3 +61,17 @@ func TestALoadedStateRefusesEventsFromBeforeAChangeOfRights(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadChangesNoRightsThoughAnACLNamesNoList(t *testing.T) {
+	c := newZKCell(t)
+	c.want("OK", c.write(zkMake("/a", 0))...)
+	if err := c.native(&pb.Op{Kind: pb.Op_SET_ACL, Path: testMount + "/a", Acl: &pb.ACL{Read: "later"}}); err != nil || c.tree.find(pb.ListDir) != nil {
+		t.Fatalf("got %v, or there are lists", err)
+	}
+	setAt := c.Revision()
+	c.want("OK", c.write(zkSet("/a", nil))...)
+	c.reloadZK(t)
+	if got := c.zkRights.readersSet; got != setAt {
+		t.Errorf("the rights last changed at %d, and not at %d", setAt, got)
+	}
+}
