@@ -15,10 +15,13 @@ In Go and Python, a session waits an eighth of its lease between its first hands
 
 ## Test
 
-The shared scenario "a short lease outlasts three hung servers", `TestShortLeaseThatTheCellChoseOutlastsHungServers`, `test_hung_servers_are_passed_by_the_lease_that_the_cell_chose`, `TestACallSearchesInTimeThoughItsProxyHasBeenBusy`, and its namesake in `test_monitor.py`.
+The shared scenario "a short lease outlasts three hung servers" and the next, `TestShortLeaseThatTheCellChoseOutlastsHungServers`, `test_hung_servers_are_passed_by_the_lease_that_the_cell_chose`, `TestACallSearchesInTimeThoughItsProxyHasBeenBusy`, and its namesake in `test_monitor.py`.
 
 ## Cost
 
 Where servers are only slow, a session with a lease under 8 s begins its first five handshakes sooner. A waiting call leaves a proxy that is really busy up to 1.5 s sooner. Neither was measured with a large fleet.
 
-More than four hung servers still take over 5 s. A client cannot tell them from crowded ones, which more handshakes would crowd further, and no faster pace was tried.
+Later waits grow from that shorter one too. With a lease of 3 s, five hung servers and a proxy with no master, the scenario's worst case fell from about 7.2 s to 4.2 s, which is still over the lease.
+Seed 620003 of the recorded check had those six faults, but was not run again.
+
+With the default lease, more than four hung servers still take over 5 s. A client cannot tell them from crowded ones, which more handshakes would crowd further, and no faster pace was tried.

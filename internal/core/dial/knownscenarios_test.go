@@ -45,3 +45,12 @@ func TestKnownIssueCrowdedServersKeepANewClientFromOneThatIsWell(t *testing.T) {
 		fault p[0-4] hangs-up greet=0.7
 		served 5`)
 }
+
+func TestKnownIssueShortLeaseEndsBeforeAClientPassesMostServers(t *testing.T) {
+	expectToFail(t, `proxies 3
+		sticky
+		lease 3
+		fault p[12] r[012] hung
+		fault p0 no-master
+		served 3 r*`)
+}

@@ -151,7 +151,7 @@ func (d *Dialer) nextHandshakeAt() clock.Instant {
 		return latest.since.Add(stagger)
 	}
 	wait := turn
-	if lease := d.caller.Lease; d.hasSession && lease != 0 && open <= quickHandshakes {
+	if lease := d.caller.Lease; d.hasSession && lease != 0 {
 		wait = min(turn, lease/handshakesPerLease)
 	}
 	for ; open > quickHandshakes && wait < longestWait; open-- {

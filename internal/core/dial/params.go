@@ -27,7 +27,7 @@ const (
 	// A connection has connectTimeout to be made. It has only a turn if it is a second to its server, or beyond maxSlowConnects.
 	connectTimeout  = 8 * turn
 	maxSlowConnects = 12
-	// handshakeTimeout and longestWait together bound the handshakes that are open, at eleven.
+	// handshakeTimeout and longestWait together bound the handshakes that are open, at eleven, or a few more under a short lease.
 	handshakeTimeout = 20 * turn
 	// LongestAttempt is more than any lasts before it is closed.
 	LongestAttempt = connectTimeout + 2*longestWait + handshakeTimeout

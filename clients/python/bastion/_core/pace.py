@@ -137,7 +137,7 @@ class Effort:
         if self.expects_silence:
             return latest.since + STAGGER
         slow = len(greeting) - QUICK_HANDSHAKES
-        wait = min(int(TURN * 1.5**slow), LONGEST_WAIT) if slow > 0 else self.quick_wait
+        wait = min(int(self.quick_wait * 1.5 ** max(slow, 0)), LONGEST_WAIT)
         return latest.since + max(wait, self.crowd_wait) + latest.distance()
 
     def _repeat_handshake_at(self) -> int:
