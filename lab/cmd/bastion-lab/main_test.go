@@ -181,3 +181,18 @@ func TestRefusals(t *testing.T) {
 		}
 	}
 }
+
+func TestRunThatFailsKeepsItsLogs(t *testing.T) {
+	t.Parallel()
+	broken, err := exec.LookPath("false")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range [][]string{{"run", write(t, []byte(brief))}, {"torture", "--duration", "1s"}} {
+		dir := t.TempDir()
+		out, status := lab(t, append(command, "--bastion", broken, "--dir", dir)...)
+		if kept, _ := filepath.Glob(filepath.Join(dir, "*")); status == 0 || len(kept) == 0 || !strings.Contains(out, " in "+kept[0]) {
+			t.Errorf("%s exited %d, and kept %v:\n%s", command[0], status, kept, out)
+		}
+	}
+}

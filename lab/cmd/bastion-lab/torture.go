@@ -51,7 +51,7 @@ lab/internal/torture/README.md has more.`,
 	flags.StringVar(&f.Program, "bastion", "", "the bastion `program` (default: the one beside bastion-lab)")
 	flags.StringVar(&f.Python, "python", "", "use the Python client, from the `directory` that has its package, in place of the Go one")
 	flags.StringVar(&f.Dir, "dir", "", "put the temporary data under this `directory`")
-	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and disks (logs are always kept after a violation)")
+	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and disks (logs are always kept after a failure)")
 	flags.DurationVar(&f.Session, "session-lease", 0, "the cell's session lease (default: by the seed, or with --cell as shipped)")
 	flags.DurationVar(&f.Cache, "cache-lease", 0, "the cell's cache lease, likewise")
 	flags.DurationVar(&f.Grace, "grace", 0, "the cell's grace period, likewise")

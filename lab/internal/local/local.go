@@ -99,7 +99,13 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	if cfg.Keep {
 		r.Report("logs and histories will be kept in %s", r.dir)
 	} else {
-		defer func() { err = errors.Join(err, os.RemoveAll(r.dir)) }()
+		defer func() {
+			if hasFailed := err != nil || result.Err() != nil; hasFailed && ctx.Err() == nil {
+				r.Report("logs and histories are kept in %s", r.dir)
+				return
+			}
+			err = errors.Join(err, os.RemoveAll(r.dir))
+		}()
 	}
 	if err := r.secure(); err != nil {
 		return nil, err

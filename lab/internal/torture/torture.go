@@ -52,7 +52,7 @@ type Config struct {
 	// Rules adds clients of quotas, and of ZooKeeper's ACLs, TTLs and containers, to a cell of the run's own.
 	Rules bool
 	// Dir is where the run makes its temporary directory, "" for the usual
-	// place. The logs are left there after a violation, and always with Keep.
+	// place. The logs are left there after a violation or an error, and always with Keep.
 	Dir    string
 	Keep   bool
 	Report func(format string, args ...any)
@@ -94,7 +94,7 @@ func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
 	if err = errors.Join(err, ctx.Err()); err == nil {
 		r.judge()
 	}
-	if cfg.Keep || r.result.Violations > 0 || len(r.history.Faults) > 0 && err != nil && ctx.Err() == nil {
+	if hasFailed := r.result.Violations > 0 || err != nil && ctx.Err() == nil; hasFailed || cfg.Keep {
 		r.result.Kept = r.dir
 		if err != nil {
 			err = fmt.Errorf("%w\nlogs are in %s", err, r.dir)
