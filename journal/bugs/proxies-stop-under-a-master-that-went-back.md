@@ -15,6 +15,8 @@ The first condition alone was rejected: the follower may be an image too, and a 
 and at version 3 a proxy trusts no more than the follower's own port does.
 
 A proxy that starts under an old master still refuses it, and says to upgrade the replicas first. It has no sessions to lose, and that is the documented order.
+An independent test of the fix found that running proxies also stop if no new replica is left to follow the old master. They could trust any member that their last master listed,
+but one member's old image, with former members' images elsewhere, would then give their clients the past. So that stays open.
 
 ## Tests
 

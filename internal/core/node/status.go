@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -59,7 +61,9 @@ func (n *Node) Cell() uint64 { return n.consensus.Cell() }
 // Lineage returns what tells this cell from those that it was restored from, and from their other restorations.
 func (n *Node) Lineage(now clock.Instant) *pb.Welcome {
 	hasMaster := n.halted == nil && n.consensus.Status(now).Master != ""
-	return &pb.Welcome{CellId: n.Cell(), Ancestors: n.consensus.Ancestors(), NoMaster: !hasMaster}
+	// Earlier releases' restores left the incarnation only in the state.
+	ancestors := address.WithIncarnation(n.consensus.Ancestors(), state.Incarnation(n.state.Revision()))
+	return &pb.Welcome{CellId: n.Cell(), Ancestors: ancestors, NoMaster: !hasMaster}
 }
 
 // ID returns the ids of this replica and its cell. Each is zero until it is known.

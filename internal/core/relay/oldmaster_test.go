@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestOldMasterIsTrustedOnlyInACellThatWasSeenToServeAtTheFloor(t *testing.T) {
@@ -34,4 +36,18 @@ func TestOldMasterIsTrustedOnlyInACellThatWasSeenToServeAtTheFloor(t *testing.T)
 			t.Errorf("when %s, it is trusted: %v", name, got)
 		}
 	}
+}
+
+func TestKnownIssueProxyStopsWithTheLastReplicaOfItsRelease(t *testing.T) {
+	w := newRecorder(1)
+	w.BelongTo(2)
+	members := []*pb.Address{{Name: "new"}, {Name: "old"}, {Name: "other"}}
+	w.FromReplica("new", &pb.Downlink{Report: &pb.Report{CellId: 2, Master: "new", Replicas: members, Status: &pb.ReplicaStatus{Epoch: 5, Version: 3}}})
+	w.LinkDown("new")
+	knownbug.Expect(t, func() error {
+		if !w.TrustsOldMaster("old") {
+			return errors.New("it refuses the members that are left")
+		}
+		return nil
+	})
 }

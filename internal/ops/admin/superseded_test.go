@@ -15,7 +15,7 @@ import (
 )
 
 // returnBesideRestored stops a cell of three, restores it at its first address, and starts its other two replicas again.
-// The restored cell has a master unless it has absent members.
+// The restored cell has a master unless it has absent members. If it is not the first incarnation, the old cell is.
 func returnBesideRestored(ctx context.Context, t *testing.T, how Restoration, absent ...replica.Member) *testcell.Cell {
 	dir := t.TempDir()
 	cell, err := testcell.Start(3, replica.Config{})
@@ -23,10 +23,13 @@ func returnBesideRestored(ctx context.Context, t *testing.T, how Restoration, ab
 	t.Cleanup(func() { must(t, cell.Close()) })
 	_, err = cell.AwaitHealthy()
 	must(t, err)
-	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(dir, "backup"))
+	summary, err := Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(dir, "backup"))
 	must(t, err)
 	for _, r := range cell.Replicas {
 		must(t, r.Close())
+	}
+	if how.Incarnation > 1 {
+		restoreAsEarlierReleasesDid(t, cell, filepath.Join(dir, "backup"), summary)
 	}
 	restored := &cell.Configs[0]
 	restored.Cell = "restored"
@@ -44,6 +47,24 @@ func returnBesideRestored(ctx context.Context, t *testing.T, how Restoration, ab
 	return cell
 }
 
+// restoreAsEarlierReleasesDid keeps no incarnation among the ancestors. It runs the cell, and stops it.
+func restoreAsEarlierReleasesDid(t *testing.T, cell *testcell.Cell, backup string, summary Summary) {
+	for i := range cell.Configs {
+		cfg := &cell.Configs[i]
+		cfg.Cell += ".1"
+		cfg.Dir += ".1"
+		cfg.Ancestors = summary.Lineage()
+		_, err := Restore(backup, Restoration{Incarnation: 1, AsCopy: true}, *cfg, nil)
+		must(t, err)
+		must(t, cell.Restart(i))
+	}
+	_, err := cell.AwaitHealthy()
+	must(t, err)
+	for _, r := range cell.Replicas {
+		must(t, r.Close())
+	}
+}
+
 func addressOfOld(cell *testcell.Cell) string {
 	old := cell.Configs[1]
 	return old.Cell + "@" + old.Members[1].Addr + "," + old.Members[2].Addr
@@ -51,8 +72,17 @@ func addressOfOld(cell *testcell.Cell) string {
 
 func TestOldCellHaltsWhenItMeetsItsSuccessor(t *testing.T) {
 	t.Parallel()
+	wantOldCellHalted(t, Restoration{Incarnation: 1})
+}
+
+func TestOldCellThatAnEarlierReleaseRestoredHaltsToo(t *testing.T) {
+	t.Parallel()
+	wantOldCellHalted(t, Restoration{Incarnation: 2})
+}
+
+func wantOldCellHalted(t *testing.T, how Restoration) {
 	ctx := withLongTimeout(t)
-	cell := returnBesideRestored(ctx, t, Restoration{Incarnation: 1})
+	cell := returnBesideRestored(ctx, t, how)
 	for halted := 0; halted < 2; clock.Sleep(ctx, 10*time.Millisecond) {
 		status, err := bastion.FetchStatus(ctx, addressOfOld(cell))
 		must(t, err)
