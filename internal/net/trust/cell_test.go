@@ -80,6 +80,7 @@ func (c cell) write(name, file, text string) {
 
 type server struct {
 	addr  string
+	port  net.Listener
 	creds *trust.Credentials
 	mu    sync.Mutex
 	log   strings.Builder
@@ -107,6 +108,7 @@ func (c cell) serve(name string) *server {
 	s := &server{addr: tcp.Addr().String(), creds: creds}
 	log := slog.New(slog.NewTextHandler(s, nil))
 	l := creds.Listener(tcp, trust.Port{Log: log})
+	s.port = l
 	var running sync.WaitGroup
 	running.Go(func() { creds.Watch(c.t.Context(), log) })
 	running.Go(func() {

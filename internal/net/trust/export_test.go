@@ -1,10 +1,15 @@
 package trust
 
 import (
+	"context"
 	"log/slog"
 	"maps"
+	"net"
+	"runtime"
 	"slices"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
 // ReviewAt reviews the open connections as Watch would at that time.
@@ -25,4 +30,12 @@ func (c *Credentials) RevokedNow() []string {
 	c.readAt = time.Time{}
 	b, _ := c.current()
 	return slices.Sorted(maps.Keys(b.revoked))
+}
+
+// Crowd takes, for good, every place in which a listener's clients compute.
+func Crowd(l net.Listener) {
+	for range max(1, runtime.GOMAXPROCS(0)/4) {
+		l.(*listener).firstSteps.Enter(context.Background(), fair.Owner{})
+		l.(*listener).laterSteps.Enter(context.Background(), fair.Owner{})
+	}
 }

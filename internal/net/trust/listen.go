@@ -42,8 +42,8 @@ type listener struct {
 	port     Port
 	refusals *RefusalLog
 
-	firstSteps, servers firstStepQueue
-	laterSteps          *fair.CPUScheduler
+	firstSteps, servers     firstStepQueue
+	laterSteps, serverSteps *fair.CPUScheduler
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -65,6 +65,7 @@ func (c *Credentials) Listener(l net.Listener, port Port) net.Listener {
 	}
 	s := &listener{Listener: l, creds: c, port: port, refusals: NewRefusalLog(port.Log), ready: make(chan net.Conn)}
 	s.firstSteps.CPUScheduler, s.servers.CPUScheduler, s.laterSteps = newScheduler(), newScheduler(), newScheduler()
+	s.serverSteps = newScheduler()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.accept)
 	return s
@@ -113,6 +114,7 @@ func (l *listener) handshake(nc net.Conn, cfg *tls.Config) bool {
 	ctx, cancel := context.WithTimeout(connContext(nc), handshakeTimeout)
 	defer cancel()
 	paced := newPacedConn(ctx, nc, l.laterSteps)
+	paced.ifServer = l.serverSteps
 	records := &recordConn{Conn: paced}
 	conn := tls.Server(records, cfg)
 	stop := context.AfterFunc(l.ctx, func() { _ = nc.Close() })

@@ -8,6 +8,7 @@ package trust
 // hundred times more expensive than an honest one, so addresses share time, not turns.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -45,6 +46,8 @@ type pacedConn struct {
 	from  fair.Owner
 	then  *fair.CPUScheduler // for all steps but the one that begin starts
 	leave func()             // nil unless it is in a scheduler
+
+	ifServer *fair.CPUScheduler // replaces then, if the first bytes offer serverProtocol; nil after those
 }
 
 // newPacedConn paces from the first byte, since even to parse a caller's hello takes time if thousands come at once.
@@ -77,6 +80,10 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	c.leaveScheduler()
 	n, err := c.Conn.Read(p)
 	if c.then != nil && n > 0 {
+		if c.ifServer != nil && bytes.Contains(p[:n], []byte(serverProtocol)) { // to parse them would take a turn among the crowd
+			c.then = c.ifServer
+		}
+		c.ifServer = nil
 		c.leave = c.then.Enter(c.ctx, c.from)
 		if c.leave == nil {
 			return 0, errBusy

@@ -195,6 +195,13 @@ func TestThoseWhoStallInAHandshakeDelayNobody(t *testing.T) {
 	wantClosed(t, first)
 }
 
+func TestAServerWaitsBehindNoClientAtAnyStep(t *testing.T) {
+	c := newCell(t)
+	p1 := c.serve("p1")
+	trust.Crowd(p1.port)
+	p1.want(t, c.load("proxy", "p2").ServerDialer(plain), "p2,resumed=false")
+}
+
 // loadIn2000 holds a certificate to the rules for a caller's, in a bubble whose wall clock shows the year 2000.
 func loadIn2000(t *testing.T, dir string) (err error) {
 	synctest.Test(t, func(*testing.T) { _, err = trust.Load(dir) })
