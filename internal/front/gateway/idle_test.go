@@ -19,13 +19,13 @@ import (
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/front/web"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func TestAnIdleWatchIsNeverSilentForLong(t *testing.T) {
-	c := startCell(t, 1, replica.Config{})
+// startImpatient starts a gateway that is never silent for over 20 ms. It has been cut off for as long as cutOff says.
+func startImpatient(t *testing.T, c *cell, cutOff *atomic.Int64) *httptest.Server {
 	sessions := caller.NewSessionPool(c.Replicas[0].Addr(), c.Replicas[0].Dialer())
 	t.Cleanup(sessions.Close)
-	var cutOff atomic.Int64
 	mux := http.NewServeMux()
 	front.Register(mux, front.Config{
 		Sessions: sessions, Timeout: time.Minute, MaxSilence: 20 * time.Millisecond,
@@ -33,6 +33,27 @@ func TestAnIdleWatchIsNeverSilentForLong(t *testing.T) {
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
+	return server
+}
+
+func TestKnownIssueIdlePollFailsWithStatus200(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	var cutOff atomic.Int64
+	response := c.post(startImpatient(t, c, &cutOff).Listener.Addr().String(), "Poll", "", `{"known": 0, "path": "/f"}`)
+	cutOff.Store(int64(time.Hour))
+	_, err := io.ReadAll(response.Body)
+	knownbug.Expect(t, func() error {
+		if response.StatusCode == http.StatusOK {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestAnIdleWatchIsNeverSilentForLong(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	var cutOff atomic.Int64
+	server := startImpatient(t, c, &cutOff)
 	idlePoll := func(path string) io.Reader {
 		body := c.post(server.Listener.Addr().String(), "Poll", "", `{"known": 0, "path": "`+path+`"}`).Body
 		equal(c, string(must(io.ReadAll(io.LimitReader(body, 2)))), "  ")
