@@ -189,3 +189,24 @@ With 100 ms added to each fsync, the first test failed in the same way; the seco
 - The tests that keep time now begin with `sync`.
 - The first test wanted the very first error to give the refusal, but a restart of over 3 s rightly puts the client in jeopardy before it has been refused. Now every read must fail, with jeopardy alone until one gives the refusal. Its grace period covers a slow restart.
 - The second is not about leases, and now has long ones. So an expiry can no longer do the work of the close that it tests.
+
+An independent review found the first weaker than before: it passed with a client that gave the reason only once its session had expired. The reason must now come with the jeopardy.
+
+## Slow disks and frozen processes, at cell version 7
+
+We added delays to the syncs of the log and of small files (`go test -overlay`), on four cores that other tests shared.
+
+| tests | condition | failures |
+|---|---|---|
+| the public packages, the commands, Python, the fronts, the operator's tools and the replica | 30 ms a sync, and 1 s for one in 60 or 100 | none, in one run |
+| those that are new since `10c139ec`, outside the cores and the lab, under the race detector | 10 ms, and 1 s for one in 150; the test's process frozen for up to 0.7 s every 2 s | none, in two or three runs |
+| the commands, Python, the fronts and the operator's tools | every disk stalled for 2 s in each 13 | none, in one run |
+| the public packages | every disk stalled for 4 s in each 9 | five tests of `coord` in one run; none in three runs after [a fix in the system](bugs/stall-of-the-disks-prolonged-an-election.md) |
+
+Four tests had been changed just before, and had an independent review:
+
+- `TestPagesInABrowserWithHostileNames` ignores what Chromium's own pages log. It still fails on an error in ours.
+- The replica's `tamper` forges no sum in a store of a version that keeps none.
+- Each seed of the gateway's odd requests has a minute of its own, since together they wait for the disk hundreds of times.
+- `TestOneAddressCannotTakeEveryPlace` excused a trial of 2 to 5 s, since a caller that has been silent for 2 s rightly makes way. That was weaker: it passed a server that let nobody in until it had dropped the crowd at 2 s.
+  Now so slow a trial is made again, up to four in all, and only the original assertion passes the test.
