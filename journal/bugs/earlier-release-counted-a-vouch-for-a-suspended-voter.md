@@ -7,7 +7,7 @@
 **Cause.** Only the candidate kept the rule. One of `10c139ec` counts any voter that is vouched for as sure, itself too.
 
 **Fix.** No vouch is used with such a release (`consensus/oldmaster.go`). A replica that is vouched for tells it that it is unproven, and a candidate of that release that is vouched for gets no vote.
-`bastion vouch` also refuses a replica of that release while status blames a suspension.
+`bastion vouch` also refuses a replica of that release (`TestEarlierReleaseIsNotVouchedFor`). At first it did so only once status blamed a suspension, and a second test lost a write by vouching sooner.
 
 To do this only for a suspended voter would not be safe. A voter helps only a candidate whose log is at least as long as its own, and the suspension may be in the part that it lacks.
 
@@ -15,4 +15,4 @@ To do this only for a suspended voter would not be safe. A voter helps only a ca
 
 **Tests.** `TestEarlierReleaseIsNotToldOfAVouch` and `TestVouchedCandidateOfAnEarlierReleaseGetsNoVote`, each with a mutant.
 
-**Cost.** If a cell needs a vouch in the middle of an upgrade, a replica with the longest log must be upgraded first. Status names it.
+**Cost.** If a cell needs a vouch in the middle of an upgrade, those that are vouched for must be upgraded first, and so must one with the longest log. The command and status name them.

@@ -26,8 +26,7 @@ func vouchAdvice(names ...string) string {
 // AdvisesVouch reports whether a Status.Detail names the command with which an operator can end the wait.
 func AdvisesVouch(reason string) bool { return strings.Contains(reason, vouchCommand) }
 
-// BlamesSuspension reports whether a Status.Detail says that the cell needs a suspended voter.
-func BlamesSuspension(reason string) bool { return strings.Contains(reason, suspensionReason) }
+func blamesSuspension(reason string) bool { return strings.Contains(reason, suspensionReason) }
 
 // explain says why e has not been won, by the first membership in which it lacks a quorum. If there it only
 // awaits a replica with a longer log, it goes on to the later memberships, unless that log may replace them.
@@ -35,7 +34,7 @@ func (e *election) explain() string {
 	if reason := e.explainOldVouch(); reason != "" {
 		return reason
 	}
-	if reason := e.reasonOfLongerLog(BlamesSuspension); reason != "" && !AdvisesVouch(reason) {
+	if reason := e.reasonOfLongerLog(blamesSuspension); reason != "" && !AdvisesVouch(reason) {
 		return reason // our log may lack that suspension, and lead us to advise a vouch that would not help
 	}
 	memberships := e.log.electorate.memberships

@@ -85,7 +85,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
 		msg.Commit, msg.CommitTerm = n.log.position.Index, n.log.position.Term
 		msg.Index, msg.LogTerm = n.log.electorate.changeIndex, n.log.electorate.changeTerm
-		if reason := n.follower.waitReason; msg.Reject && (AdvisesVouch(reason) || BlamesSuspension(reason)) {
+		if reason := n.follower.waitReason; msg.Reject && (AdvisesVouch(reason) || blamesSuspension(reason)) {
 			msg.Reason = reason
 		}
 	case msg.Term == n.follower.master.term:

@@ -107,7 +107,7 @@ func (e *election) explainOldVouch() string {
 		if r == nil || r.SupportsVersion7 {
 			continue
 		}
-		if e.self.state == vouched || r.RejoinState == vouched || BlamesSuspension(r.Reason) {
+		if e.self.state == vouched || r.RejoinState == vouched || blamesSuspension(r.Reason) {
 			return fmt.Sprintf("%s has a longer log, and runs an earlier release, which cannot safely be elected on a vouch: "+
 				"upgrade it, and start any missing replicas", m.Name)
 		}

@@ -88,7 +88,7 @@ func (r *rejoin) noteEntry(index, term uint64) {
 }
 
 // NeedsEveryVoter reports whether the cell needs a suspended voter, so that no vouch can make up for a silent one.
-func (n *Node) NeedsEveryVoter() bool { return BlamesSuspension(n.follower.waitReason) }
+func (n *Node) NeedsEveryVoter() bool { return blamesSuspension(n.follower.waitReason) }
 
 // weighLoss returns the worth of a lost run's answer.
 func (c runInfo) weighLoss() support {

@@ -54,6 +54,9 @@ type addressLists struct {
 	wary      map[string]int           // for how many more exchanges each member's answers may come from another address than the log's
 	strangers map[string]clock.Instant // until when status tells of a disk with no id that has answered there
 
+	calledElsewhere map[memberKey]bool       // at any time in this run
+	emptyAtLogged   map[string]clock.Instant // until when a disk with no id says that it is where the log has its name
+
 	byMember map[string]addressList
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
 	dueAt    clock.Instant            // listEvery after the last exchange
@@ -178,7 +181,7 @@ func (l *addressLists) callAt(m consensus.Member, members []consensus.Member) st
 	given := func(name string) string { return pb.FindAddress(l.given, name).GetAddr() }
 	hasMoved := func(self consensus.Member) bool { return self.Name == l.name && self.Addr != given(l.name) }
 	addr := cmp.Or(l.unlogged[m.Name], l.soughtAt(m), m.Addr)
-	if stays := l.stays[m.Name] > l.dueAt; !stays && slices.ContainsFunc(members, hasMoved) {
+	if stays := max(l.stays[m.Name], l.emptyAtLogged[m.Name]) > l.dueAt; !stays && slices.ContainsFunc(members, hasMoved) {
 		return cmp.Or(given(m.Name), addr)
 	}
 	return addr
@@ -186,36 +189,42 @@ func (l *addressLists) callAt(m consensus.Member, members []consensus.Member) st
 
 // noteCalls updates wary, which outlasts a call for as long as its connection may.
 func (l *addressLists) noteCalls(members []consensus.Member) {
-	wary := map[string]int{}
+	wary, called := map[string]int{}, map[memberKey]bool{}
 	for _, m := range members {
 		wary[m.Name] = max(l.wary[m.Name]-1, 0)
 		if l.callAt(m, members) != m.Addr {
 			wary[m.Name] = searchTurn / 4
 		}
+		called[keyOf(m)] = l.calledElsewhere[keyOf(m)] || wary[m.Name] > 0
 	}
 	l.wary = wary
+	l.calledElsewhere = called
 }
 
-// distrusts reports whether a message may come from a former member, at an address that the log does not have (P13).
-func (l *addressLists) distrusts(msg *pb.PeerMessage, c *consensus.Node) bool {
+// screen takes a message, and reports false if it may come from a former member, at an address that the log does not have (P13).
+func (l *addressLists) screen(now clock.Instant, msg *pb.PeerMessage, c *consensus.Node) bool {
 	if !consensus.MayBeFromFormerMember(msg) {
-		return false
+		return true
 	}
 	members := c.Position().Members()
 	i := slices.IndexFunc(members, func(m consensus.Member) bool { return m.Name == msg.From })
 	if i < 0 {
-		return false
+		return true
 	}
-	m, listed := members[i], pb.FindAddress(l.given, msg.From)
-	isElsewhere := listed != nil && listed.Addr != m.Addr && msg.OwnAddress == listed.Addr // however late its answer is
-	return isElsewhere || l.wary[m.Name] > 0 || l.callAt(m, members) != m.Addr             // mutant:vouch-distrusts
-}
-
-func (l *addressLists) noteStranger(now clock.Instant, name string) {
 	if l.strangers == nil {
 		l.strangers = map[string]clock.Instant{}
+		l.emptyAtLogged = map[string]clock.Instant{}
 	}
-	l.strangers[name] = now.Add(2 * searchTurn * listEvery)
+	m := members[i]
+	mayBeLate := l.calledElsewhere[keyOf(m)] && l.listsElsewhere(m) && msg.OwnAddress == pb.FindAddress(l.given, m.Name).GetAddr()
+	isSuspect := mayBeLate || l.wary[m.Name] > 0 || l.callAt(m, members) != m.Addr // mutant:vouch-distrusts
+	switch {
+	case msg.OwnAddress == m.Addr: // the list may only spell that differently, which a call there will show
+		l.emptyAtLogged[m.Name] = now.Add(listLife)
+	case isSuspect:
+		l.strangers[m.Name] = now.Add(2 * searchTurn * listEvery)
+	}
+	return !isSuspect
 }
 
 // describeStranger advises the operator if a member is silent, and a disk with no id has answered under its name at its listed address.

@@ -208,7 +208,7 @@ func TestEmptyDiskIsNotHeardAtAnAddressThatOnlyAListHas(t *testing.T) {
 		isStranger         bool
 	}{
 		{"a replica that has moved calls there", "c:2", "", true},
-		{"its answer comes long after the call", "c:1", "a:2", true},
+		{"it was called only where the log has it", "c:1", "a:2", false},
 		{"it is where the log has it", "c:1", "a:1", false},
 	} {
 		c := newCellWith(t, 3, 0, foundersList...)
@@ -220,5 +220,22 @@ func TestEmptyDiskIsNotHeardAtAnAddressThatOnlyAListHas(t *testing.T) {
 		if got := r.isTakenForAStranger(test.theirs); got != test.isStranger {
 			t.Errorf("%s: got %v", test.what, got)
 		}
+	}
+}
+
+func TestEmptyDiskThatClaimsTheLoggedAddressIsCalledThere(t *testing.T) {
+	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:1"}, &pb.Address{Name: "c", Addr: "c:2"})
+	c.network = func(*pb.PeerMessage) *pb.PeerMessage { return nil }
+	r := c.replicas[2]
+	for range 30 {
+		if c.run(100 * time.Millisecond); r.isTakenForAStranger("a:1") {
+			t.Fatal("status asks for a vouch")
+		}
+	}
+	if got := pb.FindAddress(r.node.Replicas(), "a").GetAddr(); got != "a:1" {
+		t.Errorf("it is called at %s", got)
+	}
+	if !r.isTakenForAStranger("a:2") {
+		t.Error("a late answer from the listed address is heard")
 	}
 }

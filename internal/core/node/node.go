@@ -172,8 +172,7 @@ func (n *Node) Prefetch(batches []master.Screened) {
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case n.halted != nil:
-	case n.lists.distrusts(m, n.consensus):
-		n.lists.noteStranger(now, m.From)
+	case !n.lists.screen(now, m, n.consensus):
 	case len(m.Addresses) > 0:
 		if n.consensus.FromMember(m) {
 			n.lists.hear(now, n.consensus.Position().Members(), m.From, m.FromId, m.Addresses)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -43,8 +44,18 @@ func (c Cell) vouchForEach(ctx context.Context, vouch func(context.Context, bast
 	return err
 }
 
+// vouch refuses a release that would count a suspended voter on this word. No status can show that a replica is not suspended.
 func (c Cell) vouch(ctx context.Context, status bastion.Status, name string) error {
-	if predatesVouchEmpty(statusOf(status, name)) && needsSuspendedVoter(status) {
+	r := statusOf(status, name)
+	isUnsafe := predatesVouchEmpty(r) && r.NewestVersion >= node.HistoryVersion
+	if r.NewestVersion == 0 { // it may have just started
+		reply, err := c.ask(ctx, status, name, &pb.AdminRequest{AddressOf: name})
+		isUnsafe = reply.GetError() != nil
+		if err != nil && !isUnsafe {
+			return err
+		}
+	}
+	if isUnsafe {
 		return pb.Errorf(pb.Code_CONFLICT, "it runs an earlier release, in which a vouch for a suspended voter can lose writes: upgrade it first")
 	}
 	_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
@@ -105,10 +116,6 @@ const vouchEmptyVersion = 7
 
 func predatesVouchEmpty(r bastion.ReplicaStatus) bool {
 	return r.NewestVersion != 0 && r.NewestVersion < vouchEmptyVersion
-}
-
-func needsSuspendedVoter(status bastion.Status) bool {
-	return slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.BlamesSuspension(r.Detail) })
 }
 
 // vouchToTheOthers gives the word about an empty disk to the upgraded replicas, which alone wait for it.

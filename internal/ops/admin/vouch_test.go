@@ -40,8 +40,8 @@ func TestVouchForAnEmptyDiskGoesOnlyWhereItIsMeant(t *testing.T) {
 	must(t, c.vouchEmpty(withLongTimeout(t), status, cfg.Name+"="+addr))
 }
 
-func TestEarlierReleaseIsNotVouchedForBesideASuspension(t *testing.T) {
-	old := bastion.ReplicaStatus{Name: "r1", NewestVersion: 6, Detail: "only a master can end the suspension of r1"}
+func TestEarlierReleaseIsNotVouchedFor(t *testing.T) {
+	old := bastion.ReplicaStatus{Name: "r1", NewestVersion: 6}
 	err := Cell{}.vouch(t.Context(), bastion.Status{Replicas: []bastion.ReplicaStatus{old}}, old.Name)
 	if err == nil || !strings.Contains(err.Error(), "upgrade it first") {
 		t.Errorf("got %v", err)
