@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // cutOffHolder returns a client that holds the lock /l and cannot reach the cell.
@@ -64,8 +65,17 @@ func TestCloseFailsIfTheGracePeriodEndsFirst(t *testing.T) {
 // The cell grants so many claims, and ends a session that has them, over several log entries.
 func TestThousandsOfSharedLocksAreGrantedAndThenClosed(t *testing.T) {
 	t.Parallel()
+	// No expiry can do the work of the close.
+	grantAndCloseSharedLocks(t, bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute)))
+}
+
+func TestThousandsOfSharedLocksHoldUpNoRenewal(t *testing.T) {
+	testcell.InMemory(t)
+	grantAndCloseSharedLocks(t, bastiontest.Start(t))
+}
+
+func grantAndCloseSharedLocks(t *testing.T, cell *bastiontest.Cell) {
 	const claims = 1500
-	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
 	ctx, writer, reader := cell.Context(), cell.Dial(), cell.Dial()
 	held := expect.That(writer.Acquire(ctx, "/l", bastion.CreateIfAbsent())).OK(t)
 	results := make(chan error, claims)

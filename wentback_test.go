@@ -56,13 +56,16 @@ func TestCellThatGoesBackInTimeIsRefused(t *testing.T) {
 		t.Errorf("the cell issues %d after it had issued %d; %v", next, lost, err)
 	}
 
-	// After a slow restart its lease has run out before it is refused.
+	// After a slow restart its lease has run out before it is refused. But the cell is serving now, so P10's time applies.
+	deadline := time.Now().Add(5 * time.Second)
 	for isRefused := false; !isRefused; {
 		file, err := direct.Fetch(ctx, "/file")
 		if !errors.Is(err, bastion.ErrJeopardy) || !clock.Sleep(ctx, 10*time.Millisecond) {
 			t.Fatalf("the client that wrote the new value reads %+v, %v", file, err)
 		}
-		isRefused = saysSo(err)
+		if isRefused = saysSo(err); !isRefused && time.Now().After(deadline) {
+			t.Fatalf("the client has not been told why, but only %v", err)
+		}
 	}
 	<-direct.Done()
 	if _, err := direct.Redial(ctx); !errors.Is(err, bastion.ErrInvalid) || !saysSo(err) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/election"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 const dir = "/storage/primary"
@@ -159,16 +160,16 @@ func TestAddressGoesWithTheSessionDespiteLockDelay(t *testing.T) {
 // Candidates give up on their calls at every stage. An address that outlived
 // its lock would stop the next winner from publishing, or be seen as stale.
 func TestCandidatesThatTimeOutLeaveNoAddressBehind(t *testing.T) {
-	t.Parallel()
+	testcell.InMemory(t)
 	cell := bastiontest.Start(t, bastiontest.Leases(12*time.Second, time.Minute))
-	observer := cell.Dial()
+	ctx, observer := cell.Context(), cell.Dial()
 	var terms atomic.Int64
 	var candidates sync.WaitGroup
 	for range 3 {
 		c := cell.Dial()
 		candidates.Go(func() {
-			for terms.Load() < 200 && !t.Failed() {
-				if err := leadBriefly(cell.Context(), c); err != nil {
+			for terms.Load() < 200 && !t.Failed() && ctx.Err() == nil {
+				if err := leadBriefly(ctx, c); err != nil {
 					t.Error(err)
 				}
 				terms.Add(1)
@@ -178,7 +179,6 @@ func TestCandidatesThatTimeOutLeaveNoAddressBehind(t *testing.T) {
 	cell.FailOver()
 	candidates.Wait()
 
-	ctx := cell.Context()
 	expect.That(election.Campaign(ctx, observer, dir)).OK(t)
 	expect.That(election.Current(ctx, observer, dir)).Fails(t, election.ErrNoLeader)
 }

@@ -210,3 +210,8 @@ Four tests had been changed just before, and had an independent review:
 - Each seed of the gateway's odd requests has a minute of its own, since together they wait for the disk hundreds of times.
 - `TestOneAddressCannotTakeEveryPlace` excused a trial of 2 to 5 s, since a caller that has been silent for 2 s rightly makes way. That was weaker: it passed a server that let nobody in until it had dropped the crowd at 2 s.
   Now so slow a trial is made again, up to four in all, and only the original assertion passes the test.
+
+## Replacements that were weaker
+
+An independent check of every test changed since `10c139ec` found six replacements that had lost something, and broke the product to show it for five.
+They are as strict again. Two that had been given longer limits for slow disks have their old limits back, and keep their cells in a tmpfs.

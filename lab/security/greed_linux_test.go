@@ -82,16 +82,17 @@ func TestCallersLeaveAReplicaDescriptorsOfItsOwn(t *testing.T) {
 
 func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
 	// A caller that has been silent for stalledAfter rightly makes way if the server is full, so a slower trial shows nothing.
+	// Only a crowd that was itself slow excuses one. The other caller's wait is what is tested.
 	const stalledAfter, trials = 2 * time.Second, 4
 	proxy := servers[1]
 	for port, addr := range map[string]string{"frames": proxy.Addr, "http": proxy.HTTP} {
 		t.Run(port, func(t *testing.T) {
 			for trial := 1; ; trial++ {
-				took, crowdStayed := callBesideACrowd(t, addr)
+				gathered, took, crowdStayed := callBesideACrowd(t, addr)
 				if crowdStayed {
 					return
 				}
-				if took < stalledAfter || trial == trials {
+				if gathered < stalledAfter/2 || took < stalledAfter || trial == trials {
 					t.Fatalf("another caller got in only once the crowd had been given up, after %v", took)
 				}
 			}
@@ -101,7 +102,7 @@ func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
 
 // callBesideACrowd fills a port with silent callers from one address, and then calls it from another.
 // It reports whether the first of the crowd was still connected after that.
-func callBesideACrowd(t *testing.T, addr string) (took time.Duration, crowdStayed bool) {
+func callBesideACrowd(t *testing.T, addr string) (gathered, took time.Duration, crowdStayed bool) {
 	const places = 4096
 	admin, to := holder("admin"), netip.MustParseAddrPort(addr)
 	crowd := boundSockets(t, places+1)
@@ -112,9 +113,10 @@ func callBesideACrowd(t *testing.T, addr string) (took time.Duration, crowdStaye
 			t.Fatal(err)
 		}
 	}
+	gathered = time.Since(began)
 	must(admin.dial(within(t), addr)).Close()
 	_, _, err := unix.Recvfrom(crowd[0], make([]byte, 1), unix.MSG_DONTWAIT)
-	return time.Since(began), errors.Is(err, unix.EAGAIN)
+	return gathered, time.Since(began), errors.Is(err, unix.EAGAIN)
 }
 
 func closeSockets(sockets []int) {

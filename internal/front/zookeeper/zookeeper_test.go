@@ -97,11 +97,7 @@ func (c client) receive() *zkpacket.Reader { return c.read(c.read(jute.LengthSiz
 func (c client) expectReply(xid int) *zkpacket.Reader {
 	c.t.Helper()
 	r := c.receive()
-	got, _, code := r.Header()
-	if got == zkpacket.PingXid && got != xid { // a client that is not being read is presumed to ping
-		return c.expectReply(xid)
-	}
-	if got != xid || code != 0 {
+	if got, _, code := r.Header(); got != xid || code != 0 {
 		c.t.Fatalf("got #%d with the code %d, and not #%d", got, code, xid)
 	}
 	return r

@@ -42,6 +42,16 @@ func writeOldDoubt(t *testing.T, dir string) {
 	must(t, os.WriteFile(filepath.Join(dir, "MARKS"), label, 0o600))
 }
 
+func TestDoubtOfAnEarlierReleaseKeepsAReplicaFromBeingReady(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{})
+	must(t, cell.Replicas[2].Close())
+	writeOldDoubt(t, cell.Configs[2].Dir)
+	must(t, cell.Restart(2))
+	if err := cell.Replicas[2].Ready(); err == nil || !strings.Contains(err.Error(), "in doubt: at log entry 7 the hashes are a doubt") {
+		t.Errorf("after a restart it says %v", err)
+	}
+}
+
 func TestWrongStoreIsNotBackedUp(t *testing.T) {
 	ctx, cell := startFive(t)
 	c, err := bastion.Dial(ctx, cell.Addrs())
