@@ -52,7 +52,7 @@ type conn struct {
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
 	lastPacketAt clock.Instant
-	pingsRarely  bool // its last ping came after half of its timeout, as Rust's do
+	pingsOften   bool // so it is of a library that tells pongs from replies
 
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results

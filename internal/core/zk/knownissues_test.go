@@ -76,15 +76,15 @@ func TestKnownIssueShortChangeOfMasterSuspendsKazoo(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnreadClientThatHasNeverPingedGetsAPong(t *testing.T) {
+func TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.ask(set("/a"))
 	c.unread = true
 	c.pass(timeout / 2)
 	c.renewLast()
 	knownbug.Expect(t, func() error {
-		if slices.Contains(c.heard, "pong") {
-			return errors.New("a library that goes by order alone would take it for the reply")
+		if !slices.Contains(c.heard, "pong") {
+			return errors.New("its library would give the connection up")
 		}
 		return nil
 	})

@@ -245,8 +245,8 @@ func (c *conn) takePing() {
 func (c *conn) noteHabit(q *jute.Request) {
 	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt))
 	c.lastPacketAt = c.front.now
-	if q.Opcode == jute.OpPing && c.phase == serving {
-		c.pingsRarely = silence > c.lease.timeout/2
+	if q.Opcode == jute.OpPing && silence < c.lease.timeout/2 {
+		c.pingsOften = true
 	}
 }
 
@@ -256,7 +256,7 @@ func (c *conn) presumePing() {
 	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
 	if isDue && c.front.out.Unread(c.id) && !c.front.out.Backlogged(c.id) { // mutant:Z1-unread
 		c.lease.hear()
-		if !c.pingsRarely {
+		if c.pingsOften {
 			c.takePing()
 		}
 		c.wake()

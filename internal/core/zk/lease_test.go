@@ -154,27 +154,31 @@ func TestAClientThatMovesIsGreetedThoughARenewalIsLostOrLate(t *testing.T) {
 	c.expect("session of 6s")
 }
 
+func openAndPingAfter(t *testing.T, silence time.Duration) *client {
+	c := newRig(t).open(named("a"))
+	c.pass(silence)
+	c.send(ping)
+	c.renew()
+	c.expect("pong")
+	return c
+}
+
 // Rust's takes a pong for the answer to its oldest request, and each later reply for that to the next.
-func TestAClientThatPingsRarelyGetsNoPongUnasked(t *testing.T) {
-	for silence, want := range map[time.Duration][]string{timeout / 3: {"pong"}, timeout * 2 / 3: nil} {
-		c := newRig(t).open(named("a"))
-		c.pass(silence)
-		c.send(ping)
-		c.renew()
-		c.expect("pong")
+func TestAClientThatMayPingOnlyWhenIdleGetsNoPongUnasked(t *testing.T) {
+	for _, c := range []*client{newRig(t).open(named("a")), openAndPingAfter(t, timeout*2/3)} {
 		c.ask(set("/a"))
 		c.unread = true
 		for range 10 {
 			c.pass(timeout/4 + zk.TickEvery)
 			equal(t, len(c.keepAlives), 1)
 			c.renew()
-			c.expect(want...)
+			c.expect()
 		}
 	}
 }
 
 func TestAClientIsNotSilentWhileTheServerDoesNotReadIt(t *testing.T) {
-	c := newRig(t).open(named("a"))
+	c := openAndPingAfter(t, timeout/3)
 	c.ask(set("/a"))
 	c.unread = true
 	for range 10 {

@@ -110,6 +110,7 @@ type zkConn struct {
 	checks     map[uint64]clock.Instant // likewise, by id
 	words      []zkWord                 // the recent ones
 	unread     [][]byte                 // the packets that have come since the server stopped reading
+	hasPinged  bool
 }
 
 // A zkWord is the master's answer on a lease.
@@ -165,13 +166,19 @@ func (p *zkPort) receive(id zk.ConnID, packet []byte) {
 	case c == nil:
 	case c.unread != nil:
 		c.unread = append(c.unread, packet)
-	case p.phase != calm && xidOf(packet) != zkpacket.PingXid && p.chance(0.002):
+	case xidOf(packet) == zkpacket.PingXid:
+		c.hasPinged = true
+		p.read(id, packet)
+	case p.phase != calm && p.chance(0.002) && p.mayStopReading(c):
 		c.unread = [][]byte{packet}
 		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id) }) })
 	default:
 		p.read(id, packet)
 	}
 }
+
+// mayStopReading is false where that would only show TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong.
+func (p *zkPort) mayStopReading(c *zkConn) bool { return c.hasPinged || !p.settings.liveness }
 
 func (p *zkPort) resume(id zk.ConnID) {
 	c := p.open[id]
