@@ -94,13 +94,14 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 	}
 	h.out.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
 	stopZooKeeper := h.serveZooKeeper(zooKeeperPort, s)
-	context.AfterFunc(stopped, func() {
+	forget := context.AfterFunc(stopped, func() {
 		stopZooKeeper()
 		if p, ok := s.(interface{ Drain() }); ok {
 			p.Drain() // first, so that /readyz is there to say so
 		}
 		fail(nil)
 	})
+	defer forget() // or it would keep this server's memory through every later run
 	if ln != nil {
 		fail(web.Serve(ctx, ln, web.Config{
 			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Server: s, Timeout: h.conn.timeout,

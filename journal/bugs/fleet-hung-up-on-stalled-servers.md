@@ -21,3 +21,11 @@ It still hangs up on a large frame that is in the way. A Go client also does if 
 ## Cost
 
 Two sockets for each client during an outage. A change that is sent on the silent connection, and times out, has an unknown outcome where it might have been known not to have been sent.
+
+## Still open
+
+A process with no descriptor to spare must hang up in order to dial (`TestKnownIssueSessionWithNoSpareSocketHangsUpOnAStalledServer`).
+
+With this fix and [the next](servers-handshakes-waited-behind-clients.md), servers that ran for 10% of 70 s lost no session. For 4% of 80 s they lost 3,248 of 8,000, and the rest were back 2 s after the end.
+Each is one run. We did not find out whether renewals alone would have fitted in that time. But clients go on dialling, since a starved cell looks to them like a proxy that is stuck,
+which they must leave (`TestKnownIssueSessionDialsStarvedServersThoughItsProxyAnswers`). Servers that put off clients' handshakes while their own renewals are late were not tried.

@@ -22,7 +22,7 @@ The tests in `replica/selfcheck_test.go`, `TestRebuildIsAtomicUnderPowerCuts` an
 
 ## Cost
 
-By design, about 1% of a core, a second copy of the state during a check, and an emptied block cache. The effect on the main job was not measured.
+By design, about 1% of a core, and a second copy of the state during a check. The effect on the main job was not measured.
 A replica with a damaged store now stops when it finds that, even if the cell has none to spare. It used to go on until something read the damage.
 
 ## Still open

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // leaves ticks a session, and reports whether it hangs up or will now take any other connection.
@@ -66,6 +68,33 @@ func TestASessionKeepsItsConnectionThroughAStallWhileItDialsAnother(t *testing.T
 			t.Errorf("with pongs %v, and no spare socket after 20 s, it hung up after %v", pong, hungUp)
 		}
 	}
+}
+
+func TestKnownIssueSessionWithNoSpareSocketHangsUpOnAStalledServer(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.monitor.hasSocket = func() bool { return false }
+	knownbug.Expect(t, func() error {
+		for end := now.Add(pb.DefaultGrace); now < end; now = s.Deadline() {
+			if s.Tick(now) {
+				return errors.New("it hung up, and will need a handshake")
+			}
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueSessionDialsStarvedServersThoughItsProxyAnswers(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.monitor.hasSocket = func() bool { return true }
+	knownbug.Expect(t, func() error {
+		for end := now.Add(pb.DefaultGrace); now < end; now = s.Deadline() {
+			if s.Tick(now); s.TakeSearch() == SearchOverdue {
+				return errors.New("it dials, which takes time that the servers need for renewals")
+			}
+			s.Receive(now, &pb.ServerFrame{Pong: true, Busy: true})
+		}
+		return nil
+	})
 }
 
 // stay opens a session whose master then falls silent, and returns how long

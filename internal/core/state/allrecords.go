@@ -7,7 +7,7 @@ import (
 
 // Export visits every record that a store of this state would hold, in no certain order. It is for when the
 // store is damaged. Only contents that have left memory are asked of stored, which need not be trusted: a
-// load of the records checks them. The state is used up, since its interest log no longer continues the old store's.
+// load of the records checks them. Afterwards the state can only be exported again, since its interest log no longer continues the old store's.
 func (s *State) Export(stored func(key string) ([]byte, error), visit func(Record) error) error {
 	s.markAll()
 	for r := range s.TakeChanges().Records() {

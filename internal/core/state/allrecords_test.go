@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -16,6 +17,7 @@ func TestExportNeedsNothingButContentsOfTheOldStore(t *testing.T) {
 			p.reload(t) // so the last export can also be added to
 			p.applyRandom(p.rand.IntN(20))
 			old := p.disk
+			_ = p.Export(nil, func(Record) error { return errors.New("the disk is full") })
 			p.disk = map[string][]byte{}
 			err := p.Export(
 				func(key string) ([]byte, error) { return old[key], nil },

@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -168,4 +172,26 @@ func TestKnownIssueLargeStateIsNotCheckedForADroppedRecord(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A brieflyFullDisk has no room for the first new store.
+type brieflyFullDisk struct{ vfs.FS }
+
+func (d brieflyFullDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(name, "store-2") && strings.HasSuffix(name, ".sst") {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}
+
+func TestRebuildWaitsForRoom(t *testing.T) {
+	ctx, cell, c := startWith(t, 1, replica.OnDisk(replica.Config{}, brieflyFullDisk{vfs.Default}))
+	_, err := c.Commit(ctx, bastion.OpWrite("/small", []byte(smallContents)), bastion.OpWrite("/f", []byte(trueContents)))
+	must(t, err)
+	awaitStored(ctx, t, cell.Replicas[0])
+	must(t, cell.Replicas[0].Forge(dropSmall))
+	cell.Replicas[0].CheckStoreSoon()
+	awaitStop(ctx, t, cell.Replicas[0], replica.ErrStartAgain)
+	must(t, cell.Restart(0))
+	expectFiles(ctx, t, c)
 }

@@ -74,8 +74,6 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		return nil, db.fail(err)
 	}
 	o.Experimental.CompactionScheduler = &db.scheduler
-	o.Cache = pebble.NewCache(o.CacheSize)
-	defer o.Cache.Unref() // Pebble holds it until it is closed
 	db.options = o.Clone()
 	db.options.EnsureDefaults()
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
