@@ -18,3 +18,6 @@ A replica that waits for room does not stop at SIGTERM, since its memory has the
 ## Still open
 
 Only a start checks the log and the labels, and finds a manifest that is missing or has rot in a chunk's length. A process that is killed during a rebuild leaves only the damaged store.
+
+The live heap no longer grows, but four rebuilds of a full cell with a limit of 1,024 MiB still peaked at 953 to 1,030 MiB, and at 1,027 to 1,269 in a build with cgo.
+A rebuild holds two states, since the new store must be loaded before the old state is given up.
