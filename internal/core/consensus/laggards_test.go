@@ -43,6 +43,31 @@ func TestEveryReplicaKeepsTheLogForOneThatIsAway(t *testing.T) {
 	c.wantShortLogs(c.replicas...)
 }
 
+func TestFollowerTakesASnapshotIfThatIsQuickerThanTheLog(t *testing.T) {
+	for _, missed := range []struct{ ops, stateBytes, installs int }{
+		{700_000, 120 << 20, 0}, // its link may be slow
+		{8_000_000, 420 << 20, 1},
+		{8_000_000, 4 << 30, 0},
+	} {
+		c, master, rest := cellWithLargeState(t)
+		c.padding = 0
+		master.node.SetStateSize(missed.stateBytes)
+		rest[0].kill()
+		c.run(2 * master.node.cfg.lagTimeout())
+		for range 20 {
+			c.write(master, 1)
+			master.node.CountOps(master.node.Position().Index, missed.ops/20)
+			master.node.log.askForFlush()
+		}
+		c.run(timeout)
+		c.start(rest[0])
+		c.write(c.settle(), 1)
+		if c.installs != missed.installs {
+			c.fail("after %+v it took %d snapshots", missed, c.installs)
+		}
+	}
+}
+
 func TestLogIsNotKeptForOneThatStaysAway(t *testing.T) {
 	c, master, rest := cellWithLargeState(t)
 	rest[0].kill()

@@ -6,9 +6,9 @@ package consensus
 const (
 	// snapshotBytesPerOp is about how much of a snapshot is sent, at 1 Gbit/s, in the time that one operation takes to apply.
 	snapshotBytesPerOp = 256
-	// minReplayOps are always worth keeping: they take about a second.
-	minReplayOps = 500_000
-	opsPerMark   = minReplayOps / 8
+	// minReplayOps are always kept, since they may be applied within P10's 5 s, and the link may be much slower than that.
+	minReplayOps = 2_000_000
+	opsPerMark   = minReplayOps / 32
 )
 
 // A replayCost knows roughly how many operations this run has applied since any entry.

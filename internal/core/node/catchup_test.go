@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,18 +10,16 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-// cellWithLaggard returns a cell's replicas, the master first. The last has just missed some commits, each of so many small writes.
-func cellWithLaggard(t *testing.T, commits, writes int) (*cell, []*replica) {
+// cellWithLaggard returns a cell's replicas, the master first. The last has just missed some commits.
+func cellWithLaggard(t *testing.T, commits int) (*cell, []*replica) {
 	c, rs := newCell(t).atVersion(state.SumVersion).settle()
-	c.snapshots = true
 	open := &pb.Request{Id: 1, Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}}
 	rs[0].node.FromProxy(c.now, link, &pb.Uplink{Epoch: rs[0].epoch(), Calls: []*pb.Call{{Client: 1, Request: open}}})
 	c.run(time.Second)
 	rs[2].paused = true
-	ops := slices.Repeat(writeOf("x").Txn.Ops, writes)
 	for range commits {
 		rs[0].keepAlive()
-		rs[0].call(&pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}})
+		rs[0].call(&pb.Request{Change: writeOf("x")})
 		c.run(5 * time.Millisecond)
 		rs[0].node.Durable(rs[0].saved)
 	}
@@ -31,20 +28,9 @@ func cellWithLaggard(t *testing.T, commits, writes int) (*cell, []*replica) {
 	return c, rs
 }
 
-func TestFollowerTakesASnapshotIfThatIsQuickerThanTheLog(t *testing.T) {
-	t.Parallel()
-	for commits, want := range map[int]bool{700: false, 7000: true} {
-		c, rs := cellWithLaggard(t, commits, 100)
-		c.run(2 * time.Second)
-		if took := rs[2].incoming != nil; took != want || rs[2].state.Revision() != rs[0].state.Revision() {
-			t.Errorf("after %d commits it is at revision %d of %d; snapshot: %v", commits, rs[2].state.Revision(), rs[0].state.Revision(), took)
-		}
-	}
-}
-
 func TestKnownIssueFollowerThatIsSlowToCatchUpStopsTheCell(t *testing.T) {
 	t.Parallel()
-	c, rs := cellWithLaggard(t, 3000, 1)
+	c, rs := cellWithLaggard(t, 3000)
 	for was := rs[2].state.Revision(); rs[2].state.Revision() < was+100; {
 		c.run(time.Millisecond)
 	}
