@@ -215,3 +215,9 @@ Four tests had been changed just before, and had an independent review:
 
 An independent check of every test changed since `10c139ec` found six replacements that had lost something, and broke the product to show it for five.
 They are as strict again. Two that had been given longer limits for slow disks have their old limits back, and keep their cells in a tmpfs.
+
+## A master that took no new call
+
+`TestRemovedReplicaDoesNotAnswerForItsName` failed once, beside the rest of the lab on four cores. For 90 s `member remove` could not reach the master, which kept office throughout.
+We did not find the cause, and 58 more runs passed. The lab's network could have done this in two ways: it stopped taking a replica's calls, silently, at any error of `Accept`, and one dial that hung held up all later ones.
+It now reports the first, and dials for each call apart. No assertion has changed. If the failure comes again without that report, suspect the replica or the command.

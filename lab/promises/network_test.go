@@ -90,27 +90,36 @@ const everyone, clientHost = "", "127.0.0.1"
 
 func (n *network) attach(t *testing.T, r *process) {
 	listener := got(net.Listen("tcp", r.addr)).ok(t)
+	var accepting sync.WaitGroup
 	t.Cleanup(func() {
 		listener.Close()
+		accepting.Wait()
 		n.heal()
 	})
-	go func() {
+	accepting.Go(func() {
 		for {
 			near, err := listener.Accept()
 			if err != nil {
+				if !errors.Is(err, net.ErrClosed) {
+					t.Errorf("the network takes no more calls for %s: %v", r.name, err)
+				}
 				return
 			}
-			far, err := net.Dial("tcp", r.host+hiddenPort)
-			if err != nil {
-				near.Close()
-				continue
-			}
-			n.add(near, far)
-			peer, _, _ := net.SplitHostPort(near.RemoteAddr().String())
-			go carry(far, outlet{near, n, link{peer, r.host}}, func() { n.await(peer, r.host) })
-			go carry(near, outlet{far, n, link{r.host, peer}}, func() { n.await(r.host, peer) })
+			go n.connect(near, r.host) // one dial that hangs must not cut the replica off
 		}
-	}()
+	})
+}
+
+func (n *network) connect(near net.Conn, host string) {
+	far, err := net.Dial("tcp", host+hiddenPort)
+	if err != nil {
+		near.Close()
+		return
+	}
+	n.add(near, far)
+	peer, _, _ := net.SplitHostPort(near.RemoteAddr().String())
+	go carry(far, outlet{near, n, link{peer, host}}, func() { n.await(peer, host) })
+	carry(near, outlet{far, n, link{host, peer}}, func() { n.await(host, peer) })
 }
 
 // await returns once bytes may pass. It must not poll: replicas that are cut off keep
