@@ -351,3 +351,22 @@ func TestAnImportThatStoppedRevivesNoItemThoughItsSourceHasLostOthers(t *testing
 		t.Errorf("with %s finished, it gave %v", finished, err)
 	}
 }
+
+func TestAnImportThatStoppedAmongEqualNumbersGoesOn(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	dir := &node{path: "/", children: []string{"data-0000000001", "index-0000000001", "log-0000000001"}}
+	dir.stat = &zk.Stat{Ctime: 5, Cversion: 3, NumChildren: 3}
+	source := &Tree{nodes: append([]*node{dir}, (&Source{}).takeChildren(dir)...)}
+	for _, n := range source.nodes {
+		n.acl = open
+		n.stat = cmp.Or(n.stat, &zk.Stat{Ctime: 6})
+	}
+	plan := func() ([]*pb.Txn, error) {
+		return source.Plan(must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {})), transfer.Options{})
+	}
+	ops := must(plan())[0].Ops
+	must(transfer.Commit(t.Context(), c, ops[:len(ops)-2]))
+	if _, err := plan(); err != nil {
+		t.Error(err)
+	}
+}

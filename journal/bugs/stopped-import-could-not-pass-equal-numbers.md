@@ -1,0 +1,11 @@
+# A stopped import could not pass equal numbers
+
+**Found by** an independent test of the fix by which a parent knows how far its import has got.
+
+**How it showed.** A directory had ordinary nodes such as `data-0000000007` and `index-0000000007`. Its import stopped between two of those, and every later run refused, calling the second finished.
+
+**Cause.** The parent counts a number as passed at the first name that ends in it.
+
+**Fix.** If the last child that is present has that very number, it accounts for the count, and others with that number may be awaited.
+
+**Test.** `TestAnImportThatStoppedAmongEqualNumbersGoesOn`.
