@@ -18,4 +18,4 @@ So the client of the earlier find, which sends 2,000 writes before its first pin
 
 **The other design.** We also built one that denies the pong only to a client whose last ping was late. Busy clients of every library then kept their connections, but Rust's could still mistake its replies until its first ping.
 `10c139ec` had the disconnection and not the wrong answer, so we undid that. The simulator's seed 80000008 shows the disconnection.
-So in seeds that demand service, it now stops reading only a client that has pinged, and the rest is the expected failure above. Other seeds stop reading any client.
+Its faults are unchanged, but it now expects a disconnection if it stopped reading that connection before any ping.

@@ -88,7 +88,8 @@ func (c *zkClient) disconnect(clock.Instant) {
 	if c.conn == nil {
 		return
 	}
-	if c.accepted && c.settings.liveness && c.answeredIn != calm { // after that a bare majority is restarted
+	mustStay := c.accepted && c.settings.liveness && c.answeredIn != calm // after that a bare majority is restarted
+	if mustStay && !c.conn.getsNoPongs {
 		c.fail("P10", "%s is disconnected, though only masters have failed", c.name)
 	}
 	c.note("%s disconnects", c.name)

@@ -169,16 +169,14 @@ func (p *zkPort) receive(id zk.ConnID, packet []byte) {
 	case xidOf(packet) == zkpacket.PingXid:
 		c.hasPinged = true
 		p.read(id, packet)
-	case p.phase != calm && p.chance(0.002) && p.mayStopReading(c):
+	case p.phase != calm && p.chance(0.002):
+		c.peer.getsNoPongs = c.peer.getsNoPongs || !c.hasPinged
 		c.unread = [][]byte{packet}
 		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id) }) })
 	default:
 		p.read(id, packet)
 	}
 }
-
-// mayStopReading is false where that would only show TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong.
-func (p *zkPort) mayStopReading(c *zkConn) bool { return c.hasPinged || !p.settings.liveness }
 
 func (p *zkPort) resume(id zk.ConnID) {
 	c := p.open[id]
