@@ -22,6 +22,7 @@ COMMAND finds the server in BASTION_SERVER_NAME, BASTION_SERVER_HOST and BASTION
 It is run only while every replica is up and has caught up. No other server is touched if it fails,
 if its server has not restarted and served again within --timeout, or if another replica restarts meanwhile.
 A server of b30bd03c shows a restart only by running another release. Proxies must have addresses of their own.
+A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
 'bastion status' lists). The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
@@ -43,8 +44,13 @@ A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or
 }
 
 func (g *globals) rollThrough(targets, command []string) error {
+	claim := admin.NewClaim()
+	defer claim.Release()
 	var roll admin.Roll
 	err := g.conn.operate(func(ctx context.Context, cell admin.Cell) (err error) {
+		if err := claim.Take(ctx, cell); err != nil {
+			return err
+		}
 		roll, err = cell.PlanRoll(ctx, targets)
 		return err
 	})
@@ -52,7 +58,11 @@ func (g *globals) rollThrough(targets, command []string) error {
 		return fmt.Errorf("no server was touched: %w", err)
 	}
 	for i, server := range roll.Servers {
-		if err := g.restart(roll, server, command); err != nil {
+		err := g.conn.operate(claim.Take)
+		if err == nil {
+			err = g.restart(roll, server, command)
+		}
+		if err != nil {
 			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(roll.Servers), err)
 		}
 		done := fmt.Sprintf("%s %s serves again (%d of %d)\n", server.Role, server.Name, i+1, len(roll.Servers))

@@ -42,6 +42,8 @@ type AdminRequest struct {
 	VouchEmpty    bool   `protobuf:"varint,40,opt,name=vouch_empty,json=vouchEmpty,proto3" json:"vouch_empty,omitempty"`           // the operator's word that the replica, if its disk is empty, is still a member
 	VouchEmptyFor string `protobuf:"bytes,49,opt,name=vouch_empty_for,json=vouchEmptyFor,proto3" json:"vouch_empty_for,omitempty"` // the same word about another replica, whose release cannot take it
 	AddressOf     string `protobuf:"bytes,50,opt,name=address_of,json=addressOf,proto3" json:"address_of,omitempty"`               // asks where its log has that member
+	ClaimRoll     uint64 `protobuf:"fixed64,51,opt,name=claim_roll,json=claimRoll,proto3" json:"claim_roll,omitempty"`             // the id of a rolling restart; for a few seconds it refuses any other's claim
+	ReleaseRoll   uint64 `protobuf:"fixed64,52,opt,name=release_roll,json=releaseRoll,proto3" json:"release_roll,omitempty"`       // ends that claim sooner
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"`                                      // a snapshot that reaches this index follows the reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -173,6 +175,20 @@ func (x *AdminRequest) GetAddressOf() string {
 		return x.AddressOf
 	}
 	return ""
+}
+
+func (x *AdminRequest) GetClaimRoll() uint64 {
+	if x != nil {
+		return x.ClaimRoll
+	}
+	return 0
+}
+
+func (x *AdminRequest) GetReleaseRoll() uint64 {
+	if x != nil {
+		return x.ReleaseRoll
+	}
+	return 0
 }
 
 func (x *AdminRequest) GetBackup() uint64 {
@@ -310,7 +326,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x97\x04\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd9\x04\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -328,7 +344,10 @@ const file_admin_proto_rawDesc = "" +
 	"vouchEmpty\x12&\n" +
 	"\x0fvouch_empty_for\x181 \x01(\tR\rvouchEmptyFor\x12\x1d\n" +
 	"\n" +
-	"address_of\x182 \x01(\tR\taddressOf\x12\x16\n" +
+	"address_of\x182 \x01(\tR\taddressOf\x12\x1d\n" +
+	"\n" +
+	"claim_roll\x183 \x01(\x06R\tclaimRoll\x12!\n" +
+	"\frelease_roll\x184 \x01(\x06R\vreleaseRoll\x12\x16\n" +
 	"\x06backup\x18\x06 \x01(\x04R\x06backupB\f\n" +
 	"\n" +
 	"_hand_over\">\n" +

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -47,6 +48,22 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleaseRoll != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReleaseRoll))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa1
+	}
+	if m.ClaimRoll != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimRoll))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
 	}
 	if len(m.AddressOf) > 0 {
 		i -= len(m.AddressOf)
@@ -355,6 +372,12 @@ func (m *AdminRequest) SizeVT() (n int) {
 	l = len(m.AddressOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClaimRoll != 0 {
+		n += 10
+	}
+	if m.ReleaseRoll != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -832,6 +855,26 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AddressOf = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimRoll", wireType)
+			}
+			m.ClaimRoll = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClaimRoll = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseRoll", wireType)
+			}
+			m.ReleaseRoll = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReleaseRoll = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

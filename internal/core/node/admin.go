@@ -65,6 +65,9 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 	if r.AddressOf != "" {
 		return &pb.AdminReply{Address: n.loggedAddress(r.AddressOf)}
 	}
+	if r.ClaimRoll != 0 || r.ReleaseRoll != 0 {
+		return n.roll.answer(now, r)
+	}
 	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
 	vouches := r.Vouch || r.VouchEmpty || r.VouchEmptyFor != ""
 	if n.serving(now) && !leaves && !vouches && !n.hasLedSince(now, askedAt) {

@@ -108,6 +108,7 @@ type Node struct {
 	lists   addressLists
 	spaces  spaceTracker
 	proxies proxyLinks
+	roll    rollClaim
 }
 
 // New starts a node from its disk, and the state that the disk's store holds.

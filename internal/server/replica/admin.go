@@ -45,6 +45,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	reply := r.administer(request)
 	switch {
 	case request.Locate, request.AddressOf != "": // it changes nothing
+	case request.ClaimRoll != 0, request.ReleaseRoll != 0: // these come again and again
 	case reply.Error == nil:
 		log.Info("done for an operator")
 	case reply.Error.Code != pb.Code_OVERLOADED: // which is asked again and again
