@@ -204,7 +204,8 @@ func TestEvictedSessionWithManyWaitsIsGrantedNone(t *testing.T) {
 	holder, waiter := r.sessions("a", 1), r.sessions("b", 1)
 	held := r.acquire(holder, 1, exclusive)[0]
 	r.acquire(waiter, 5000, shared)
-	r.until("the eviction", func() bool { return r.master.Evict(r.now, r.state.Session(waiter[0]).ID) })
+	r.master.Evict(r.now, r.state.Session(waiter[0]).ID)
+	r.until("the eviction's first step", func() bool { return r.state.Session(waiter[0]).Evicted })
 	r.must(holder[0], &pb.Change{Release: held})
 	r.until("the queue to empty", func() bool { _, waiters := r.claimsOn("/lock"); return waiters == 0 })
 	if holders, _ := r.claimsOn("/lock"); holders > 0 {
