@@ -12,7 +12,7 @@ On the machine of this fix the last client was back after 15 and 17 s, just in t
 ## Fix
 
 In Go and in Python, an open session now dials when it used to hang up, and keeps its connection until it has another or is renewed. The last client was then back after 3 s.
-It still hangs up on a large frame that is in the way. A Go client also does if its process has no descriptor to spare.
+It still hangs up on a large frame that is in the way. It also does if its process has no descriptor to spare, which [Python at first did not](python-kept-a-dead-connection-with-no-spare-descriptor.md).
 
 ## Test
 

@@ -35,6 +35,7 @@ from ._core.connector import Connector
 from ._core.lease import State, state_error
 from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
+from ._descriptors import has_spare_descriptor
 from ._link import Link, Transport
 from ._waker import Waker
 
@@ -149,7 +150,9 @@ class Driver:
         self._may_sleep = False  # while it is false, the driver will look at what is posted before it next waits
 
         rand = random.Random()  # which the system seeds. SystemRandom would make a system call for each number.
-        self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace)
+        self.session = Session(
+            _clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease, grace=grace, has_spare_socket=has_spare_descriptor
+        )
         self.connector = Connector(book, rand, certified=transport.credentials is not None, looks_up=transport.dialer is None)
         self._resources = contextlib.ExitStack()
         try:

@@ -43,6 +43,19 @@ class Monitor(SessionTest):
                 self.receive(pong=True, no_master=True, cut_off=True)
         self.assertIs(self.session.monitor.search_request, Search.NEW_CONNECTION)
 
+    def seconds_until_it_hangs_up(self, sockets_last: int) -> float:
+        began = self.now
+        self.session.monitor._has_spare_socket = lambda: self.now < began + sockets_last
+        while self.now < began + 50 * SECOND and not self.step(self.session.tick):
+            self.now = max(self.now + 1, self.session.deadline())
+        return (self.now - began) / SECOND
+
+    def test_with_no_spare_socket_it_hangs_up_in_order_to_dial(self) -> None:
+        self.assertLess(self.seconds_until_it_hangs_up(0), 12)
+
+    def test_it_hangs_up_if_sockets_run_short_later(self) -> None:
+        self.assertAlmostEqual(self.seconds_until_it_hangs_up(20 * SECOND), 21.5, delta=1.5)
+
     def test_only_a_renewal_stops_the_search_that_is_to_save_the_lease(self):
         self.session.monitor._conn.renewal_timeout = 3 * SECOND
         self.run_until_it_leaves(lambda: self.receive(pong=True))

@@ -12,6 +12,7 @@ Silence has four causes, and a fleet that moves for the wrong one is a storm tha
 
 An open session leaves by finding another connection, however long that takes. If servers were only stalled,
 they can renew a fleet that is still connected in a moment, where its handshakes could outlast its grace period.
+Only a process that has no descriptor to spare hangs up first.
 
 To leave is a guess, so that takes over a second. A session in a hurry, because a call is waiting or its
 lease is short, pings sooner, and if the pong is late it searches for another server while it keeps this
@@ -19,6 +20,7 @@ one. Whichever answers first wins, so a wrong guess costs only a dial.
 """
 
 import enum
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import messages
@@ -74,7 +76,7 @@ class _Connection:
     search: Search | None = None  # that is under way
     search_began: int = 0
     until_renewed: bool = False  # that search is to save the lease, so only a renewal stops it
-    overdue: bool = False  # that search is for want of a renewal, so no other replaces it
+    kept_at: int = 0  # when we last chose to keep it though its renewal is overdue; no other search replaces that one
 
     quiet_until: int = 0  # we ping unless we hear something by then
     pinged_at: int = 0
@@ -89,7 +91,8 @@ class _Connection:
 class Monitor:
     """Is told what is sent and received, and says when to ping, to search, and to leave."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_spare_socket: Callable[[], bool]) -> None:
+        self._has_spare_socket = has_spare_socket
         self.up = False
         self.left_blocked = False  # it has once left a connection on which a slow frame was holding up the renewal
         self.search_request: Search | None = None  # that the caller has yet to take
@@ -164,8 +167,9 @@ class Monitor:
                 conn.no_master = frame.no_master and not frame.outage
         nothing_to_wait_for = frame.pong and conn.no_master and not conn.was_told_to_stay
         conn.cannot_open = not self._lease and (frame.cut_off or congested or nothing_to_wait_for)
-        conn.overdue &= frame.renewal is None and not frame.stay
-        if conn.overdue:
+        if frame.renewal is not None or frame.stay:
+            conn.kept_at = 0
+        if conn.kept_at:
             return
         if frame.cut_off and frame.outage and self._lease:
             self._search_replicas(now, reply_due)
@@ -187,8 +191,9 @@ class Monitor:
             if not self._is_worth_keeping():
                 self._leave()
                 return Action.LEAVE
-            self._begin_search(now, Search.NEW_CONNECTION)
-            self._conn.overdue = True
+            if not self._conn.kept_at:
+                self._begin_search(now, Search.NEW_CONNECTION)
+            self._conn.kept_at = now
         if now >= self._last_chance_at():
             self._last_chance = 0
             self._begin_search(now, Search.NEW_CONNECTION)
@@ -245,18 +250,20 @@ class Monitor:
 
     def _is_worth_keeping(self) -> bool:
         """Return whether the connection could still bring a renewal, and is not in the way of the next."""
-        return self._lease != 0 and self._conn.blocked_at < self._conn.first_keep_alive
+        return self._lease != 0 and self._conn.blocked_at < self._conn.first_keep_alive and self._has_spare_socket()
 
     def _leave_at(self) -> int:
         conn = self._conn
         if conn.cannot_open:
             return 0
-        if not conn.first_keep_alive or (conn.overdue and self._is_worth_keeping()):
+        if not conn.first_keep_alive:
             return NEVER
         timeout = conn.renewal_timeout * (1 if conn.no_master else WITH_MASTER_FACTOR)
         unrenewed = max(_after(conn.first_keep_alive, 0), conn.blocked_at) + (timeout << self._moves) + self._slack()
         if conn.blocked_at >= conn.first_keep_alive:  # a large frame fills the link, and would hold up a handshake too
             unrenewed = min(unrenewed, self._last_chance_at())
+        if conn.kept_at:  # the process may run short of sockets later
+            unrenewed = max(unrenewed, conn.kept_at + MAX_RENEWAL_TIMEOUT)
         return max(unrenewed, conn.stalled_at + self._min_wait())
 
     def _replace_at(self) -> int:

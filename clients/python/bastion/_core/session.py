@@ -38,7 +38,15 @@ class Session:
     """One session, which starts to open as it is made. It is not safe for concurrent use."""
 
     def __init__(
-        self, now: int, rand: random.Random, notify: Callable[[], None], *, cache_bytes: int, lease: int = 0, grace: int = 0
+        self,
+        now: int,
+        rand: random.Random,
+        notify: Callable[[], None],
+        *,
+        cache_bytes: int,
+        lease: int = 0,
+        grace: int = 0,
+        has_spare_socket: Callable[[], bool] = lambda: True,
     ) -> None:
         """The nonce comes from rand. notify is called at each change of state and each renewal, before any result."""
         self.secret = self.id = 0  # until it is open
@@ -46,7 +54,7 @@ class Session:
         self.refusal: errors.Error | None = None  # why the cell would not open it
         self.left_open = False  # it was closed or abandoned here, and the cell has not confirmed its end
         self.leases = Leases(now)
-        self.monitor = Monitor()
+        self.monitor = Monitor(has_spare_socket)
         self._calls = CallTable(self.leases, rand)
         self.reader = Reader(self.leases, self._calls, cache_bytes, rand)
         self._rand, self._notify = rand, notify
