@@ -122,20 +122,13 @@ func TestLockControlZ(t *testing.T) {
 		c.screen.await(t, "hello ann")
 		c.screen.await(t, "status 0")
 	})
-	t.Run("with its output redirected", func(t *testing.T) {
-		t.Parallel()
-		c := startConsole(t, "cd "+t.TempDir()+`; set -m; mkfifo go
-			bastion lock /l -- sh -c 'echo $$ >pid; echo held >&2; read x <go' >/dev/null
-			until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.05; done
-			echo >go &
-			fg %1 >/dev/null; echo status $?`, "--session-lease=1m")
-		c.answer("held", controlZ)
-		c.screen.await(t, "status 0")
-	})
 	t.Run("redirected, with nobody to continue it", func(t *testing.T) {
 		t.Parallel()
-		c := startConsole(t, `bastion lock /l -- sh -c 'trap "exit 7" CONT; echo held >&2; while :; do :; done' >/dev/null; echo status $?`, "--session-lease=1m")
-		c.answer("held", controlZ)
+		c := startConsole(t, "cd '"+t.TempDir()+`'; mkfifo go
+			(read x </dev/tty; sleep 0.5; echo >go) &
+			bastion lock /l -- sh -c 'trap "sleep 0.2; kill -STOP $$" TSTP; echo held >&2; read x <go; exit 7' >/dev/null
+			echo status $?`, "--session-lease=1m")
+		c.answer("held", controlZ+"\n")
 		c.screen.await(t, "status 7")
 	})
 	t.Run("with nobody to continue it", func(t *testing.T) {

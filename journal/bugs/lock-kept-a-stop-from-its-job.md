@@ -1,4 +1,4 @@
-# `bastion lock` kept a ^Z from its job
+# `bastion lock` keeps a ^Z from its job (open)
 
 ## How it showed
 
@@ -8,9 +8,18 @@ An independent test of the command line found it, and it had been a known issue.
 
 Such a job does not have the terminal, so the signal went to the holder's process group alone.
 
-## Fix
+## A fix that was undone
 
-The holder catches the signal, passes it on, and then stops itself. When it is continued, it continues the job.
+In `d9981b81` the holder caught the signal, passed it on, and then stopped itself. When it was continued, it continued the job. An independent test of that change found two faults.
+
+- **With no job control, as under `ssh -t`, a job stayed stopped under its lock** in 6 of 8 runs. The kernel discarded the holder's own stop, so SIGCONT followed at once, and a job that handles SIGTSTP stopped itself after that.
+- **In a script the job still ran on,** in 11 of 12. The holder passed the signal on only if it had the terminal, which the shell had taken by then. A nested lock's job ran on too.
+
+We mended both, by passing the signal on whenever the holder's group was not orphaned, whoever had the terminal: 0 of 8 and 0 of 6.
+But a third fault comes with catching the signal at all. A SIGCONT that arrives before the holder has stopped itself is lost. Under `set -m; sh script; fg`, a process stayed stopped
+in 5 of 12 runs with that commit, in 10 of 12 with the mends, and in none with the release. To see the signal and leave it pending would close the race, but needs it blocked on all of Go's threads.
+
+So the commit is reverted. Not tried: an idle child of the guardian in the holder's group, whose stops and continuations the guardian would copy to the job.
 
 Three related cases stay open.
 
@@ -22,8 +31,4 @@ Three related cases stay open.
 
 ## Test
 
-Two cases in `TestLockControlZ`.
-
-## Cost
-
-None.
+`TestKnownIssueControlZDoesNotStopARedirectedJob` shows the bug. The case "redirected, with nobody to continue it" of `TestLockControlZ` fails with the reverted fix.

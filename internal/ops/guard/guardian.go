@@ -88,7 +88,6 @@ type guardian struct {
 
 	lease     lease
 	frozen    bool   // the job's cgroup may have been frozen, by us or the holder
-	suspended bool   // we have passed on a ^Z, and have not continued the job since
 	killedFor string // why we killed the job
 
 	launchOrder  *directive       // nil until the holder has sent it
@@ -186,22 +185,12 @@ func (g *guardian) handle(o directive) {
 		go g.tripwires.follow(g.job)
 		g.launchOrder = &o
 	case o.Signal == syscall.SIGCONT:
-		g.continueJob()
+		if g.outcome == nil {
+			g.group.signal(o.Signal) // as a shell's fg does; it thaws no cgroup
+		}
 	case o.Signal != 0:
 		g.forwardSignal(o.Signal)
 	}
-}
-
-// continueJob does as a shell's fg does. It thaws no cgroup.
-func (g *guardian) continueJob() {
-	g.heldSignals = slices.DeleteFunc(g.heldSignals, func(sig syscall.Signal) bool { return sig == syscall.SIGTSTP })
-	switch {
-	case g.outcome == nil:
-		g.group.signal(syscall.SIGCONT)
-	case g.suspended:
-		g.job.signal(syscall.SIGCONT, 0)
-	}
-	g.suspended = false
 }
 
 // forwardSignal sends a user's signal to the command's group or, once the command has ended, to all that it left.
@@ -209,9 +198,6 @@ func (g *guardian) forwardSignal(sig syscall.Signal) {
 	ends := sig == syscall.SIGINT || sig == syscall.SIGTERM
 	if ends {
 		g.endRequest = sig
-	}
-	if sig == syscall.SIGTSTP {
-		g.suspended = true
 	}
 	switch {
 	case g.launched != nil:

@@ -48,15 +48,8 @@ type holder struct {
 func (h *holder) supervise() (Result, error) {
 	reports := receive[report](h.link)
 	changed := h.sendLease()
-	var stops <-chan os.Signal
-	if h.tty != noTerminal {
-		stops = catchSIGTSTP()
-		defer func() { allowSIGTSTP() }()
-	}
 	for {
 		select {
-		case <-stops:
-			h.leadStop()
 		case <-changed:
 			changed = h.sendLease()
 		case <-h.overdue():

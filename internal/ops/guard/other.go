@@ -7,7 +7,6 @@ package guard
 import (
 	"cmp"
 	"errors"
-	"os"
 	"syscall"
 	"time"
 
@@ -88,7 +87,3 @@ func (tripwires) keepOnly(map[group][]int) {}
 func markAsGuardian()         {}
 func forbidSetuid() error     { return nil }
 func losesSetuid(string) bool { return false }
-
-func catchSIGTSTP() <-chan os.Signal { return nil }
-func allowSIGTSTP() (undo func())    { return func() {} }
-func suspendSelf()                   {}

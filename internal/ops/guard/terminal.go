@@ -90,19 +90,9 @@ func (h *holder) followStop(sig syscall.Signal) {
 	h.send(directive{Signal: syscall.SIGCONT})
 }
 
-// leadStop makes a ^Z that came to our own group stop the job too.
-func (h *holder) leadStop() {
-	if foreground(int(h.tty)) == ownGroup() {
-		h.send(directive{Signal: syscall.SIGTSTP})
-		defer h.send(directive{Signal: syscall.SIGCONT})
-	}
-	suspendSelf()
-}
-
 // suspend stops our job until the shell continues it. If there is no shell to
 // do so, the kernel discards the signal, and no SIGCONT would ever tell us.
 func suspend(sig syscall.Signal) {
-	defer allowSIGTSTP()()
 	ownGroup().signal(sig)
 	time.Sleep(100 * time.Millisecond) // the stop may reach this thread after kill returns
 }
