@@ -59,7 +59,7 @@ func (h *peerHealth) silences(now clock.Instant) (counts silences) {
 		case m.Name == h.cfg.Name:
 		case p == nil || p.member != m.ID:
 			counts = append(counts, &pb.PeerSilence{Member: m.ID})
-		case p.roundTrip == 0 || listened-p.silentFrom >= absentAfter:
+		case p.roundTrip == 0 || listened-p.silentFrom+p.pausedFor >= absentAfter:
 			counts = append(counts, &pb.PeerSilence{Member: m.ID, Nanoseconds: int64(listened - p.silentFrom), SharedNanoseconds: int64(p.sharedSilence)})
 		}
 	}

@@ -188,3 +188,23 @@ func TestPausedFollowerDoesNotPutOffASuspension(t *testing.T) {
 		c.fail("the pause was added to the wait")
 	}
 }
+
+func TestPausedMasterDoesNotPutOffASuspension(t *testing.T) {
+	c, master, rest := servingCell(t, 5, suspendingAfter(15*time.Second))
+	dead := rest[0]
+	dead.crash()
+	master.pause(9 * time.Second)
+	c.run(11 * time.Second)
+	second := c.awaitMaster()
+	successor := rest[1]
+	if successor == second {
+		successor = rest[2]
+	}
+	c.check(second.node.HandOver(second.clock(), successor.name, nil))
+	if c.run(3 * time.Second); successor.hasSuspension(dead) {
+		c.fail("it was suspended early")
+	}
+	if c.run(2 * time.Second); !successor.hasSuspension(dead) {
+		c.fail("the pause was added to the wait")
+	}
+}
