@@ -221,3 +221,7 @@ They are as strict again. Two that had been given longer limits for slow disks h
 `TestRemovedReplicaDoesNotAnswerForItsName` failed once, beside the rest of the lab on four cores. For 90 s `member remove` could not reach the master, which kept office throughout.
 We did not find the cause, and 58 more runs passed. The lab's network could have done this in two ways: it stopped taking a replica's calls, silently, at any error of `Accept`, and one dial that hung held up all later ones.
 It now reports the first, and dials for each call apart. No assertion has changed. If the failure comes again without that report, suspect the replica or the command.
+
+## A store that was not over its share
+
+`TestStoreThatCouldMakeRoomIsNotFull` failed once in its set-up, on busy cores, and not again. We infer that a compaction freed the old values first. The set-up now overwrites until the store is over its share, for up to five rounds.

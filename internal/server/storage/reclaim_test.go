@@ -66,11 +66,14 @@ func TestStoreThatCouldMakeRoomIsNotFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const files = 64
 		s := newCrowdedStore(t, files, 39)
-		for i := 1; i < files; i += 2 {
-			s.write(i, false)
+		var room Headroom
+		for round := 0; round < 5 && room.Bytes >= 0; round++ { // a compaction may free one round's old values
+			for i := 1; i < files; i += 2 {
+				s.write(i, false)
+			}
+			check(s.Sync())
+			room = must(s.Headroom(s.space(), time.Now()))
 		}
-		check(s.Sync())
-		room := must(s.Headroom(s.space(), time.Now()))
 		if room.Bytes >= 0 {
 			t.Fatalf("the store is not over its share: %+v", room)
 		}
