@@ -6,6 +6,7 @@
 
 **Cause.** The parent counts a number as passed at the first name that ends in it.
 
-**Fix.** If the last child that is present has that very number, it accounts for the count, and others with that number may be awaited.
+**Fix.** If the parent's last change was the making of a child with that number, later names with the same number may be awaited.
+At first any present child with that number was enough. An independent test showed that this brought back a finished `item-N` beside its `meta-N`.
 
 **Test.** `TestAnImportThatStoppedAmongEqualNumbersGoesOn`.

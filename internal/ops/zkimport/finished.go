@@ -44,7 +44,7 @@ func (p *planner) deletedAtSource(t *Tree) (paths []string) {
 func (p *planner) deletedHere(t *Tree) (paths []string) {
 	absent := map[string][]string{} // by parent
 	cutShort := map[string]bool{}   // below cell version 7 none is awaited, but a parent's last change may be the making of the child before
-	lastHere := map[string]string{} // the last child that is present
+	lastMade := map[string]string{} // the child whose making was its parent's last change, if any
 	for _, n := range t.nodes {
 		at := path.Join(p.root, n.path)
 		dir := path.Dir(at)
@@ -53,7 +53,9 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 			continue
 		}
 		if old := p.nodes[at]; old != nil {
-			lastHere[dir] = at
+			if old.stat.Instance == parent.zk.Pzxid {
+				lastMade[dir] = at
+			}
 			cutShort[dir] = old.zk.Origin == 0 && old.isCopyOf(n) && old.stat.Instance == parent.zk.Pzxid
 			continue
 		}
@@ -63,12 +65,11 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 	}
 	for dir := range absent {
 		parent := p.nodes[dir].zk
-		passed := parent.Copied
-		if pb.ZKSequence(lastHere[dir], passed) == passed-1 {
-			passed-- // ordinary names may end in the same number as the last one that was copied
-		}
+		lastNumber := pb.ZKSequence(lastMade[dir], parent.Copied)
 		for i, at := range absent[dir] {
-			isAwaited := len(absent[dir])-i <= int(parent.Awaited) && !wasIssued(at, passed)
+			// Ordinary names may end in the same number as the last one that was copied.
+			isAhead := !wasIssued(at, parent.Copied) || at > lastMade[dir] && pb.ZKSequence(at, parent.Copied) == lastNumber
+			isAwaited := len(absent[dir])-i <= int(parent.Awaited) && isAhead
 			if wasIssued(at, parent.Created) && !isAwaited {
 				paths = append(paths, at)
 			}

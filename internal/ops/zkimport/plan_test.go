@@ -369,4 +369,15 @@ func TestAnImportThatStoppedAmongEqualNumbersGoesOn(t *testing.T) {
 	if _, err := plan(); err != nil {
 		t.Error(err)
 	}
+
+	must(transfer.Commit(t.Context(), c, ops[len(ops)-2:][:1]))
+	source.nodes = source.nodes[:len(source.nodes)-1]
+	for _, finished := range []string{"/d/data-0000000001", "/d/index-0000000001"} {
+		to := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
+		delete(to.nodes, "/zk"+finished)
+		to.nodes["/zk/d"].zk.Pzxid++
+		if _, err := source.Plan(to, transfer.Options{}); !strings.HasSuffix(fmt.Sprint(err), ": "+finished) {
+			t.Errorf("with %s finished, it gave %v", finished, err)
+		}
+	}
 }
