@@ -9,3 +9,6 @@
 **Fix.** A replica counts its pauses when it says whom it has lately heard. The silence that it reports still leaves them out. All of 10 cells then suspended the voter in time.
 
 **Test.** `TestPausedMasterDoesNotPutOffASuspension`.
+
+**Still open.** A test of the fix found that a pong which waited out the pause is taken as fresh (`TestKnownIssuePongThatWaitedOutAPausePutsOffASuspension`). `10c139ec` does the same.
+It is untried to have `handlePong` keep the part of `pausedFor` that lies within that pong's round trip.

@@ -10,3 +10,7 @@
 At first any present child with that number was enough. An independent test showed that this brought back a finished `item-N` beside its `meta-N`.
 
 **Test.** `TestAnImportThatStoppedAmongEqualNumbersGoesOn`.
+
+A third test found that a child which a client had made again also counted. Only a copy does now.
+
+**Still open.** After any other change to the directory's children, the import refuses as before. An item that was finished here, while the source lost one that was awaited, would look the same.

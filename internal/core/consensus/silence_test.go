@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // pauseAsFollowerDies has the master wake to the replies of a follower that has long been dead.
@@ -207,4 +209,23 @@ func TestPausedMasterDoesNotPutOffASuspension(t *testing.T) {
 	if c.run(2 * time.Second); !successor.hasSuspension(dead) {
 		c.fail("the pause was added to the wait")
 	}
+}
+
+func TestKnownIssuePongThatWaitedOutAPausePutsOffASuspension(t *testing.T) {
+	c, master, rest := servingCell(t, 5, suspendingAfter(15*time.Second))
+	dead, paused, successor := rest[0], rest[1], rest[2]
+	dead.pause(400 * time.Millisecond)
+	c.run(300 * time.Millisecond)
+	paused.pause(9 * time.Second)
+	c.run(200 * time.Millisecond)
+	dead.crash()
+	c.run(11 * time.Second)
+	c.check(master.node.HandOver(master.clock(), successor.name, nil))
+	c.run(6 * time.Second)
+	knownbug.Expect(t, func() error {
+		if !successor.hasSuspension(dead) {
+			return errors.New("the pause was added to the wait")
+		}
+		return nil
+	})
 }

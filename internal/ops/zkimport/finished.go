@@ -53,7 +53,7 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 			continue
 		}
 		if old := p.nodes[at]; old != nil {
-			if old.stat.Instance == parent.zk.Pzxid {
+			if old.isCopyOf(n) && old.stat.Instance == parent.zk.Pzxid {
 				lastMade[dir] = at
 			}
 			cutShort[dir] = old.zk.Origin == 0 && old.isCopyOf(n) && old.stat.Instance == parent.zk.Pzxid

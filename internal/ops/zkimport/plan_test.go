@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -370,8 +371,25 @@ func TestAnImportThatStoppedAmongEqualNumbersGoesOn(t *testing.T) {
 		t.Error(err)
 	}
 
+	t.Run("KnownIssue", func(t *testing.T) {
+		to := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
+		to.nodes["/zk/d"].zk.Pzxid++ // another child has come and gone
+		knownbug.Expect(t, func() error {
+			_, err := source.Plan(to, transfer.Options{})
+			return err
+		})
+	})
+
 	must(transfer.Commit(t.Context(), c, ops[len(ops)-2:][:1]))
 	source.nodes = source.nodes[:len(source.nodes)-1]
+	remade := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
+	delete(remade.nodes, "/zk/d/index-0000000001")
+	companion := remade.nodes["/zk/d/data-0000000001"].stat
+	companion.Instance = remade.nodes["/zk/d"].zk.Pzxid
+	companion.Created++
+	if _, err := source.Plan(remade, transfer.Options{Overwrite: true}); err == nil {
+		t.Error("a finished item comes back beside a node that a client has made again")
+	}
 	for _, finished := range []string{"/d/data-0000000001", "/d/index-0000000001"} {
 		to := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
 		delete(to.nodes, "/zk"+finished)
