@@ -81,7 +81,9 @@ func TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong(t *testing.T) {
 	c.ask(set("/a"))
 	c.unread = true
 	c.pass(timeout / 2)
-	c.renewLast()
+	if len(c.keepAlives) > 0 {
+		c.renewLast()
+	}
 	knownbug.Expect(t, func() error {
 		if !slices.Contains(c.heard, "pong") {
 			return errors.New("its library would give the connection up")

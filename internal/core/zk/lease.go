@@ -251,14 +251,11 @@ func (c *conn) noteHabit(q *jute.Request) {
 }
 
 // presumePing acts for a client whose pings are not being read, unless that is because it takes no replies (L5).
-// Some are only renewed: Rust's library would take a pong for the answer to its oldest request.
+// Rust's library would take the pong for the answer to its oldest request. And with no pong, nothing would show that a client had died.
 func (c *conn) presumePing() {
-	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
+	isDue := c.phase == serving && c.pingsOften && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
 	if isDue && c.front.out.Unread(c.id) && !c.front.out.Backlogged(c.id) { // mutant:Z1-unread
-		c.lease.hear()
-		if c.pingsOften {
-			c.takePing()
-		}
+		c.takePing()
 		c.wake()
 	}
 }

@@ -168,10 +168,9 @@ func TestAClientThatMayPingOnlyWhenIdleGetsNoPongUnasked(t *testing.T) {
 	for _, c := range []*client{newRig(t).open(named("a")), openAndPingAfter(t, timeout*2/3)} {
 		c.ask(set("/a"))
 		c.unread = true
-		for range 10 {
+		for range 3 {
 			c.pass(timeout/4 + zk.TickEvery)
-			equal(t, len(c.keepAlives), 1)
-			c.renew()
+			equal(t, len(c.keepAlives), 0) // or a dead one would keep its session for ever
 			c.expect()
 		}
 	}
