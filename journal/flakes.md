@@ -225,3 +225,8 @@ It now reports the first, and dials for each call apart. No assertion has change
 ## A store that was not over its share
 
 `TestStoreThatCouldMakeRoomIsNotFull` failed once in its set-up, on busy cores, and not again. We infer that a compaction freed the old values first. The set-up now overwrites until the store is over its share, for up to five rounds.
+
+## A busy subtree that fitted one page
+
+`TestABusySubtreeOnDiskComesWithTheContentsOfItsRevision` once found its 20 files, all right, in one page, and it demands several.
+By reading, that happens if four are still in memory, since the gateway fetches 16 more. It now has 24 files, and the same assertions.

@@ -49,7 +49,7 @@ func TestAFeedFollowsAFailoverAndGoesOnAtAnyGateway(t *testing.T) {
 }
 
 func TestABusySubtreeOnDiskComesWithTheContentsOfItsRevision(t *testing.T) {
-	const files = 20
+	const files = 24 // one page can hold 16 from the disk, and 5 that have yet to be saved
 	c := startCell(t, 1, replica.Config{ContentsBytes: 1})
 	g := c.gateways[0]
 	write := func(i int) {
