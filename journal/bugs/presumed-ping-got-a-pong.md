@@ -14,7 +14,7 @@ An event in place of the pong was considered, but a library would pass it to a r
 
 **Cost.** A client that has not pinged since it connected, and has over 1 MiB of requests held for two thirds of its timeout, gives its connection up. It keeps its session
 (`TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong`). Until it pings, the server cannot tell it from Rust's.
-So the client of the earlier find, which sends 2,000 writes before its first ping, is again taken for silent.
+So the client of the earlier find, which sends 2,000 writes before its first ping, was again taken for silent, until [the server learned to read on](first-ping-was-not-read.md).
 
 At first such a client was renewed with no pong. But only a packet to it shows that it has died, so a dead one kept its session for as long as it was not read.
 `TestBystanderIsServedBesideAHostileTenant` then failed once, with a killed tenant's session still there after five minutes. We infer that this was the cause.

@@ -53,6 +53,7 @@ type conn struct {
 
 	lastPacketAt clock.Instant
 	pingsOften   bool // so it is of a library that tells pongs from replies
+	isProbed     bool // it has been sent a packet since it was last heard, or presumed to be
 
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results
@@ -126,6 +127,7 @@ func (c *conn) advance() {
 	c.deliver()
 	if c.isSending {
 		c.isSending = false
+		c.isProbed = true
 		c.eventCameAfter = 0
 	}
 	if c.stream != nil {

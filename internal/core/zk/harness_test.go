@@ -42,6 +42,7 @@ type client struct {
 	keepAlives []int64
 	backlogged bool
 	unread     bool
+	isReadOn   bool
 }
 
 func newRig(t testing.TB) *rig {
@@ -95,6 +96,7 @@ func (r *rig) Hangup(id zk.ConnID, _ error) {
 }
 func (r *rig) Backlogged(id zk.ConnID) bool            { return r.clients[id].backlogged }
 func (r *rig) Unread(id zk.ConnID) bool                { return r.clients[id].unread }
+func (r *rig) SeekPing(id zk.ConnID)                   { r.clients[id].isReadOn = true }
 func (*rig) Finished(zk.ConnID, int)                   {}
 func (*rig) Join(zk.ConnID, zk.Caller, uint64, uint64) {}
 

@@ -76,6 +76,7 @@ func TestKnownIssueShortChangeOfMasterSuspendsKazoo(t *testing.T) {
 	})
 }
 
+// The server has no memory to read on with.
 func TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.ask(set("/a"))

@@ -245,17 +245,28 @@ func (c *conn) takePing() {
 func (c *conn) noteHabit(q *jute.Request) {
 	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt))
 	c.lastPacketAt = c.front.now
+	c.isProbed = false
 	if q.Opcode == jute.OpPing && silence < c.lease.timeout/2 {
 		c.pingsOften = true
 	}
 }
 
 // presumePing acts for a client whose pings are not being read, unless that is because it takes no replies (L5).
-// Rust's library would take the pong for the answer to its oldest request. And with no pong, nothing would show that a client had died.
+// Rust's library would take a pong for the answer to its oldest request, so one that may be such a client must really ping.
+// Only a packet to a client shows that it has died. So each renewal needs one, if not a pong then a reply or an event.
 func (c *conn) presumePing() {
-	isDue := c.phase == serving && c.pingsOften && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
-	if isDue && c.front.out.Unread(c.id) && !c.front.out.Backlogged(c.id) { // mutant:Z1-unread
-		c.takePing()
+	out := c.front.out
+	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
+	if isDue && out.Unread(c.id) && !out.Backlogged(c.id) { // mutant:Z1-unread
+		if c.pingsOften {
+			c.takePing()
+		} else {
+			out.SeekPing(c.id)
+		}
+		if c.isProbed {
+			c.isProbed = false
+			c.lease.hear()
+		}
 		c.wake()
 	}
 }

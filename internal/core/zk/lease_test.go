@@ -1,6 +1,8 @@
 package zk_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,6 +176,38 @@ func TestAClientThatMayPingOnlyWhenIdleGetsNoPongUnasked(t *testing.T) {
 			c.expect()
 		}
 	}
+}
+
+func TestAnUnreadClientThatHasNotPingedIsReadOnBeforeItGivesUp(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(set("/a"))
+	c.unread = true
+	c.pass(timeout / 5)
+	equal(t, c.isReadOn, false)
+	c.pass(timeout / 10)
+	equal(t, c.isReadOn, true)
+}
+
+func TestAnUnreadClientThatHasNotPingedIsRenewedWhileItsMachineTakesReplies(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(slices.Repeat([]fields{set("/a"), get("/a", false)}, 5)...)
+	c.unread = true
+	for i := range 8 {
+		for range timeout / 2 / zk.TickEvery {
+			if c.pass(zk.TickEvery); len(c.keepAlives) > 0 {
+				c.renew()
+			}
+		}
+		c.results(1, &pb.ZKResult{Zxid: 1})
+		c.pass(time.Second / 2)
+		c.renew()
+		c.expect(fmt.Sprintf("#%d at 1", i+1))
+		c.calls = c.calls[:1] // any other is a check, which the renewal has overtaken
+	}
+	c.unread = false // the last reply has found it dead
+	c.pass(2 * timeout)
+	equal(t, len(c.keepAlives), 0)
+	c.expect("hangup")
 }
 
 func TestAClientIsNotSilentWhileTheServerDoesNotReadIt(t *testing.T) {

@@ -45,6 +45,7 @@ type client struct {
 	mu         sync.Mutex
 	ended      bool
 	isStopped  bool // its reader is waiting for room
+	isSeeking  bool // it may pass its window, to find a ping
 	unfinished int  // the cost of its requests
 	incoming   int  // bytes held for the next
 	memory     *fair.Allocation
@@ -138,6 +139,9 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 	q, err := jute.ReadRequest(packet[jute.LengthSize:])
 	if err != nil {
 		return nil, err
+	}
+	if q.Opcode == jute.OpPing {
+		c.setSeeking(false)
 	}
 	if in.Buffered() == 0 {
 		turn.pause()
@@ -253,7 +257,21 @@ func (c *client) awaitRoom(size int) bool {
 // takeRoom is used under c.mu.
 func (c *client) takeRoom(incoming int) bool {
 	due := c.due(incoming)
-	return c.unfinished < window && (due <= c.charged || c.room.tryGrow(c.place, due))
+	if c.unfinished < window {
+		c.isSeeking = false
+	} else if !c.isSeeking || c.isSlowToRead || !c.room.hasSpare(c.place) {
+		return false
+	}
+	return due <= c.charged || c.room.tryGrow(c.place, due)
+}
+
+func (c *client) setSeeking(isSeeking bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.isSeeking = isSeeking
+	if c.isStopped {
+		c.place.signal()
+	}
 }
 
 func (c *client) isUnread() bool {

@@ -131,6 +131,7 @@ func (l *loop) Backlogged(id zk.ConnID) bool {
 }
 
 func (l *loop) Unread(id zk.ConnID) bool        { return l.clients[id].isUnread() }
+func (l *loop) SeekPing(id zk.ConnID)           { l.clients[id].setSeeking(true) }
 func (l *loop) Finished(id zk.ConnID, cost int) { l.clients[id].finish(cost) }
 
 // Hangup logs at most one reason a second. The client cannot be told it.

@@ -53,6 +53,13 @@ func (r *room) tryGrow(p *place, bytes int) bool {
 	return false
 }
 
+// hasSpare reports whether the place's principal has about half of its share left, so that its other readers will not wait.
+func (r *room) hasSpare(p *place) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pool.Fits(p.principal, r.pool.Size()/3)
+}
+
 func (r *room) leaveLine(p *place) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

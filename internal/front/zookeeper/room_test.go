@@ -73,3 +73,43 @@ func TestAFloodOfWritesIsNotReadAndLeavesRoomForAnotherPrincipal(t *testing.T) {
 		}
 	})
 }
+
+// No write is ever answered.
+func TestAReaderPassesItsWindowOnlyAsFarAsAPingAndWhileThereIsRoomToSpare(t *testing.T) {
+	const size = 32 << 20
+	write := zkpacket.Fields{zkpacket.Fields{1, zkpacket.Create("/a", "", 1)}.Encode()}.Encode()
+	ping := zkpacket.Fields{zkpacket.Fields{zkpacket.PingXid, jute.OpPing}.Encode()}.Encode()
+	for writes, wantPings := range map[int]int64{2000: 1, 50_000: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &port{room: newRoom(size)}
+			nc, _ := net.Pipe()
+			c := &client{nc: nc, room: p.room, place: newPlace("a")}
+			t.Cleanup(c.end)
+			in := bufio.NewReader(bytes.NewReader(bytes.Repeat(append(bytes.Repeat(write, writes), ping...), 2)))
+			var pings atomic.Int64
+			go func() {
+				for {
+					q, err := c.readRequest(t.Context(), in, &readTurn{port: p})
+					if err != nil {
+						return
+					}
+					if q.Opcode == jute.OpPing {
+						pings.Add(1)
+					}
+				}
+			}()
+			if synctest.Wait(); pings.Load() != 0 {
+				t.Fatal("it passed its window unasked")
+			}
+			c.setSeeking(true)
+			if synctest.Wait(); pings.Load() != wantPings {
+				t.Errorf("behind %d writes, it read %d pings", writes, pings.Load())
+			}
+			for range 8 {
+				if !p.room.tryGrow(newPlace("a"), window) {
+					t.Fatal("its principal's other readers must wait")
+				}
+			}
+		})
+	}
+}

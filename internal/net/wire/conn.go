@@ -273,9 +273,9 @@ func (c *Conn) Unread() bool { return c.socket != nil && c.socket.unread() }
 // A Decoder is what a frame is read into: a message.
 type Decoder interface{ UnmarshalVT([]byte) error }
 
-// Unreachable reports whether the connection has ended, or the peer's machine is overdue in acknowledging what it was sent.
+// Unreachable reports whether the connection has ended, even behind unread bytes, or the peer's machine is overdue in acknowledging what it was sent.
 func (c *Conn) Unreachable() bool {
-	return c.cause(nil) != nil || c.socket != nil && c.socket.isRetransmitting()
+	return c.cause(nil) != nil || c.socket != nil && c.socket.isUnreachable()
 }
 
 // cause returns why the connection was closed, if that is why reading failed.

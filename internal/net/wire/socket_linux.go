@@ -166,10 +166,10 @@ func (s *socket) inFlight(writing bool) (yes bool) {
 	return yes
 }
 
-func (s *socket) isRetransmitting() (yes bool) {
+func (s *socket) isUnreachable() (yes bool) {
 	s.inspect(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		yes = err == nil && info.Retransmits > 0
+		yes = err == nil && (info.Retransmits > 0 || info.State != unix.BPF_TCP_ESTABLISHED)
 	})
 	return yes
 }

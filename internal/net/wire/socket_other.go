@@ -17,16 +17,16 @@ type (
 	loop   struct{}
 )
 
-func (*socket) setNonblocking(int)     {}
-func (*socket) reportTo(*progress)     {}
-func (*socket) backlogged() bool       { return false }
-func (*socket) inFlight(bool) bool     { return false }
-func (*socket) isRetransmitting() bool { return false }
-func (*socket) unread() bool           { return false }
-func (*socket) acknowledgeNow()        {}
-func (*socket) limitUnsent(int)        {}
-func (*socket) awaitRoom() bool        { return false }
-func (*socket) drain() error           { return nil }
+func (*socket) setNonblocking(int)  {}
+func (*socket) reportTo(*progress)  {}
+func (*socket) backlogged() bool    { return false }
+func (*socket) inFlight(bool) bool  { return false }
+func (*socket) isUnreachable() bool { return false }
+func (*socket) unread() bool        { return false }
+func (*socket) acknowledgeNow()     {}
+func (*socket) limitUnsent(int)     {}
+func (*socket) awaitRoom() bool     { return false }
+func (*socket) drain() error        { return nil }
 
 func (*socket) failIfStuckFor(time.Duration) {}
 

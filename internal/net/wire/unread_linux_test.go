@@ -46,3 +46,24 @@ func TestClientsThatWaitToBeReadAreReportedAndAShortLeasePassesThem(t *testing.T
 		}
 	}
 }
+
+// Its last bytes may be stuck behind what has not been read, so only a packet to it shows that it has gone.
+func TestAPeerThatHasGoneIsUnreachableAfterOnePacket(t *testing.T) {
+	near, far := tcpPair(t)
+	server := NewConn(far, ClientLimits)
+	defer server.Close()
+	_ = near.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+	for err := error(nil); err == nil; {
+		_, err = near.Write(make([]byte, 1<<20))
+	}
+	if server.Unreachable() {
+		t.Fatal("a peer that is only unread is unreachable")
+	}
+	_ = near.Close()
+	server.Send(Raw("x"), false)
+	for end := time.Now().Add(30 * time.Second); !server.Unreachable(); time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("it is still reachable")
+		}
+	}
+}

@@ -204,6 +204,9 @@ func (c *zkConn) noteAsked(xid int, origin clock.Instant) {
 }
 
 // Unread is false of a client that is cut off, as a real server learns from its kernel.
+// SeekPing does nothing, since a server that has stopped reading here has no memory to spare.
+func (*zkPort) SeekPing(zk.ConnID) {}
+
 func (p *zkPort) Unread(id zk.ConnID) bool {
 	c := p.open[id]
 	if c.unread == nil || !p.net.reachable(p.machine, c.peer.owner.machine) {
