@@ -13,4 +13,9 @@ At first any present child with that number was enough. An independent test show
 
 A third test found that a child which a client had made again also counted. Only a copy does now.
 
-**Still open.** After any other change to the directory's children, the import refuses as before. An item that was finished here, while the source lost one that was awaited, would look the same.
+**A later fix.** After any other change to the directory's children, the import still refused. Now no transaction ends among equal numbers unless they overfill it
+(`TestAnImportOfAUsedQueueWithCompanionsGoesOnAfterAnyTransaction`). And if the source's directory has never lost a child, and just as many lack a copy as are awaited, none was finished here.
+It costs a few more transactions.
+
+**Still open.** Where neither helps, the import refuses as before. An item that was finished here, while the source lost one that was awaited, would look the same.
+To tell them apart every parent would have to keep a name, in a new cell version, which we did not build.

@@ -63,7 +63,11 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 			absent[dir] = append(absent[dir], at)
 		}
 	}
+	unfinished := p.lackOnlyAwaited()
 	for dir := range absent {
+		if unfinished[dir] {
+			continue
+		}
 		parent := p.nodes[dir].zk
 		lastNumber := pb.ZKSequence(lastMade[dir], parent.Copied)
 		for i, at := range absent[dir] {
@@ -76,6 +80,27 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 		}
 	}
 	return paths
+}
+
+// lackOnlyAwaited returns the directories of which counting shows that no copy has been deleted.
+// Their sources have every child that they ever had, and so all that are awaited.
+func (p *planner) lackOnlyAwaited() map[string]bool {
+	children, uncopied := map[string]int32{}, map[string]uint32{}
+	for at, n := range p.source {
+		if at == p.root {
+			continue
+		}
+		children[path.Dir(at)]++
+		if !p.nodes[at].isCopyOf(n) {
+			uncopied[path.Dir(at)]++
+		}
+	}
+	dirs := map[string]bool{}
+	for dir, count := range uncopied {
+		old, n := p.nodes[dir], p.source[dir]
+		dirs[dir] = old.isCopyOf(n) && children[dir] == n.created() && count == old.zk.Awaited
+	}
+	return dirs
 }
 
 // some names the first of the cell's paths, as ZooKeeper's clients know them.

@@ -4,6 +4,7 @@ package zkimport
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -47,25 +48,46 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 	if err := p.checkFinished(t); err != nil {
 		return nil, err
 	}
-	var txns []*pb.Txn
-	size := 0
+	var ops []*pb.Op
 	for _, n := range t.nodes {
 		op, err := p.operation(path.Join(to.root, n.path), n, p.originFor(t, n))
 		if err != nil {
 			return nil, err
 		}
-		if op == nil {
-			continue
+		if op != nil {
+			ops = append(ops, op)
 		}
-		size += op.SizeVT()
-		if len(txns) == 0 || len(txns[len(txns)-1].Ops) == pb.MaxOps || size > pb.MaxFile {
-			txns = append(txns, &pb.Txn{})
-			size = op.SizeVT()
-		}
-		last := txns[len(txns)-1]
-		last.Ops = append(last.Ops, op)
 	}
-	return txns, nil
+	return p.split(ops), nil
+}
+
+// split divides operations among transactions. A parent notes only the number that its import
+// has reached, so names that end in the same one stay together if they fit.
+func (p *planner) split(ops []*pb.Op) (txns []*pb.Txn) {
+	for len(ops) > 0 {
+		fitting := 1
+		for size := ops[0].SizeVT(); fitting < min(len(ops), pb.MaxOps); fitting++ {
+			if size += ops[fitting].SizeVT(); size > pb.MaxFile {
+				break
+			}
+		}
+		end := fitting
+		for 0 < end && end < len(ops) && p.haveSameNumber(ops[end-1].Path, ops[end].Path) {
+			end--
+		}
+		end = cmp.Or(end, fitting)
+		txns = append(txns, &pb.Txn{Ops: ops[:end:end]})
+		ops = ops[end:]
+	}
+	return txns
+}
+
+func (p *planner) haveSameNumber(a, b string) bool {
+	parent := p.source[path.Dir(a)]
+	if parent == nil || path.Dir(a) != path.Dir(b) {
+		return false
+	}
+	return wasIssued(a, parent.created()) && pb.ZKSequence(a, parent.created()) == pb.ZKSequence(b, parent.created())
 }
 
 // operation returns nil for a node that is right already.

@@ -371,16 +371,33 @@ func TestAnImportThatStoppedAmongEqualNumbersGoesOn(t *testing.T) {
 		t.Error(err)
 	}
 
+	used := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
+	used.nodes["/zk/d"].zk.Pzxid++ // another child has come and gone
+	if _, err := source.Plan(used, transfer.Options{}); err != nil {
+		t.Error(err)
+	}
+
 	t.Run("KnownIssue", func(t *testing.T) {
-		to := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
-		to.nodes["/zk/d"].zk.Pzxid++ // another child has come and gone
+		dir.stat.Cversion += 2 // and so has one in the source
+		defer func() { dir.stat.Cversion -= 2 }()
 		knownbug.Expect(t, func() error {
-			_, err := source.Plan(to, transfer.Options{})
+			_, err := source.Plan(used, transfer.Options{})
 			return err
 		})
 	})
 
 	must(transfer.Commit(t.Context(), c, ops[len(ops)-2:][:1]))
+	for _, isLastMadeHere := range []bool{false, true} {
+		to := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
+		delete(to.nodes, "/zk/d/index-0000000001")
+		to.nodes["/zk/d"].zk.Pzxid++
+		if isLastMadeHere {
+			to.nodes["/zk/d/log-0000000001"] = &existing{&pb.Stat{}, &pb.ZKNodeRecord{}}
+		}
+		if _, err := source.Plan(to, transfer.Options{Overwrite: true}); err == nil {
+			t.Error("a finished item is counted as the awaited one")
+		}
+	}
 	source.nodes = source.nodes[:len(source.nodes)-1]
 	remade := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
 	delete(remade.nodes, "/zk/d/index-0000000001")
@@ -397,5 +414,30 @@ func TestAnImportThatStoppedAmongEqualNumbersGoesOn(t *testing.T) {
 		if _, err := source.Plan(to, transfer.Options{}); !strings.HasSuffix(fmt.Sprint(err), ": "+finished) {
 			t.Errorf("with %s finished, it gave %v", finished, err)
 		}
+	}
+}
+
+func TestAnImportOfAUsedQueueWithCompanionsGoesOnAfterAnyTransaction(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	dir := &node{path: "/", stat: &zk.Stat{Ctime: 5, Cversion: 1000, NumChildren: 300}}
+	for i := range 300 {
+		dir.children = append(dir.children, fmt.Sprintf("%c-%010d", 'a'+i%3, i/3))
+	}
+	source := &Tree{nodes: append([]*node{dir}, (&Source{}).takeChildren(dir)...)}
+	for _, n := range source.nodes {
+		n.acl = open
+		n.stat = cmp.Or(n.stat, &zk.Stat{Ctime: 6})
+	}
+	for written := 0; written < len(source.nodes); {
+		to := must(Survey(t.Context(), c, "/zk", "/zk/d", func(int) {}))
+		if written > 0 {
+			to.nodes["/zk/d"].zk.Pzxid++ // another child has come and gone
+		}
+		txns, err := source.Plan(to, transfer.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		must(transfer.Commit(t.Context(), c, txns[0].Ops))
+		written += len(txns[0].Ops)
 	}
 }
