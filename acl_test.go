@@ -2,14 +2,12 @@ package bastion_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // dialAs returns a client that is no administrator.
@@ -119,15 +117,26 @@ func TestNoGuardOfAnACLGoesUntested(t *testing.T) {
 func TestHandleIsGoneThoughItsSuccessorIsForbidden(t *testing.T) {
 	ctx, admin, dir := dial(t)
 	path := dir + "/f"
-	changed(t, nil)(admin.Commit(ctx, bastion.OpCreate(path, nil), bastion.OpSetACL(path, bastion.ACL{Read: bastion.Everyone})))
+	open := bastion.ACL{Read: bastion.Everyone}
+	changed(t, nil)(admin.Commit(ctx, bastion.OpSetACL(dir, open), bastion.OpCreate(path, nil), bastion.OpSetACL(path, open)))
 	handle, err := dialAs(ctx, t, "alice").Open(ctx, path)
 	is(t, err, nil)
+	allFailWith := func(want error) {
+		t.Helper()
+		fails := func(_ any, err error) { t.Helper(); is(t, err, want) }
+		fails(handle.Read(ctx))
+		fails(handle.Stat(ctx))
+		fails(handle.Write(ctx, nil))
+		fails(handle.Delete(ctx))
+		fails(handle.Acquire(ctx))
+		fails(handle.TryAcquire(ctx))
+	}
+	changed(t, nil)(admin.SetACL(ctx, path, bastion.ACL{}))
+	allFailWith(bastion.ErrPermission)
+
 	changed(t, nil)(admin.Commit(ctx, bastion.OpDelete(path), bastion.OpCreate(path, nil), bastion.OpSetACL(path, bastion.ACL{})))
-	knownbug.Expect(t, func() error {
-		if _, err := handle.Read(ctx); !errors.Is(err, bastion.ErrGone) {
-			is(t, err, bastion.ErrPermission)
-			return err
-		}
-		return nil
-	})
+	allFailWith(bastion.ErrGone)
+
+	changed(t, nil)(admin.SetACL(ctx, dir, bastion.ACL{})) // she may no longer know what comes and goes there
+	allFailWith(bastion.ErrPermission)
 }

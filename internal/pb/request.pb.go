@@ -489,7 +489,7 @@ type Reply struct {
 	ZkEvents    *FeedPage `protobuf:"bytes,49,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"`           // see ZKCall.events_since
 	LockDelay   *uint64   `protobuf:"varint,71,opt,name=lock_delay,json=lockDelay,proto3,oneof" json:"lock_delay,omitempty"` // with the grant for an Await: its claim's, in nanoseconds
 	Fingerprint uint64    `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`                   // of the Change whose result this is
-	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node, its instance.
+	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node or list its directory, its instance.
 	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -85,10 +85,12 @@ func (ac *AccessControl) PermitRead(sess *Session, of Lookup) (list string, err 
 }
 
 // DescribeUnreadable tells a session that may not read a node what it needs in order
-// to name the node as a list, or to guard a write of it.
+// to name the node as a list, to guard a write of it, or to know that a handle is not on it. Whoever
+// may list its directory could also have learnt its instance from a feed.
 func (ac *AccessControl) DescribeUnreadable(sess *Session, of Lookup) *pb.Stat {
 	stat := &pb.Stat{Dir: of.node().dir}
-	if ac.allows(sess, of.node().acl.GetWrite()) {
+	dir, _ := name.Split(of.path)
+	if ac.allows(sess, of.node().acl.GetWrite()) || ac.MayReadNear(sess, dir) {
 		stat.Instance = of.node().instance
 	}
 	return stat
