@@ -3,6 +3,7 @@ package state
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -38,15 +39,51 @@ func (it *InterestTable) IsCacher(sess *Session, of string) bool {
 	return isInterested && it.access.isReader(sess, it.access.readers(of))
 }
 
-// maxWideReaders keeps a wide invalidation small.
-const maxWideReaders = 128
+// A wide invalidation names all the members of a list that is short, or that has so many cachers for each. To go through those would take longer.
+const (
+	shortList        = 128
+	cachersPerMember = 8
+)
 
 // WideScope says to which principals Cachers would keep, for proxies that are to find the cachers themselves.
 func (it *InterestTable) WideScope(of string) *pb.Wide {
 	if principal, ok := RevokedPrincipal(of); ok {
 		return &pb.Wide{Principal: principal} // mutant:A2-WideScope
 	}
-	aclName := aclNameIn(it.access.readers(of))
+	aclName, acl, isClosed := strings.Cut(it.access.readers(of), zkReadersMark)
+	scope := it.scopeByList(of, aclName)
+	if !isClosed || it.access.meta.version < ZKReadersVersion {
+		return scope
+	}
+	var both []uint64 // A5
+	for scheme, id := range zkACL(acl).readGrants {
+		if principal, ok := principalIn(scheme, id); ok && scope.MayTell(&pb.Principal{Name: principal}) {
+			both = append(both, pb.ReaderKey(principal))
+		}
+	}
+	slices.Sort(both)
+	return &pb.Wide{Restricted: true, Readers: both}
+}
+
+// scopeOfCachers names the principal of each of them.
+func (it *InterestTable) scopeOfCachers(of, aclName string) *pb.Wide {
+	scope := &pb.Wide{Restricted: true}
+	judged := map[*account]bool{}
+	for sess := range it.Sessions(of) {
+		if judged[sess.account] {
+			continue
+		}
+		judged[sess.account] = true
+		if it.access.allows(sess, aclName) {
+			scope.Readers = append(scope.Readers, pb.ReaderKey(sess.Principal()))
+		}
+	}
+	slices.Sort(scope.Readers)
+	return scope
+}
+
+// scopeByList is WideScope by the cell's ACL alone.
+func (it *InterestTable) scopeByList(of, aclName string) *pb.Wide {
 	if aclName == pb.Everyone {
 		return &pb.Wide{}
 	}
@@ -55,8 +92,10 @@ func (it *InterestTable) WideScope(of string) *pb.Wide {
 	switch {
 	case l == nil:
 		return &pb.Wide{Restricted: true}
-	case l.everyone, len(l.members) > maxWideReaders:
+	case l.everyone:
 		return &pb.Wide{}
+	case len(l.members) > max(shortList, it.MaxCachers(of)/cachersPerMember):
+		return it.scopeOfCachers(of, aclName)
 	}
 	scope := &pb.Wide{Restricted: true}
 	for member := range l.members {
