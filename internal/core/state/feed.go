@@ -4,7 +4,6 @@ package state
 
 import (
 	"iter"
-	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -14,7 +13,7 @@ const (
 	// The unit of work is a look at one change, or the hashing and copying of so many bytes.
 	feedBytesPerWork = 256
 	scannedNodeWork  = 6
-	leapWork         = 32
+	seekWork         = 16
 	// maxFeedWork ends a page, however little of what was looked at is in it.
 	maxFeedWork = 1 << 14
 )
@@ -40,6 +39,7 @@ type feedPager struct {
 
 	net          latestChanges
 	hasWithdrawn bool // see withdraw
+	resumeWork   int  // see resume
 }
 
 // Feed answers one, and returns its work. The caller may know that the subtree had no change from the Feed's revision through a later one.
@@ -192,103 +192,5 @@ func (p *feedPager) addUnreadable(revision uint64, path string, was, is bool) (o
 		c.Kind = pb.FeedChange_DELETED
 	}
 	p.page.Changes = c.AppendUnreadableTo(p.page.Changes)
-	return true
-}
-
-// addNodes goes on with the scan. That has the root, then its children, and then all
-// that is deeper. In the index each of the last two is one stretch, and other nodes may lie between them.
-func (p *feedPager) addNodes() {
-	prefix := strings.TrimSuffix(p.root, "/") + "/"
-	from := childAt(p.feed.Scan)
-	p.page.Next = ""
-	if p.feed.Scan == p.root {
-		p.addNode(p.root)
-		from = childKey{path: prefix}
-	}
-	index := &p.state.tree.index
-	if from.parent() == p.root && p.root != name.Root && p.page.Next == "" {
-		index.ascend(from, func(k childKey, _ childKind) bool { return k.parent() == p.root && p.addNode(k.path) })
-		from = childKey{path: prefix + "/"}
-	}
-	p.addDeeperNodes(from, prefix)
-}
-
-// addDeeperNodes leaps over what is below each directory that the subscriber may not list. Where a page ends must not depend on those names (A1).
-func (p *feedPager) addDeeperNodes(from childKey, prefix string) {
-	if hidden, ok := p.hiddenStretchOf(from); ok { // mutant:A1-feed-cursor
-		from = hidden.end
-	}
-	listable := p.root
-	for goesOn := p.page.Next == ""; goesOn; {
-		goesOn = false
-		p.state.tree.index.ascend(from, func(k childKey, _ childKind) bool {
-			if !strings.HasPrefix(k.parent(), prefix) {
-				return false
-			}
-			if k.parent() != listable {
-				if hidden, ok := p.hiddenStretchOf(k); ok { // mutant:A1-feed-next
-					from, goesOn = hidden.end, p.hasRoomFor(hidden.standIn)
-					p.work += leapWork
-					return false
-				}
-				listable = strings.Clone(k.parent())
-			}
-			return p.addNode(k.path)
-		})
-	}
-}
-
-// A hiddenStretch of the index is the children of a directory that may not be listed, or else all that is deeper.
-type hiddenStretch struct {
-	standIn string // a path that would be in it
-	end     childKey
-}
-
-func (p *feedPager) hiddenStretchOf(k childKey) (_ hiddenStretch, ok bool) {
-	dir := p.highestUnlistable(k.parent())
-	if dir == k.parent() {
-		return hiddenStretch{dir + "/-", childKey{path: dir + "\x00/"}}, true
-	}
-	return hiddenStretch{dir + "/-/-", childKey{path: dir + "0/"}}, dir != "" // '0' follows '/'
-}
-
-// hasRoomFor reports whether the page has. If not, the next begins at that path.
-func (p *feedPager) hasRoomFor(path string) bool {
-	room := pb.FeedPageBytes - len(p.page.Changes)
-	if p.feed.Net {
-		room = min(pb.FeedPageBytes, room+netPageBytes)
-	}
-	if len(p.page.Nodes) > room || p.work >= maxFeedWork {
-		p.page.Next = strings.Clone(path)
-	}
-	return p.page.Next == ""
-}
-
-// addNode reports whether the page had room.
-func (p *feedPager) addNode(path string) (more bool) {
-	if !p.hasRoomFor(path) {
-		return false
-	}
-	p.work += scannedNodeWork + len(path)/feedBytesPerWork
-	var found node
-	n := p.state.tree.findInto(path, &found)
-	p.work += found.zk.packedSize() / feedBytesPerWork
-	if !p.sees(path, n) { // mutant:A1-feed-scan
-		if n != nil {
-			p.page.Unreadable++
-			p.page.Nodes = (&pb.FeedChange{Path: path}).AppendUnreadableTo(p.page.Nodes)
-		}
-		return true
-	}
-	c := pb.FeedChange{Path: path, Stat: n.stat()}
-	if p.feed.ZkRecords && n.isZK() && p.session.Admin() {
-		c.ZkRecord = pb.Encode(n.zk.record())
-	}
-	if fits := len(p.page.Changes)+len(p.page.Nodes)+n.size() <= pb.MaxFeedPage; fits && !p.feed.StatOnly {
-		p.state.tree.verifyContents(path, n)
-		c.Contents = n.sharedContents()
-		p.work += n.size() / feedBytesPerWork // if they have spilled, the client reads them before the next page
-	}
-	p.page.Nodes = c.AppendTo(p.page.Nodes)
 	return true
 }
