@@ -151,7 +151,7 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 	}
 	r.finishShared(k, reply)
 	reply = r.noteLeave(c, k, reply)
-	r.sendReply(c, id, reply)
+	r.sendReply(c, id, r.explainOldMaster(k, reply))
 }
 
 // sendReply gives a client a reply that others may share.

@@ -34,3 +34,14 @@ func (r *Relay) TrustsOldMaster(name string) bool {
 	}
 	return false
 }
+
+var errNoFeeds = &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "the master runs an earlier release, which cannot read or follow a subtree; upgrade every replica")}
+
+// explainOldMaster returns a reply, or says why in its place if it is such a master's refusal of a request that it does not know.
+func (r *Relay) explainOldMaster(k *call, reply *pb.Reply) *pb.Reply {
+	isRefusedFeed := k.Feed != nil && reply.Error.GetCode() == pb.Code_INVALID // though we found it valid
+	if isRefusedFeed && r.versions.atMaster == version.Floor {
+		return errNoFeeds
+	}
+	return reply
+}

@@ -2,10 +2,12 @@ package relay
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 func TestOldMasterIsTrustedOnlyInACellThatWasSeenToServeAtTheFloor(t *testing.T) {
@@ -34,6 +36,18 @@ func TestOldMasterIsTrustedOnlyInACellThatWasSeenToServeAtTheFloor(t *testing.T)
 		}
 		if got := w.TrustsOldMaster("old"); got != test.want {
 			t.Errorf("when %s, it is trusted: %v", name, got)
+		}
+	}
+}
+
+func TestSubtreeThatAnOldMasterRefusesSaysWhy(t *testing.T) {
+	for newest, want := range map[uint32]string{version.Floor: "upgrade every replica", version.Cell.Newest: "exactly one thing"} {
+		f := newFleet(t, 1)
+		f.say(&pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: f.uplink.epoch, Version: newest}}})
+		f.subscribe(10, 1)
+		f.reply(&pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "a request must ask exactly one thing")})
+		if got := f.heard[1][0].Replies[0].Error; got.Code != pb.Code_INVALID || !strings.Contains(got.Message, want) {
+			t.Errorf("under a master of version %d it fails with %v", newest, got)
 		}
 	}
 }
