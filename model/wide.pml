@@ -37,6 +37,7 @@ mtype = {
 	OwnLeasesOnly,     /* C10: it does not wait for a lease that the client brought from elsewhere */
 	RenewersOnly,      /* F6: the master does not wait for a proxy that has only passed on reads */
 	GrantUnlisted,     /* F6: it serves a proxy before the roster in the log has it */
+	BareUnlisted,      /* F6: it renews a session through such a proxy, and lets it keep its cache */
 	DropEarly,         /* F6: it drops a proxy from the roster while leases may be running */
 	OldRoster          /* F6: a third master believes the first one's roster */
 };
@@ -115,10 +116,10 @@ active proctype master() {
 		for (p : 0 .. 1) { behind[p] = (behind[p] || !has[p]) && !broken(NoCatchUp) };
 		forgetInvalidation()
 	}
-	:: d_step { admitted && renewal == 0 -> /* a KeepAlive */
+	:: d_step { renewal == 0 -> /* a KeepAlive */
 		renewal = LEASE + 1; granted[at] = LEASE; current = true;
 		after = behind[at] || pending && !has[at];
-		carries = !tracked && pending && !broken(BareUntracked);
+		carries = !tracked && pending && !broken(BareUntracked) || !admitted && !broken(BareUnlisted);
 		unbroken = tracked || !everEnded || broken(UnbrokenUntracked)
 	}
 	:: d_step { renewal == LEASE + 1 && !tracked -> listed = true }

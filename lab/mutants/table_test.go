@@ -283,6 +283,8 @@ var table = []mutant{
 		edit("F6-Admit", " && !slices.ContainsFunc(up.Calls, mayFillCache)", "")},
 	{"F6", "a proxy is served before the roster has it", catcher{"master", "TestNewProxyIsServedOnceItIsInTheLog"},
 		always("F6-Admit-2")},
+	{"F6", "or lets a session keep its cache meanwhile", catcher{"master", "TestNewProxysClientIsRenewedWithoutItsCacheWhileTheLogIsStalled"},
+		skip("F6-voidsCaches")},
 	{"F6", "it leaves the roster while its leases are running", catcher{"master/wide", "TestProxyIsServedOnlyOnceEveryRosterAllowsIt"},
 		edit("F6-declare", "now >= p.until", "true")},
 	{"F6", "a third master believes the first one's roster", catcher{"master", "TestRosterIsBelievedOnlyByTheNextMaster"},

@@ -1,12 +1,10 @@
 package master_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/version"
@@ -28,23 +26,6 @@ func TestKnownIssueIdleSessionKeepsTheMemoryOfItsPeak(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if after := r.state.Size().SessionMemory; after > before+100*pb.MaxLanes {
 			return fmt.Errorf("a minute after its burst it takes %d bytes, where it took %d", after, before)
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueProxysFirstClientIsNotRenewedWhileTheLogIsStalled(t *testing.T) {
-	c := newPopularCell(t)
-	renewals := 0
-	c.overhear = func(d *pb.Downlink) { renewals += len(d.Renewals) }
-	const other = master.LinkID(9)
-	c.master.LinkUp(c.now, other)
-	keepAlive := &pb.KeepAlives{Sessions: []uint64{pb.Token(c.clients[0].session.Secret(), administrator)}, Stamps: []int64{1}}
-	c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, KeepAlives: keepAlive})
-	c.script("hold-log")
-	knownbug.Expect(t, func() error {
-		if renewals == 0 {
-			return errors.New("its KeepAlive waits for the log")
 		}
 		return nil
 	})

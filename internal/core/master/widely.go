@@ -5,6 +5,7 @@ package master
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -38,6 +39,8 @@ const (
 
 	// Past maxHeldUplinks KeepAlives that wait for a roster are dropped. The proxies' windows bound the rest.
 	maxHeldUplinks = 4096
+	// After maxRosterWait they are answered without it, at the cost of their sessions' caches.
+	maxRosterWait = 250 * time.Millisecond
 )
 
 // shouldList reports whether an invalidation of up to so many cachers should list them, and if so counts them against the turn.
@@ -202,11 +205,28 @@ func (m *Master) noteHeldContacts() {
 func (m *Master) keepRoster() {
 	if len(m.held) > 0 {
 		m.Lagged(m.now, m.now.Sub(m.held[0].since))
+		m.renewWithoutRoster()
 	}
 	isLarge := m.state.Sessions.Len() >= cmp.Or(m.invalidator.alwaysWideFrom, wideFromAfterFailover)
 	if isLarge && m.batcher.version >= rosterVersion { // mutant:V2-keepRoster
 		m.batcher.addRoster(m.invalidator.wide.DueRoster(m.now))
 	}
+}
+
+// renewWithoutRoster answers the KeepAlives that have waited too long, as when the log is stalled. Each
+// renewal voids its session's cache, and the proxy's reads still wait. So no cache is in use through it (F6).
+func (m *Master) renewWithoutRoster() {
+	m.held = slices.DeleteFunc(m.held, func(h heldUplink) bool {
+		if h.batch.IsBulk() || m.now.Sub(h.since) < maxRosterWait {
+			return false
+		}
+		if l := m.links.Find(h.from); l != nil {
+			batch := leaseBatch(m.now, l, h.batch)
+			batch.VoidsCaches = true // mutant:F6-voidsCaches
+			m.arrive(arrival{h.batch, batch})
+		}
+		return true
+	})
 }
 
 // rosterCommitted takes that of an entry which has been applied, or nil.

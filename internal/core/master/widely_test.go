@@ -65,6 +65,26 @@ func TestNewProxyIsServedOnceItIsInTheLog(t *testing.T) {
 	}
 }
 
+func TestNewProxysClientIsRenewedWithoutItsCacheWhileTheLogIsStalled(t *testing.T) {
+	c := newPopularCell(t)
+	const other, stamp = master.LinkID(9), 1
+	var renewals []*pb.Renewal
+	c.overhear = func(d *pb.Downlink) {
+		for _, r := range d.Renewals {
+			if r.Renewal.KeepAlive == stamp {
+				renewals = append(renewals, r.Renewal)
+			}
+		}
+	}
+	c.master.LinkUp(c.now, other)
+	keepAlive := &pb.KeepAlives{Sessions: []uint64{pb.Token(c.clients[0].session.Secret(), administrator)}, Stamps: []int64{stamp}}
+	c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, KeepAlives: keepAlive})
+	c.script("hold-log\nadvance 300ms")
+	if len(renewals) != 1 || !slices.ContainsFunc(renewals[0].Unacknowledged, (*pb.Invalidation).GetAll) {
+		t.Fatalf("it had the renewals %v, want one that voids its cache", renewals)
+	}
+}
+
 func TestHandoverRemembersAProxyWhoseKeepAliveWasHeld(t *testing.T) {
 	for _, answers := range []bool{true, false} {
 		c := newPopularCell(t)

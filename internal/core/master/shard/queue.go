@@ -21,6 +21,8 @@ type Batch struct {
 	Via     *lease.Streak
 	Tracker uint64
 	Tracked bool // the proxy knows what these sessions may cache
+	// VoidsCaches says that the next master might not wait for this proxy (F6).
+	VoidsCaches bool
 
 	Calls       []*pb.Call
 	EarnsCredit bool // the proxy may send another batch of reads once this is taken

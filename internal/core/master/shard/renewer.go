@@ -101,6 +101,9 @@ func (s *shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) 
 	if !b.Tracked {
 		r = rn.CompleteUntracked(now, sess, b.Tracker, r)
 	}
+	if b.VoidsCaches {
+		r.Owed = rn.Ledger.Summary()
+	}
 	granted := rn.Sessions.Renew(now, sess, record, b.Via)
 	s.renewals++
 	if len(r.Owed) > 0 || r.Interests != nil || granted != rn.Sessions.Lengths() { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
