@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -145,14 +148,14 @@ func (g *globals) editTree(c *bastion.Client, at string, edit aclEdit, descend b
 	if err != nil {
 		return err
 	}
-	if err := g.out.print(struct {
-		Path       string `json:"path"`
-		Generation uint64 `json:"acl_generation"`
-	}{at, generation}, ""); err != nil || !descend {
+	if err := g.printEdit(at, generation); err != nil || !descend {
 		return err
 	}
 	var children []bastion.Entry
 	for e, err := range c.Entries(ctx, at) {
+		if errors.Is(err, bastion.ErrTooLarge) || err == nil && name.Check(path.Join(at, e.Name)) != nil {
+			return g.editLongPaths(c, at, edit)
+		}
 		if err != nil && !errors.Is(err, bastion.ErrNotDir) {
 			return err
 		}
@@ -168,20 +171,75 @@ func (g *globals) editTree(c *bastion.Client, at string, edit aclEdit, descend b
 	return nil
 }
 
+func (g *globals) printEdit(at string, generation uint64) error {
+	return g.out.print(struct {
+		Path       string `json:"path"`
+		Generation uint64 `json:"acl_generation"`
+	}{at, generation}, "")
+}
+
+// editLongPaths does all that is below a ZooKeeper node whose children are too long to list or to name.
+// It too does each level before it reads the next. It fails at the end if it has had to pass over any.
+func (g *globals) editLongPaths(c *bastion.Client, root string, edit aclEdit) error {
+	for depth := strings.Count(root, "/") + 1; ; depth++ {
+		tree, err := g.conn.readStats(c, root)
+		if err != nil {
+			return err
+		}
+		isPastLeaves := true
+		for at := range tree.All() {
+			if strings.Count(at, "/") != depth {
+				continue
+			}
+			isPastLeaves = false
+			if err := g.editTree(c, at, edit, false); err != nil && !errors.Is(err, bastion.ErrNotFound) {
+				return err
+			}
+		}
+		if isPastLeaves && tree.Unreadable > 0 {
+			return pb.Errorf(pb.Code_PERMISSION, "you may not read %d nodes below %s, so they and what is below them may keep their ACLs", tree.Unreadable, root)
+		}
+		if isPastLeaves {
+			return nil
+		}
+	}
+}
+
+// readStats gives the timeout to each page.
+func (conn *connector) readStats(c *bastion.Client, root string) (bastion.Tree, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	timeout := time.AfterFunc(conn.timeout, cancel)
+	defer timeout.Stop()
+	return c.ReadTree(ctx, root, bastion.WithoutContents(), bastion.WithProgress(func(int) { timeout.Reset(conn.timeout) }))
+}
+
+// fetchStat is Client.Stat without the cache, so it takes a ZooKeeper node's long path too.
+func fetchStat(ctx context.Context, c *bastion.Client, at string) (*pb.Stat, error) {
+	reply, err := wire.Forward(ctx, c, &pb.Request{Read: &pb.Read{Name: at, StatOnly: true}})
+	if err == nil && reply.GetAnswer().GetStat() == nil {
+		err = pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", at)
+	}
+	return reply.GetAnswer().GetStat(), err
+}
+
+func (e aclEdit) of(old *pb.ACL) bastion.ACL {
+	return bastion.ACL{Read: *cmp.Or(e.read, new(old.GetRead())), Write: *cmp.Or(e.write, new(old.GetWrite())), Change: *cmp.Or(e.change, new(old.GetChange()))}
+}
+
 // apply sets a node's names without undoing what another caller sets meanwhile.
 func (e aclEdit) apply(ctx context.Context, c *bastion.Client, at string) (uint64, error) {
 	for {
-		var old bastion.Stat
+		var old *pb.Stat
 		var guards []bastion.WriteOption
 		if e.read == nil || e.write == nil || e.change == nil { // or there is no need of the right to read
 			var err error
-			if old, err = c.Stat(ctx, at); err != nil {
+			if old, err = fetchStat(ctx, c, at); err != nil {
 				return 0, err
 			}
-			guards = append(guards, bastion.IfACLGeneration(old.ACLGeneration))
+			guards = append(guards, bastion.IfACLGeneration(old.AclGeneration))
 		}
-		acl := bastion.ACL{Read: *cmp.Or(e.read, &old.ACL.Read), Write: *cmp.Or(e.write, &old.ACL.Write), Change: *cmp.Or(e.change, &old.ACL.Change)}
-		if generation, err := c.SetACL(ctx, at, acl, guards...); !errors.Is(err, bastion.ErrConflict) {
+		if generation, err := c.SetACL(ctx, at, e.of(old.GetAcl()), guards...); !errors.Is(err, bastion.ErrConflict) {
 			return generation, err
 		}
 	}

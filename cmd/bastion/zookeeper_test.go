@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/go-zookeeper/zk"
 )
 
 const kazooTests = "/usr/lib/python3/dist-packages/kazoo/tests/"
@@ -58,5 +60,28 @@ func TestAZooKeeperLeaderInTLSNoticesNoFailover(t *testing.T) {
 	eventually(t, "it counts on", func() bool { return count() > before })
 	if said := strings.TrimSpace(leader.stdout.String()); said != "leading" {
 		t.Errorf("the leader said %q", said)
+	}
+}
+
+func TestLongZooKeeperNamesStopNoCommandOnASubtree(t *testing.T) {
+	c := startPythonCell(t, "--zookeeper", "--replicas=1")
+	conn := connectAsAlice(t, c.ZooKeeper)
+	part, long := "/"+strings.Repeat("p", 250), "/a/"+strings.Repeat("n", 3000)
+	paths := []string{"/a", long, long + "/child", "/z"}
+	for depth := 1; depth <= 6; depth++ {
+		paths = append(paths, strings.Repeat(part, depth))
+	}
+	for _, path := range paths {
+		must(conn.Create(path, nil, 0, zk.WorldACL(zk.PermAll)))
+	}
+	c.bastion("acl", "set", "/zookeeper", "--read", "readers", "--allow-missing", "--recursive").wantExit(0)
+	c.bastion("acl", "set", "/", "--write", "writers", "--allow-missing", "--recursive").wantExit(0)
+	listed := c.bastion("ls", "-R", "/zookeeper", "--json").wantExit(0)
+	tree := must(c.client.ReadTree(c.ctx, "/zookeeper"))
+	for _, path := range paths {
+		f, _ := tree.Get("/zookeeper" + path)
+		if f.ACL.Read != "readers" || f.ACL.Write != "writers" || !strings.Contains(listed, `"/zookeeper`+path+`"`) {
+			t.Errorf("%.30s, of %d bytes, is not listed, or has the ACL %v", path, len(path), f.ACL)
+		}
 	}
 }

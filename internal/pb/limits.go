@@ -76,7 +76,7 @@ func (r *Request) Validate() *Error {
 	case r.Usage != nil:
 		err = checkPrincipal(r.Usage.Principal)
 	case r.Read != nil:
-		err = checkName(r.Read.Name)
+		err = r.Read.validate()
 	case r.Feed != nil:
 		err = r.Feed.validate()
 	case r.ZkRead != nil:
@@ -110,6 +110,8 @@ func (r *Request) maxSize() int {
 		return MaxRequest
 	case r.Await != nil:
 		return 128
+	case r.Read != nil:
+		return MaxName + max(MaxName, len(r.Read.Name))
 	case r.Feed != nil:
 		return 2*MaxName + max(MaxName, len(r.Feed.Scan))
 	}
@@ -212,6 +214,16 @@ func (op *Op) validate() *Error {
 		return cmp.Or(CheckPath(op.IfHeld.Path), op.Acl.validate())
 	}
 	return op.Acl.validate()
+}
+
+// validate allows a ZooKeeper node's long path if the cell need keep nothing of the read. The bounds on interests count on short names.
+func (r *Read) validate() *Error {
+	err := checkName(r.Name)
+	keepsNothing := r.Interest == 0 && !r.First && !r.Wait
+	if err != nil && keepsNothing && name.CheckLong(r.Name) == nil {
+		return nil
+	}
+	return err
 }
 
 func checkName(of string) *Error {

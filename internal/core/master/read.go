@@ -84,6 +84,10 @@ func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read) {
 		rd.readZK(now, sess, r)
 		return
 	}
+	if err := rd.state.RefuseLongName(r.Name); err != nil {
+		r.Caller.Fail(err)
+		return
+	}
 	f := &shard.Finding{}
 	rd.finder.Find(sess, &r, f)
 	if f.Refusal != nil {
