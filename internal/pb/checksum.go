@@ -1,8 +1,9 @@
 package pb
 
 // A frame's checksum covers it only on one connection. Requests also wait in a proxy's queues and at
-// the master, and answers lie in a proxy's cache for as long as they are current. So each has a checksum
-// that only its two ends make and check (S4). Zero is no checksum. proto/README.md defines them for other clients.
+// the master, and answers lie in a proxy's cache for as long as they are current. Renewals, invalidations and results
+// wait in its queues. So each has a checksum that only its two ends make and check (S4). Zero is no checksum.
+// proto/README.md defines them for other clients.
 
 import (
 	"encoding/binary"
@@ -114,4 +115,98 @@ func (a *Answer) IsAltered(name string) bool {
 		return true
 	}
 	return a.Checksum != 0 && a.ComputeChecksum(name) != a.Checksum
+}
+
+func (in *checksumInput) invalidation(inv *Invalidation) {
+	in.numbers(inv.Epoch, inv.Id)
+	in.flags(inv.All)
+	in.texts(inv.Name)
+}
+
+// ComputeChecksum covers all of an invalidation.
+func (inv *Invalidation) ComputeChecksum() uint32 {
+	in := checksumInputs.Get().(*checksumInput)
+	in.invalidation(inv)
+	return in.end()
+}
+
+// ComputeChecksum covers all of a renewal but its KeepAlive, which the client compares with those that it sent.
+func (r *Renewal) ComputeChecksum() uint32 {
+	in := checksumInputs.Get().(*checksumInput)
+	in.leases(r.Leases)
+	in.numbers(r.Epoch)
+	for _, inv := range r.Unacknowledged {
+		in.invalidation(inv)
+	}
+	return in.end()
+}
+
+func (in *checksumInput) leases(l *Leases) {
+	in.numbers(uint64(l.GetSession()), uint64(l.GetCache()), uint64(l.GetGrace()))
+}
+
+// InheritChecksum is for a renewal that was made from another. It then fails its checksum just if that one does.
+func (r *Renewal) InheritChecksum(from *Renewal) {
+	if from.Checksum != 0 {
+		r.Checksum = r.ComputeChecksum() ^ from.ComputeChecksum() ^ from.Checksum
+	}
+}
+
+// computeChecksum covers the result that a reply gives to the request with an id. A proxy may give one error to several.
+func (r *Reply) computeChecksum(id uint64) uint32 {
+	in := checksumInputs.Get().(*checksumInput)
+	if r.Error != nil {
+		in.numbers(uint64(r.Error.Code))
+		in.flags(r.Error.Shed)
+		return in.end()
+	}
+	in.numbers(id, r.Revision)
+	in.texts(r.Results...)
+	if o := r.Opened; o != nil {
+		in.numbers(o.Secret, o.Id, o.Epoch)
+		in.leases(o.Leases)
+	}
+	if g := r.Grant; g != nil {
+		in.numbers(g.Number, g.Tag)
+		in.flags(g.Shared)
+		in.texts(g.Path)
+	}
+	if l := r.Lock; l != nil {
+		in.numbers(l.Generation, uint64(l.HolderCount), uint64(l.WaiterCount))
+		for _, claim := range slices.Concat(l.Holders, l.Waiters) {
+			in.numbers(claim.Session, claim.Number)
+			in.flags(claim.Shared, claim.Delayed)
+		}
+	}
+	return in.end()
+}
+
+// AddChecksums completes a master's batch. Its invalidations and answers have had theirs since they were made.
+func (d *Downlink) AddChecksums() {
+	if d.Leases != nil {
+		d.RenewedChecksum = (&Renewal{Leases: d.Leases, Epoch: d.RenewedEpoch}).ComputeChecksum()
+	}
+	for _, r := range d.Renewals {
+		r.Renewal.Checksum = r.Renewal.ComputeChecksum()
+	}
+	for _, r := range d.Replies { // the reply itself may be shared, or be part of the state
+		if len(r.Ids) == 1 && !r.Reply.IsRead() {
+			r.Checksum = r.Reply.computeChecksum(r.Ids[0])
+		}
+	}
+}
+
+// IsAltered reports whether a frame's renewal, or any of its invalidations or results, fails its checksum.
+func (f *ServerFrame) IsAltered() bool {
+	for _, inv := range f.Invalidations {
+		if inv.Checksum != 0 && inv.Checksum != inv.ComputeChecksum() {
+			return true
+		}
+	}
+	for _, r := range f.Replies {
+		if r.Checksum != 0 && r.Checksum != r.computeChecksum(r.Id) {
+			return true
+		}
+	}
+	return f.Renewal.GetChecksum() != 0 && f.Renewal.Checksum != f.Renewal.ComputeChecksum()
 }

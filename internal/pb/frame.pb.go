@@ -861,6 +861,7 @@ type Renewal struct {
 	// last renewal had the same epoch may keep the rest of its cache, though its cache lease has lapsed since.
 	// Only compare it for equality: a proxy may disguise it on a new connection.
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"` // see proto/README.md
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,12 +924,20 @@ func (x *Renewal) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Renewal) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type Invalidation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,json=round,proto3" json:"id,omitempty"` // unique within the epoch
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // distrust the whole cache: a right is being revoked, or the names are too many
+	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`            // distrust the whole cache: a right is being revoked, or the names are too many
+	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's. See proto/README.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +998,13 @@ func (x *Invalidation) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *Invalidation) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // An Ack acknowledges the Invalidation of the same epoch and id.
@@ -1143,18 +1159,20 @@ const file_frame_proto_rawDesc = "" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
 	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x12\n" +
 	"\x04stay\x18Z \x01(\bR\x04stay\x12\x1a\n" +
-	"\brevision\x18\x0f \x01(\x04R\brevision\"\xa2\x01\n" +
+	"\brevision\x18\x0f \x01(\x04R\brevision\"\xbe\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x126\n" +
 	"\x0eunacknowledged\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"]\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"y\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
 	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"F\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"F\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
 	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x16\n" +

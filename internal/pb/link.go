@@ -175,7 +175,9 @@ func (r *Renewal) summarized() *Renewal {
 	}
 	newest := r.Unacknowledged[len(r.Unacknowledged)-1]
 	summary := &Invalidation{Epoch: newest.Epoch, Id: SummaryBit | newest.Id, All: true}
-	return &Renewal{KeepAlive: r.KeepAlive, Leases: r.Leases, Unacknowledged: []*Invalidation{summary}}
+	short := &Renewal{KeepAlive: r.KeepAlive, Leases: r.Leases, Unacknowledged: []*Invalidation{summary}}
+	short.InheritChecksum(r)
+	return short
 }
 
 // MaxEchoGap is the longest that a proxy can leave the master's heartbeats unanswered, and still be taken to have heard its clients.

@@ -341,19 +341,20 @@ type Downlink struct {
 	Replies  []*Replies             `protobuf:"bytes,8,rep,name=replies,proto3" json:"replies,omitempty"`
 	Taken    uint32                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"` // Uplinks of calls dealt with: the proxy may send as many more
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
-	Bulk          bool       `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
-	Versions      *Versions  `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
-	Pong          bool       `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
-	Padding       []byte     `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
-	Receiving     bool       `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
-	Fragment      []byte     `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
-	LastFragment  bool       `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
-	Shared        bool       `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                 // several principals are calling on the master, through this proxy or others
-	Throttled     *Throttled `protobuf:"bytes,65,opt,name=throttled,proto3" json:"throttled,omitempty"`                            // repeated every few milliseconds while it names any, and sent once more when it does not
-	Revision      uint64     `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                             // of the master's state when it made the rest
-	RenewedEpoch  uint64     `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"` // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bulk            bool       `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Versions        *Versions  `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	Pong            bool       `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
+	Padding         []byte     `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
+	Receiving       bool       `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
+	Fragment        []byte     `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
+	LastFragment    bool       `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
+	Shared          bool       `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                           // several principals are calling on the master, through this proxy or others
+	Throttled       *Throttled `protobuf:"bytes,65,opt,name=throttled,proto3" json:"throttled,omitempty"`                                      // repeated every few milliseconds while it names any, and sent once more when it does not
+	Revision        uint64     `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                                       // of the master's state when it made the rest
+	RenewedEpoch    uint64     `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"`           // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
+	RenewedChecksum uint32     `protobuf:"fixed32,95,opt,name=renewed_checksum,json=renewedChecksum,proto3" json:"renewed_checksum,omitempty"` // Renewal.checksum for those in renewed
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Downlink) Reset() {
@@ -522,6 +523,13 @@ func (x *Downlink) GetRevision() uint64 {
 func (x *Downlink) GetRenewedEpoch() uint64 {
 	if x != nil {
 		return x.RenewedEpoch
+	}
+	return 0
+}
+
+func (x *Downlink) GetRenewedChecksum() uint32 {
+	if x != nil {
+		return x.RenewedChecksum
 	}
 	return 0
 }
@@ -1290,6 +1298,7 @@ type Replies struct {
 	Reply         *Reply                 `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	Clients       []uint64               `protobuf:"varint,2,rep,packed,name=clients,proto3" json:"clients,omitempty"`
 	Ids           []uint64               `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"` // Reply.checksum, if there is one call
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1352,13 @@ func (x *Replies) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *Replies) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // Versions answers reads whose bytes need not travel: the name is absent, or at
@@ -1513,7 +1529,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xcc\x05\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xf7\x05\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1535,7 +1551,8 @@ const file_link_proto_rawDesc = "" +
 	"\x06shared\x18< \x01(\bR\x06shared\x123\n" +
 	"\tthrottled\x18A \x01(\v2\x15.bastion.v1.ThrottledR\tthrottled\x12\x1a\n" +
 	"\brevision\x18Z \x01(\x04R\brevision\x12#\n" +
-	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\"+\n" +
+	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\x12)\n" +
+	"\x10renewed_checksum\x18_ \x01(\aR\x0frenewedChecksum\"+\n" +
 	"\tThrottled\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
@@ -1596,11 +1613,12 @@ const file_link_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
 	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12%\n" +
 	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\x12\x16\n" +
-	"\x06packed\x18\f \x01(\bR\x06packed\"^\n" +
+	"\x06packed\x18\f \x01(\bR\x06packed\"z\n" +
 	"\aReplies\x12'\n" +
 	"\x05reply\x18\x01 \x01(\v2\x11.bastion.v1.ReplyR\x05reply\x12\x18\n" +
 	"\aclients\x18\x02 \x03(\x04R\aclients\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"p\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"p\n" +
 	"\bVersions\x12\x18\n" +
 	"\aclients\x18\x01 \x03(\x04R\aclients\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x1a\n" +

@@ -21,6 +21,8 @@ func TestForKeepsEveryField(t *testing.T) {
 			m.Mutable(f).List().AppendMutable()
 		case f.Message() != nil:
 			m.Mutable(f)
+		case f.Kind() == protoreflect.Fixed32Kind:
+			m.Set(f, protoreflect.ValueOfUint32(1))
 		default:
 			m.Set(f, protoreflect.ValueOfUint64(1))
 		}

@@ -490,7 +490,8 @@ type Reply struct {
 	LockDelay   *uint64   `protobuf:"varint,71,opt,name=lock_delay,json=lockDelay,proto3,oneof" json:"lock_delay,omitempty"` // with the grant for an Await: its claim's, in nanoseconds
 	Fingerprint uint64    `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`                   // of the Change whose result this is
 	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node or list its directory, its instance.
-	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable    *Stat  `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"` // the master's, unless the reply has an answer or pages, which have their own. See proto/README.md.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +650,13 @@ func (x *Reply) GetUnreadable() *Stat {
 		return x.Unreadable
 	}
 	return nil
+}
+
+func (x *Reply) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type Error struct {
@@ -3579,7 +3587,7 @@ const file_request_proto_rawDesc = "" +
 	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
 	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
 	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x12+\n" +
-	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xfb\x05\n" +
+	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\x97\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -3602,7 +3610,8 @@ const file_request_proto_rawDesc = "" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x120\n" +
 	"\n" +
 	"unreadable\x18- \x01(\v2\x10.bastion.v1.StatR\n" +
-	"unreadableB\r\n" +
+	"unreadable\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksumB\r\n" +
 	"\v_lock_delay\"[\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +

@@ -51,6 +51,7 @@ A client that reaches only a minority of its list would then wait, against P10, 
 - **The last 0.2 s** could be closed by answering only once the confirmation is on the disks. Every change would wait for two commits.
 - **"There is nothing to compare it with"** is untrue in a proxy. Requests and answers have checksums from end to end (S4). A `Renewal`, an `Invalidation`, and a reply's revision, grant and results have none.
   `lease.accepts` takes a lease of any positive length, so one flipped bit can lengthen a holder's belief. The master could sum results, names and leases' lengths, for a field and a CRC each. What a proxy itself decides would stay unchecked.
+  **This has since been [closed](../bugs/altered-renewal-lengthened-a-lease.md).**
 - **Derived tables** could join the sum, at the cost of a cell version and of work in every change.
 
 ## A client's stopped clock

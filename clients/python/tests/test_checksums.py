@@ -54,3 +54,25 @@ class CallTest(unittest.TestCase):
         cell.step(cell.session.tick)
         cell.answer(cell.sent(), 7, contents=b"right", checksum=checksum)
         self.assertEqual([reply.answer.contents for reply in cell.results], [b"right"])
+
+    def test_altered_renewal_invalidation_or_result_ends_the_connection(self):
+        cell = test_session.SessionTest()
+        cell.setUp()
+        for part in (
+            {"renewal": m.Renewal(cell.now, test_session.LEASES, checksum=1)},
+            {"invalidations": [m.Invalidation(1, 1, "/f", checksum=1)]},
+            {"replies": [m.Reply(id=2, revision=7, checksum=1)]},
+        ):
+            self.assertRaisesRegex(codec.Malformed, "altered", cell.receive, **part)
+
+    def test_renewal_without_a_checksum_is_believed_only_within_reason(self):
+        cell = test_session.SessionTest()
+        cell.setUp()
+        leases, before = cell.session.leases, cell.session.leases.session_until
+        cell.wait(2)
+        cell.step(cell.session.connected)
+        cell.receive(renewal=m.Renewal(cell.now - 1, test_session.LEASES))
+        self.assertEqual(leases.session_until, before)
+        cell.receive(renewal=m.Renewal(cell.now, m.Leases(session=1 << 50, cache=1 << 50)))
+        self.assertLess(leases.session_until - cell.now, 120e9)
+        self.assertLess(leases.cache_until - cell.now, 8e9)

@@ -20,7 +20,7 @@ MUTANTS = [
     ("L2", "leases_run_from_the_send", "_core/reader.py", "self._leases.covers_cache(now) and self._cache", "self._cache"),
     ("L2", "slow_open_begins_in_jeopardy", "_core/session.py", "asked_at = self._first_connected", "asked_at = self.leases.now"),
     ("L2", "first_lease_counts", "_core/session.py", "min(self._first_connected, self.leases.now)", "self.leases.now"),
-    ("L2", "renewal_of_no_keep_alive", "_core/lease.py", "sent_at <= self.last_keep_alive and ", ""),
+    ("L2", "renewal_of_no_keep_alive", "_core/lease.py", "sent_at in self._asked and ", ""),
     ("L2", "clock_counts_sleep", "_clock.py", "boot = time.clock_gettime_ns(time.CLOCK_BOOTTIME)", "boot = before"),
     ("L2", "clock_is_not_slewed", "_clock.py", "time.CLOCK_MONOTONIC_RAW) + known", "time.CLOCK_MONOTONIC) + known"),
     ("L2", "holder_that_wakes", "_driver.py", "reader.cached(_clock.now(),", "reader.cached(self.session.leases.now,"),

@@ -61,7 +61,8 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 	busy := r.busy.isBusy(r.now)
 	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
 		r.clients.prefetchSessions(d.Renewed.Sessions, i)
-		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases, Epoch: d.RenewedEpoch}, Busy: busy}, nil)
+		renewal := &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases, Epoch: d.RenewedEpoch, Checksum: d.RenewedChecksum}
+		r.toSession(token, &pb.ServerFrame{Renewal: renewal, Busy: busy}, nil)
 	}
 	for _, sr := range d.Renewals {
 		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal, Busy: busy}, sr.Interests)
@@ -96,19 +97,24 @@ func (r *Relay) sendLeaseFrame(c *client, f *pb.ServerFrame) {
 
 // deliverReplies passes on a reply to all who asked for it.
 func (r *Relay) deliverReplies(replies *pb.Replies) {
+	reply := replies.Reply
+	if replies.Checksum != 0 && reply != nil {
+		reply = reply.For(0)
+		reply.Checksum = replies.Checksum
+	}
 	for i, id := range replies.Ids[:min(len(replies.Ids), len(replies.Clients))] {
 		c := r.clients.byID[ClientID(replies.Clients[i])]
 		k := c.findCall(id)
 		if k == nil {
 			continue
 		}
-		if a := replies.Reply.GetAnswer(); a != nil {
+		if a := reply.GetAnswer(); a != nil {
 			r.contents.put(k.Read, a)
 		}
-		if replies.Reply.GetError().GetCode() == pb.Code_OVERLOADED {
+		if reply.GetError().GetCode() == pb.Code_OVERLOADED {
 			r.uplink.noteRefused(r.now, c, k)
 		}
-		r.finishCall(c, id, replies.Reply)
+		r.finishCall(c, id, reply)
 	}
 }
 

@@ -41,6 +41,7 @@ func (r *Relay) completeRenewal(c *client, renewal *pb.Renewal, list *pb.Interes
 	if cache.summaryAt != 0 { // it has no epoch, so that no master takes the acknowledgement for its own
 		whole.Unacknowledged = append(whole.Unacknowledged, &pb.Invalidation{Id: uint64(cache.summaryAt), All: true})
 	}
+	whole.InheritChecksum(renewal)
 	return whole
 }
 

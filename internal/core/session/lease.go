@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -22,6 +23,7 @@ type lease struct {
 	grace               time.Duration // likewise
 	renewAt             clock.Instant // of the next KeepAlive
 	lastKeepAlive       clock.Instant
+	asked               []clock.Instant // when each KeepAlive was sent, from the latest that was answered; the grace period bounds them
 
 	epoch  uint64 // of the latest renewal
 	inTime bool   // some of the cache lease was left when that came
@@ -60,6 +62,7 @@ func (l *lease) deadline() clock.Instant {
 // opened prepares for the first renewal, which answers the Open that was made at askedAt.
 func (l *lease) opened(askedAt clock.Instant, grace time.Duration) {
 	l.lastKeepAlive = askedAt
+	l.asked = append(l.asked, askedAt)
 	// The leases count from the request, and after a long outage have run out already.
 	// The grace period only bounds how long we try for a renewal, so it can start now.
 	l.graceUntil = l.now.Add(grace)
@@ -73,11 +76,15 @@ func (l *lease) dropIfTooShort(renewalDue clock.Instant) {
 	}
 }
 
-func (l *lease) sentKeepAlive() { l.lastKeepAlive, l.renewAt = l.now, l.now.Add(l.renewEvery) }
+func (l *lease) sentKeepAlive() {
+	l.lastKeepAlive = l.now
+	l.asked = append(l.asked, l.now)
+	l.renewAt = l.now.Add(l.renewEvery)
+}
 
 // accepts reports whether a renewal can be the answer to a KeepAlive that we sent.
 func (l *lease) accepts(r *pb.Renewal) bool {
-	return clock.Instant(r.KeepAlive) <= l.lastKeepAlive && r.Leases.GetCache() > 0 && r.Leases.Session > 0
+	return slices.Contains(l.asked, clock.Instant(r.KeepAlive)) && r.Leases.GetCache() > 0 && r.Leases.Session > 0
 }
 
 // leavesGap reports whether there may have been changes that neither a renewal nor any before it accounts for (C6).
@@ -100,9 +107,13 @@ func (l *lease) cacheAwaitedUntil() clock.Instant { return l.cacheUntil.Add(maxR
 func (l *lease) extend(r *pb.Renewal, overloaded bool) {
 	// Count from the send: we cannot know how long the answer travelled (L2).
 	sentAt := clock.Instant(r.KeepAlive)
-	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))       // mutant:L2-extend
-	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session)))) // mutant:L2-extend-2
-	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))       // mutant:L3-extend
+	l.asked = slices.DeleteFunc(l.asked, func(at clock.Instant) bool { return at < sentAt })
+	// No cell grants more, and an earlier release's renewals have no checksum.
+	cacheLease := min(time.Duration(r.Leases.Cache), pb.MaxCacheLease)
+	sessionLease := min(time.Duration(r.Leases.Session), pb.MaxSessionLease)
+	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(cacheLease)))                    // mutant:L2-extend
+	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(sessionLease)))              // mutant:L2-extend-2
+	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace))) // mutant:L3-extend
 	roundTrip := l.now.Sub(sentAt)
 	if overloaded {
 		// It has waited behind the rest of the fleet's. If all asked much sooner for that, the queue would never drain.

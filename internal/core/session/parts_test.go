@@ -5,6 +5,7 @@ package session
 import (
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func TestLeaseIsNotShortenedByAnOlderRenewal(t *testing.T) {
 	l.extend(&pb.Renewal{KeepAlive: 100, Leases: leases}, false)
 	want := l
 	l.extend(&pb.Renewal{KeepAlive: 50, Leases: leases}, false)
-	if l != want {
+	if !reflect.DeepEqual(l, want) {
 		t.Errorf("it became %+v, from %+v", l, want)
 	}
 }

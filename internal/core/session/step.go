@@ -44,6 +44,13 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 		s.receiveFragment(f)
 		return
 	}
+	if f.IsAltered() { // it is as if the connection had broken just before (S4)
+		s.monitor.garbled = true
+	}
+	if s.monitor.garbled {
+		s.monitor.receivedAt = s.lease.now
+		return
+	}
 	for _, inv := range f.Invalidations {
 		s.invalidateWithNotice(inv, time.Duration(f.Notice))
 	}

@@ -1,4 +1,4 @@
-"""The checksums of frames, requests and answers (S4). proto/README.md defines them."""
+"""The checksums of frames, and of what they carry (S4). proto/README.md defines them."""
 
 import struct
 import zlib
@@ -73,3 +73,40 @@ def of_page(feed: messages.Feed, page: messages.FeedPage) -> int:
     data = _texts(feed.path, feed.scan, page.next)
     data += struct.pack("<??3Q", feed.stat_only, page.more, page.since, page.through, len(page.changes))
     return zlib.crc32(page.nodes, zlib.crc32(page.changes, zlib.crc32(data)))
+
+
+def _invalidation(i: messages.Invalidation) -> bytes:
+    return struct.pack("<2Q?", i.epoch, i.id, i.all) + _texts(i.name)
+
+
+def _leases(leases: messages.Leases | None) -> bytes:
+    leases = leases or messages.Leases()
+    return struct.pack("<3Q", leases.session, leases.cache, leases.grace)
+
+
+def _renewal(renewal: messages.Renewal) -> bytes:
+    return _leases(renewal.leases) + struct.pack("<Q", renewal.epoch) + b"".join(map(_invalidation, renewal.unacknowledged))
+
+
+def _result(reply: messages.Reply) -> bytes:
+    if reply.error:
+        return struct.pack("<Q?", reply.error.code, reply.error.shed)
+    data = struct.pack("<2Q", reply.id, reply.revision) + _texts(*reply.results)
+    if opened := reply.opened:
+        data += struct.pack("<3Q", opened.secret, opened.id, opened.epoch) + _leases(opened.leases)
+    if grant := reply.grant:
+        data += struct.pack("<2Q?", grant.number, grant.tag, grant.shared) + _texts(grant.path)
+    if lock := reply.lock:
+        data += struct.pack("<3Q", lock.generation, lock.holder_count, lock.waiter_count)
+        data += b"".join(struct.pack("<2Q??", c.session, c.number, c.shared, c.delayed) for c in lock.holders + lock.waiters)
+    return data
+
+
+def verify_parts(frame: messages.ServerFrame) -> None:
+    """Raise Malformed if a frame's renewal, or any of its invalidations or results, fails the master's checksum."""
+    parts = [(i.checksum, _invalidation(i)) for i in frame.invalidations if i.checksum]
+    parts += [(reply.checksum, _result(reply)) for reply in frame.replies if reply.checksum]
+    if frame.renewal and frame.renewal.checksum:
+        parts.append((frame.renewal.checksum, _renewal(frame.renewal)))
+    if any(checksum != zlib.crc32(data) for checksum, data in parts):
+        raise codec.Malformed("the master's word was altered on its way, so this server's memory may be bad")

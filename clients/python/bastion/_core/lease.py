@@ -4,7 +4,7 @@ import enum
 
 from .. import errors
 from . import messages
-from .protocol import NEVER, renewal_interval
+from .protocol import MAX_CACHE_LEASE, MAX_SESSION_LEASE, NEVER, renewal_interval
 
 
 class State(enum.Enum):
@@ -54,6 +54,7 @@ class Leases:
         self.granted = self.grace = self.renew_every = 0  # as of the latest renewal
         self.renew_at = NEVER
         self.last_keep_alive = 0
+        self._asked: list[int] = []  # when each KeepAlive was sent, from the latest that was answered
         self.note = ""  # for errors: what a server has said, since the last renewal, of an outage that needs a person
 
     @property
@@ -71,6 +72,7 @@ class Leases:
 
     def opened(self, asked_at: int, grace: int) -> None:
         self.last_keep_alive = asked_at
+        self._asked.append(asked_at)
         # The leases count from the request, and after a long outage have run out already.
         # The grace period only bounds how long we try for a renewal, so it can start now.
         self.grace_until = self.now + grace
@@ -82,15 +84,17 @@ class Leases:
 
     def sent_keep_alive(self) -> None:
         self.last_keep_alive, self.renew_at = self.now, self.now + self.renew_every
+        self._asked.append(self.now)
 
     def accepts(self, sent_at: int, leases: messages.Leases) -> bool:
         """Report whether a renewal can be the answer to a KeepAlive that we sent."""
-        return sent_at <= self.last_keep_alive and leases.cache > 0 and leases.session > 0
+        return sent_at in self._asked and leases.cache > 0 and leases.session > 0
 
     def extend(self, sent_at: int, leases: messages.Leases, *, overloaded: bool) -> None:
+        del self._asked[: self._asked.index(sent_at)]
         # Count from the send: we cannot know how long the answer travelled (L2).
-        self.cache_until = max(self.cache_until, sent_at + less_drift(leases.cache))
-        self.session_until = max(self.session_until, sent_at + less_drift(leases.session))
+        self.cache_until = max(self.cache_until, sent_at + less_drift(min(leases.cache, MAX_CACHE_LEASE)))
+        self.session_until = max(self.session_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)))
         self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)
         round_trip = self.now - sent_at
         if overloaded:  # if a whole fleet asked much sooner because it had waited in a queue, that would never drain

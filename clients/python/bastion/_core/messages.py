@@ -279,6 +279,7 @@ class Reply:
     revalidated: Revalidated | None = optional(11, Revalidated)
     feed: FeedPages | None = optional(12, FeedPages)
     results: list[str] = repeated(20, "string")
+    checksum: int = scalar(15, "fixed32")
 
 
 @dataclass(slots=True)
@@ -331,6 +332,7 @@ class Invalidation:
     id: int = scalar(2, "uint")
     name: str = scalar(3, "string")
     all: bool = scalar(4, "bool")
+    checksum: int = scalar(5, "fixed32")
 
 
 @dataclass(slots=True)
@@ -345,6 +347,7 @@ class Renewal:
     leases: Leases | None = optional(2, Leases)
     unacknowledged: list[Invalidation] = repeated(3, Invalidation)
     epoch: int = scalar(4, "uint")
+    checksum: int = scalar(5, "fixed32")
 
 
 @dataclass(slots=True)

@@ -24,6 +24,9 @@ MILLISECOND = 1_000_000
 SECOND = 1000 * MILLISECOND
 NEVER = 1 << 63
 
+MAX_SESSION_LEASE = 120 * SECOND  # no cell grants more, and an earlier release's renewals have no checksum
+MAX_CACHE_LEASE = 8 * SECOND
+
 
 class OpKind(enum.IntEnum):
     CHECK = 0

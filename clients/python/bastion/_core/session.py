@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from .. import errors
-from . import codec, messages
+from . import checksums, codec, messages
 from .cache import interpret
 from .calls import Call, CallTable, Phase, Result, jitter
 from .fragments import MIN_FRAGMENT, Fragmenter, ReplyAssembler
@@ -136,11 +136,12 @@ class Session:
             self.leases.note = f" ({welcome.error.message})"
 
     def receive(self, frame: messages.ServerFrame) -> None:
-        """Take a frame. Raise Malformed if it is a fragment of garbage, and then the connection must end."""
+        """Take a frame. Raise Malformed if it is altered, or a fragment of garbage, and then the connection must end."""
         if self.finished:
             return
         if frame.fragment and self._replies:
             frame = self._replies.add(self.leases.now, frame, self.leases.granted) or frame
+        checksums.verify_parts(frame)
         for invalidation in frame.invalidations:
             self._invalidate(invalidation)
         if frame.pong:

@@ -54,6 +54,7 @@ func NewLedger(epoch uint64) *Ledger {
 func (lg *Ledger) NewMessage(name string) *pb.Invalidation {
 	lg.lastID++
 	message := &pb.Invalidation{Epoch: lg.epoch, Id: lg.lastID, Name: name, All: state.IsRevocation(name)}
+	message.Checksum = message.ComputeChecksum()
 	lg.recent.add(message)
 	return message
 }

@@ -173,6 +173,7 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 			batch.Epoch = turn.Epoch
 			batch.Shared = turn.Shared
 			batch.Revision = turn.Revision
+			batch.AddChecksums()
 			send(to, batch)
 		}
 		clear(batches)

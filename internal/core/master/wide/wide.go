@@ -87,6 +87,7 @@ func (t *Table) Identify(l Link, up *pb.Uplink) {
 	t.order = append(t.order, l)
 	if up.LastWide < t.dropped.GetId() { // mutant:C6-Identify-2
 		summary := &pb.Invalidation{Epoch: t.dropped.Epoch, Id: t.dropped.Id, All: true}
+		summary.Checksum = summary.ComputeChecksum()
 		l.SendWide(t.newFanout(summary, &pb.Wide{Principal: pb.Everyone}))
 	}
 	for _, inv := range t.recent {
