@@ -42,7 +42,8 @@ func (p *badProxy) carry(to, from net.Conn) {
 		if _, err := io.ReadFull(from, body); err != nil || m.UnmarshalVT(body[checksumLen:]) != nil {
 			return
 		}
-		if f, ok := m.(*pb.ServerFrame); ok && p.alter.Load() != nil && (*p.alter.Load())(f) {
+		alter := p.alter.Load()
+		if f, ok := m.(*pb.ServerFrame); ok && alter != nil && (*alter)(f) {
 			p.alter.Store(nil)
 		}
 		if wire.WriteMessage(to, m) != nil {

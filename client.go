@@ -44,6 +44,7 @@ type options struct {
 	idlePing    bool
 	lease       time.Duration
 	grace       time.Duration
+	stepped     func() time.Duration // clock.Stepped, but for tests
 }
 
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
@@ -98,7 +99,7 @@ func WithIdlePing() Option { return func(o *options) { o.idlePing = true } }
 func WithVigilance() Option { return WithIdlePing() }
 
 func newOptions(opts []Option) options {
-	o := options{dial: wire.DialerFrom(nil), lookUp: wire.LookUpServers, cacheBytes: 64 << 20}
+	o := options{dial: wire.DialerFrom(nil), lookUp: wire.LookUpServers, cacheBytes: 64 << 20, stepped: clock.Stepped}
 	for _, opt := range opts {
 		opt(&o)
 	}

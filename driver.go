@@ -25,9 +25,11 @@ var keepAlivePhase = rand.N(time.Second)
 // Calls, frames and the timer each take a step: they change the session under the
 // mutex, and then do what it asks. The Client puts the public API on top.
 type driver struct {
-	// A cache hit needs only these two, so they are in the Client's own memory, and first.
-	mu      sync.Mutex
-	session session.Session
+	// A cache hit needs only these, so they are in the Client's own memory, and first.
+	mu          sync.Mutex
+	stepped     func() time.Duration // how far the wall clock has been stepped forward
+	steppedSeen time.Duration        // as the session was last told
+	session     session.Session
 
 	stop    context.CancelFunc // ends the context of stayConnected
 	stopped chan struct{}      // stayConnected has returned
@@ -65,6 +67,8 @@ func (d *driver) init(o options, stop context.CancelFunc) {
 
 		HasSpareSocket: wire.HasSpareDescriptor,
 	})
+	d.stepped = o.stepped
+	d.steppedSeen = o.stepped()
 	d.alarm.Ring = d.ring
 	d.alarm.Needs = prefetch.RegionOf(d)
 }
@@ -75,6 +79,27 @@ func (d *driver) step(f func(now clock.Instant)) {
 	defer out.Flush()
 	d.stepInto(&out, f)
 }
+
+// stepOnceSure is step for a question about the lease. After a step of the wall clock it may first wait, for a second at most.
+func (d *driver) stepOnceSure(f func(now clock.Instant)) {
+	for {
+		var changed <-chan struct{}
+		d.step(func(now clock.Instant) {
+			if d.session.AwaitsConfirmation(now) {
+				changed = d.nextChange()
+			} else {
+				f(now)
+			}
+		})
+		if changed == nil {
+			return
+		}
+		<-changed
+	}
+}
+
+// hasMissedStep reports whether the session has yet to learn of a step of the wall clock. Read the clock first.
+func (d *driver) hasMissedStep() bool { return d.stepped() != d.steppedSeen }
 
 // stepInto leaves the writing to its dialer, who holds no lock by then. So
 // what others send meanwhile can share a write.
@@ -87,6 +112,10 @@ func (d *driver) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
 func (d *driver) stepLocked(out *wire.Outbox, f func(now clock.Instant)) {
 	d.conn.Prefetch()
 	now := clock.Now()
+	if by := d.stepped() - d.steppedSeen; by > 0 {
+		d.steppedSeen += by
+		d.session.WallClockStepped(now, by)
+	}
 	f(now)
 	d.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(d.conn, f, urgent) })
 	if d.link != nil {

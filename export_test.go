@@ -43,3 +43,8 @@ func (m *Mirror) LosePlace() {
 	defer m.mu.Unlock()
 	m.tree.Revision = 1 << 20 // the first master skipped it
 }
+
+// WithWallClockSteps stands in for clock.Stepped.
+func WithWallClockSteps(stepped func() time.Duration) Option {
+	return func(o *options) { o.stepped = stepped }
+}

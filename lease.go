@@ -48,16 +48,16 @@ func (c *Client) State() State {
 }
 
 // Lease returns the session's state, how long it is sure to stay Safe, and a
-// channel that is closed at the next change of state or renewal.
+// channel that is closed at the next change of state or renewal. It can wait as [Lock.Err] does.
 func (c *Client) Lease() (state State, left time.Duration, changed <-chan struct{}) {
 	if left, changed = c.driver.safeFor(); left > 0 {
 		return Safe, left, changed
 	}
-	c.driver.step(func(now clock.Instant) {
-		s, until := c.driver.session.Lease(now)
+	c.driver.stepOnceSure(func(now clock.Instant) {
+		s, _ := c.driver.session.Lease(now)
 		state = State(s)
 		if state == Safe {
-			left = until.Sub(now)
+			left = c.driver.session.SafeUntil().Sub(now)
 		}
 		changed = c.driver.nextChange()
 	})
@@ -68,7 +68,11 @@ func (c *Client) Lease() (state State, left time.Duration, changed <-chan struct
 func (d *driver) safeFor() (left time.Duration, changed <-chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.session.SafeUntil().Sub(clock.Now()), d.nextChange()
+	now := clock.Now()
+	if d.hasMissedStep() {
+		return 0, nil
+	}
+	return d.session.SafeUntil().Sub(now), d.nextChange()
 }
 
 // nextChange is used under d.mu.

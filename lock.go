@@ -123,8 +123,9 @@ func (l *Lock) Sequencer() Sequencer { return l.sequencer }
 
 // Err returns nil if the lock is held at this moment. Otherwise it returns
 // ErrJeopardy, which may pass, or ErrExpired, ErrClosed or ErrReleased.
+// If the wall clock has just been stepped past the lease's end, it waits up to a second for the cell's word.
 func (l *Lock) Err() (err error) {
-	l.driver.step(func(now clock.Instant) { err = l.driver.session.Holding(now, l.claim) })
+	l.driver.stepOnceSure(func(now clock.Instant) { err = l.driver.session.Holding(now, l.claim) })
 	return err
 }
 

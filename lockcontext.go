@@ -29,7 +29,7 @@ func (l *Lock) Context(parent context.Context) (ctx context.Context, cancel cont
 	d := l.driver
 	x := &lockContext{safeUntil: &d.contexts.safeUntil}
 	x.Context, x.cancel = context.WithCancelCause(parent)
-	d.step(func(now clock.Instant) {
+	d.stepOnceSure(func(now clock.Instant) {
 		if err := d.session.Holding(now, l.claim); err != nil {
 			x.cancel(err)
 			return

@@ -103,6 +103,9 @@ func (c *Client) cached(name string, statOnly bool) *session.Answer {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
 	now := clock.NowAgainst(c.driver.session.CacheUntil())
+	if c.driver.hasMissedStep() {
+		return nil
+	}
 	if a := c.driver.session.CachedUnderLease(now, name, statOnly); a != nil {
 		return a
 	}

@@ -12,6 +12,7 @@ func Now() Instant {
 		return Instant(1 + t.Sub(start))
 	}
 	wallLessMonotonic := time.Duration(t.UnixNano()-start.UnixNano()) - t.Sub(start)
+	wallSteps.observe(wallLessMonotonic)
 	return Instant(1 + elapsed(wallLessMonotonic))
 }
 

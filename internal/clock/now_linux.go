@@ -18,6 +18,8 @@ var process = newSteadyClock(kernelClocks{
 
 func elapsed(skew time.Duration) time.Duration { return process.elapsed(skew) }
 
+func unstepped() time.Duration { return read(unix.CLOCK_BOOTTIME) }
+
 // read does not tell the Go runtime of its call, which would wake a thread to watch over it.
 func read(id int32) time.Duration {
 	var t unix.Timespec

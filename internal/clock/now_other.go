@@ -26,3 +26,6 @@ func elapsed(skew time.Duration) time.Duration {
 	}
 	return time.Since(start) + jumps.total
 }
+
+// unstepped shows no step, since elapsed has counted each.
+func unstepped() time.Duration { return wall() }

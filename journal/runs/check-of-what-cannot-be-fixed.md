@@ -58,6 +58,7 @@ A client that reaches only a minority of its list would then wait, against P10, 
 
 A cache hit that asks nobody cannot know of the stop. But when a guest agent or time daemon steps the wall clock afterwards, `steadyClock.elapsed` sees that, and counts it only if the kernel reports a suspension.
 A client could take a step forward as the end of its leases, and renew at once. That costs a round trip and a brief jeopardy at each step, and leaves the time before the step.
+**This has since been [closed](../bugs/step-of-the-wall-clock-ended-no-lease.md),** without the jeopardy.
 
 "Its sequencer is still refused" protects locks, and not cached reads. Only reading without the cache protects those.
 

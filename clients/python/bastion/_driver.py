@@ -32,7 +32,7 @@ from ._core.addresses import AddressBook
 from ._core.cache import Answer
 from ._core.calls import Call
 from ._core.connector import Connector
-from ._core.lease import State, state_error
+from ._core.lease import CONFIRM_WITHIN, State, state_error
 from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
 from ._descriptors import has_spare_descriptor
@@ -129,9 +129,19 @@ class Status(NamedTuple):
     granted: int = 0  # the length of the session lease
     serial: int = 0  # counts statuses
     doubts: int = 0  # counts those that were not SAFE
+    sure_until: int = 0  # safe_until, or sooner after a step of the wall clock
+    stepped: int = 0  # the sum of the steps for which that allows
+
+    def left_at(self, now: int) -> int:
+        return self.sure_until - (_clock.stepped() - self.stepped) - now
 
     def state_at(self, now: int) -> State:
-        return State.JEOPARDY if self.state is State.SAFE and now >= self.safe_until else self.state  # L3
+        return State.JEOPARDY if self.state is State.SAFE and self.left_at(now) <= 0 else self.state  # L3
+
+    def awaits_confirmation(self) -> bool:
+        """Report whether it is only a step of the wall clock that has used up the lease."""
+        now = _clock.now()
+        return self.state is State.SAFE and now < self.safe_until and self.left_at(now) <= 0
 
 
 class Driver:
@@ -146,6 +156,7 @@ class Driver:
         self._exiting_thread: int | None = None
         self._process = _this_process()
         self._steps = 0  # begun, plus those ended: so it is odd during one
+        self._stepped = _clock.stepped()  # as the session was last told
         self._posted: deque[Callable[[], None]] = deque()
         self._may_sleep = False  # while it is false, the driver will look at what is posted before it next waits
 
@@ -181,8 +192,15 @@ class Driver:
     def is_current_thread(self) -> bool:
         return self._thread == threading.get_ident()
 
+    def sure_status(self) -> Status:
+        """Return the status. Most steps of the wall clock only mend it, so after one the cell has a moment to confirm the lease."""
+        if self.status.awaits_confirmation() and may_wait():
+            self.post(lambda: None)
+            self.wait(self.changed, lambda: not self.status.awaits_confirmation(), _clock.now() + CONFIRM_WITHIN)
+        return self.status
+
     def state(self, status: Status | None = None) -> State:
-        return State.CLOSED if self.forked else (status or self.status).state_at(_clock.now())
+        return State.CLOSED if self.forked else (status or self.sure_status()).state_at(_clock.now())
 
     def error(self) -> errors.Error | None:
         """Return why the session may not act as a holder at this moment."""
@@ -195,6 +213,8 @@ class Driver:
         if steps % 2 or self.forked:
             return None
         answer = self.session.reader.cached(_clock.now(), name, stat_only)
+        if _clock.stepped() > self._stepped:
+            return None
         return answer if self._steps == steps else None
 
     def post(self, action: Callable[[], None]) -> None:
@@ -285,7 +305,7 @@ class Driver:
     def _publish(self) -> None:
         old, leases = self.status, self.session.leases
         doubts = old.doubts + (leases.state is not State.SAFE)
-        self.status = Status(leases.state, leases.session_until, leases.granted, old.serial + 1, doubts)
+        self.status = Status(leases.state, leases.session_until, leases.granted, old.serial + 1, doubts, leases.sure_until, self._stepped)
         if leases.state is not old.state and leases.state is not State.CLOSED:
             level = logging.INFO if leases.state is State.SAFE else logging.WARNING
             _log.add(level, "session %d is now in state %s", self.session.id, leases.state.value)
@@ -340,6 +360,9 @@ class Driver:
 
         self._steps += 1
         self.session.advance(now)
+        if (step := _clock.stepped() - self._stepped) > 0:
+            self._stepped += step
+            self.session.wall_clock_stepped(step)
         self.session.monitor.ran_late(now, now - due)
         for frame in frames:
             self.link.receive(frame)

@@ -381,9 +381,9 @@ class Client:
         if after is not None:
             serial = after.serial
             driver.wait(driver.changed, lambda: driver.status.serial != serial, _clock.deadline(timeout))
-        status = driver.status
+        status = driver.sure_status()
         state = driver.state(status)
-        remaining = max(status.safe_until - _clock.now(), 0) / SECOND if state is State.SAFE else 0.0
+        remaining = max(status.left_at(_clock.now()), 0) / SECOND if state is State.SAFE else 0.0
         return Lease(state, remaining, status.granted / SECOND, status.serial)
 
     def recover(self, *, timeout: float | None = None) -> "Client":

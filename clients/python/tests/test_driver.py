@@ -266,6 +266,26 @@ class DriverTest(unittest.TestCase):
         self.assertFalse(self.hit() or self.lock.held or guard.sleep(PATIENCE))
         self.assertRaises(bastion.Jeopardy, self.lock.check)
 
+    def step_wall_clock(self):
+        total = _clock.stepped() + 3600 * SECOND
+        self.patch(_clock, "stepped", lambda: total)
+
+    def test_no_lease_is_trusted_that_a_step_of_the_wall_clock_has_passed(self):
+        self.freeze_driver()
+        self.step_wall_clock()
+        self.assertFalse(self.hit() or self.lock.held)
+
+    def test_a_step_of_the_wall_clock_ends_no_guard_if_the_cell_answers(self):
+        self.patch(bastion._driver, "CONFIRM_WITHIN", PATIENCE * SECOND)
+        self.patch(bastion._core.lease, "CONFIRM_WITHIN", PATIENCE * SECOND)
+        guard = self.lock.guard()
+        cell = threading.Thread(target=lambda: self.cell.send(renewal=m.Renewal(self.cell.keep_alives.get(timeout=PATIENCE), LEASES)))
+        cell.start()
+        self.step_wall_clock()
+        self.assertTrue(guard.held)
+        self.assertFalse(self.hit())
+        cell.join()
+
     def test_a_guard_stays_ended_when_jeopardy_passes_unseen(self):
         guard = self.lock.guard()
         self.slept = 1200
@@ -667,6 +687,12 @@ class ClockTest(unittest.TestCase):
     def test_a_time_namespace_hides_no_sleep(self):
         start = {"raw": 1000, "monotonic": 1000, "boot": 0}  # a container's time since boot may be set back
         self.assertEqual(self.read(raw=1005, monotonic=1005, boot=12, start=start), 12 * SECOND)
+
+    def test_only_forward_steps_of_the_wall_clock_count(self):
+        wall = unstepped = 0
+        meter = _clock.StepMeter(lambda: wall * SECOND, lambda: unstepped * SECOND)
+        for wall, unstepped, want in (100, 100, 0), (50, 100, 0), (60, 100, 10), (160, 200, 10):
+            self.assertEqual(meter.total(), want * SECOND)
 
     def read(self, start=None, **end):
         """Return how far the clock moves in a new process, while the kernel's move from zero, or from start, to end, in seconds."""

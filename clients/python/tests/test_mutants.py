@@ -15,7 +15,7 @@ ROOT = Path(__file__).parents[1]
 # fmt: off
 MUTANTS = [
     ("L2", "leases_run_from_the_send", "_core/lease.py", "self.cache_until, sent_at +", "self.cache_until, self.now +"),
-    ("L2", "leases_run_from_the_send", "_core/lease.py", "self.session_until, sent_at +", "self.session_until, self.now +"),
+    ("L2", "leases_run_from_the_send", "_core/lease.py", "self.sure_until, sent_at +", "self.sure_until, self.now +"),
     ("L2", "leases_run_from_the_send", "_core/lease.py", "duration - duration // 50", "duration"),
     ("L2", "leases_run_from_the_send", "_core/reader.py", "self._leases.covers_cache(now) and self._cache", "self._cache"),
     ("L2", "slow_open_begins_in_jeopardy", "_core/session.py", "asked_at = self._first_connected", "asked_at = self.leases.now"),
@@ -27,7 +27,7 @@ MUTANTS = [
     ("L3", "in_jeopardy_reads_fail", "_core/session.py", "leases.now >= leases.session_until", "leases.now >= leases.grace_until"),
     ("L3", "in_jeopardy_reads_fail", "_core/calls.py", " and call.window is not self.reads", ""),
     ("L3", "late_renewal_does_not_end_jeopardy", "_core/session.py", "if leases.now < leases.session_until else", "if True else"),
-    ("L3", "holder_that_wakes", "_driver.py", "now >= self.safe_until", "False"),
+    ("L3", "holder_that_wakes", "_driver.py", "self.left_at(now) <= 0 else", "False else"),
     ("L3", "guard_stays_ended", "lock.py", "self._driver.status.doubts != self._doubts", "False"),
     ("L3", "grant_that_comes_in_jeopardy", "lock.py", "run out since.\n", "run out since.\n        return\n"),
     ("L3", "block_reports_that_its_lock_was_lost", "lock.py", "raise doubt from None", "pass"),

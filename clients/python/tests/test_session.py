@@ -567,3 +567,17 @@ class VouchTest(SessionTest):
         self.assertIn("bastion vouch", self.session.leases.note)
         self.renew()
         self.assertEqual(self.session.leases.note, "")
+
+
+class WallClockTest(SessionTest):
+    def test_a_renewal_from_before_a_step_confirms_nothing(self):
+        self.wait(1)
+        self.step(self.session.connected)
+        before = self.now
+        self.wait(0.1)
+        self.step(self.session.wall_clock_stepped, 3600 * SECOND)
+        self.receive(renewal=m.Renewal(before, LEASES))
+        self.wait(1)
+        self.assertIs(self.session.leases.state, State.JEOPARDY)
+        self.renew()
+        self.assertIs(self.session.leases.state, State.SAFE)

@@ -15,18 +15,28 @@ type lease struct {
 	now   clock.Instant // of the step being taken; it never goes back
 	state State         // as of now
 
-	// Each is counted from when a KeepAlive was sent, less drift (L2), and never goes back.
+	// Each is counted from when a KeepAlive was sent, less drift (L2), and goes back only for a step of the wall clock.
 	cacheUntil, sessionUntil clock.Instant
 	graceUntil               clock.Instant
+
+	// These allow for a clock that has stopped: see stepped.go.
+	stepped   time.Duration // how far the wall clock has been stepped forward in all
+	sureUntil clock.Instant // sessionUntil, or sooner while a renewal is awaited after a step
 
 	granted, renewEvery time.Duration // as of the latest renewal
 	grace               time.Duration // likewise
 	renewAt             clock.Instant // of the next KeepAlive
 	lastKeepAlive       clock.Instant
-	asked               []clock.Instant // when each KeepAlive was sent, from the latest that was answered; the grace period bounds them
+	asked               []keepAlive // those that were sent, from the latest that was answered; the grace period bounds them
 
 	epoch  uint64 // of the latest renewal
 	inTime bool   // some of the cache lease was left when that came
+}
+
+// A keepAlive has the lease's now and stepped as it was sent.
+type keepAlive struct {
+	sentAt  clock.Instant
+	stepped time.Duration
 }
 
 // isOpen reports whether the session has been opened, and has not ended.
@@ -62,7 +72,7 @@ func (l *lease) deadline() clock.Instant {
 // opened prepares for the first renewal, which answers the Open that was made at askedAt.
 func (l *lease) opened(askedAt clock.Instant, grace time.Duration) {
 	l.lastKeepAlive = askedAt
-	l.asked = append(l.asked, askedAt)
+	l.asked = append(l.asked, keepAlive{sentAt: askedAt})
 	// The leases count from the request, and after a long outage have run out already.
 	// The grace period only bounds how long we try for a renewal, so it can start now.
 	l.graceUntil = l.now.Add(grace)
@@ -73,18 +83,20 @@ func (l *lease) opened(askedAt clock.Instant, grace time.Duration) {
 func (l *lease) dropIfTooShort(renewalDue clock.Instant) {
 	if l.sessionUntil < renewalDue {
 		l.sessionUntil = min(l.sessionUntil, l.now)
+		l.sureUntil = l.sessionUntil
 	}
 }
 
 func (l *lease) sentKeepAlive() {
 	l.lastKeepAlive = l.now
-	l.asked = append(l.asked, l.now)
+	l.asked = append(l.asked, keepAlive{l.now, l.stepped})
 	l.renewAt = l.now.Add(l.renewEvery)
 }
 
 // accepts reports whether a renewal can be the answer to a KeepAlive that we sent.
 func (l *lease) accepts(r *pb.Renewal) bool {
-	return slices.Contains(l.asked, clock.Instant(r.KeepAlive)) && r.Leases.GetCache() > 0 && r.Leases.Session > 0
+	wasSent := slices.ContainsFunc(l.asked, func(k keepAlive) bool { return k.sentAt == clock.Instant(r.KeepAlive) })
+	return wasSent && r.Leases.GetCache() > 0 && r.Leases.Session > 0
 }
 
 // leavesGap reports whether there may have been changes that neither a renewal nor any before it accounts for (C6).
@@ -107,13 +119,15 @@ func (l *lease) cacheAwaitedUntil() clock.Instant { return l.cacheUntil.Add(maxR
 func (l *lease) extend(r *pb.Renewal, overloaded bool) {
 	// Count from the send: we cannot know how long the answer travelled (L2).
 	sentAt := clock.Instant(r.KeepAlive)
-	l.asked = slices.DeleteFunc(l.asked, func(at clock.Instant) bool { return at < sentAt })
+	l.asked = slices.DeleteFunc(l.asked, func(k keepAlive) bool { return k.sentAt < sentAt })
+	lost := l.stepped - l.asked[0].stepped
 	// No cell grants more, and an earlier release's renewals have no checksum.
 	cacheLease := min(time.Duration(r.Leases.Cache), pb.MaxCacheLease)
 	sessionLease := min(time.Duration(r.Leases.Session), pb.MaxSessionLease)
-	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(cacheLease)))                    // mutant:L2-extend
-	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(sessionLease)))              // mutant:L2-extend-2
+	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(cacheLease)-lost))               // mutant:L2-extend
+	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(sessionLease)-lost))         // mutant:L2-extend-2
 	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace))) // mutant:L3-extend
+	l.sureUntil = max(l.sureUntil, sentAt.Add(clock.LessDrift(sessionLease)-lost))
 	roundTrip := l.now.Sub(sentAt)
 	if overloaded {
 		// It has waited behind the rest of the fleet's. If all asked much sooner for that, the queue would never drain.

@@ -142,18 +142,18 @@ func (s *Session) ID() uint64 { return s.id }
 // Stats returns the counts so far.
 func (s *Session) Stats() Stats { return s.reader.stats }
 
-// Lease returns the state at now, and until when it is sure to be Safe.
+// Lease returns the state at now, and when it ceases to be Safe unless it is renewed.
 func (s *Session) Lease(now clock.Instant) (State, clock.Instant) {
 	s.advance(now)
 	return s.lease.state, s.lease.sessionUntil
 }
 
-// SafeUntil returns when the session ceases to be Safe unless it is renewed, or zero if it is not Safe. It needs no Flush.
+// SafeUntil returns until when the lease is sure to run, or zero if the session is not Safe. It needs no Flush.
 func (s *Session) SafeUntil() clock.Instant {
 	if s.lease.state != Safe {
 		return 0
 	}
-	return s.lease.sessionUntil
+	return s.lease.sureUntil
 }
 
 // Granted returns the length of the session lease, as the cell last granted it.

@@ -4,7 +4,9 @@ import enum
 
 from .. import errors
 from . import messages
-from .protocol import MAX_CACHE_LEASE, MAX_SESSION_LEASE, NEVER, renewal_interval
+from .protocol import MAX_CACHE_LEASE, MAX_SESSION_LEASE, NEVER, SECOND, renewal_interval
+
+CONFIRM_WITHIN = SECOND  # how long a session stays safe for the sake of a renewal, after a step of the wall clock has used up its lease
 
 
 class State(enum.Enum):
@@ -49,12 +51,14 @@ class Leases:
         self.now = now  # of the step being taken; it never goes back
         self.state = State.OPENING  # as of now
         self.epoch = 0  # of the latest renewal
-        # Each is counted from when a KeepAlive was sent (L2), and never goes back.
+        # Each is counted from when a KeepAlive was sent (L2), and goes back only for a step of the wall clock.
         self.cache_until = self.session_until = self.grace_until = 0
+        self.sure_until = 0  # session_until, or sooner while a renewal is awaited after such a step
+        self.stepped = 0  # the sum of those steps
         self.granted = self.grace = self.renew_every = 0  # as of the latest renewal
         self.renew_at = NEVER
         self.last_keep_alive = 0
-        self._asked: list[int] = []  # when each KeepAlive was sent, from the latest that was answered
+        self._asked: dict[int, int] = {}  # when each KeepAlive was sent, from the latest that was answered, and stepped as of then
         self.note = ""  # for errors: what a server has said, since the last renewal, of an outage that needs a person
 
     @property
@@ -72,7 +76,7 @@ class Leases:
 
     def opened(self, asked_at: int, grace: int) -> None:
         self.last_keep_alive = asked_at
-        self._asked.append(asked_at)
+        self._asked[asked_at] = 0
         # The leases count from the request, and after a long outage have run out already.
         # The grace period only bounds how long we try for a renewal, so it can start now.
         self.grace_until = self.now + grace
@@ -80,21 +84,30 @@ class Leases:
     def drop_if_too_short(self, renewal_due: int) -> None:
         """Give up a first lease that would end before a renewal could come."""
         if self.session_until < renewal_due:
-            self.session_until = min(self.session_until, self.now)
+            self.sure_until = self.session_until = min(self.session_until, self.now)
+
+    def shorten(self, step: int) -> None:
+        """Take a step of the wall clock off both leases, and ask for more. The cell will say if the grace period is over."""
+        self.sure_until -= step
+        self.session_until = min(self.session_until, max(self.sure_until, self.now + CONFIRM_WITHIN))
+        self.cache_until = min(self.cache_until, max(self.cache_until - step, self.now))
+        self.renew_at = self.now
 
     def sent_keep_alive(self) -> None:
         self.last_keep_alive, self.renew_at = self.now, self.now + self.renew_every
-        self._asked.append(self.now)
+        self._asked.setdefault(self.now, self.stepped)
 
     def accepts(self, sent_at: int, leases: messages.Leases) -> bool:
         """Report whether a renewal can be the answer to a KeepAlive that we sent."""
         return sent_at in self._asked and leases.cache > 0 and leases.session > 0
 
     def extend(self, sent_at: int, leases: messages.Leases, *, overloaded: bool) -> None:
-        del self._asked[: self._asked.index(sent_at)]
+        self._asked = {at: stepped for at, stepped in self._asked.items() if at >= sent_at}
+        lost = self.stepped - self._asked[sent_at]
         # Count from the send: we cannot know how long the answer travelled (L2).
-        self.cache_until = max(self.cache_until, sent_at + less_drift(min(leases.cache, MAX_CACHE_LEASE)))
-        self.session_until = max(self.session_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)))
+        self.cache_until = max(self.cache_until, sent_at + less_drift(min(leases.cache, MAX_CACHE_LEASE)) - lost)
+        self.sure_until = max(self.sure_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)) - lost)
+        self.session_until = max(self.session_until, self.sure_until)
         self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)
         round_trip = self.now - sent_at
         if overloaded:  # if a whole fleet asked much sooner because it had waited in a queue, that would never drain

@@ -97,6 +97,13 @@ class Session:
         if (leases.state is State.JEOPARDY or self._closing) and leases.now >= leases.grace_until:
             self._stop(State.EXPIRED)
 
+    def wall_clock_stepped(self, step: int) -> None:
+        """Take a step forward, for which time our clock may have stood still. See internal/core/session/stepped.go."""
+        self.leases.stepped += step
+        if self.leases.is_open:
+            self.leases.shorten(step)
+            self.reader.invalidate_all()  # a new master may have renewed us since, while we took the cache lease to be unbroken (C6)
+
     def tick(self) -> bool:
         """Do what has fallen due, and report whether the connection has been silent for so long that we must leave it."""
         if self.finished:
