@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -145,8 +146,9 @@ func (g *globals) restore() *cobra.Command {
 		Short: "Like init, for a new cell that begins with a backup's files",
 		Long: `Like init, for a new cell that begins with a backup's files.
 
-Stop the old cell for good first: this refuses while one of the backup's members answers. In TLS,
-give it the replica's --certs, so that it can tell them from new replicas at the same addresses.
+Stop the old cell for good first: this refuses while one of the backup's members answers, or that
+cell serves at --cell. In TLS, give it the replica's --certs, so that it can tell them from new
+replicas at the same addresses. Without --as-copy, the new cell halts old replicas that return.
 
 Run this on each new replica, with the same file,
 incarnation and members, and a cell name that has not been used before. A FILE of - is standard
@@ -166,6 +168,13 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 			cfg.Logger = g.out.logger()
 			if how.Credentials, err = g.conn.credentials(); err != nil {
 				return err
+			}
+			if g.conn.cell != "" {
+				cell, err := address.ParseCell(g.conn.cell)
+				if err != nil {
+					return err
+				}
+				how.CellAddrs = cell.Addrs
 			}
 			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Restore(args[0], how, cfg, p) })
 			if err != nil {

@@ -101,8 +101,10 @@ type Hello struct {
 	Seen            uint64     `protobuf:"varint,50,opt,name=seen,proto3" json:"seen,omitempty"`                                                // with CLIENT: the highest revision that the caller has seen of the cell with cell_id
 	WantsAllProxies bool       `protobuf:"varint,60,opt,name=wants_all_proxies,json=wantsAllProxies,proto3" json:"wants_all_proxies,omitempty"` // see Welcome.live_proxies
 	Zone            string     `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                                                 // with CLIENT: the caller's, in lower case, if it names one
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With PEER: the caller's cell has a master, and was restored from these, as in Welcome. It calls only to say so, and is refused.
+	Ancestors     []uint64 `protobuf:"fixed64,91,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -224,6 +226,13 @@ func (x *Hello) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Hello) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 type Welcome struct {
@@ -1073,7 +1082,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xf2\x03\n" +
+	"bastion.v1\x1a\rrequest.proto\"\x90\x04\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -1088,7 +1097,8 @@ const file_frame_proto_rawDesc = "" +
 	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\x12\x12\n" +
 	"\x04seen\x182 \x01(\x04R\x04seen\x12*\n" +
 	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\x12\x12\n" +
-	"\x04zone\x18F \x01(\tR\x04zone\"L\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\x12\x1c\n" +
+	"\tancestors\x18[ \x03(\x06R\tancestors\"L\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +

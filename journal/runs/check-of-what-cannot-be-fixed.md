@@ -78,5 +78,4 @@ The code does what the argument says, and [six prototypes](../bugs/job-outlives-
 
 ## What the developers made of it
 
-None of these is built yet. The restored cell's greeting is the one most worth it, since a zone that returns after a restore on new machines is an ordinary case. Two things need settling first.
-It would call addresses that may have passed to strangers, with no end. And a rehearsal that was restored without `--as-copy` would halt the real cell once it could reach it.
+All three parts of the restore [are built](../bugs/old-cell-served-beside-a-restoration-elsewhere.md).

@@ -4,7 +4,7 @@ package dial
 //
 // Any address may have passed to another cell, so a caller does not simply believe the first server that answers.
 //
-//   - With an id, it takes the first server of that cell.
+//   - With an id, it takes the first server of that cell that has a master, or after a round, any.
 //   - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
 //     a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
 //     that has been started to join it. Silence alone counts for nobody.

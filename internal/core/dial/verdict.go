@@ -37,7 +37,10 @@ func (c *Census) Means(id uint64, purpose Purpose) bool {
 	if !slices.Contains(candidates, id) {
 		return false
 	}
-	if c.cfg.Cell.Identity.IsIDOf(c.cells[id].welcome) || c.accountsForAll(id) && c.hearsMost(id) {
+	if c.cfg.Cell.Identity.IsIDOf(c.cells[id].welcome) {
+		return c.cells[id].hasMaster() || c.hasFoundNoMaster()
+	}
+	if c.accountsForAll(id) && c.hearsMost(id) {
 		return true
 	}
 	isNamed := c.cfg.Certified || c.cfg.Cell.Identity != "" // mutant:identity-Means
@@ -46,6 +49,13 @@ func (c *Census) Means(id uint64, purpose Purpose) bool {
 	}
 	listsCount := c.cells[id].hasMaster() || purpose == ToRepair && len(c.unheard(c.givenAndLeads())) == 0 // mutant:identity-Means-3
 	return c.isResolved() && c.isMajority(c.ownedBy(id, listsCount))
+}
+
+// hasFoundNoMaster reports whether the servers have had a round to answer, and no cell that could be meant has a master.
+// Until then one that has none may be what is left of a cell that has been restored at the other addresses.
+func (c *Census) hasFoundNoMaster() bool {
+	hasAsked := len(c.tried) > 0 || c.HasTriedAll()
+	return hasAsked && !slices.ContainsFunc(c.candidates(), func(id uint64) bool { return c.cells[id].hasMaster() })
 }
 
 // accountsForAll reports whether a cell has answered at, or lists, every given server. That spares an ordinary start a second greeting.

@@ -31,27 +31,72 @@ type Restoration struct {
 	AsCopy bool
 	// Credentials, which may be nil, are for asking whether the backup's members still run.
 	Credentials *trust.Credentials
+	// CellAddrs, which may be empty, is where callers find the cell. Its members may all have moved since the backup.
+	CellAddrs []string
 }
 
-// checkStopped fails if the backup's cell, or a restoration of it other than newCell, may be running at one of its members' addresses.
-func checkStopped(backup Summary, newCell replica.Config, creds *trust.Credentials) error {
+// members returns those of the backup's cell, or none if it is from before there were cell versions.
+func (s Summary) members() []*pb.PeerMember {
 	var at pb.PeerPosition
-	if at.UnmarshalVT([]byte(backup.position)) != nil {
-		at.Reset() // it is from before there were cell versions
+	if at.UnmarshalVT([]byte(s.position)) != nil {
+		return nil
 	}
-	members := at.Membership.GetMembers()
-	failures := make([]error, len(members))
+	return at.Membership.GetMembers()
+}
+
+// addrsLeftBy returns the addresses of the backup's members that newCell does not keep.
+func (s Summary) addrsLeftBy(newCell replica.Config) (addrs []string) {
+	for _, m := range s.members() {
+		if !hasMemberAt(newCell, m.Addr) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
+
+func hasMemberAt(cell replica.Config, addr string) bool {
+	return slices.ContainsFunc(cell.Members, func(m replica.Member) bool { return m.Addr == addr })
+}
+
+// checkStopped fails if the backup's cell, or a restoration of it other than newCell, may be running
+// at one of its members' addresses, or has a master at one of how.CellAddrs.
+func checkStopped(backup Summary, newCell replica.Config, how Restoration) error {
+	const advice = "Stop the old cell for good first, or each lock could have a holder in both cells. " +
+		"For a rehearsal that no real caller will use, give --as-copy"
+	members := backup.members()
+	failures := make([]error, len(members)+len(how.CellAddrs))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			if sign := signOfLife(m.Addr, backup, newCell, creds); sign != "" {
-				failures[i] = fmt.Errorf("at %s, where the backup's member %s was, %s. Stop the old cell for good first, "+
-					"or each lock could have a holder in both cells. For a rehearsal that no real caller will use, give --as-copy", m.Addr, m.Name, sign)
+			if sign := signOfLife(m.Addr, backup, newCell, how.Credentials); sign != "" {
+				failures[i] = fmt.Errorf("at %s, where the backup's member %s was, %s. %s", m.Addr, m.Name, sign, advice)
+			}
+		})
+	}
+	for i, addr := range how.CellAddrs {
+		asking.Go(func() {
+			if name := servingAt(addr, backup, how.Credentials); name != "" && name != newCell.Cell {
+				failures[len(members)+i] = fmt.Errorf("at %s, cell %q is still running. %s", addr, name, advice)
 			}
 		})
 	}
 	asking.Wait()
 	return cmp.Or(failures...)
+}
+
+// servingAt returns the name of the cell at addr if it has the backup's past, and a master.
+// Less will not do, since a proxy answers for its cell long after that has stopped.
+func servingAt(addr string, backup Summary, creds *trust.Credentials) string {
+	ctx, cancel := context.WithTimeout(context.Background(), livingTimeout)
+	defer cancel()
+	nc, welcome, err := wire.Dial(ctx, creds.ServerDialer(wire.DialerFrom(nil)), addr, &pb.Hello{})
+	if err == nil {
+		_ = nc.Close() // nothing more is wanted of it
+	}
+	if welcome == nil || welcome.NoMaster || !backup.isRelatedTo(welcome) {
+		return ""
+	}
+	return welcome.Cell
 }
 
 // signOfLife says why the old cell may be running at addr, or returns "".
@@ -86,11 +131,8 @@ func signOfLife(addr string, backup Summary, newCell replica.Config, creds *trus
 // isFellowFounder reports whether the server at addr is of the cell that is being founded. Its name is not enough, since an earlier
 // restore may have had that too. The backup may spell its address otherwise than the new members do, so its own list counts as well.
 func isFellowFounder(addr string, server *pb.Welcome, newCell replica.Config) bool {
-	isMember := func(addr string) bool {
-		return slices.ContainsFunc(newCell.Members, func(m replica.Member) bool { return m.Addr == addr })
-	}
-	isItsAddress := func(m *pb.Address) bool { return m.Name == server.Replica && isMember(m.Addr) }
-	return server.GetCell() == newCell.Cell && (isMember(addr) || slices.ContainsFunc(server.GetReplicas(), isItsAddress))
+	isItsAddress := func(m *pb.Address) bool { return m.Name == server.Replica && hasMemberAt(newCell, m.Addr) }
+	return server.GetCell() == newCell.Cell && (hasMemberAt(newCell, addr) || slices.ContainsFunc(server.GetReplicas(), isItsAddress))
 }
 
 // isRelatedTo reports whether a server is of the backup's cell, or of one that has the same past.

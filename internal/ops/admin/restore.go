@@ -55,10 +55,11 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 		return summary, err
 	}
 	if !how.AsCopy {
-		if err := checkStopped(summary, cfg, how.Credentials); err != nil { // mutant:R1-stopped
+		if err := checkStopped(summary, cfg, how); err != nil { // mutant:R1-stopped
 			return summary, err
 		}
 		cfg.Ancestors = address.WithIncarnation(summary.Lineage(), how.Incarnation)
+		cfg.FormerAddrs = summary.addrsLeftBy(cfg)
 	}
 	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)

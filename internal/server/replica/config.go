@@ -35,8 +35,10 @@ type Config struct {
 	RequireProof bool
 	// Ancestors is used only by FoundWith: the lineage of the backup that is being restored.
 	Ancestors []uint64
-	Dir       string
-	Listen    string // by default, this member's address
+	// FormerAddrs, likewise, is where that backup's members were, unless a member of this cell is there.
+	FormerAddrs []string
+	Dir         string
+	Listen      string // by default, this member's address
 	// WitnessDir is a directory in a tmpfs, for the record that lets a restarted process count at once.
 	// By default it is one in /dev/shm.
 	WitnessDir string

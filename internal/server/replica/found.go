@@ -68,6 +68,9 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	if err := d.unload(); err != nil { // which makes the store durable
 		return err
 	}
+	if err := d.dir.SetFormerAddrs(cfg.FormerAddrs); err != nil {
+		return err
+	}
 	return d.dir.EndFounding()
 }
 

@@ -111,6 +111,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies, caller)
 	r.watchDisk()
 	r.refresh(clock.Now())
+	r.callFormerAddrs()
 	r.running.Go(r.reclaim)
 	r.running.Go(r.keepCheckingStore)
 	r.running.Go(r.loop)

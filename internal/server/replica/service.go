@@ -27,6 +27,10 @@ func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 		}
 	case hello.Cell == "":
 		w.Error = pb.Errorf(pb.Code_INVALID, "a server must say which cell it belongs to")
+	case hello.Role == pb.Hello_PEER && len(hello.Ancestors) > 0:
+		s.haltIfSuperseded("its replica "+hello.Replica, &pb.Welcome{Cell: hello.Cell, Ancestors: hello.Ancestors})
+		w.Error = pb.Errorf(pb.Code_INVALID, "a call that tells of a restore carries no messages")
+		s.addLineage(w)
 	case w.Error != nil:
 		s.addLineage(w)
 	case isOldPeer(hello): // mutant:V3-Welcome

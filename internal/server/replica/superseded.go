@@ -2,6 +2,7 @@ package replica
 
 // A restore cannot see an old cell that is down. If that returns, both would grant the same locks (P2). But the new
 // cell usually keeps some of the old one's addresses, so the old replicas meet it there when they call their peers, and halt.
+// It calls them at the others: see former.go.
 
 import (
 	"fmt"

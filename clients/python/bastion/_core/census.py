@@ -113,13 +113,20 @@ class Census:
         candidates = self._candidates()
         if cell_id not in candidates:
             return False
-        if self._cell.has_id_of(self._cells[cell_id].welcome) or (self._accounts_for_all(cell_id) and self._hears_most(cell_id)):
+        if self._cell.has_id_of(self._cells[cell_id].welcome):
+            return not self._cells[cell_id].welcome.no_master or self._has_found_no_master()
+        if self._accounts_for_all(cell_id) and self._hears_most(cell_id):
             return True
         if self._is_named and len(candidates) == 1 and not self._unheard():
             return True
         if any(has_name(server) and server not in self._resolved for server in self._unheard()):
             return False  # it is not known how many servers there are
         return self._is_majority(self._owned_by(cell_id))
+
+    def _has_found_no_master(self) -> bool:
+        """Tell whether a round has found no master. Until then, a cell with none may have been restored at the other addresses."""
+        has_asked = bool(self._tried) or not self._unheard()
+        return has_asked and all(self._cells[cell_id].welcome.no_master for cell_id in self._candidates())
 
     def doubt(self) -> str:
         """Say why no cell is meant, and what to give in place of these addresses. It is empty if one is meant, or if none has answered."""

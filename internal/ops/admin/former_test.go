@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/test/testcell"
+)
+
+// restoreElsewhere stops a cell of one, and restores and starts it at another address. That has a master unless it has absent members.
+func restoreElsewhere(ctx context.Context, t *testing.T, asCopy bool, absent ...replica.Member) (old *testcell.Cell, restored *replica.Replica, id string) {
+	backup := filepath.Join(t.TempDir(), "backup")
+	old, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, old.Close()) })
+	summary, err := Cell{Addrs: old.Addrs()}.Backup(ctx, ctx, backup)
+	must(t, errors.Join(err, old.Replicas[0].Close()))
+	cfg := replica.Config{Cell: "restored", Name: "r", Dir: t.TempDir(), Logger: old.Configs[0].Logger}
+	cfg.Members = append([]replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}}, absent...)
+	_, err = Restore(backup, Restoration{Incarnation: 1, AsCopy: asCopy}, cfg, nil)
+	must(t, err)
+	restored, err = replica.Start(cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, restored.Close()) })
+	return old, restored, pb.CellID(summary.Lineage()[0])
+}
+
+func TestOldCellHaltsBesideARestorationAtOtherAddresses(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	old, restored, id := restoreElsewhere(ctx, t, false)
+	for range 2 { // a restart does not bring it back
+		must(t, errors.Join(old.Replicas[0].Close(), old.Restart(0)))
+		for err := error(nil); err == nil || !strings.Contains(err.Error(), `restored as "restored"`); err = old.Replicas[0].Ready() {
+			if !clock.Sleep(ctx, 10*time.Millisecond) {
+				t.Fatalf("the old cell has not halted: %v", err)
+			}
+		}
+	}
+	for range 10 {
+		status, err := bastion.FetchStatus(ctx, id+"@"+old.Replicas[0].Addr()+","+restored.Addr())
+		must(t, err)
+		if status.Cell != "restored" {
+			t.Fatalf("an address that lists both led to %q", status.Cell)
+		}
+	}
+}
+
+func TestOldCellServesBesideARestoreElsewhereThatHasNotTakenItsPlace(t *testing.T) {
+	t.Parallel()
+	ports := testcell.PortsFor(t)
+	for name, absent := range map[string][]replica.Member{
+		"a rehearsal":           nil,
+		"one that was given up": {{Name: "a", Addr: ports.Addr(0)}, {Name: "b", Addr: ports.Addr(1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := withLongTimeout(t)
+			old, _, _ := restoreElsewhere(ctx, t, absent == nil, absent...)
+			must(t, old.Restart(0))
+			clock.Sleep(ctx, 10*pb.Heartbeat)
+			client, err := bastion.Dial(ctx, old.Addrs())
+			must(t, err)
+			_, err = client.Write(ctx, "/file", nil)
+			must(t, errors.Join(err, client.Close()))
+		})
+	}
+}
+
+func TestRestoredCellRarelyCallsAStranger(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	old, _, _ := restoreElsewhere(ctx, t, false)
+	l, err := net.Listen("tcp", old.Replicas[0].Addr())
+	must(t, err)
+	t.Cleanup(func() { must(t, l.Close()) })
+	var calls atomic.Int32
+	go func() {
+		for nc, err := l.Accept(); err == nil; nc, err = l.Accept() {
+			refusal := &pb.Welcome{Cell: "other", CellId: 1, Error: pb.Errorf(pb.Code_INVALID, "another cell")}
+			hello := &pb.Hello{}
+			if errors.Join(wire.ReadMessage(nc, hello), wire.WriteMessage(nc, refusal), nc.Close()) == nil && len(hello.Ancestors) > 0 {
+				calls.Add(1)
+			}
+		}
+	}()
+	for calls.Load() == 0 && ctx.Err() == nil {
+		clock.Sleep(ctx, pb.Heartbeat)
+	}
+	clock.Sleep(ctx, 10*pb.Heartbeat)
+	if n := calls.Load(); n != 1 {
+		t.Errorf("it was called %d times", n)
+	}
+}
+
+func TestRestoreIsRefusedWhileTheOldCellServesAtTheCallersAddress(t *testing.T) {
+	t.Parallel()
+	backup, newCell := Summary{Cell: "prod"}, replica.Config{Cell: "prod.1"}
+	for name, test := range map[string]struct {
+		server    *pb.Welcome
+		isRefused bool
+	}{
+		"the old cell":           {&pb.Welcome{Cell: "prod"}, true},
+		"a proxy with no master": {&pb.Welcome{Cell: "prod", NoMaster: true}, false},
+		"another cell":           {&pb.Welcome{Cell: "other"}, false},
+	} {
+		addr := listenOnce(t, func(nc net.Conn, _ *pb.Hello) { _ = wire.WriteMessage(nc, test.server) })
+		if err := checkStopped(backup, newCell, Restoration{CellAddrs: []string{addr}}); (err != nil) != test.isRefused {
+			t.Errorf("beside %s: %v", name, err)
+		}
+	}
+}
+
+func TestKnownIssueOldCellThatHasMovedServesBesideItsRestoration(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	old, restored, _ := restoreElsewhere(ctx, t, false)
+	write := func(addr string) error {
+		client, err := bastion.Dial(ctx, addr)
+		if err != nil {
+			return err
+		}
+		_, err = client.Write(ctx, "/file", nil)
+		return errors.Join(err, client.Close())
+	}
+	old.Configs[0].Members = []replica.Member{{Name: old.Configs[0].Name, Addr: testcell.PortsFor(t).Addr(0)}}
+	must(t, old.Restart(0))
+	must(t, write(restored.Addr()))
+	knownbug.Expect(t, func() error {
+		if write(old.Replicas[0].Addr()) == nil {
+			return errors.New("both cells took a write")
+		}
+		return nil
+	})
+}
