@@ -21,7 +21,7 @@ vouching, the operator's word, the migration from cell version 3, and wider sear
 | The founders alone stand for that time. | The operator's word for them also waived the voters at the raise. | Both sets are kept. Control: `FoundersAlone`. |
 | The word is always about former members. | A cell that grows from one has none. And an *empty* disk at a former member's address completes its old quorum. | The refusal says whose images. An empty disk has [a rule of its own](vouching.md). Controls: `WordCoversGrowth`, `EmptyDiskIsMember`. |
 
-A log with no stamp is dated by its files, once, and then by a note beside it: every start writes to the files, so the second start of an old image would otherwise look new.
+A log with no stamp was at first dated by its files, and then by a note beside it. That [lost writes](bugs/undated-logs-elected-in-their-past.md), so it now counts as expired.
 
 Masters count 9.4 days and not 8, since the clock that stamps and the clock that reads may each be a day wrong.
 

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -61,7 +59,7 @@ func TestEveryCallerIsToldThatTheCellAwaitsAVouch(t *testing.T) {
 	})
 }
 
-// The directory is of cell version 3, so only the times of its files show its age.
+// The directory is of cell version 3, so nothing shows its age.
 func TestDevStartsOnAnOldDirectory(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--replicas=3")
@@ -71,13 +69,11 @@ func TestDevStartsOnAnOldDirectory(t *testing.T) {
 	for _, p := range c.Processes {
 		cfg.Members = append(cfg.Members, replica.Member{Name: p.Name, Addr: p.Addr})
 	}
-	lastMonth := time.Now().AddDate(0, -1, 0)
 	for _, p := range c.Processes {
 		cfg.Name, cfg.Dir = p.Name, p.Data
 		err := errors.Join(
 			os.RemoveAll(p.Data),
 			replica.FoundWith(cfg, 3, func(func(state.Record) error) error { return nil }),
-			filepath.WalkDir(p.Data, func(path string, _ fs.DirEntry, _ error) error { return os.Chtimes(path, lastMonth, lastMonth) }),
 		)
 		if err != nil {
 			t.Fatal(err)

@@ -1315,7 +1315,7 @@ type PeerIdentity struct {
 	Founding *PeerFounding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
 	// Its disk is known to have forgotten something.
 	Lost bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	// While its log has no PeerStamp: the time of day at which it last learned of a commit, to within an hour.
+	// Earlier releases dated a log that had no PeerStamp by this. It is no longer read.
 	LastCommitUnixNanos int64 `protobuf:"varint,20,opt,name=last_commit_unix_nanos,json=lastCommitUnixNanos,proto3" json:"last_commit_unix_nanos,omitempty"`
 	// Its counts as they lately were, for its next run. An earlier release drops them.
 	Silences      []*PeerSilence `protobuf:"bytes,21,rep,name=silences,proto3" json:"silences,omitempty"`

@@ -10,5 +10,5 @@
 
 **Test.** `TestPausedMasterDoesNotPutOffASuspension`.
 
-**Still open.** A test of the fix found that a pong which waited out the pause is taken as fresh (`TestKnownIssuePongThatWaitedOutAPausePutsOffASuspension`). `10c139ec` does the same.
-It is untried to have `handlePong` keep the part of `pausedFor` that lies within that pong's round trip.
+**A second case.** A test of the fix found that a pong which waited out the pause was taken as fresh, as in `10c139ec`. `handlePong` now keeps the part of the pause that lies within that pong's round trip.
+The test is `TestPongThatWaitedOutAPauseDoesNotPutOffASuspension`.

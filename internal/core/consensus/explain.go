@@ -159,7 +159,7 @@ func (e *election) explainCensus(members membership) string {
 	case usable < majority:
 		return fmt.Sprintf("%s %s, and the others are too few to elect one; if you know that no disk here is an old one, %s",
 			suspensionReason, strings.Join(c.suspended, ", "), vouchAdvice(c.worthVouching()...))
-	case !e.log.electorate.allowsDoubt(members):
+	case !e.log.electorate.allowsDoubt(members, c.sure):
 		return startFirst(away) + fmt.Sprintf("too few replicas can show that their disks are current, and %s; %s; if you know that none is an old disk, "+
 			"or was moved from a machine that still has its witness, %s", e.log.electorate.whyNoDoubt(members), salvageAdvice, vouchAdvice(c.worthVouching()...))
 	case len(c.stranded) > 0:
@@ -195,10 +195,10 @@ func (e *electorate) whyNoDoubt(members membership) string {
 	switch {
 	case e.limit == unlimited:
 		return "this cell was founded with --require-proof, and may have grown or replaced members since their disks were written"
-	case e.hasExpired():
-		return e.describeExpiry()
+	case !e.history.begun && members.majority() <= int(e.limit):
+		return fmt.Sprintf("these %d voters are fewer than the cell was founded for, so it may have grown since their disks were written", members.voters())
 	}
-	return fmt.Sprintf("these %d voters are fewer than the cell was founded for, so it may have grown since their disks were written", members.voters())
+	return e.describeExpiry()
 }
 
 // startFirst goes before the advice to vouch: a voter that is silent may have the proof that makes a vouch needless.

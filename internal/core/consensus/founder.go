@@ -31,7 +31,6 @@ func (f *founder) recallIdentity(disk Disk) error {
 	if err := saved.UnmarshalVT(disk.Meta); err != nil {
 		return fmt.Errorf("cannot read this replica's identity (%w): run the version that wrote it, or empty its disk", err)
 	}
-	f.log.calendar.recallDate(saved.LastCommitUnixNanos, disk)
 	f.log.silences = saved.Silences
 	if saved.Cell != 0 {
 		f.self.identity.member = saved.Member

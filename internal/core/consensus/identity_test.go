@@ -301,7 +301,7 @@ func TestHalvesOfDifferentCellsDoNotStart(t *testing.T) {
 // The cell grew under a release that had no limit, so only --members tells of its size.
 func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 	for _, size := range []int{1, 2, 3} {
-		c, master, _ := servingCell(t, size, atVersionThree)
+		c, master, _ := servingCell(t, size, neverStamping)
 		early := slices.Clone(c.replicas)
 		var old []image
 		for _, r := range early {
@@ -346,7 +346,7 @@ func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
 // A promotion is committed, and then a write. A replica holds the promotion but
 // has not heard that it is committed, and two others go back to before it.
 func TestElectionNeedsBothMemberships(t *testing.T) {
-	c, a, rest := servingCell(t, 5, atVersionThree)
+	c, a, rest := servingCell(t, 5, neverStamping)
 	b, holder, behind, fifth := rest[0], rest[1], rest[2], rest[3]
 	fifth.crash()
 	c.removeAsOfOld(a, fifth)
@@ -424,7 +424,7 @@ func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
 // The master of a cell of three is paused while the others grow it to five, under a release that had no limit. They
 // go back to their old disks, and are all the voters that it knows of when it wakes.
 func TestSleepingMasterOfASmallerCellCommitsNothing(t *testing.T) {
-	c, sleeper, rest := servingCell(t, 3, atVersionThree)
+	c, sleeper, rest := servingCell(t, 3, neverStamping)
 	old := []image{rest[0].disk, rest[1].disk}
 	sleeper.tickAt += time.Hour // paused
 	c.split(sleeper)

@@ -42,7 +42,7 @@ func (l *raftLog) isFounding() bool { return l.position.Index == 1 && l.position
 
 // meta returns the Meta for a Write.
 func (l *raftLog) meta() []byte {
-	return l.self.meta(l.position.founding, l.calendar.lastCommit, l.silences)
+	return l.self.meta(l.position.founding, l.silences)
 }
 
 // recover makes the log agree with the store. A log that does not lead to

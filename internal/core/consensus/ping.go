@@ -214,7 +214,7 @@ func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
 		p.silentFrom = h.self.listening.read(now)
 		p.sharedSilence = 0
 		p.savedSilence = 0
-		p.pausedFor = 0
+		p.pausedFor = min(p.pausedFor, max(now.Sub(clock.Instant(msg.Round)), 0)) // the pong may have waited out a pause
 		h.noteReached(now, msg)
 		h.noteIdentified(now, msg)
 	}

@@ -138,16 +138,18 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 	if count[anonymous] > 0 { // mutant:vouch-quorumOf
 		needed++
 	}
-	return count[sure]+count[doubtful] >= needed && e.allowsDoubt(members)
+	return count[sure]+count[doubtful] >= needed && e.allowsDoubt(members, count[sure])
 }
 
 // allowsDoubt reports whether members may elect and commit on the answers of every voter, with no sure majority.
 // The log of a sole voter does not expire, since no change of voters overlaps it: that takes the operator's word.
-func (e *electorate) allowsDoubt(members membership) bool {
+// Nor does an undated one of two voters while either is sure, since nothing has been committed without that one.
+func (e *electorate) allowsDoubt(members membership, sureVoters int) bool {
 	if !e.history.begun && members.majority() <= int(e.limit) { // mutant:limit-allowsDoubt
 		return false
 	}
-	return members.voters() == 1 || !e.hasExpired()
+	isHalfSure := members.voters() == 2 && sureVoters > 0 && e.isUndated()
+	return members.voters() == 1 || isHalfSure || !e.hasExpired()
 }
 
 // weighVote returns the worth of a vote from a run of m.

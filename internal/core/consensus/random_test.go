@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,16 @@ func TestRandomFaultsWithWitnesses(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runStormWith(t, seed, 0.8)
+		})
+	}
+}
+
+// A cell that is still at version 3 recovers with the vouches that it asks for.
+func TestRandomFaultsOnUndatedLogs(t *testing.T) {
+	for seed := range *seeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runStormWith(t, seed, 0.3, atVersionThree)
 		})
 	}
 }
@@ -63,7 +74,7 @@ func runStorm(t *testing.T, seed uint64) *cell { return runStormWith(t, seed, 0)
 func runStormWith(t *testing.T, seed uint64, spared float64, options ...func(*cell)) *cell {
 	size := []int{5, 5, 5, 5, 5, 3, 3, 1}[seed%8]
 	if seed%3 == 0 {
-		options = append(options, atVersionThree)
+		options = append(options, neverStamping)
 	}
 	s := &storm{cell: newCell(t, seed, size, options...), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}, spared: spared}
 	if size == 5 {
@@ -77,6 +88,9 @@ func runStormWith(t *testing.T, seed uint64, spared float64, options ...func(*ce
 		s.backups[r] = []image{r.disk}
 	}
 	s.start(s.machines...)
+	if s.options.Date.IsZero() {
+		s.vouchForUndatedLogs()
+	}
 	s.outage = pick(s, 50*time.Millisecond, 500*time.Millisecond, 2*time.Second)
 
 	// Each history draws its own mix, so that no fault always drowns another.
@@ -104,6 +118,19 @@ func runStormWith(t *testing.T, seed uint64, spared float64, options ...func(*ce
 	s.settle()
 	s.awaitMembers()
 	return s.cell
+}
+
+// vouchForUndatedLogs gives the word whenever status asks for it for that reason, and it is true.
+func (s *storm) vouchForUndatedLogs() {
+	asks := func(r *replica) bool { return r.node != nil && strings.Contains(r.status().Detail, "bears no date") }
+	if slices.ContainsFunc(s.machines, asks) {
+		for _, r := range s.machines {
+			if r.node != nil && r.node.self.state != proven && !r.bad && !s.copied[r] {
+				s.note("the operator vouches for %s: %v", r.name, r.vouchThoughBehind())
+			}
+		}
+	}
+	s.after(timeout, s.vouchForUndatedLogs)
 }
 
 // awaitMembers waits until every member is proven, on the machine that the operator means.

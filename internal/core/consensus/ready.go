@@ -144,10 +144,7 @@ func (n *Node) apply(now clock.Instant) {
 		}
 	}
 	n.step(now, &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), To: new(n.self.raftID), From: new(raft.LocalApplyThread), Entries: entries})
-	clear(entries)                     // or the rest of the slice would keep them in memory
-	if n.follower.hasLiveMaster(now) { // or else the entries may have been committed long ago
-		n.log.dateUnstamped()
-	}
+	clear(entries) // or the rest of the slice would keep them in memory
 	if n.leader != nil {
 		n.rejoin.proveIfAdmitted(n.log.commit)
 		n.leader.renewLease(now)

@@ -248,7 +248,7 @@ func TestStatusAdvisesNoSalvageForARemovalThatWillBeOverwritten(t *testing.T) {
 }
 
 func cellThatLostADiskDuringARemoval(t *testing.T, whileDown func(c *cell, leaving *replica)) (c *cell, leaving, staying *replica) {
-	c, master, rest := servingCell(t, 3, atVersionThree)
+	c, master, rest := servingCell(t, 3, neverStamping)
 	leaving, staying = rest[0], rest[1]
 	c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY }
 	c.proposeAsOfOld(master, master.store.at.members.without(leaving.name))

@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,8 +24,6 @@ type Disk struct {
 	Meta                []byte
 	BaseIndex, BaseTerm uint64 // the entry before Entries
 	Entries             []*raftpb.Entry
-	// Modified is when the log's files were last written, or zero if that is not known.
-	Modified time.Time
 
 	// Damaged means that something once synced may be missing. A torn tail that
 	// was never synced is not damage: a cell with three damaged disks stops.

@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // pauseAsFollowerDies has the master wake to the replies of a follower that has long been dead.
@@ -211,7 +209,7 @@ func TestPausedMasterDoesNotPutOffASuspension(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePongThatWaitedOutAPausePutsOffASuspension(t *testing.T) {
+func TestPongThatWaitedOutAPauseDoesNotPutOffASuspension(t *testing.T) {
 	c, master, rest := servingCell(t, 5, suspendingAfter(15*time.Second))
 	dead, paused, successor := rest[0], rest[1], rest[2]
 	dead.pause(400 * time.Millisecond)
@@ -221,11 +219,10 @@ func TestKnownIssuePongThatWaitedOutAPausePutsOffASuspension(t *testing.T) {
 	dead.crash()
 	c.run(11 * time.Second)
 	c.check(master.node.HandOver(master.clock(), successor.name, nil))
-	c.run(6 * time.Second)
-	knownbug.Expect(t, func() error {
-		if !successor.hasSuspension(dead) {
-			return errors.New("the pause was added to the wait")
-		}
-		return nil
-	})
+	if c.run(3 * time.Second); successor.hasSuspension(dead) {
+		c.fail("it was suspended early")
+	}
+	if c.run(3 * time.Second); !successor.hasSuspension(dead) {
+		c.fail("the pause was added to the wait")
+	}
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -87,8 +86,6 @@ func (ld *leader) stamp(now clock.Instant, joining []uint64) (proposed bool) {
 // A calendar tells how old a log is.
 type calendar struct {
 	cfg *Config
-	// lastCommit stands in for the stamp while the log has had none: see raftLog.dateUnstamped.
-	lastCommit int64
 	// correction is zero unless this machine's clock has been found to be days wrong: see wallclock.go.
 	correction time.Duration
 }
@@ -96,12 +93,8 @@ type calendar struct {
 func (c *calendar) now() time.Time { return c.cfg.TimeOfDay().Add(c.correction) }
 
 // lastCommit returns about when the last entry that the log knows to be committed was proposed.
-func (e *electorate) lastCommit() time.Time {
-	if e.history.begun {
-		return time.Unix(0, e.history.stamp)
-	}
-	return time.Unix(0, cmp.Or(e.calendar.lastCommit, e.history.stamp))
-}
+// That of an undated log is 1970, so it has expired: see unstamped.go.
+func (e *electorate) lastCommit() time.Time { return time.Unix(0, e.history.stamp) }
 
 // hasExpired also reports true of a log from the future, since this machine's clock may have gone back with its disk.
 func (e *electorate) hasExpired() bool {
@@ -115,6 +108,9 @@ const expiryReason = "so the members may have changed since"
 func SaysExpired(detail string) bool { return strings.Contains(detail, expiryReason) }
 
 func (e *electorate) describeExpiry() string {
+	if e.isUndated() {
+		return "this disk is from before cell version 4, and bears no date, " + expiryReason
+	}
 	when := "over a week ago"
 	if e.lastCommit().After(e.calendar.now()) {
 		when = "in the future"

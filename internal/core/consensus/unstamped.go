@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	"fmt"
-	"time"
-)
+import "fmt"
 
 // A log from before cell version 4 has no stamps, and its changes of voters were not announced (history.go).
 // Nor has that of a cell which requires proof. This file has the rules for those.
@@ -12,8 +9,8 @@ import (
 // the cell does not grow so large that it would allow for more, and a membership whose majority is within the limit
 // never does without a sure majority. So the present voters' bad disks cannot return to a small past by themselves.
 //
-// Former members' disks could help them. Against that, such a log expires by a date that its own replica keeps. And
-// since an image may hold a program that knows nothing of expiry, the overlap rule never forgets those pasts.
+// Former members' disks could help them. No rule of overlap held when they left, so however new such a log is, it counts as expired.
+// And since an image may hold a program that knows nothing of expiry, the overlap rule never forgets those pasts.
 
 // A limit is the most bad disks that a cell allows for while its log has no stamp.
 type limit int
@@ -74,25 +71,5 @@ func (p Position) withUnstampedPasts(h history, undated bool) history {
 	return h
 }
 
-// dateUnstamped notes beside a log that has no stamp that an entry has just been committed.
-func (l *raftLog) dateUnstamped() {
-	if l.position.history.begun {
-		return
-	}
-	if now := l.calendar.now(); now.Sub(l.electorate.lastCommit()).Abs() > time.Hour {
-		l.calendar.lastCommit = now.UnixNano()
-		l.write(Write{Meta: l.meta(), Sync: true})
-	}
-}
-
-// recallDate finds the date of a log that has no stamp. If only an earlier release has written it, that is its files'.
-func (c *calendar) recallDate(saved int64, disk Disk) {
-	switch {
-	case saved != 0, disk.Position.history.stamp != 0:
-		c.lastCommit = saved
-	case disk.Modified.IsZero():
-		c.lastCommit = c.cfg.TimeOfDay().UnixNano()
-	default:
-		c.lastCommit = disk.Modified.UnixNano()
-	}
-}
+// isUndated reports whether an earlier release founded the cell, and the log has yet to have a stamp.
+func (e *electorate) isUndated() bool { return !e.history.begun && e.history.stamp == 0 }

@@ -17,6 +17,9 @@ func atVersionThree(c *cell) {
 	c.options.Date = time.Time{}
 }
 
+// neverStamping keeps a cell as this release's are until their first stamp: its logs have only the date of its founding.
+func neverStamping(c *cell) { c.atVersionThree = true }
+
 func requiringProof(c *cell) { c.options.RequireProof = true }
 
 func (c *cell) raiseVersion() {
@@ -51,6 +54,12 @@ func (c *cell) vouchAsAdvised(rs ...*replica) {
 	for _, r := range rs {
 		c.check(r.node.Vouch(r.clock()))
 	}
+}
+
+// vouchThoughBehind is for a sound disk, which may lack entries that it was never sent.
+func (r *replica) vouchThoughBehind() error {
+	r.owed = 0
+	return r.node.Vouch(r.clock())
 }
 
 // proposeAsOfOld proposes any membership, unannounced, as earlier releases did. Logs may still hold such changes.
@@ -149,12 +158,15 @@ func TestOldDisksOfASmallerCellElectNobodyWhateverTheyAreTold(t *testing.T) {
 			return slices.ContainsFunc(early, func(r *replica) bool { return strings.Contains(r.status().Detail, "may have grown") })
 		})
 		c.heal()
+		for _, sound := range early[len(old):] {
+			c.check(sound.vouchThoughBehind())
+		}
 		c.settle()
 	}
 }
 
 func TestOldDisksOfACellThatShrankAndGrewAgainElectNobody(t *testing.T) {
-	c, master, rest := shrunkenCell(t, atVersionThree)
+	c, master, rest := shrunkenCell(t, neverStamping)
 	early, old := c.growUnheard(master, rest[:2], c.add)
 	if c.electsInThePast(old, early...) {
 		c.fail("the three elected a master of their own")
@@ -204,13 +216,13 @@ func TestOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter(t *testing.T)
 	}
 }
 
-func TestCellThatHasReachedItsSizeRestartsUnattended(t *testing.T) {
+func TestCellThatHasReachedItsSizeRestartsUnattendedOnceItsVersionIsRaised(t *testing.T) {
 	c, master, _ := cellFoundedToGrow(t, 3)
 	c.restartProcess(master) // the witness serves a cell of any size
 	master = c.settle()
 	c.add(master)
 	c.add(master)
-	c.run(timeout)
+	c.raiseVersion()
 	c.crash(c.replicas...)
 	c.start(c.replicas...)
 	c.settle()
@@ -247,6 +259,7 @@ func TestCellThatGrewUnderAnEarlierReleaseCanReplaceItsMembers(t *testing.T) {
 	c.replace(master, dead)
 	c.run(timeout)
 	c.cutPower(c.except(dead)...)
+	c.vouchAsAdvised(c.except(dead)...)
 	master = c.settle()
 	c.add(master)
 	if master.node.AddMember(master.clock(), "z", "z:1", ImagesMayExist) == nil {
@@ -303,34 +316,62 @@ func TestGrowthAllowsForAMemberThatLeftBeforeTheRaise(t *testing.T) {
 	c.wantGrowthRefused(master, "--images-destroyed")
 }
 
-func TestLogFromBeforeTheRaiseExpires(t *testing.T) {
-	c, _, _ := servingCell(t, 3, atVersionThree, withFastCalendar)
-	c.runDays(8)
-	c.cutPower(c.replicas...)
-	master := c.settle() // it has been committing all along
-
-	founders, old := c.except(), disksOf(c.replicas...)
-	for _, r := range founders {
-		master = c.replace(master, r)
-	}
-	c.runDays(7.5)
-	if c.electsInThePast(old, founders...) {
-		c.fail("the former members elected a master")
+func TestMembersThatHaveJustLeftBeforeTheRaiseElectNobody(t *testing.T) {
+	for _, size := range []int{2, 3, 5} {
+		c, master, _ := servingCell(t, size, atVersionThree)
+		founders, old := c.except(), disksOf(c.replicas...)
+		for _, r := range founders {
+			master = c.replace(master, r)
+		}
+		if c.electsInThePast(old, founders...) {
+			c.fail("the %d former members elected a master", size)
+		}
 	}
 }
 
-// Every start writes to the files, and so would make them look new.
-func TestLogOfAnEarlierReleaseIsAsOldAsItsFilesWereWhenItWasFirstSeen(t *testing.T) {
-	c := newCell(t, 1, 3, atVersionThree)
-	for _, modified := range []time.Time{firstDay.Add(-8 * day), firstDay} {
+// No step of an upgrade needs a vouch, even where a replica loses its witness, as in a new container.
+func TestUndatedLogsOutlastRestartsOfOneMachineAtATime(t *testing.T) {
+	for size := 1; size <= 5; size++ {
+		c, _, _ := servingCell(t, size, atVersionThree)
 		for _, r := range c.replicas {
-			r.disk.log.Modified = modified
+			c.cutPower(r)
+			c.settle()
 		}
-		c.cutPower(c.replicas...)
-		c.never("they elected a master", leads(c.replicas...))
+		for _, r := range c.replicas {
+			r.kill()
+		}
+		c.start(c.replicas...)
+		c.settle()
 	}
-	c.vouchAsAdvised(c.replicas...)
+}
+
+// Its disks look just like those of the tests above.
+func TestKnownIssuePowerCutBeforeTheRaiseNeedsAVouch(t *testing.T) {
+	c, _, _ := servingCell(t, 3, atVersionThree)
+	c.cutPower(c.replicas...)
+	knownbug.Expect(t, c.checkServes)
+}
+
+// Its image sees just what a cell of one does that is upgraded after a reboot, which must need no person.
+func TestKnownIssueSoleVotersImageFromBeforeTheRaiseElectsItself(t *testing.T) {
+	c, first, _ := servingCell(t, 1, atVersionThree)
+	old := disksOf(first)
+	second := c.joinAsOfOld(first)
+	c.run(timeout)
+	c.check(first.node.HandOver(first.clock(), second.name, nil))
 	c.settle()
+	c.removeAsOfOld(second, first)
+	c.write(second, 1)
+	second.crash()
+	c.masters = map[uint64]uint64{} // so that the cell's own checks let the test go on
+	c.revealed = 0
+	c.lastTerm = 0
+	knownbug.Expect(t, func() error {
+		if c.electsInThePast(old, first) {
+			return errors.New("the former member elected itself, and lacks a write")
+		}
+		return nil
+	})
 }
 
 // electsAfterEarlierGrowth reports whether the first three of a cell that grew with no limit elect a master on old disks, some time later.
@@ -348,13 +389,12 @@ func TestOldDisksOfACellThatGrewUnderAnEarlierReleaseLoseNoWrite(t *testing.T) {
 }
 
 // The change was made before there was a rule of overlap, and the three see just what they would after a power cut.
-func TestRecentChangeUnderAnEarlierReleaseIsNotProtected(t *testing.T) {
-	knownbug.Expect(t, func() error {
-		if electsAfterEarlierGrowth(t, 6*day) {
-			return errors.New("the first three elected a master that lacks a write")
+func TestRecentChangeUnderAnEarlierReleaseLosesNoWrite(t *testing.T) {
+	for _, later := range []time.Duration{0, 6 * day} {
+		if electsAfterEarlierGrowth(t, later) {
+			t.Errorf("after %v the first three elected a master that lacks a write", later)
 		}
-		return nil
-	})
+	}
 }
 
 // With two changes of membership in its log, a replica applies the first as it starts.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/ops/admin"
@@ -25,8 +26,14 @@ func startFiveAtVersionThree(t *testing.T) *testcell.Cell {
 		must(t, replica.FoundWith(cfg, 3, emptyStateAtVersionThree))
 		must(t, cell.Restart(i))
 	}
+	// This stands for the earlier release's first election.
+	_, err := cell.Await(func(s bastion.Status) bool {
+		return !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return !consensus.AdvisesVouch(r.Detail) })
+	})
+	must(t, err)
+	must(t, admin.Cell{Addrs: cell.Addrs()}.Vouch(t.Context(), "r0", "r1", "r2"))
 	awaitWhole(t, cell)
-	_, err := cell.Await(func(s bastion.Status) bool { return s.Version == 3 })
+	_, err = cell.Await(func(s bastion.Status) bool { return s.Version == 3 })
 	must(t, err)
 	return cell
 }

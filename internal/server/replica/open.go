@@ -102,7 +102,6 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 			return found, nil, err
 		}
 	}
-	modified := d.dir.LogModified()
 	var log *storage.Recovered
 	if d.log, log, err = d.dir.OpenLog(); err != nil {
 		return found, nil, err
@@ -122,7 +121,6 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 		return found, nil, err
 	}
 	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
-	found.Modified = modified
 	for _, owner := range d.dir.QuarantinedOwners() {
 		found.SetAside = append(found.SetAside, consensus.MemberID(owner))
 	}

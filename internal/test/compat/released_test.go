@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -98,17 +100,29 @@ func TestCellOfAnOldReleaseOpensWholeAndRisesByItself(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			cell := releasedCell(t, release)
-			runReleasedCell(t, cell)
-			runReleasedCell(t, cell)
+			runReleasedCell(t, cell, func() { vouchForArchive(t, cell) })
+			runReleasedCell(t, cell, func() {})
 		})
 	}
 }
 
-func runReleasedCell(t *testing.T, cell *testcell.Cell) {
+// vouchForArchive gives the word that status asks for. With no witness and no date, the directories may be former members' images.
+func vouchForArchive(t *testing.T, cell *testcell.Cell) {
+	_, err := cell.Await(func(s bastion.Status) bool {
+		return slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.SaysExpired(r.Detail) })
+	})
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	check(t, admin.Cell{Addrs: cell.Addrs()}.Vouch(ctx, "r1", "r2", "r3"))
+}
+
+func runReleasedCell(t *testing.T, cell *testcell.Cell, onceStarted func()) {
 	for i := range cell.Configs {
 		check(t, cell.Restart(i))
 		defer func() { check(t, cell.Replicas[i].Abort()) }()
 	}
+	onceStarted()
 	_, err := cell.Await(func(s bastion.Status) bool { return s.Spare == 1 && s.Version == int(version.Cell.Newest) })
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)

@@ -214,6 +214,9 @@ func (w *world) historyCallsForVouch(detail string) bool {
 		w.reach(LogExpired)
 		return true
 	}
+	if strings.Contains(detail, "bears no date") {
+		return w.settings.isFoundedUndated()
+	}
 	return strings.Contains(detail, "end the suspension") && w.memberHistory.members.count(w.isBad) > 0
 }
 

@@ -91,6 +91,8 @@ func (u *simulation) recovered(overdue bool) bool {
 		}
 		if rc.operatorMayAct() {
 			rc.repairer.repair()
+		} else if rc.world.settings.isFoundedUndated() && rc.world.master() == nil {
+			rc.repairer.operator.vouchAsAsked()
 		}
 		if rc.repairer.needsRestore() {
 			rc.reach(NeedsRestore)

@@ -84,7 +84,7 @@ func (w *world) prepare(name string, founders []string, first store) image {
 	}
 	var err error
 	options := consensus.FoundOptions{RequireProof: w.settings.requireProof}
-	if w.settings.firstVersion == 0 {
+	if !w.settings.isFoundedUndated() {
 		options.Date = w.trueTimeOfDay()
 	}
 	first.at, err = options.Found(members, name, w.rand.Uint64(), first.digest)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
 )
 
 // VouchingSeeds is the seed after which replicas are stranded, and cells require proof.
@@ -17,6 +18,11 @@ const VouchingSeeds = 500_000_000
 func (r *replica) needsProofs() bool {
 	isWithinLimit := func(members membership) bool { return members.majority() <= r.settings.founders/2 }
 	return r.settings.requireProof || r.memberHistory.stamp == firstDay && slices.ContainsFunc(r.memberships(), isWithinLimit)
+}
+
+// isFoundedUndated reports whether the cell begins below version 4. Its logs count as expired until they have a stamp.
+func (s *settings) isFoundedUndated() bool {
+	return s.firstVersion != 0 && s.firstVersion < node.HistoryVersion
 }
 
 // maybeLeaveWitness may give a process that is starting a new witness, as a new container would.
@@ -33,9 +39,9 @@ func (w *world) hasStranded() bool {
 	return slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.up && r.memory.leftRecord })
 }
 
-// vouchThroughTheStorm lets a cell that requires proof start, and start again.
+// vouchThroughTheStorm lets a cell that requires proof, or has no stamp, start, and start again.
 func (f *mistakes) vouchThroughTheStorm() {
-	if !f.world.settings.strands || f.now >= f.world.settings.storm {
+	if !f.world.settings.strands && !f.world.settings.isFoundedUndated() || f.now >= f.world.settings.storm {
 		return
 	}
 	if f.world.master() == nil {
