@@ -946,9 +946,10 @@ type ZKResult struct {
 	Acl   []*ZKGrant             `protobuf:"bytes,9,rep,name=acl,proto3" json:"acl,omitempty"`
 	// The result leaves out the data, names or count that the caller had at known_at. Those still hold, but for the amendments.
 	Continues      bool       `protobuf:"varint,10,opt,name=continues,proto3" json:"continues,omitempty"`
-	AmendedNames   []*ZKEvent `protobuf:"bytes,11,rep,name=amended_names,json=amendedNames,proto3" json:"amended_names,omitempty"`        // in order; each has only a kind, and the name as its path
-	AmendedCount   int32      `protobuf:"zigzag32,12,opt,name=amended_count,json=amendedCount,proto3" json:"amended_count,omitempty"`     // of descendants
-	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"` // for a read: the cell's ACLs have let the caller read the same nodes since this one
+	AmendedNames   []*ZKEvent `protobuf:"bytes,11,rep,name=amended_names,json=amendedNames,proto3" json:"amended_names,omitempty"`              // in order; each has only a kind, and the name as its path
+	AmendedCount   int32      `protobuf:"zigzag32,12,opt,name=amended_count,json=amendedCount,proto3" json:"amended_count,omitempty"`           // of descendants
+	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"`       // for a read: the cell's ACLs have let the caller read the same nodes since this one
+	SpareInterests *uint64    `protobuf:"varint,14,opt,name=spare_interests,json=spareInterests,proto3,oneof" json:"spare_interests,omitempty"` // for a read, if the caller has a quota of interests: how many the cell has yet to record
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1070,6 +1071,13 @@ func (x *ZKResult) GetAmendedCount() int32 {
 func (x *ZKResult) GetRightsRevision() uint64 {
 	if x != nil {
 		return x.RightsRevision
+	}
+	return 0
+}
+
+func (x *ZKResult) GetSpareInterests() uint64 {
+	if x != nil && x.SpareInterests != nil {
+		return *x.SpareInterests
 	}
 	return 0
 }
@@ -1693,7 +1701,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\"O\n" +
 	"\tZKResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\fR\x04note\"\xb1\x03\n" +
+	"\x04note\x18\x02 \x01(\fR\x04note\"\xf3\x03\n" +
 	"\bZKResult\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.bastion.v1.ZKCodeR\x04code\x12\x12\n" +
 	"\x04zxid\x18\x02 \x01(\x04R\x04zxid\x12\x12\n" +
@@ -1708,8 +1716,10 @@ const file_zookeeper_proto_rawDesc = "" +
 	" \x01(\bR\tcontinues\x128\n" +
 	"\ramended_names\x18\v \x03(\v2\x13.bastion.v1.ZKEventR\famendedNames\x12#\n" +
 	"\ramended_count\x18\f \x01(\x11R\famendedCount\x12'\n" +
-	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevisionB\a\n" +
-	"\x05_data\"\xb5\x02\n" +
+	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevision\x12,\n" +
+	"\x0fspare_interests\x18\x0e \x01(\x04H\x01R\x0espareInterests\x88\x01\x01B\a\n" +
+	"\x05_dataB\x12\n" +
+	"\x10_spare_interests\"\xb5\x02\n" +
 	"\x06ZKStat\x12\x14\n" +
 	"\x05czxid\x18\x01 \x01(\x04R\x05czxid\x12\x14\n" +
 	"\x05mzxid\x18\x02 \x01(\x04R\x05mzxid\x12\x14\n" +

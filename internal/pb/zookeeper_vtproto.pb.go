@@ -612,6 +612,11 @@ func (m *ZKResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpareInterests != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SpareInterests))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.RightsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RightsRevision))
 		i--
@@ -1428,6 +1433,9 @@ func (m *ZKResult) SizeVT() (n int) {
 	}
 	if m.RightsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RightsRevision))
+	}
+	if m.SpareInterests != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SpareInterests))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3397,6 +3405,26 @@ func (m *ZKResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareInterests", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpareInterests = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -150,6 +150,15 @@ func (at *AccountTable) CanAddInterest(sess *Session) bool {
 	return len(sess.interests) < MaxInterests && (q == nil || !exceeds(q.Interests, sess.account.interests, 1))
 }
 
+// spareInterests returns nil unless the session's principal has a quota of them.
+func (at *AccountTable) spareInterests(sess *Session) *uint64 {
+	limit := at.Quota(sess).GetInterests()
+	if limit == 0 {
+		return nil
+	}
+	return new(limit - min(limit, uint64(sess.account.interests)))
+}
+
 // InterestLimit names the limit that leaves a session no room for an interest.
 func (at *AccountTable) InterestLimit(sess *Session) *pb.Error {
 	if len(sess.interests) >= MaxInterests {

@@ -55,11 +55,12 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 	var found node
 	var stat pb.ZKStat
 	rights := s.zkRightsRevision(sess)
+	spare := s.Accounts.spareInterests(sess)
 	payload := 0
 	for i, op := range call.Ops {
 		path := mounted(call.Mount, op.Path)
 		n := s.tree.findInto(path, &found)
-		r := pb.ZKResult{Code: rd.refuse(op, n), RightsRevision: rights}
+		r := pb.ZKResult{Code: rd.refuse(op, n), RightsRevision: rights, SpareInterests: spare}
 		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() && n.generation > op.KnownAt {
 			if i == 0 {
 				return ZKReading{Spilled: path, Work: rd.work}

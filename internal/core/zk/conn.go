@@ -87,6 +87,7 @@ type request struct {
 	zxid        uint64         // as of the last
 
 	rightsRevision uint64         // as in the last result
+	spareInterests *uint64        // likewise
 	earlier        []*pb.ZKResult // of a multiRead that is being asked again
 	rereads        int
 

@@ -40,6 +40,8 @@ type stream struct {
 	waiting  []*conn                         // for through to rise
 	watches  [watchKinds]map[string][]*watch // by path
 
+	setWatches uint64 // how many of those are not only pending
+
 	poll    call
 	carrier *conn // the member whose session that uses; nil while there is no poll
 }

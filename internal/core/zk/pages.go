@@ -40,6 +40,7 @@ func (c *conn) takeResult(q *request, r *pb.ZKResult, zxid uint64) bool {
 	if q.class() == read {
 		r.Zxid = zxid
 		q.rightsRevision = r.RightsRevision
+		q.spareInterests = r.SpareInterests
 	}
 	known := q.pages.soFar
 	if known == nil && i < len(q.earlier) {

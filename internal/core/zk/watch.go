@@ -137,20 +137,28 @@ func (c *conn) pendWatch(q *request) {
 // mayAsk reports whether a request may be sent. One with a watch must wait until the stream has begun.
 func (c *conn) mayAsk(q *request) bool { return q.watch == nil || c.stream.through != 0 } // mutant:Z4-mayAsk
 
-// settleWatch sets a request's watch, if its result calls for that. Only exists and addWatch leave one on an absent node.
+// settleWatch ends the time for which a request's watch is pending.
 func (c *conn) settleWatch(q *request) {
 	w := q.watch
 	if w == nil || c.watches[w.watchKey] != w {
 		return
 	}
-	w.pending--
-	defer w.dropIfUnused()
-	if q.Refusal != pb.ZKCode_ZK_OK {
-		return
-	}
-	if !w.isSet {
+	switch {
+	case q.Refusal != pb.ZKCode_ZK_OK:
+	case w.isSet:
+		c.setWatch(q)
+	default:
 		w.readAt = q.rightsRevision
+		c.setWatch(q)
+		c.keepToQuota(q)
 	}
+	w.pending--
+	w.dropIfUnused()
+}
+
+// setWatch sets a request's watch, if its result calls for that. Only exists and addWatch leave one on an absent node.
+func (c *conn) setWatch(q *request) {
+	w := q.watch
 	if q.rewatch != nil {
 		q.rewatch = c.note.correct(q.rewatch, w.watchKey)
 	}
@@ -159,12 +167,12 @@ func (c *conn) settleWatch(q *request) {
 	case q.rewatch != nil && q.rewatch.missed(now) != pb.ZKEvent_NONE:
 		c.front.out.ToClient(c.id, jute.Event(q.rewatch.missed(now), w.path))
 	case now.Code == pb.ZKCode_ZK_OK:
-		w.isSet = true
+		w.set()
 	case now.Code == pb.ZKCode_ZK_NO_NODE && (q.Opcode == jute.OpExists || isAdded):
-		w.isSet = true
+		w.set()
 		w.unsure = cmp.Or(w.unsure, &rewatch{kind: w.kind, wasAbsent: true})
 	case now.Code == pb.ZKCode_ZK_NO_AUTH && (q.rewatch != nil || w.kind == persistent): // mutant:Z6-blind
-		w.isSet = true
+		w.set()
 		w.isBlind = true
 		c.hasBeenBlind = true
 		w.unsure = cmp.Or(q.rewatch, &rewatch{kind: w.kind})
@@ -174,6 +182,16 @@ func (c *conn) settleWatch(q *request) {
 	}
 	if isAdded {
 		q.results = nil
+	}
+}
+
+// keepToQuota takes back a request's new watch, and refuses the request, if that has passed its principal's quota of interests.
+// The cell has no record of these watches, so only this server's count. One that is set again is not new, and a lower quota takes nothing away.
+func (c *conn) keepToQuota(q *request) {
+	isNew := q.watch.isSet && q.rewatch == nil
+	if isNew && q.spareInterests != nil && c.stream.setWatches > *q.spareInterests {
+		q.watch.unset()
+		q.Refusal = pb.ZKCode_ZK_QUOTA_EXCEEDED
 	}
 }
 
@@ -192,7 +210,17 @@ func (c *conn) checkOrRemoveWatches(q *request) {
 	}
 }
 
+func (w *watch) set() {
+	if !w.isSet {
+		w.conn.stream.setWatches++
+	}
+	w.isSet = true
+}
+
 func (w *watch) unset() {
+	if w.isSet {
+		w.conn.stream.setWatches--
+	}
 	if w.isBlind {
 		w.conn.note.isStale = true
 	}
