@@ -669,7 +669,7 @@ type ZKOp struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    ZKOp_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=bastion.v1.ZKOp_Kind" json:"kind,omitempty"`
 	Path    string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`          // as the client sent it; a bad one gives the code that ZooKeeper gives
-	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3,oneof" json:"data,omitempty"`    // absent for null
+	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3,oneof" json:"data,omitempty"`    // absent for null. For a read that is asked again: the refused_by of its last result.
 	Version int32                  `protobuf:"zigzag32,4,opt,name=version,proto3" json:"version,omitempty"` // -1 for any. With known_at: zero, or one more than the aversion of the ACL that admitted the caller then.
 	Mode    ZKOp_Mode              `protobuf:"varint,5,opt,name=mode,proto3,enum=bastion.v1.ZKOp_Mode" json:"mode,omitempty"`
 	Ttl     int64                  `protobuf:"varint,6,opt,name=ttl,proto3" json:"ttl,omitempty"`                        // milliseconds
@@ -950,6 +950,7 @@ type ZKResult struct {
 	AmendedCount   int32      `protobuf:"zigzag32,12,opt,name=amended_count,json=amendedCount,proto3" json:"amended_count,omitempty"`           // of descendants
 	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"`       // for a read: the cell's ACLs have let the caller read the same nodes since this one
 	SpareInterests *uint64    `protobuf:"varint,14,opt,name=spare_interests,json=spareInterests,proto3,oneof" json:"spare_interests,omitempty"` // for a read, if the caller has a quota of interests: how many the cell has yet to record
+	RefusedBy      []byte     `protobuf:"bytes,15,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // for a read that a ZooKeeper ACL has refused: it names that version of that node's
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1080,6 +1081,13 @@ func (x *ZKResult) GetSpareInterests() uint64 {
 		return *x.SpareInterests
 	}
 	return 0
+}
+
+func (x *ZKResult) GetRefusedBy() []byte {
+	if x != nil {
+		return x.RefusedBy
+	}
+	return nil
 }
 
 type ZKStat struct {
@@ -1701,7 +1709,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\"O\n" +
 	"\tZKResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\fR\x04note\"\xf3\x03\n" +
+	"\x04note\x18\x02 \x01(\fR\x04note\"\x92\x04\n" +
 	"\bZKResult\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.bastion.v1.ZKCodeR\x04code\x12\x12\n" +
 	"\x04zxid\x18\x02 \x01(\x04R\x04zxid\x12\x12\n" +
@@ -1717,7 +1725,9 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\ramended_names\x18\v \x03(\v2\x13.bastion.v1.ZKEventR\famendedNames\x12#\n" +
 	"\ramended_count\x18\f \x01(\x11R\famendedCount\x12'\n" +
 	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevision\x12,\n" +
-	"\x0fspare_interests\x18\x0e \x01(\x04H\x01R\x0espareInterests\x88\x01\x01B\a\n" +
+	"\x0fspare_interests\x18\x0e \x01(\x04H\x01R\x0espareInterests\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"refused_by\x18\x0f \x01(\fR\trefusedByB\a\n" +
 	"\x05_dataB\x12\n" +
 	"\x10_spare_interests\"\xb5\x02\n" +
 	"\x06ZKStat\x12\x14\n" +

@@ -612,6 +612,13 @@ func (m *ZKResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusedBy) > 0 {
+		i -= len(m.RefusedBy)
+		copy(dAtA[i:], m.RefusedBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedBy)))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.SpareInterests != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SpareInterests))
 		i--
@@ -1436,6 +1443,10 @@ func (m *ZKResult) SizeVT() (n int) {
 	}
 	if m.SpareInterests != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SpareInterests))
+	}
+	l = len(m.RefusedBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3425,6 +3436,40 @@ func (m *ZKResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpareInterests = &v
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedBy", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedBy = append(m.RefusedBy[:0], dAtA[iNdEx:postIndex]...)
+			if m.RefusedBy == nil {
+				m.RefusedBy = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

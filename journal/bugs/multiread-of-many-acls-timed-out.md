@@ -10,4 +10,7 @@
 
 **Test.** `TestAMultiReadOfNodesWithTheirOwnLongACLsIsAnsweredAsOfItsEnd`, which also closes one node and replaces another between the calls.
 
-**Cost.** Two bytes for each read that is asked again. ACLs that *refuse* the reader are still judged each time, so 2 MiB of those can still time out (`TestKnownIssueMultiReadThatMegabytesOfACLsRefuseTimesOut`).
+**Cost.** Two bytes for each read that is asked again.
+
+**Refusals too.** At first ACLs that *refuse* the reader were still judged each time, so 2 MiB of those timed out. Now a refusal names the node and the version of its ACL, and the next call gives that back
+(`TestAMultiReadThatMegabytesOfACLsRefuseIsAnsweredAsOfItsEnd`). It goes in the read's unused `data`, which an older master ignores, since a new field of an operation would change the log's schema.

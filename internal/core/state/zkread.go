@@ -3,6 +3,8 @@ package state
 // The answers to ZooKeeper's reads. Nothing here writes to the state.
 
 import (
+	"bytes"
+	"encoding/binary"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -61,6 +63,9 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 		path := mounted(call.Mount, op.Path)
 		n := s.tree.findInto(path, &found)
 		r := pb.ZKResult{Code: rd.refuse(op, n), RightsRevision: rights, SpareInterests: spare}
+		if r.Code == pb.ZKCode_ZK_NO_AUTH && s.Access.allows(sess, n.acl.GetRead()) { // so exists would tell it as much
+			r.RefusedBy = n.zkACLTag()
+		}
 		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() && n.generation > op.KnownAt {
 			if i == 0 {
 				return ZKReading{Spilled: path, Work: rd.work}
@@ -110,6 +115,7 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 		return pb.ZKCode_ZK_NO_NODE
 	case op.Kind == pb.ZKOp_EXISTS, hasPassedACL(op, n):
 		isAllowed = access.allows(rd.session, n.acl.GetRead())
+	case len(op.Data) > 0 && bytes.Equal(op.Data, n.zkACLTag()): // it refused an earlier call of the same request
 	case op.Kind == pb.ZKOp_GET_ACL:
 		isAllowed = rd.allows(n, pb.ZKPermRead|pb.ZKPermAdmin)
 	default:
@@ -126,6 +132,11 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 // To judge thousands again would take more work than one call may do.
 func hasPassedACL(op *pb.ZKOp, n *node) bool {
 	return n.instance <= op.KnownAt && op.Version != 0 && op.Version == n.zk.aversion+1
+}
+
+// zkACLTag is a ZKResult's RefusedBy. No other ACL at the node's path has had the same.
+func (n *node) zkACLTag() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, n.instance), uint64(uint32(n.zk.aversion)))
 }
 
 func (rd *zkReader) allows(n *node, rights int32) bool {

@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
-	"github.com/tallowmere/bastion/internal/test/zkpacket"
 )
 
 func TestKnownIssueZooKeeperEventWaitsForTheNextPing(t *testing.T) {
@@ -108,22 +107,6 @@ func TestKnownIssueSlowReplyRenewsASilentSession(t *testing.T) {
 
 func TestKnownIssueMultiReadOfMegabytesThatKeepChangingTimesOut(t *testing.T) {
 	c, _ := readBusyMegabytes(t)
-	expectTimeout(t, c)
-}
-
-func TestKnownIssueMultiReadThatMegabytesOfACLsRefuseTimesOut(t *testing.T) {
-	z := newCell(t)
-	reads := z.makeWithLongACLs(pb.ZKPermWrite)
-	c := z.open(named("alice"))
-	c.ask(zkpacket.Multi(jute.OpMultiRead, reads...))
-	for len(c.calls) > 0 {
-		z.multi(z.admin, writing("/", ""))
-		z.answerRead(c)
-	}
-	expectTimeout(t, c)
-}
-
-func expectTimeout(t *testing.T, c *client) {
 	knownbug.Expect(t, func() error {
 		if heard := fmt.Sprint(c.heard); strings.Contains(heard, fmt.Sprint(int32(jute.CodeTimeout))) {
 			return errors.New(heard)

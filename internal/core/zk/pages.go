@@ -66,7 +66,7 @@ func (c *conn) takeResult(q *request, r *pb.ZKResult, zxid uint64) bool {
 
 // askBeyond has a read ask for just what a result, which may be nil, lacks. The old operation may still be in use.
 func (q *request) askBeyond(i int, known *pb.ZKResult) {
-	op := &pb.ZKOp{Kind: q.Ops[i].Kind, Path: q.Ops[i].Path, WithNext: q.Ops[i].WithNext}
+	op := &pb.ZKOp{Kind: q.Ops[i].Kind, Path: q.Ops[i].Path, WithNext: q.Ops[i].WithNext, Data: known.GetRefusedBy()}
 	if known != nil && known.Code == pb.ZKCode_ZK_OK {
 		op.After = known.Next
 		op.KnownAt = known.Zxid

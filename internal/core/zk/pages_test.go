@@ -212,3 +212,28 @@ func TestAMultiReadOfNodesWithTheirOwnLongACLsIsAnsweredAsOfItsEnd(t *testing.T)
 		equal(t, pb.ZKCode(binary.BigEndian.Uint32(reply.Take(13)[9:])), -pb.ZKCode_ZK_NO_AUTH)
 	}
 }
+
+func TestAMultiReadThatMegabytesOfACLsRefuseIsAnsweredAsOfItsEnd(t *testing.T) {
+	z := newCell(t)
+	reads := z.makeWithLongACLs(pb.ZKPermWrite | pb.ZKPermAdmin)
+	calls := 0
+	reply := z.askWhile(zkpacket.Multi(jute.OpMultiRead, reads...), func() {
+		z.multi(z.admin, writing("/", ""))
+		switch calls++; calls {
+		case 1:
+			z.multi(z.admin, writing("/0", "opened"))
+		case 2:
+			z.multi(z.admin, &pb.ZKOp{Kind: pb.ZKOp_SET_ACL, Path: "/0", OpenAcl: true})
+			z.multi(z.admin, deleting("/1"), making("/1"), writing("/1", "replaced"))
+		}
+	})
+	const header, statSize = 9, 68
+	for _, want := range []string{"opened", "replaced"} {
+		reply.Take(header)
+		equal(t, reply.Text(), want)
+		reply.Take(statSize)
+	}
+	for range reads[2:] {
+		equal(t, pb.ZKCode(binary.BigEndian.Uint32(reply.Take(header + 4)[header:])), -pb.ZKCode_ZK_NO_AUTH)
+	}
+}
