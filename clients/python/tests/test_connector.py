@@ -218,7 +218,11 @@ class ConnectorTest(unittest.TestCase):
     def test_a_hello_from_before_the_session_opened_is_not_used(self):
         self.start("0000000000000001@a:1", "b:1")
         slow = self.dial()
-        self.assertTrue(self.answer(self.dial(), m.Welcome(cell_id=1, no_master=True)))
+        quick = self.dial()
+        self.assertFalse(self.answer(quick, m.Welcome(cell_id=1, no_master=True)))  # the other has the rest of the round
+        while (action := self.connector.next_action(self.now)) is None:
+            self.now = self.connector.deadline()
+        self.assertEqual(action, (Verb.USE, quick))
         self.connector.opened(self.now, OURS)
         self.assertEqual(self.connector.next_action(self.now), (Verb.CLOSE, slow))
 
