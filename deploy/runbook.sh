@@ -114,13 +114,19 @@ has_usual_data() { # the jobs that found a cell look nowhere else
   on $1 "! grep -s ^data: /etc/bastion/replica.yaml | tr -d '\42\47' | grep -v ' /var/lib/bastion/' >&2" ||
     { echo "mount or link that directory at /var/lib/bastion/$CELL on $1, and say so in its replica.yaml" >&2; false; }
 }
+have_one_release() { # founders that differ in their cell versions would never agree
+  local releases
+  releases=$(for r in $REPLICAS; do echo "$r: $(on $r 'bastion --version' | grep -o 'cell versions [0-9-]*')"; done)
+  (( $(cut -d' ' -f2- <<<$releases | sort -u | wc -l) == 1 )) ||
+    { printf '%s\n' "$releases" "first give every replica the newest of those, with: each send_program \$REPLICAS" >&2; false; }
+}
 may_restore() { # CELL_NAME [FOLDER...]
   [[ ! -s unfinished ]] || { only_finish; return; }
   local base=$(stem $CELL) signed
   signed=$(certified) || { echo "certs/admin has no certificate" >&2; return 1; }
   [[ $base. == "$signed".* ]] || base=$signed # the number may be part of the name that the certificates are for
   [[ $1 == "$base.$(incarnation $1)" ]] || { echo "the new cell's name must be $base, a dot and a number from 1 to 32767" >&2; return 1; }
-  unused "$@" && each has_usual_data $REPLICAS
+  unused "$@" && each has_usual_data $REPLICAS && have_one_release
 }
 record_cell() { echo $CELL >>founded && sync founded .; }
 restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL

@@ -45,6 +45,7 @@ type AdminRequest struct {
 	ClaimRoll     uint64 `protobuf:"fixed64,51,opt,name=claim_roll,json=claimRoll,proto3" json:"claim_roll,omitempty"`             // the id of a rolling restart; for a few seconds it refuses any other's claim
 	ReleaseRoll   uint64 `protobuf:"fixed64,52,opt,name=release_roll,json=releaseRoll,proto3" json:"release_roll,omitempty"`       // ends that claim sooner
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"`                                      // a snapshot that reaches this index follows the reply
+	BackupSaved   bool   `protobuf:"varint,70,opt,name=backup_saved,json=backupSaved,proto3" json:"backup_saved,omitempty"`        // the caller has verified and saved the one that this replica sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +199,13 @@ func (x *AdminRequest) GetBackup() uint64 {
 	return 0
 }
 
+func (x *AdminRequest) GetBackupSaved() bool {
+	if x != nil {
+		return x.BackupSaved
+	}
+	return false
+}
+
 // RaiseVersion is answered once the cell's version is at least the one given.
 type RaiseVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -326,7 +334,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd9\x04\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xfc\x04\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -348,7 +356,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"claim_roll\x183 \x01(\x06R\tclaimRoll\x12!\n" +
 	"\frelease_roll\x184 \x01(\x06R\vreleaseRoll\x12\x16\n" +
-	"\x06backup\x18\x06 \x01(\x04R\x06backupB\f\n" +
+	"\x06backup\x18\x06 \x01(\x04R\x06backup\x12!\n" +
+	"\fbackup_saved\x18F \x01(\bR\vbackupSavedB\f\n" +
 	"\n" +
 	"_hand_over\">\n" +
 	"\fRaiseVersion\x12\x18\n" +

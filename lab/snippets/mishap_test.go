@@ -39,6 +39,7 @@ const standIns = `
 	certify() { base64 <<<"bastion://$1/admin/admin" >certs/admin/tls.crt; }; certify prod
 	cat >bin/bastion <<-'END'
 		#!/bin/bash
+		[[ $1 != --version ]] || { echo "cell versions 1-$(cat $ROOT/newest 2>/dev/null || echo 6)"; exit; }
 		did "$ROOT $*" && echo backup && echo "It ends at term 1, index 2.$REPORT" >&2
 	END
 	chmod +x bin/bastion
@@ -87,6 +88,7 @@ func TestRunbookStopsAtAnError(t *testing.T) {
 		"the program does not arrive":       {"FAIL=daemon-reload", "job Upgrade", "systemctl restart"},
 		"the backup to restore is bad":      {"FAIL=^verify", "job Restore", "systemctl stop"},
 		"a restore is typed twice":          {"on r1 'mkdir /var/lib/bastion/prod.1'", "echo >prod.backup; job Restore", "systemctl stop"},
+		"an upgrade is half done":           {"echo 7 >machines/r1/newest", "echo >prod.backup; job Restore", "systemctl stop"},
 		"an earlier salvage left its files": {"(salvage_all salvaged)", salvage, restores},
 		"a machine does not answer":         {"DOWN=r5", salvage, restores},
 		"one copy is not saved":             {"FAIL='r3 backup'", salvage, restores},

@@ -23,7 +23,7 @@ func (p Position) WithAncestors(lineage []uint64) Position {
 }
 
 // Lineage returns the ids of the ancestors of a marshalled position's cell, oldest first, and then its own.
-// It returns none if the position does not say which cell it is of, as after a salvage of a damaged store.
+// A cell whose founders never met has no id of its own.
 func Lineage(position []byte) []uint64 {
 	var m pb.PeerPosition
 	if m.UnmarshalVT(position) != nil {
@@ -31,7 +31,7 @@ func Lineage(position []byte) []uint64 {
 	}
 	cell := foundingFrom(m.Founding).cell()
 	if cell == 0 {
-		return nil
+		return m.Ancestors
 	}
 	return append(m.Ancestors, cell)
 }

@@ -66,7 +66,7 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		out.space(v)
 		out.master(v)
 		gauge(out, "replica_has_witness", "Whether this replica has a witness, without which a restart of its process is like one of its machine.", oneIf(r.HasWitness()))
-		out.counter("replica_backups_sent_total", "Whole backups that this replica has sent.", r.BackupsSent())
+		out.counter("replica_backups_sent_total", "Backups that this replica has sent, and that their callers have verified and saved.", r.BackupsSent())
 		if size, err := r.QuarantineBytes(); err == nil {
 			gauge(out, "replica_quarantine_bytes", "Data that this replica found damaged and set aside. Only an operator deletes it.", size)
 		}

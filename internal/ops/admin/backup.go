@@ -51,17 +51,19 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	var source call
-	var cell string
+	var cell bastion.Status
+	var from string
 	tried := map[string]bool{}
 	err := c.retry(start, func(status bastion.Status) error {
 		master, at, err := c.open(start, status, status.Master, &pb.AdminRequest{Locate: true})
 		if err == nil {
 			_ = master.Close()
-			from := status.Master
+			from = status.Master
 			if !master.isDetour { // or else the followers are likely to be out of reach
 				from = c.backupSource(start, status, tried)
 			}
-			cell, tried[from] = status.Cell, true
+			cell = status
+			tried[from] = true
 			source, _, err = c.open(start, status, from, &pb.AdminRequest{Backup: at.Index})
 		}
 		return err
@@ -71,7 +73,20 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	return receive(file, cell, wire.WithIdleTimeout(source.Conn), c.Progress)
+	summary, err := receive(file, cell.Cell, wire.WithIdleTimeout(source.Conn), c.Progress)
+	if err == nil {
+		c.reportSaved(ctx, cell, from)
+	}
+	return summary, err
+}
+
+// reportSaved has a replica count its backup. A failure takes nothing from the backup, and at worst raises an alert.
+func (c Cell) reportSaved(ctx context.Context, status bastion.Status, replica string) {
+	ctx, cancel := context.WithTimeout(ctx, wire.CallTimeout)
+	defer cancel()
+	if nc, _, err := c.open(ctx, status, replica, &pb.AdminRequest{BackupSaved: true}); err == nil {
+		_ = nc.Close()
+	}
 }
 
 // receive is save for a snapshot that a replica sends. If that fails or ends early, the cell is at fault, and not the caller's input.

@@ -74,3 +74,20 @@ func TestBackupAsksNoFollowerThatIsOutOfReach(t *testing.T) {
 		t.Errorf("it would wait %v for %s", wire.CallTimeout, from)
 	}
 }
+
+func TestOnlyABackupThatWasSavedIsCounted(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	if _, err := (Cell{Addrs: cell.Addrs()}).Backup(ctx, ctx, filepath.Join(t.TempDir(), "absent", "backup")); err == nil {
+		t.Error("a backup was saved in a directory that does not exist")
+	}
+	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(t.TempDir(), "backup"))
+	must(t, err)
+	must(t, cell.Replicas[0].Close())
+	if n := cell.Replicas[0].BackupsSent(); n != 1 {
+		t.Errorf("%d backups were counted", n)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -326,5 +327,19 @@ func TestSalvageOfDataThatWasBeingSetAside(t *testing.T) {
 				t.Errorf("after the move of %s, %s gave %+v (%v), and not %+v", moved.Name(), dir, got, err, whole)
 			}
 		}
+	}
+}
+
+func TestSalvageOfARestoreThatNeverFormedKeepsItsAncestors(t *testing.T) {
+	t.Parallel()
+	ports := testcell.PortsFor(t)
+	cfg := replica.Config{Cell: "restored", Name: "a", Dir: t.TempDir(), Ancestors: []uint64{7, 8}}
+	cfg.Members = []replica.Member{{Name: "a", Addr: ports.Addr(0)}, {Name: "b", Addr: ports.Addr(1)}, {Name: "c", Addr: ports.Addr(2)}}
+	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9, AsCopy: true}, cfg, nil)
+	must(t, err)
+	salvaged, err := Salvage(withLongTimeout(t), cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+	must(t, err)
+	if got := salvaged.Lineage(); !slices.Equal(got, cfg.Ancestors) {
+		t.Errorf("its lineage is %v, want %v", got, cfg.Ancestors)
 	}
 }

@@ -42,6 +42,11 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		}
 		return
 	}
+	if request.BackupSaved {
+		r.backupsSent.Add(1)
+		_ = wire.WriteMessage(conn, &pb.AdminReply{}) // it may have gone
+		return
+	}
 	reply := r.administer(request)
 	switch {
 	case request.Locate, request.AddressOf != "": // it changes nothing
@@ -95,14 +100,10 @@ func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
 	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
 		return err
 	}
-	if err := r.writeSnapshot(conn, view); err != nil {
-		return err
-	}
-	r.backupsSent.Add(1)
-	return nil
+	return r.writeSnapshot(conn, view)
 }
 
-// BackupsSent returns how many whole backups this process has sent.
+// BackupsSent returns how many of the backups that this process has sent were saved, by their callers' word.
 func (r *Replica) BackupsSent() uint64 { return r.backupsSent.Load() }
 
 // viewAt returns a view of the store that reaches index, or nil if none soon does.
