@@ -31,3 +31,15 @@ To send it only the pong's first byte was considered, since kazoo then waits for
 
 **A slow reply renews a silent session once.** The C library sends nothing while it awaits a reply, so the server cannot tell it from a dead client.
 To send the reply on the old lease allows two leaders, and to withhold it disconnects a sound client.
+To spare the clients that have pinged during the call was considered, since those are not C's. It would not help one that dies before it pings, and a live one whose ping was late would wait.
+
+## Where the manual promises less than that of `10c139ec`
+
+| it now says | which is the cost of |
+|---|---|
+| An unread client is not silent, and after a slow reply the timeout counts from that | [serving clients that await their replies](bugs/zookeeper-clients-waited-for-their-own-packets.md) |
+| A client that pings rarely hears late; a pong overtakes replies | nothing: that release did the same, and did not say so |
+| A change of rights can close a watcher's connection, and a recursive watch needs the right to its node | [watches that neither leak nor sleep](bugs/zookeeper-watches-around-a-change-of-rights.md) |
+| A busy `multiRead` of megabytes, or a count beside a flood, can time out | [answers of one moment](bugs/zookeeper-answers-of-several-moments.md), where those were torn |
+| An import refuses finished items | [not serving them twice](bugs/import-reorders-and-revives-items.md) |
+| ZooKeeper's ACLs bind the other ports | [closing that way round them](bugs/zookeeper-acl-keeps-nothing-from-other-ports.md) |

@@ -14,6 +14,7 @@ The note is the start of lane 0's results, so it is saved, summed and charged wi
 |---|---|
 | Fire at the hidden write | `setWatches` would tell anybody when a closed node was written. |
 | Judge by the history of the node's rights | A restart loses that, and it does not show whether the client was told. |
+| A Bloom filter, for more watches than the note holds | A server that did not know that form would take the client's zxid on trust, and a watch would miss its change. |
 | Hold back the zxid of replies | Other watches then fire for changes that they have seen. It is done only if the cell refuses the note. |
 
 **Tests.** Those in `zk/note_test.go`, each with a mutant. The random test has lost its excuse, uses the zxids that its client was really sent, and also reconnects unasked.

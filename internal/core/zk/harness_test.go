@@ -96,7 +96,7 @@ func (r *rig) Hangup(id zk.ConnID, _ error) {
 }
 func (r *rig) Backlogged(id zk.ConnID) bool            { return r.clients[id].backlogged }
 func (r *rig) Unread(id zk.ConnID) bool                { return r.clients[id].unread }
-func (r *rig) SeekPing(id zk.ConnID)                   { r.clients[id].isReadOn = true }
+func (r *rig) Hurry(id zk.ConnID, needsPing bool)      { r.clients[id].isReadOn = needsPing }
 func (*rig) Finished(zk.ConnID, int)                   {}
 func (*rig) Join(zk.ConnID, zk.Caller, uint64, uint64) {}
 

@@ -258,10 +258,9 @@ func (c *conn) presumePing() {
 	out := c.front.out
 	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
 	if isDue && out.Unread(c.id) && !out.Backlogged(c.id) { // mutant:Z1-unread
+		out.Hurry(c.id, !c.pingsOften)
 		if c.pingsOften {
 			c.takePing()
-		} else {
-			out.SeekPing(c.id)
 		}
 		if c.isProbed {
 			c.isProbed = false

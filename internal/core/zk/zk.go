@@ -55,8 +55,8 @@ type Outbox interface {
 	Backlogged(id ConnID) bool
 	// Unread reports whether the server has stopped reading from a client that is still connected.
 	Unread(id ConnID) bool
-	// SeekPing has an unread client read on, as far as its next ping, if there is memory to spare.
-	SeekPing(id ConnID)
+	// Hurry has an unread client go before those that have more time. If it must, it is read on as far as its next ping, while there is memory to spare.
+	Hurry(id ConnID, needsPing bool)
 	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished, or whose principal has.
 	Finished(id ConnID, cost int)
 	// Hangup closes a connection once it has sent what it has, and removes its client from the relay. The error is nil at an ordinary end.

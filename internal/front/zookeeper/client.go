@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/relay"
@@ -39,8 +40,9 @@ type client struct {
 
 	relayID relay.ClientID // zero until it has one; it belongs to the loop
 
-	room  *room
-	place *place
+	room       *room
+	place      *place
+	awaitsTurn atomic.Bool
 
 	mu         sync.Mutex
 	ended      bool
@@ -125,7 +127,9 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 	if !c.awaitRoom(size) {
 		return nil, net.ErrClosed
 	}
+	c.awaitsTurn.Store(true)
 	turn.await(ctx, size+jute.PartCost)
+	c.awaitsTurn.Store(false)
 	var packet []byte
 	if size <= readAhead {
 		packet, err = in.Peek(size)
@@ -260,9 +264,15 @@ func (c *client) takeRoom(incoming int) bool {
 	if c.unfinished < window {
 		c.isSeeking = false
 	} else if !c.isSeeking || c.isSlowToRead || !c.room.hasSpare(c.place) {
+		c.room.leaveLine(c.place)
 		return false
 	}
 	return due <= c.charged || c.room.tryGrow(c.place, due)
+}
+
+func (c *client) hurry(needsPing bool) {
+	c.room.hurry(c.place)
+	c.setSeeking(needsPing)
 }
 
 func (c *client) setSeeking(isSeeking bool) {
@@ -278,7 +288,7 @@ func (c *client) isUnread() bool {
 	c.mu.Lock()
 	isStopped := c.isStopped
 	c.mu.Unlock()
-	return isStopped && !c.conn.Unreachable()
+	return (isStopped || c.awaitsTurn.Load()) && !c.conn.Unreachable()
 }
 
 // A boundedReader keeps TLS from gathering bytes that yield no data.

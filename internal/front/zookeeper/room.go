@@ -8,6 +8,7 @@ import (
 )
 
 // A room is the memory for unfinished requests. The readers of a principal that has used its share wait, in the order in which they came.
+// Those that have waited for much of their timeouts go first, in the order in which that came about.
 type room struct {
 	mu    sync.Mutex
 	pool  *share.Pool
@@ -20,6 +21,7 @@ type place struct {
 	wake      chan struct{} // holds one signal: the reader should look again
 	charge    share.Charge
 	isInLine  bool
+	isHurried bool
 }
 
 func newRoom(size int) *room { return &room{pool: share.NewPool(size), lines: map[string][]*place{}} }
@@ -60,10 +62,28 @@ func (r *room) hasSpare(p *place) bool {
 	return r.pool.Fits(p.principal, r.pool.Size()/3)
 }
 
+// hurry moves a place that is in line to just behind the others that have been hurried. The caller must signal it.
+func (r *room) hurry(p *place) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !p.isInLine || p.isHurried {
+		return
+	}
+	line := r.lines[p.principal]
+	from, to := slices.Index(line, p), slices.IndexFunc(line, func(other *place) bool { return !other.isHurried })
+	copy(line[to+1:], line[to:from])
+	line[to] = p
+	p.isHurried = true
+}
+
 func (r *room) leaveLine(p *place) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !p.isInLine {
+		return
+	}
 	p.isInLine = false
+	p.isHurried = false
 	line := slices.DeleteFunc(r.lines[p.principal], func(other *place) bool { return other == p })
 	if len(line) == 0 {
 		delete(r.lines, p.principal)

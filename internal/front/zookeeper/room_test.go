@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/test/zkpacket"
 )
 
@@ -101,7 +103,7 @@ func TestAReaderPassesItsWindowOnlyAsFarAsAPingAndWhileThereIsRoomToSpare(t *tes
 			if synctest.Wait(); pings.Load() != 0 {
 				t.Fatal("it passed its window unasked")
 			}
-			c.setSeeking(true)
+			c.hurry(true)
 			if synctest.Wait(); pings.Load() != wantPings {
 				t.Errorf("behind %d writes, it read %d pings", writes, pings.Load())
 			}
@@ -111,5 +113,59 @@ func TestAReaderPassesItsWindowOnlyAsFarAsAPingAndWhileThereIsRoomToSpare(t *tes
 				}
 			}
 		})
+	}
+}
+
+func TestAReaderThatIsShortOfTimePassesThoseThatAreNot(t *testing.T) {
+	const size = 32 << 20
+	r, holder := newRoom(size), newPlace("a")
+	r.resize(holder, size)
+	var line []*client
+	for range 4 {
+		c := &client{room: r, place: newPlace("a")}
+		r.tryGrow(c.place, chargeStep)
+		line = append(line, c)
+	}
+	for _, i := range []int{3, 1, 3} {
+		line[i].hurry(false)
+	}
+	r.resize(holder, 0)
+	for _, i := range []int{3, 1, 0, 2} {
+		if len(line[i].place.wake) == 0 || !r.tryGrow(line[i].place, chargeStep) {
+			t.Fatalf("reader %d is not next", i)
+		}
+		r.leaveLine(line[i].place)
+	}
+}
+
+func TestAClientThatWaitsForItsPrincipalsTurnIsUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &port{room: newRoom(32 << 20), duty: fair.NewDutyCycle(restFactor)}
+		p.shared.Store(true)
+		defer p.duty.Enter(t.Context(), "a")()
+		nc, _ := net.Pipe()
+		c := &client{nc: nc, conn: wire.NewConn(nc, wire.ClientLimits), room: p.room, place: newPlace("a")}
+		packet := zkpacket.Fields{zkpacket.Fields{1, jute.OpSetData, "/a", make([]byte, briefCost), -1}.Encode()}.Encode()
+		go func() {
+			_, _ = c.readRequest(t.Context(), bufio.NewReader(bytes.NewReader(packet)), &readTurn{port: p, group: "a"})
+		}()
+		if synctest.Wait(); !c.isUnread() {
+			t.Error("it counts as silent")
+		}
+	})
+}
+
+func TestAReaderThatMayNoLongerPassItsWindowHoldsUpNoOther(t *testing.T) {
+	const size = 32 << 20
+	r, holder, first := newRoom(size), newPlace("a"), newPlace("a")
+	r.resize(holder, size)
+	r.tryGrow(first, window)
+	r.resize(holder, 0)
+	seeker := &client{room: r, place: newPlace("a"), unfinished: window, isSeeking: true}
+	seeker.takeRoom(chargeStep)
+	r.leaveLine(first)
+	r.resize(holder, size/2)
+	if seeker.takeRoom(chargeStep) || !r.tryGrow(newPlace("a"), window) {
+		t.Error("the wrong one waits")
 	}
 }

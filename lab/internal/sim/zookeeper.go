@@ -204,8 +204,8 @@ func (c *zkConn) noteAsked(xid int, origin clock.Instant) {
 }
 
 // Unread is false of a client that is cut off, as a real server learns from its kernel.
-// SeekPing does nothing, since a server that has stopped reading here has no memory to spare.
-func (*zkPort) SeekPing(zk.ConnID) {}
+// Hurry does nothing, since a server that has stopped reading here has no memory for anybody.
+func (*zkPort) Hurry(zk.ConnID, bool) {}
 
 func (p *zkPort) Unread(id zk.ConnID) bool {
 	c := p.open[id]
