@@ -192,6 +192,9 @@ reissue_all() { # to each holder that is not revoked, for the time that it has l
     mkdir -p -m 700 certs.new/${dir##*/} && { [[ ! -e $dir/tls.crt ]] || cp $dir/tls.crt certs.new/${dir##*/}; } &&
       bastion certs issue --dir certs.new --role $role --days $((days > 0 ? days : 1)) -- ${dir##*/} || return
   done < <(awk 'NR > 1 && $3 != "revoked" { print $1, $2, $3 }' <<<$list | sort -r | awk '!seen[$1]++')
+  for dir in $(awk 'NR > 1 { live[$1] += $3 != "revoked" } END { for (dir in live) if (!live[dir]) print dir }' <<<$list); do
+    [[ ! -e certs.new/${dir##*/} ]] || bastion certs revoke --dir certs.new -- ${dir##*/} || return # it was revoked after an earlier step
+  done
 }
 issue_from_new() {
   if [[ ! -e certs.old ]]; then

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -239,7 +240,8 @@ func (e aclEdit) apply(ctx context.Context, c *bastion.Client, at string) (uint6
 			}
 			guards = append(guards, bastion.IfACLGeneration(old.AclGeneration))
 		}
-		if generation, err := c.SetACL(ctx, at, e.of(old.GetAcl()), guards...); !errors.Is(err, bastion.ErrConflict) {
+		set := func() (uint64, error) { return c.SetACL(ctx, at, e.of(old.GetAcl()), guards...) }
+		if generation, err := transfer.WithinQuota(ctx, set); !errors.Is(err, bastion.ErrConflict) {
 			return generation, err
 		}
 	}

@@ -39,7 +39,9 @@ var scenes = map[string]struct{ before, after string }{
 		until (( $(cat machines/*/log | grep -c reloaded) >= 6 )); do sleep 0.1; done # r5's revocation; two changes in a second are one reload`, `
 		until (( $(cat machines/*/log | grep -c reloaded) >= 12 )); do sleep 0.1; done;` + holderIsWell},
 	"Revoke a certificate": {`bastion certs issue intern; bastion status --certs certs/intern`, `refused --certs certs/intern`},
-	"Replace the authority": {`bastion certs issue contractor; bastion certs issue deputy --role admin --days 3; CELL=x.$CELL # the certificates' cell cannot be told from this name`, `
+	"Replace the authority": {`bastion certs issue contractor; bastion certs issue deputy --role admin --days 3; CELL=x.$CELL # the certificates' cell cannot be told from this name
+		bastion certs issue leaver; trust_both; bastion certs issue leaver --dir certs.new; bastion certs revoke leaver`, `
+		refused --certs certs/leaver
 		CELL=${CELL#x.}
 		bastion backup deputy.backup --certs certs/deputy --timeout 1m; [[ ! -e certs/intern ]] # it keeps its role, and the revoked get nothing
 		[[ $(bastion certs list | awk '/deputy/ { print $3 }' | sort | tail -1) < $(date -ud '5 days' +%F) ]]

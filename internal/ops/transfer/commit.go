@@ -96,10 +96,18 @@ func change(ops []*pb.Op) *pb.Request { return &pb.Request{Change: &pb.Change{Tx
 
 // Commit makes one transaction, as soon as the caller's quota of writes allows.
 func Commit(ctx context.Context, c *bastion.Client, ops []*pb.Op) (revision uint64, _ error) {
-	for {
+	return WithinQuota(ctx, func() (uint64, error) {
 		reply, err := wire.Forward(ctx, c, change(ops))
+		return reply.GetRevision(), err
+	})
+}
+
+// WithinQuota repeats a write until the caller's quota of writes allows it.
+func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, error) {
+	for {
+		result, err := write()
 		if !errors.Is(err, bastion.ErrLimit) || !strings.Contains(err.Error(), " writes a second; ") { // every limit has the one code
-			return reply.GetRevision(), err
+			return result, err
 		}
 		select {
 		case <-time.After(quotaPause):

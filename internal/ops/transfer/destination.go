@@ -25,6 +25,7 @@ type Destination struct {
 	tenant   *bastion.Usage  // the importer's, or nil for an administrator
 	rehearse func([]*pb.Op) error
 	admitted map[string]bool // whether an ACL name admits the importer, if that is known
+	hasLeft  map[string]bool // the lists from which the steps so far will have dropped the importer
 }
 
 // Survey reads a Destination. The context bounds the planning too.
@@ -102,6 +103,12 @@ func (d *Destination) permit(judge *planned, ops []*pb.Op) error {
 	if d.tenant == nil {
 		return nil
 	}
+	for _, op := range ops {
+		if judge.acl != nil && d.hasLeft[judge.acl.listFor(op)] {
+			return fmt.Errorf("%w: %s needs the list %q, from which this import drops you; import it first, by itself",
+				bastion.ErrPermission, op.Path, judge.acl.listFor(op))
+		}
+	}
 	isDoubtful := func(op *pb.Op) bool { return judge.acl == nil || !d.admitted[judge.acl.listFor(op)] }
 	if !slices.ContainsFunc(ops, isDoubtful) {
 		return nil
@@ -140,6 +147,10 @@ func (a acl) listFor(op *pb.Op) string {
 	default:
 		return a.Write
 	}
+}
+
+func (d *Destination) isAnothers(n *planned) bool {
+	return d.tenant != nil && n.writer != "" && n.writer != d.tenant.Principal
 }
 
 // checkQuota refuses a plan for which the importer surely has no room.

@@ -307,3 +307,52 @@ func TestTheDirectoryOfListsGetsTheExportsACL(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestATenantImportsAListThatDropsIt(t *testing.T) {
+	s := newSite(t)
+	team := bastion.ACL{Read: "team", Write: "team"}
+	for _, old := range []string{"alice", bastion.Everyone} {
+		s.do(write("/acl/team", "bob"), write("/acl/others", "bob"), write("/acl/visitors", "carol"))
+		for _, path := range []string{"/acl", "/acl/team", "/acl/others", "/acl/visitors"} {
+			s.do(bastion.OpSetACL(path, team))
+		}
+		e := s.export("/acl")
+		s.do(write("/acl/team", old), write("/acl/visitors", ""))
+		_, err := e.Import(s.ctx, s.alice, "/acl", Options{Overwrite: true}, quiet)
+		if got := s.read("/acl"); err != nil || got["/team"].Data != "bob" || got["/visitors"].Data != "carol" {
+			t.Errorf("over %q it gave %v, and left %q and %q", old, err, got["/team"].Data, got["/visitors"].Data)
+		}
+	}
+}
+
+func TestAnImportThatWouldShutOutItsTenantHalfwayIsRefused(t *testing.T) {
+	s := newSite(t)
+	s.do(write("/acl/team", "bob"), bastion.OpSetACL("/acl", bastion.ACL{Read: "*"}),
+		bastion.OpSetACL("/acl/team", bastion.ACL{Read: "*", Write: "others"}), bastion.OpSetACL("/acl/others", bastion.ACL{Read: "*", Write: "team"}))
+	e := s.export("/acl")
+	s.do(write("/acl/team", "alice"), write("/acl/others", "alice"))
+	if written, err := e.Import(s.ctx, s.alice, "/acl", Options{Overwrite: true}, quiet); written > 0 || !errors.Is(err, bastion.ErrPermission) {
+		t.Errorf("it wrote %d nodes, and gave %v", written, err)
+	}
+}
+
+func TestAnImportOverAnothersFilesNeedsRoomForThem(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/team"), bastion.OpSetACL("/team", bastion.ACL{Read: "*", Write: "team"}))
+	fill := func(letter string) {
+		for i := range 10 {
+			s.do(write(fmt.Sprint("/team/", i), strings.Repeat(letter, bastion.MaxFileSize)))
+		}
+	}
+	fill("x")
+	e := s.export("/team")
+	fill("y")
+	for _, small := range []bastion.Quota{{Files: 9}, {Bytes: 9 * bastion.MaxFileSize}} {
+		must(0, s.admin.SetQuota(s.ctx, "alice", small))
+		if written, err := e.Import(s.ctx, s.alice, "/team", Options{Overwrite: true}, quiet); written > 0 || !errors.Is(err, bastion.ErrLimit) {
+			t.Fatalf("%+v: it wrote %d nodes, and gave %v", small, written, err)
+		}
+	}
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: 10, Bytes: 10 * bastion.MaxFileSize}))
+	must(e.Import(s.ctx, s.alice, "/team", Options{Overwrite: true}, quiet))
+}

@@ -10,6 +10,7 @@ import (
 )
 
 // narrowed returns each list that is to lose a line, with only the lines that both it and the cell's have.
+// The importer stays in it, since it may need the list in order to finish.
 func (p *planner) narrowed(lists []line) (narrowed []line) {
 	for _, l := range lists {
 		old, _ := p.Tree.Get(l.Path)
@@ -20,12 +21,42 @@ func (p *planner) narrowed(lists []line) (narrowed []line) {
 		if len(kept) == before || wanted[bastion.Everyone] {
 			continue
 		}
-		if !admittedAll {
-			l.Value = new(strings.Join(slices.Sorted(maps.Keys(kept)), "\n"))
+		if admittedAll {
+			kept = wanted
 		}
+		if p.dropsImporter(l) {
+			kept[p.tenant.Principal] = true
+		}
+		l.Value = new(strings.Join(slices.Sorted(maps.Keys(kept)), "\n"))
 		narrowed = append(narrowed, l)
 	}
 	return narrowed
+}
+
+// dropsImporter reports whether a list admits a tenant who is importing a version that does not.
+func (p *planner) dropsImporter(l line) bool {
+	admits := func(list string) bool {
+		lines := linesOf(list)
+		return lines[p.tenant.Principal] || lines[bastion.Everyone]
+	}
+	old, _ := p.Tree.Get(l.Path)
+	return p.tenant != nil && admits(old.Data) && !admits(l.contents())
+}
+
+// putLists gives the lists their final contents. Those that drop the importer go last.
+func (p *planner) putLists(lists []line, put func(line) error) error {
+	for _, drops := range []bool{false, true} {
+		for _, l := range lists {
+			if p.dropsImporter(l) != drops {
+				continue
+			}
+			if err := put(l); err != nil {
+				return err
+			}
+			p.hasLeft[strings.TrimPrefix(l.Path, bastion.ListDir+"/")] = drops
+		}
+	}
+	return nil
 }
 
 func linesOf(list string) map[string]bool {

@@ -24,7 +24,8 @@ type Options struct {
 // A planned node is one as the steps so far will leave it.
 type planned struct {
 	contents string
-	acl      *acl // nil if the importer may not read it
+	writer   string // to whom it is charged, if that is known
+	acl      *acl   // nil if the importer may not read it
 	// Each is that of the node as it was read, or the revision of a Batch, which is known once that is committed.
 	generation, aclGeneration *uint64
 	rehearsal                 []*pb.Op // the steps that it and its directories take, with no contents or guards
@@ -41,6 +42,7 @@ type planner struct {
 // They delete nothing, and leave out what is right already, so an import that stopped can be run again.
 func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
 	p := &planner{Destination: to, Options: o, nodes: map[string]*planned{}}
+	p.hasLeft = map[string]bool{}
 	var nodes, lists []line
 	for _, l := range e.nodes {
 		below, err := e.keepOrder(l, to.Tree.Revision, o.RenameSequential)
@@ -68,10 +70,13 @@ func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
 		}
 	}
 	// A list loses members before any other change and gains them after, so nobody is let in by half of each tree.
-	for _, l := range slices.Concat(p.narrowed(lists), nodes, lists) {
+	for _, l := range slices.Concat(p.narrowed(lists), nodes) {
 		if err := items.put(l); err != nil {
 			return nil, err
 		}
+	}
+	if err := p.putLists(lists, items.put); err != nil {
+		return nil, err
 	}
 	items.finish()
 	return p.batches, p.checkQuota(p.batches)
@@ -113,7 +118,7 @@ func (p *planner) at(path string) *planned {
 }
 
 func asRead(f bastion.File) *planned {
-	return &planned{contents: f.Data, acl: (*acl)(&f.ACL), generation: &f.Generation, aclGeneration: &f.ACLGeneration}
+	return &planned{contents: f.Data, writer: f.Writer, acl: (*acl)(&f.ACL), generation: &f.Generation, aclGeneration: &f.ACLGeneration}
 }
 
 // directory makes one that neither the export nor the cell has.
@@ -146,6 +151,11 @@ func (p *planner) put(l line) error {
 	b := p.batchFor(l)
 	b.guard(ops[0], old.generation, old.aclGeneration)
 	b.newBytes += len(l.contents()) - len(old.contents)
+	// A write moves the whole file to the importer's account, unless it shrinks it and there is no room.
+	if ops[0].Kind == pb.Op_WRITE && p.isAnothers(old) && len(l.contents()) >= len(old.contents) {
+		b.newNodes++
+		b.newBytes += len(old.contents)
+	}
 	return p.add(b, l, old, ops)
 }
 
@@ -207,6 +217,7 @@ func (p *planner) add(b *Batch, l line, judge *planned, ops []*pb.Op) error {
 	}
 	n := *judge
 	n.contents = l.contents()
+	n.writer = ""
 	n.rehearsal = slices.Concat(judge.rehearsal, bare(ops))
 	if ops[0].Kind != pb.Op_SET_ACL {
 		n.generation = &b.revision

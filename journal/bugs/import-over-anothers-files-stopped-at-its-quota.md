@@ -1,0 +1,11 @@
+# An import over another's files stopped halfway, at its quota
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `import --overwrite` replaced 500 files of 1,000, though it promises to check the quota first.
+
+**Cause.** The plan counted only their growth, but a write moves the whole file to its writer's account.
+
+**Fix.** It counts each file that another wrote last, unless that shrinks.
+
+**Test.** `TestAnImportOverAnothersFilesNeedsRoomForThem`.
