@@ -2,9 +2,11 @@ package master_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -84,6 +86,32 @@ func TestWatcherThatIsAlwaysBehindIsPutOffToo(t *testing.T) {
 	}
 	if c.advance(1100 * time.Millisecond); got != *latest {
 		t.Errorf("after a second it has version %d, not %d", got, *latest)
+	}
+}
+
+func TestWatcherThatHasWaitedAtItsProxyIsNotPutOffAgain(t *testing.T) {
+	c := newWatchedCell(t, 1500)
+	for revision, writes := c.write("/f"), 1; c.current(*revision) == len(c.seen) && writes < 100; writes++ {
+		revision = c.write("/f") // until fan-outs are over their budget
+	}
+	c.write("/f")
+	const fresh, overdue = 1 << 40, 1<<40 + 1
+	var answered []uint64
+	c.overhear = func(d *pb.Downlink) {
+		for _, r := range d.Replies {
+			answered = append(answered, r.Ids...)
+		}
+	}
+	const other = master.LinkID(99)
+	c.master.LinkUp(c.now, other)
+	up := &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 99, Reads: true}
+	for id, waited := range map[uint64]time.Duration{fresh: time.Microsecond, overdue: time.Second} {
+		behind := &pb.Request{Id: id, Read: &pb.Read{Name: "/f", Interest: 1 << 20, Wait: true, Known: 1}}
+		up.Calls = append(up.Calls, &pb.Call{Session: pb.Token(c.clients[1].session.Secret(), administrator), Request: behind, Waited: int64(waited)})
+	}
+	c.master.Receive(c.now, other, up)
+	if c.settle(); !slices.Contains(answered, overdue) || slices.Contains(answered, fresh) {
+		t.Errorf("the reads %v were answered at once, want only %d", answered, uint64(overdue))
 	}
 }
 

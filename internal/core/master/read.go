@@ -132,7 +132,7 @@ func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r shard.Re
 	defer rd.invalidator.mu.Unlock()
 	until := now
 	if !noNews && !r.Held { // mutant:C9-holdWatcher
-		until = rd.invalidator.chargeLateWatcher(now, pending, r.Readers())
+		until = rd.invalidator.chargeLateWatcher(now, pending, r.Readers()).Add(-r.Waited)
 	}
 	if !noNews && until <= now || !rd.park(rd.admission.pools.reads, sess, &r) {
 		return false

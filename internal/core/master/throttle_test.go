@@ -1,10 +1,12 @@
 package master
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestOnlyAPrincipalThatStandsOutWaitsForTheLog(t *testing.T) {
@@ -58,4 +60,19 @@ func TestHeavyPrincipalsThatSaturateTheLoopHaveLessInTheLog(t *testing.T) {
 	if passed := write("herd", 0); passed != 1000 {
 		t.Errorf("%d went in once it had time", passed)
 	}
+}
+
+func TestKnownIssueTenantWithFivePrincipalsNeverRests(t *testing.T) {
+	s, passed := newScheduler(), 0
+	s.add(start, &change{command: &pb.Command{}, principal: "light", size: changeOverhead})
+	const principals, each = 5, 200
+	for i := range principals * each {
+		passed += len(s.add(start, &change{command: &pb.Command{Session: uint64(1 + i)}, principal: strconv.Itoa(i % principals), size: changeOverhead}))
+	}
+	knownbug.Expect(t, func() error {
+		if passed > 256 {
+			return fmt.Errorf("%d of a tenant's changes went into the log at once, beside a light writer's", passed)
+		}
+		return nil
+	})
 }

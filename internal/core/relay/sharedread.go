@@ -13,7 +13,9 @@ package relay
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
@@ -37,7 +39,8 @@ type question struct {
 // A sharedRead is a question that one call has taken to the master, and the other calls that wait for it.
 type sharedRead struct {
 	question question
-	uplink   uint64 // its number
+	uplink   uint64        // its number
+	firstAt  clock.Instant // when it was first asked
 	asked    *call
 	waiting  []waitingRead
 	pruneAt  int // the length at which to drop those whose clients have left
@@ -88,7 +91,7 @@ func (r *Relay) forward(c *client, k *call) {
 			r.uplink.noteLatecomer(s)
 			return
 		}
-		k.shared = &sharedRead{question: q, uplink: r.uplink.number, asked: k}
+		k.shared = &sharedRead{question: q, uplink: r.uplink.number, firstAt: r.now, asked: k}
 		r.uplink.sharedReads[q] = k.shared
 	}
 	r.uplink.queueCall(r.now, c, k)
@@ -189,6 +192,14 @@ func (r *Relay) sendNewest(s *sharedRead) {
 	}
 }
 
+// waited returns how long a watcher's question had been open when the call was queued. The master puts it off for that much less.
+func (k *call) waited() time.Duration {
+	if k.shared == nil || !k.shared.question.wait {
+		return 0
+	}
+	return k.queuedAt.Sub(k.shared.firstAt)
+}
+
 // noteLatecomer notes that a read has come too late for the answer that is on its way.
 // Watchers are left to wait for that, since the master would only hold a second question beside the first.
 func (u *uplink) noteLatecomer(s *sharedRead) {
@@ -207,7 +218,7 @@ func (r *Relay) askForLatecomers() {
 		if u.sharedReads[s.question] != s || !s.asked.sent {
 			continue
 		}
-		next := &sharedRead{question: s.question, uplink: s.uplink}
+		next := &sharedRead{question: s.question, uplink: s.uplink, firstAt: r.now}
 		next.waiting = s.take(func(w waitingRead) bool { return w.arrivedAt > s.asked.arrivedAt })
 		u.sharedReads[s.question] = next
 		r.sendNewest(next)

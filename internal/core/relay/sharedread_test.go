@@ -41,6 +41,18 @@ func TestSharedAnswerGoesOnlyToEarlierReads(t *testing.T) {
 	f.wantAsked(4)
 }
 
+func TestMasterIsToldHowLongSharingWatchersHaveWaited(t *testing.T) {
+	f := newSharingFleet(t)
+	if waited := time.Duration(f.calls[0].Waited); waited.Round(time.Second) != time.Second {
+		t.Errorf("the second question has waited a second for the first, and says %v", waited)
+	}
+	f.reply(fileAt(10, 12))
+	f.poll(4)
+	if f.wantAsked(4); f.calls[0].Waited != 0 {
+		t.Errorf("a read that has just come has waited %d ns", f.calls[0].Waited)
+	}
+}
+
 func TestLateReadsDoNotWaitForAnAnswerThatTheyCannotUse(t *testing.T) {
 	f := newFleet(t, 3)
 	f.ShareReadsFrom(2)

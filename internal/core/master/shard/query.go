@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -13,19 +15,21 @@ type Read struct {
 	ZK       *pb.ZKCall // if it is one of ZooKeeper's; the Read then only names the contents that it waits for
 	Caller   link.Caller
 	Session  uint64
-	atProxy  uint64       // the version that the proxy has
-	Charge   share.Charge // while it waits
-	NoRoom   *pb.Error    // why the log would not take its interest, if it would not
-	Packed   bool         // a listing may be given so
-	others   uint32       // the sessions to which the proxy will also give the answer (C11)
-	Held     bool         // it is a watcher's, and has been parked with the invalidator
-	Proposed bool         // its interest has been offered to the log
-	Fetched  bool         // its contents have been brought into memory for it before
+	atProxy  uint64        // the version that the proxy has
+	Waited   time.Duration // at the proxy, for the answers to others
+	Charge   share.Charge  // while it waits
+	NoRoom   *pb.Error     // why the log would not take its interest, if it would not
+	Packed   bool          // a listing may be given so
+	others   uint32        // the sessions to which the proxy will also give the answer (C11)
+	Held     bool          // it is a watcher's, and has been parked with the invalidator
+	Proposed bool          // its interest has been offered to the log
+	Fetched  bool          // its contents have been brought into memory for it before
 }
 
 // newRead takes any call. If that is no Read, only the caller is of use.
 func newRead(from *link.Link, call *pb.Call) Read {
 	r := Read{Read: call.Request.GetRead(), Caller: from.ShardCallerOf(call), Session: call.Session, atProxy: call.CachedVersion, others: call.Others}
+	r.Waited = time.Duration(max(call.Waited, 0))
 	r.Packed = r.Read != nil && call.MayPack()
 	return r
 }
