@@ -32,12 +32,21 @@ func part(memory, divisor, least, most int) int {
 }
 
 // ConnectionBytes is the most that package tls and we hold for a client's connection, beside what is charged to a budget.
-// An idle one takes 16 KiB, and up to 17 KiB of buffers are free.
-const ConnectionBytes = 36 * kib
+// That includes up to 9 KiB of its buffers.
+const ConnectionBytes = 22 * kib
 
-// Clients is the number of clients' connections. The lower bound is what a proxy is meant to
-// carry. It fits a small machine only while the other budgets are not all full.
+// Clients is the number of clients' connections. The lower bound is what a proxy is meant to carry.
 func (s Server) Clients() int { return part(s.proxy, 256*kib, 20_000, 1<<20) }
+
+// Beside returns the budgets of the ports while so many clients are connected. Those connections take a large part of a small
+// machine, and the ports give way because what they lend can be taken back. Only Strangers, StrangerBuffers and ClientBuffers follow this.
+func (s Server) Beside(clients int) Server {
+	if s.proxy == 0 {
+		return s
+	}
+	left := max(s.proxy-2*clients*ConnectionBytes, 1) // the ports have about half of the memory, and must make all of the room
+	return Server{s.memory / s.proxy * left, left}
+}
 
 // Strangers is the number of connections whose callers have yet to prove who they are.
 // The fewer there are, the easier it is for one to keep out others at its address, so a replica goes by all its memory.

@@ -7,9 +7,18 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func (s Server) forProxy() int {
+func (s Server) forPorts() int {
 	const handshake = 100 * kib
-	return s.Strangers()*handshake + s.StrangerBuffers() + s.ClientBuffers() + s.Calls() + s.CallsReserve() + s.HeldAnswers() + s.Contents() + s.Interests()
+	return s.Strangers()*handshake + s.StrangerBuffers() + s.ClientBuffers()
+}
+
+// forClients is what they add, once the ports have given way to them.
+func (s Server) forClients(connectionBytes int) int {
+	return s.Clients()*connectionBytes + s.Beside(s.Clients()).forPorts() - s.forPorts()
+}
+
+func (s Server) forProxy() int {
+	return s.forPorts() + s.Calls() + s.CallsReserve() + s.HeldAnswers() + s.Contents() + s.Interests()
 }
 
 // forReplica counts the links up to where they are sent no answers, and the log up to where writes wait.
@@ -34,14 +43,14 @@ const untrimmedConnectionBytes = 128 * kib
 
 func checkConnections(memory, connectionBytes int) error {
 	s := Proxy(memory)
-	if sum := s.forProxy() + s.Clients()*connectionBytes; sum > memory {
+	if sum := s.forProxy() + s.forClients(connectionBytes); sum > memory {
 		return fmt.Errorf("a proxy with %d MiB can be made to hold %d", memory/mib, sum/mib)
 	}
 	return nil
 }
 
 func TestConnectionsFitALargeProxy(t *testing.T) {
-	for memory := 2560 * mib; memory <= 256*gib; memory += 512 * mib {
+	for memory := gib; memory <= 256*gib; memory += 128 * mib {
 		if err := checkConnections(memory, ConnectionBytes); err != nil {
 			t.Error(err)
 		}
@@ -57,9 +66,9 @@ func TestConnectionsFitALargeProxyOutsideLinux(t *testing.T) {
 }
 
 func TestConnectionsFitALargeReplica(t *testing.T) {
-	for memory := 9 * gib; memory <= 256*gib; memory += 512 * mib {
+	for memory := 4 * gib; memory <= 256*gib; memory += 128 * mib {
 		s := Replica(memory)
-		if sum := s.forReplica() + s.Clients()*ConnectionBytes; sum > memory {
+		if sum := s.forReplica() + s.forClients(ConnectionBytes); sum > memory {
 			t.Errorf("a replica with %d MiB can be made to hold %d", memory/mib, sum/mib)
 		}
 	}
@@ -68,13 +77,18 @@ func TestConnectionsFitALargeReplica(t *testing.T) {
 func TestConnectionsFitALargeReplicaOutsideLinux(t *testing.T) {
 	for memory := 17 * gib; memory <= 256*gib; memory += 512 * mib {
 		s := Replica(memory)
-		if sum := s.forReplica() + s.Clients()*untrimmedConnectionBytes; sum > memory {
+		if sum := s.forReplica() + s.forClients(untrimmedConnectionBytes); sum > memory {
 			t.Errorf("a replica with %d MiB can be made to hold %d", memory/mib, sum/mib)
 		}
 	}
 }
 
 func TestConnectionsFitASmallProxy(t *testing.T) {
-	knownbug.Expect(t, func() error { return checkConnections(gib, ConnectionBytes) })
+	if err := checkConnections(gib, ConnectionBytes); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueUntrimmedConnectionsDoNotFitASmallProxy(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkConnections(4*gib, untrimmedConnectionBytes) })
 }

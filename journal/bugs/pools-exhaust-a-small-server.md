@@ -1,6 +1,6 @@
 # One tenant could exhaust the memory of a small server
 
-**Fixed for the pools. Still open for the connections themselves.**
+**Fixed for the pools. The connections themselves [came later](connections-outgrew-a-small-server.md).**
 
 ## How it showed
 

@@ -47,7 +47,7 @@ type Usage struct {
 	Evicted        uint64 // allocations that were evicted or refused
 }
 
-// NewEvictingPool returns an empty pool, which asks for its capacity whenever an allocation grows.
+// NewEvictingPool returns an empty pool, which asks for its capacity whenever an allocation is made or grows.
 func NewEvictingPool(capacity func() int) *EvictingPool { return &EvictingPool{capacity: capacity} }
 
 // Fixed is a capacity that never changes.
@@ -116,6 +116,13 @@ func (c *Allocation) Release() {
 	}
 }
 
+// Held is that of Usage, and does not ask for the capacity.
+func (p *EvictingPool) Held() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.root.held
+}
+
 // Usage takes constant time.
 func (p *EvictingPool) Usage() Usage {
 	capacity := p.capacity()
@@ -128,7 +135,7 @@ func (p *EvictingPool) Usage() Usage {
 func (p *EvictingPool) grow(allocation *share, size, capacity int) (victims []*share) {
 	p.changes++
 	allocation.add(size, p.changes)
-	for size > 0 && p.root.held > capacity && allocation.parent != nil {
+	for size >= 0 && p.root.held > capacity && allocation.parent != nil {
 		victim := &p.root
 		for len(victim.children) > 0 {
 			victim = victim.children[0]

@@ -161,7 +161,7 @@ func TestHostileConnectionsKeepLittleThatIsNotCharged(t *testing.T) {
 		}
 		charged, most := memory.Usage().Held, budget.ConnectionBytes
 		if c.honest {
-			most -= meterUnit
+			most = 20 << 10
 		}
 		if free := (liveHeap() - charged - before) / connections; free > most || c.honest && charged > 0 {
 			t.Errorf("after %s, each holds %d bytes that are not charged, want at most %d; all are charged %d", name, free, most, charged)

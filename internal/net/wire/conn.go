@@ -302,7 +302,7 @@ func (c *Conn) readFrame(m Decoder) error {
 	if err != nil {
 		return err
 	}
-	if size >= meterUnit {
+	if size > freeBytes {
 		c.chargeIncoming(size)
 		defer c.chargeIncoming(0)
 	}

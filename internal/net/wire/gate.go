@@ -36,11 +36,13 @@ func NewGate() *Gate { return NewGateWithin(budget.Server{}) }
 // NewGateWithin is NewGate with the given budgets.
 func NewGateWithin(b budget.Server) *Gate {
 	g := &Gate{sizes: b, largeHellos: fair.NewCPUScheduler(1)}
-	g.Clients = Budget{fair.NewEvictingPool(g.MaxClients), fair.NewEvictingPool(fair.Fixed(b.ClientBuffers()))}
+	g.Clients = Budget{fair.NewEvictingPool(g.MaxClients), fair.NewEvictingPool(func() int { return g.sizesNow().ClientBuffers() })}
 	g.Servers = Budget{fair.NewEvictingPool(maxServers), fair.NewEvictingPool(fair.Fixed(b.ServerBuffers()))}
-	g.Strangers = Budget{fair.NewEvictingPool(g.maxStrangers), fair.NewEvictingPool(fair.Fixed(b.StrangerBuffers()))}
+	g.Strangers = Budget{fair.NewEvictingPool(g.maxStrangers), fair.NewEvictingPool(func() int { return g.sizesNow().StrangerBuffers() })}
 	return g
 }
+
+func (g *Gate) sizesNow() budget.Server { return g.sizes.Beside(g.Clients.Connections.Held()) }
 
 // MaxClients returns how many connections of clients this process has descriptors and memory for.
 func (g *Gate) MaxClients() int {
@@ -57,7 +59,7 @@ func maxServers() int {
 func (g *Gate) maxStrangers() int {
 	limit, reserve := descriptors()
 	clients := g.Clients.Connections.Usage()
-	return min(g.sizes.Strangers(), reserve/8+max(limit-reserve-clients.Held, 0))
+	return min(g.sizes.Beside(clients.Held).Strangers(), reserve/8+max(limit-reserve-clients.Held, 0))
 }
 
 // Listener makes strangers of l's callers. Put TLS outside it.

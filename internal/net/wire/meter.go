@@ -6,9 +6,12 @@ import (
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
-// meterUnit is the step in which a connection's buffers are charged. Less is
-// free, so that a connection with light traffic never takes the pool's lock.
-const meterUnit = 16 << 10
+const (
+	// freeBytes of a connection's buffers are not charged, so that one with light traffic never takes the pool's lock. See budget.ConnectionBytes.
+	freeBytes = 8 << 10
+	// meterUnit is the step in which the rest are.
+	meterUnit = 4 << 10
+)
 
 // MaxBytesWithoutData is how many bytes TLS may read without yielding any: two records of the largest size.
 // Package tls would otherwise buffer 256 KiB of a handshake message, at any time in a connection's life.
@@ -29,7 +32,8 @@ type meter struct {
 
 // update takes the bytes in the Conn's queues.
 func (m *meter) update(queued int) {
-	due := (queued + m.incoming + m.fragments + m.outgoing) / meterUnit * meterUnit
+	held := queued + m.incoming + m.fragments + m.outgoing
+	due := max(held-freeBytes+meterUnit-1, 0) / meterUnit * meterUnit
 	m.allocation.Add(due - m.charged)
 	m.charged = due
 }
