@@ -10,11 +10,10 @@ It was not read for 7 s, and its session expired.
 **Fix.** [Events and replies now earn it renewals](first-ping-was-not-read.md), which saved a leader with a watch. One with none was still disconnected four times in 20 s.
 So a reader that has waited for a quarter of its timeout now passes those that have not. That leader then stayed connected.
 
-By reading, a client that waited for its principal's share of the reading time was taken for silent too. It now counts as unread.
-And a reader that had been seeking a ping could keep its place at the head of the line after it had to stop.
+By reading, one that had been seeking a ping could keep its place at the head of the line after it had to stop. It now leaves the line.
 
-**Tests.** `TestAReaderThatIsShortOfTimePassesThoseThatAreNot`, `TestAClientThatWaitsForItsPrincipalsTurnIsUnread` and `TestAReaderThatMayNoLongerPassItsWindowHoldsUpNoOther`.
+**Tests.** `TestAReaderThatIsShortOfTimePassesThoseThatAreNot` and `TestAReaderThatMayNoLongerPassItsWindowHoldsUpNoOther`.
 
 **Cost.** Within a principal, clients with long timeouts may wait for up to a quarter of those before they join the line's front part.
 
-**Still open.** If so many are short of time that the line takes most of a timeout, those that have never pinged reconnect. So do those that wait as long for reading time.
+**Still open.** If so many are short of time that the line takes most of a timeout, those that have never pinged reconnect.

@@ -82,7 +82,7 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	defer context.AfterFunc(ctx, c.end)()
 
 	p.inbox.postInTurn(input{client: c, first: &first})
-	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group}
+	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group, timeout: first.Timeout}
 	defer turn.end()
 	for in := bufio.NewReaderSize(boundedReader{nc}, readAhead); ; {
 		q, err := c.readRequest(ctx, in, turn)

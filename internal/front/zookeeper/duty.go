@@ -2,6 +2,7 @@ package zookeeper
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"time"
 )
@@ -17,9 +18,10 @@ const (
 
 // A readTurn is one reader's place in its principal's fair.DutyCycle (P11). That applies only while several principals are calling.
 type readTurn struct {
-	port  *port
-	group string
-	cost  int // of the requests since the client last paused
+	port    *port
+	group   string
+	timeout time.Duration // that the client asked for; those that can bear about the same wait share a lane
+	cost    int           // of the requests since the client last paused
 
 	leave  func() // nil unless it has taken a turn
 	timer  *time.Timer
@@ -35,7 +37,8 @@ func (t *readTurn) await(ctx context.Context, cost int) {
 	if t.leave != nil || t.cost <= briefCost || !t.port.shared.Load() {
 		return
 	}
-	if leave := t.port.duty.Enter(ctx, t.group); leave != nil {
+	lane := bits.Len64(uint64(t.timeout / time.Second))
+	if leave := t.port.duty.EnterBy(ctx, t.group, lane); leave != nil {
 		t.leave = sync.OnceFunc(leave)
 		t.timer = time.AfterFunc(maxTurn, t.leave)
 		t.endsAt = time.Now().Add(maxTurn)

@@ -39,3 +39,19 @@ func TestHeavyReadersOfAPrincipalShareAQuarterOfAThread(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortTimeoutDoesNotWaitForItsTurnBehindAHerdOfLongOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &port{duty: fair.NewDutyCycle(restFactor)}
+		p.shared.Store(true)
+		for range 500 {
+			go (&readTurn{port: p, timeout: 30 * time.Second}).await(t.Context(), 1<<20)
+		}
+		synctest.Wait()
+		began := time.Now()
+		(&readTurn{port: p, timeout: 4 * time.Second}).await(t.Context(), 1<<20)
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it waited %v", took)
+		}
+	})
+}
