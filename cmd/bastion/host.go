@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -74,6 +75,7 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 			return err
 		}
 		h.out.logger().Info("starting "+title+" again", "after", err)
+		debug.FreeOSMemory() // or the last run's state would lie beside the one that is loaded
 	}
 }
 

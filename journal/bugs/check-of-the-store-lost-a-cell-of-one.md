@@ -15,9 +15,7 @@ Found by an independent test of [that fix](running-replica-never-checked-its-sto
 
 A replica that waits for room does not stop at SIGTERM, since its memory has the only sound copy. Two of Pebble's formats are now read by our code.
 
-## Still open
+## What it left
 
-Only a start checks the log and the labels, and finds a manifest that is missing or has rot in a chunk's length. A process that is killed during a rebuild leaves only the damaged store.
-
-The live heap no longer grows, but four rebuilds of a full cell with a limit of 1,024 MiB still peaked at 953 to 1,030 MiB, and at 1,027 to 1,269 in a build with cgo.
-A rebuild holds two states, since the new store must be loaded before the old state is given up.
+Only a start checked [the log and the labels](cell-of-one-never-checked-its-log.md), or found a manifest that was missing or had rot in a chunk's length.
+Four rebuilds of a full cell with a limit of 1,024 MiB still peaked at 953 to 1,030 MiB, and at 1,027 to 1,269 in a build with cgo, since [a rebuild held two states](check-of-the-store-needed-a-second-state.md).

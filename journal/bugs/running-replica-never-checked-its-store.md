@@ -25,7 +25,6 @@ The tests in `replica/selfcheck_test.go`, `TestRebuildIsAtomicUnderPowerCuts` an
 By design, about 1% of a core, and a second copy of the state during a check. The effect on the main job was not measured.
 A replica with a damaged store now stops when it finds that, even if the cell has none to spare. It used to go on until something read the damage.
 
-## Still open
+## What it left
 
-A state of over a fifth of the memory has no room for a second copy, so only its files' checksums are checked (`TestKnownIssueLargeStateIsNotCheckedForADroppedRecord`).
-The sum is of logical records, such as the interests that a log of them leaves, so it cannot be had by streaming the store.
+A state of over a fifth of the memory had no room for a second copy, so only its files' checksums were checked, until [a later fix](check-of-the-store-needed-a-second-state.md).

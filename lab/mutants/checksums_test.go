@@ -70,5 +70,5 @@ var checksumMutants = []mutant{
 	{"S5", "a snapshot is installed whatever its sum", catcher{"replica", "TestSnapshotThatLacksAFileIsRefusedAndItsSenderRepaired"},
 		edit("S5-receiver", "st.Restored(), ", "")},
 	{"S5", "the sender of a corrupt snapshot goes on", catcher{"replica", "TestSnapshotThatLacksAFileIsRefusedAndItsSenderRepaired"},
-		skip("S5-sender")},
+		edit("S5-sender", "sum, err =", "sum, _ =")},
 }

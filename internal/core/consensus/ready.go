@@ -83,6 +83,11 @@ func (n *Node) Ready(now clock.Instant) Ready {
 // of the last snapshot installed.
 func (n *Node) Position() Position { return n.log.position }
 
+// Entries returns the log as memory has it, and an error if that has been altered.
+func (n *Node) Entries() ([]*raftpb.Entry, error) {
+	return n.log.tail.entries, verify(n.log.tail.entries...)
+}
+
 // drain takes from raft everything that it wants done.
 func (n *Node) drain(now clock.Instant) {
 	var verified []*raftpb.Entry // most followers are sent the same, and one check serves them all

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -88,13 +90,21 @@ func (n *Node) CheckStore() error {
 	return n.halted
 }
 
+// IsSoleVoter reports whether the cell has no other voter, and so nobody to repair this replica.
+func (n *Node) IsSoleVoter() bool {
+	voters := slices.DeleteFunc(n.consensus.Position().Members(), func(m consensus.Member) bool { return m.Learner })
+	return len(voters) == 1 && keyOf(voters[0]) == memberKey{n.cfg.Consensus.Name, n.consensus.MemberID()}
+}
+
+// Entries returns the log as memory has it. It is for a caller whose log is damaged, and who has finished with the node.
+func (n *Node) Entries() ([]*raftpb.Entry, error) { return n.consensus.Entries() }
+
 // SoleCopy returns the state and its position if this replica is the cell's only voter, and they are fit to be saved.
 // Otherwise the state is nil. It is for a caller whose store is damaged, and who has finished with the node.
 func (n *Node) SoleCopy() (*state.State, consensus.Position) {
 	at := n.consensus.Position()
-	voters := slices.DeleteFunc(at.Members(), func(m consensus.Member) bool { return m.Learner })
 	switch {
-	case len(voters) != 1 || keyOf(voters[0]) != memberKey{n.cfg.Consensus.Name, n.consensus.MemberID()}:
+	case !n.IsSoleVoter():
 	case n.halted != nil && !errors.Is(n.halted, state.ErrBadContents): // the position may be past entries that were not applied
 	case n.incoming != nil, n.sums.applied != at.Index:
 	case n.inDoubt(), !n.sums.isSound(), n.sum() != n.sums.latest().sum: // otherwise it is its own majority (V4)

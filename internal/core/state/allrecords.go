@@ -1,81 +1,124 @@
 package state
 
 import (
+	"cmp"
 	"slices"
-	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
 )
 
-// Export visits every record that a store of this state would hold, in no certain order. It is for when the
-// store is damaged. Only contents that have left memory are asked of stored, which need not be trusted: a
-// load of the records checks them. Afterwards the state can only be exported again, since its interest log no longer continues the old store's.
+// Export visits every record that a store of this state would hold, in no certain order. A key may come again, and then the later counts.
+// It is for when the store is damaged. Only contents that have left memory are asked of stored, which need not be trusted:
+// CheckRecords checks them. Afterwards the state can only be exported again, since its interest log no longer continues the old store's.
 func (s *State) Export(stored func(key string) ([]byte, error), visit func(Record) error) error {
-	s.markAll()
-	for r := range s.TakeChanges().Records() {
-		if r.Delete || r.Key[0] == kindContents {
-			continue
-		}
-		if err := visit(r); err != nil {
-			return err
-		}
-	}
-	var err error
-	s.tree.walk("", func(path string, n *node) bool {
-		if !n.isExternal() {
-			return true
-		}
-		r := Record{Key: []byte(contentsKey(path)), Value: n.sharedContents()}
-		if n.spilled() {
-			r.Value, err = stored(contentsKey(path))
-		}
-		if err == nil {
-			err = visit(r)
-		}
-		return err == nil
-	})
-	if err != nil {
-		return err
-	}
-	return s.Damage()
-}
-
-// markAll marks every record as changed, but for those of contents.
-func (s *State) markAll() {
+	e := &exporter{State: s, visit: visit}
 	s.changes.mark(cellKey)
-	for principal := range s.Accounts.quotas {
-		s.changes.mark(quotaKey(principal))
+	// This is about the order of the keys, which spares the new store most compactions.
+	for _, markAll := range []func(){e.markSessions, e.logInterestsAfresh, e.markNodes, e.markLocks, e.markQuotas} {
+		markAll()
+		e.flush()
 	}
-	for packed := range s.tree.nodes.all() {
-		path := strings.Clone(packed.path())
-		s.changes.markPath(&s.tree, path)
-		if s.tree.nodes.idleLock(path).exists {
-			s.changes.mark(lockKey(path))
+	s.tree.walk("", func(path string, n *node) bool {
+		if n.isExternal() && e.err == nil {
+			e.err = e.visitContents(path, n, stored)
 		}
-	}
-	for path, l := range s.Locks.byPath {
-		s.changes.mark(lockKey(path))
-		for _, c := range slices.Concat(l.holders.head(l.holders.len), l.waiters.head(l.waiters.len)) {
-			if l.split {
-				s.Locks.claims.changed[claimKey{path, c.position}] = c.record()
-			}
-		}
-	}
-	for _, token := range s.Sessions.tokens() {
-		s.changes.markSession(s.Session(token))
-		s.Sessions.markLanePages(s.Session(token))
-	}
-	s.Interests.logAfresh()
+		return e.err == nil
+	})
+	return cmp.Or(e.err, s.Damage())
 }
 
-// logAfresh replaces the interest log with one that has just the present interests.
-func (it *InterestTable) logAfresh() {
+// An exporter marks every record as changed, and takes the changes a few at a time, so that it needs little memory.
+type exporter struct {
+	*State
+	visit  func(Record) error
+	marked int   // since the last flush
+	err    error // the first that visit returned; it is not called again
+}
+
+// exportStep is about how many records, or interests, are taken at once.
+const exportStep = 256
+
+func (e *exporter) count(marked int) {
+	if e.marked += marked; e.marked >= exportStep {
+		e.flush()
+	}
+}
+
+func (e *exporter) flush() {
+	e.marked = 0
+	for r := range e.TakeChanges().Records() {
+		if e.err == nil && !r.Delete && r.Key[0] != kindContents {
+			e.err = e.visit(r)
+		}
+	}
+}
+
+func (e *exporter) markSessions() {
+	for _, token := range e.Sessions.tokens() {
+		sess := e.Session(token)
+		e.changes.markSession(sess)
+		e.Sessions.markLanePages(sess)
+		e.count(1 + len(sess.lanes))
+	}
+}
+
+// logInterestsAfresh replaces the interest log with one that has just the present interests.
+func (e *exporter) logInterestsAfresh() {
+	it, tokens := &e.Interests, e.Sessions.tokens()
 	it.log = newInterestLog()
-	tokens := it.sessions.tokens()
 	for _, token := range tokens {
-		for _, in := range it.sessions.get(token).interests {
+		for _, in := range e.Session(token).interests {
 			it.topic(in).alias = 0
 		}
 	}
 	for _, token := range tokens {
-		it.relogAll(it.sessions.get(token))
+		it.relogAll(e.Session(token))
+		e.count(len(e.Session(token).interests))
 	}
+}
+
+func (e *exporter) eachPath(mark func(path string)) {
+	mark(name.Root)
+	e.tree.walk("", func(path string, _ *node) bool {
+		mark(path)
+		e.count(1)
+		return e.err == nil
+	})
+}
+
+func (e *exporter) markNodes() {
+	e.eachPath(func(path string) { e.changes.markPath(&e.tree, path) })
+}
+
+func (e *exporter) markLocks() {
+	e.eachPath(func(path string) {
+		if e.tree.nodes.idleLock(path).exists {
+			e.changes.mark(lockKey(path))
+		}
+	})
+	for path, l := range e.Locks.byPath {
+		e.changes.mark(lockKey(path))
+		for _, c := range slices.Concat(l.holders.head(l.holders.len), l.waiters.head(l.waiters.len)) {
+			if l.split {
+				e.Locks.claims.changed[claimKey{path, c.position}] = c.record()
+			}
+			e.count(1)
+		}
+	}
+}
+
+func (e *exporter) markQuotas() {
+	for principal := range e.Accounts.quotas {
+		e.changes.mark(quotaKey(principal))
+	}
+}
+
+func (e *exporter) visitContents(path string, n *node, stored func(key string) ([]byte, error)) (err error) {
+	r := Record{Key: []byte(contentsKey(path)), Value: n.sharedContents()}
+	if n.spilled() {
+		if r.Value, err = stored(contentsKey(path)); err != nil {
+			return err
+		}
+	}
+	return e.visit(r)
 }

@@ -67,6 +67,10 @@ func pageKey(page uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(interestLogKey), page))
 }
 
+func isPageKey(key string) bool {
+	return len(key) > len(interestLogKey) && strings.HasPrefix(key, interestLogKey)
+}
+
 // An interestLog is the bounds of the saved pages, the progress of the compaction, and the pages that are not yet saved.
 type interestLog struct {
 	first, last uint64 // the pages that are needed

@@ -78,7 +78,7 @@ func (p *LoadPart) add(key, value []byte) error {
 		r := &pb.SessionRecord{}
 		p.sessions = append(p.sessions, keyed[*pb.SessionRecord]{string(key), r})
 		return decode(r, value)
-	case len(key) > len(interestLogKey) && bytes.HasPrefix(key, []byte(interestLogKey)):
+	case isPageKey(asString(key)):
 		return p.addPage(string(key), value)
 	case kind == kindCell:
 		if err := new(cellMeta).restore(value); err != nil {
@@ -121,8 +121,8 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 		return nil
 	}
 	n := nodeOf(r, &p.accounts)
-	if !n.hasItsContents() || n.isExternal() && n.contents != "" { // mutant:S5-load-contents
-		return fmt.Errorf("%w: its contents are altered", ErrCorrupt)
+	if n.hasAlteredContents() { // mutant:S5-load-contents
+		return errAlteredContents
 	}
 	if n.isExternal() {
 		p.hashBalance += contentsHash(path, n.checksum)
@@ -135,6 +135,13 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil, p.locks.countInNode(path, r.Lock))))
 	p.children.add(packed.path(), n.childKind())
 	return nil
+}
+
+var errAlteredContents = fmt.Errorf("%w: its contents are altered", ErrCorrupt)
+
+// hasAlteredContents takes a node that has just been made of its record.
+func (n *node) hasAlteredContents() bool {
+	return !n.hasItsContents() || n.isExternal() && n.contents != ""
 }
 
 func nodeOf(r *pb.NodeRecord, accounts *AccountTable) node {

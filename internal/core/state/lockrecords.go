@@ -211,11 +211,15 @@ func (lt *LockTable) restoreClaimRecord(path, position string, value []byte) err
 	return lt.restoreClaim(l, binary.BigEndian.Uint64([]byte(position)), &r)
 }
 
-func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) error {
-	c := &Claim{
+func claimOf(path string, position uint64, r *pb.ClaimRecord) *Claim {
+	return &Claim{
 		Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed, payer: payerID(r.Payer), savesPayer: r.Payer != 0,
-		path: l.path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag, position: position,
+		path: path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag, position: position,
 	}
+}
+
+func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) error {
+	c := claimOf(l.path, position, r)
 	lt.reseal(c)
 	if c.Granted() {
 		l.holders.push(c)

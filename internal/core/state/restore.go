@@ -60,11 +60,7 @@ func (s *State) Restored() error {
 			return err
 		}
 	}
-	if s.Contents.hashBalance != 0 {
-		return fmt.Errorf("%w, for at least one file", ErrBadContents)
-	}
-	s.verifyLoaded()
-	return s.Damage()
+	return s.verifyLoaded(s.Sum(), s.tree.nodes.len() == 1 && s.Sessions.Len() == 0)
 }
 
 // Assemble gives a new state all its records, and uses up the parts. Those of contents may be left for AddContents.

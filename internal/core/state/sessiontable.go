@@ -171,12 +171,17 @@ func (st *SessionTable) byKey(rest string) *Session {
 
 // restore takes a session's own record, given the rest of its key.
 func (st *SessionTable) restore(rest string, r *pb.SessionRecord) {
-	sess := &Session{
+	sess := sessionOf(rest, r)
+	st.add(sess, r.Principal)
+	st.restoreLanes(sess, 0, r.Lanes)
+}
+
+// sessionOf leaves out the principal and the lanes.
+func sessionOf(rest string, r *pb.SessionRecord) *Session {
+	return &Session{
 		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease), // mutant:L4-restore
 		cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane}, Grace: time.Duration(r.Grace),
 	}
-	st.add(sess, r.Principal)
-	st.restoreLanes(sess, 0, r.Lanes)
 }
 
 // digest mixes a secret with a public number, and gives neither away.

@@ -109,6 +109,9 @@ func (p *randomDriver) reload(t *testing.T) *State {
 	if err := errors.Join(p.Damage(), s.Restored()); err != nil || s.Sum() != p.Sum() {
 		t.Fatalf("after request %d the sum %x was read back as %x: %v", p.request, p.Sum(), s.Sum(), err)
 	}
+	if sum, err := CheckRecords(scanOf(p.disk)); err != nil || sum != p.Sum() {
+		t.Fatalf("after request %d the sum %x was checked as %x: %v", p.request, p.Sum(), sum, err)
+	}
 	return s
 }
 

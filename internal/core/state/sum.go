@@ -24,6 +24,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 )
 
 // SumVersion is the first cell version whose record has the sum, and the chain of outcomes.
@@ -54,13 +55,17 @@ func (s *State) Damage() error {
 func (s *State) ReportDamage(what string) { s.corruption.report("%s", what) }
 
 // verifyLoaded holds the records that have been restored to the sum that was saved with them.
-func (s *State) verifyLoaded() {
+// It takes the sum that they come to, and whether they have no session, and no node but the root.
+func (s *State) verifyLoaded(sum uint64, isEmpty bool) error {
+	if s.Contents.hashBalance != 0 {
+		return fmt.Errorf("%w, for at least one file", ErrBadContents)
+	}
 	hasSum := s.meta.version >= SumVersion || s.meta.savedSum != 0
-	isEmpty := s.tree.nodes.len() == 1 && s.Sessions.Len() == 0
 	switch {
-	case hasSum && s.Sum() != s.meta.savedSum: // mutant:S5-load
-		s.corruption.report("%w: their sum is %016x, and was saved as %016x", ErrWrongSum, s.Sum(), s.meta.savedSum)
+	case hasSum && sum != s.meta.savedSum: // mutant:S5-load
+		s.corruption.report("%w: their sum is %016x, and was saved as %016x", ErrWrongSum, sum, s.meta.savedSum)
 	case !isEmpty && s.meta.revision == rootRevision: // mutant:S5-load-cell
 		s.corruption.report("the cell's own record is missing")
 	}
+	return s.Damage()
 }

@@ -96,4 +96,4 @@ func (r *Replica) CheckState() error { return r.checkState() }
 func (r *Replica) CheckStoreSoon() { r.checkStoreSoon() }
 
 // CheckStore makes one such check.
-func (r *Replica) CheckStore(room int) error { return r.checkStore(room) }
+func (r *Replica) CheckStore() error { return errors.Join(r.checkStore(), r.checkSoleLog()) }

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/core/stats"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -227,9 +228,14 @@ func (r *Replica) shutDown() {
 	if len(r.writer.staged) > 0 {
 		(<-r.writer.staged).Discard()
 	}
+	logErr := r.disk.log.Close()
+	r.rebuildLog()
+	r.disk.log = nil
 	switch cause := context.Cause(r.ctx); {
 	case errors.Is(cause, storage.ErrDamaged) && r.rebuildStore(cause):
 		r.err = fmt.Errorf("%w: its store has been rebuilt after this: %w", ErrStartAgain, cause)
+	case errors.Is(cause, storage.ErrDamaged) && errors.Is(cause, state.ErrWrongSum): // the data is set aside only if a load agrees
+		r.err = fmt.Errorf("%w; start it again, and it will repair itself from the others", cause)
 	case errors.Is(cause, storage.ErrDamaged):
 		r.err = errors.Join(fmt.Errorf("%w; start it again, and it will repair itself from the others", cause), r.disk.quarantine(cause))
 	case errors.Is(r.disk.store.Err(), syscall.EIO) && r.rebuildStore(cause): // the next start would take a bad sector for damage
@@ -239,6 +245,6 @@ func (r *Replica) shutDown() {
 	case !errors.Is(cause, errStopped):
 		r.err = cause
 	}
-	r.err = cmp.Or(r.err, r.disk.close())
+	r.err = cmp.Or(r.err, errors.Join(logErr, r.disk.close()))
 	close(r.done)
 }

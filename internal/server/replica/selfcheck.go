@@ -1,17 +1,19 @@
 package replica
 
-// A store that has dropped or altered a record shows it only to whoever loads it all (S5). So a replica
-// loads its own now and then, to find that while its memory, and the other replicas' stores, are still right.
+// A store that has dropped or altered a record shows it only to whoever reads it all (S5). So a replica
+// checks its own now and then, to find that while its memory, and the other replicas' stores, are still right.
 //
 // If the receiver of a snapshot finds it first it tells the sender, who would otherwise send the same again.
-// The fault may be the receiver's own, so the sender loads its store to see for itself.
+// The fault may be the receiver's own, so the sender checks its store to see for itself.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -24,14 +26,9 @@ const (
 	// least. It adds up to a quarter, so that the replicas do not all check at once.
 	minCheckRest    = time.Minute
 	checkRestFactor = 100
-
-	// A load makes a second copy of the state, so it is left out if the first takes over 1/checkMemoryDivisor of the memory.
-	checkMemoryDivisor = 5
 )
 
-var errSnapshotComing = errors.New("a snapshot is coming, and needs the memory")
-
-// keepCheckingStore stops the replica if it finds the store damaged.
+// keepCheckingStore stops the replica if it finds the store damaged, or the log or a label of a sole voter.
 func (r *Replica) keepCheckingStore() {
 	for rest := minCheckRest; ; {
 		select {
@@ -42,8 +39,10 @@ func (r *Replica) keepCheckingStore() {
 		}
 		began := clock.Now()
 		// Any other error has only cut the check short, or has stopped the store, which the next Save reports.
-		if err := r.checkStore(r.cfg.MemoryBytes / checkMemoryDivisor); errors.Is(err, storage.ErrDamaged) {
+		if err := r.checkStore(); errors.Is(err, storage.ErrDamaged) {
 			r.stop(fmt.Errorf("a check of the store in %s failed: %w", r.cfg.Dir, err))
+		} else if err := r.checkSoleLog(); errors.Is(err, storage.ErrDamaged) {
+			r.stop(errLogDamaged)
 		}
 		rest = max(minCheckRest, checkRestFactor*min(clock.Now().Sub(began), minCheckRest)) // a pause of the process counts for little
 	}
@@ -65,8 +64,8 @@ func (c *canceller) Close() error {
 	return nil
 }
 
-// checkStore reads the store, and loads it too if the state takes at most room bytes.
-func (r *Replica) checkStore(room int) error {
+// checkStore reads the store's files, and holds its records to their sum.
+func (r *Replica) checkStore() error {
 	if err := r.checkState(); err != nil {
 		return err // a replica that has halted keeps its data as it is
 	}
@@ -81,26 +80,34 @@ func (r *Replica) checkStore(room int) error {
 	if err := view.CheckFiles(ctx); err != nil {
 		return err
 	}
-	if size := r.Metrics().Size; size.Footprint.Memory+size.SessionMemory > room {
-		return view.Scan(func(_, _ []byte) error { return ctx.Err() })
-	}
-	_, err = loadView(view, func() error {
-		if r.snapshots.isReceiving() {
-			return errSnapshotComing
-		}
-		return ctx.Err()
-	})
+	_, err = checkRecords(ctx, view)
 	return err
 }
 
-// loadView builds and checks the state that a view of this replica's store holds, on one core. It gives up if interrupted fails.
-func loadView(view *storage.View, interrupted func() error) (*state.State, error) {
-	st := state.New()
-	err := view.Scan(func(key, value []byte) error { return errors.Join(interrupted(), st.Restore(key, value)) })
-	if err == nil {
-		err = st.Restored() // mutant:S5-sender
+// checkRecords returns the sum of the state that a view of this replica's store holds, if that is sound.
+func checkRecords(ctx context.Context, view *storage.View) (sum uint64, err error) {
+	scan := func(visit func(key, value []byte) error) error {
+		return view.Scan(func(key, value []byte) error { return cmp.Or(ctx.Err(), visit(key, value)) })
 	}
-	return st, ownDamage(err)
+	sum, err = state.CheckRecords(scan) // mutant:S5-sender
+	return sum, ownDamage(err)
+}
+
+// checkSoleLog does nothing if there are other voters. They can repair what a start finds, and the reads would slow commits.
+func (r *Replica) checkSoleLog() error {
+	var isSole atomic.Bool
+	r.inputs.ask(func(clock.Instant) { isSole.Store(r.node.IsSoleVoter()) })
+	if !isSole.Load() {
+		return nil
+	}
+	return r.disk.checkLogAndLabels(r.ctx)
+}
+
+func (d *disk) checkLogAndLabels(ctx context.Context) error {
+	if !d.dir.IsStillLocked() {
+		return nil // what is there now is not ours to repair
+	}
+	return errors.Join(d.dir.CheckLabels(), d.log.Check(ctx))
 }
 
 func isCorrupt(err error) bool {
@@ -129,7 +136,7 @@ func (r *Replica) awaitVerdict(conn io.ReadCloser, sent *storage.View) error {
 		return err
 	}
 	_ = conn.Close() // so that the receiver is free for another sender
-	if _, err := loadView(sent, r.ctx.Err); err != nil {
+	if _, err := checkRecords(r.ctx, sent); err != nil {
 		return err
 	}
 	return errors.New("it found the snapshot corrupt, but this replica's store is sound; look at its memory")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -158,17 +159,88 @@ func TestChecksFindNothingInAStoreThatIsBeingWritten(t *testing.T) {
 	}()
 	for done := false; !done; {
 		done = len(written) > 0
-		must(t, cell.Replicas[0].CheckStore(1<<30))
+		must(t, cell.Replicas[0].CheckStore())
 	}
 	must(t, <-written)
 }
 
-func TestKnownIssueLargeStateIsNotCheckedForADroppedRecord(t *testing.T) {
-	_, cell, _ := startWithFiles(t, 1)
+func TestLargeStateIsCheckedForADroppedRecord(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 1)
+	_, err := c.Commit(ctx, fillers()...)
+	must(t, errors.Join(err, cell.Replicas[0].Close()))
+	cell.Configs[0].MemoryBytes = 64 << 10
+	must(t, cell.Restart(0))
+	for cell.Replicas[0].CheckState() != nil || cell.Replicas[0].Metrics().Size.Footprint.Memory < 16<<10 {
+		must(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
 	must(t, cell.Replicas[0].Forge(dropSmall))
+	if err := cell.Replicas[0].CheckStore(); !errors.Is(err, storage.ErrDamaged) {
+		t.Errorf("with no room for a second state, the check gave %v", err)
+	}
+}
+
+func TestCellOfOneOutlivesDamageToItsLogAndLabels(t *testing.T) {
+	overwrite := func(path string) error { return os.WriteFile(path, []byte("rot"), 0o600) }
+	for name, damage := range map[string]struct {
+		files string
+		to    func(path string) error
+		stops bool // before a check has found it
+	}{
+		"rotten log":           {"raft-log/*.log", overwrite, false},
+		"rotten log at a stop": {"raft-log/*.log", overwrite, true},
+		"missing log":          {"raft-log", os.RemoveAll, false},
+		"rotten labels":        {"[BSW][A-Z]*", overwrite, false},
+		"missing labels":       {"[BS][A-Z]*", os.Remove, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cell, c := startWithFiles(t, 1)
+			paths, err := filepath.Glob(filepath.Join(cell.Configs[0].Dir, damage.files))
+			if must(t, err); len(paths) == 0 {
+				t.Fatal("there is nothing to damage")
+			}
+			for _, path := range paths {
+				must(t, damage.to(path))
+			}
+			_, err = c.Write(ctx, "/last", nil, bastion.Ephemeral())
+			if must(t, err); damage.stops {
+				must(t, cell.Replicas[0].Close())
+			} else {
+				cell.Replicas[0].CheckStoreSoon()
+				awaitStop(ctx, t, cell.Replicas[0], replica.ErrStartAgain)
+			}
+			must(t, cell.Restart(0))
+			expectFiles(ctx, t, c)
+			_, err = c.Fetch(ctx, "/last")
+			must(t, err)
+		})
+	}
+}
+
+// A dyingDisk is left as it was when the first new store was begun, as by a process that is killed then.
+type dyingDisk struct{ vfs.FS }
+
+func (d dyingDisk) MkdirAll(name string, perm os.FileMode) error {
+	if strings.Contains(name, "store-2") || strings.Contains(name, "quarantine") {
+		return syscall.EROFS
+	}
+	return d.FS.MkdirAll(name, perm)
+}
+
+func TestKnownIssueCellOfOneThatIsKilledBeforeItsRebuildIsLost(t *testing.T) {
+	ctx, cell, c := startWith(t, 1, replica.OnDisk(replica.Config{}, dyingDisk{vfs.Default}))
+	_, err := c.Commit(ctx, bastion.OpWrite("/small", []byte(smallContents)), bastion.OpWrite("/f", []byte(trueContents)))
+	must(t, errors.Join(err, c.Close()))
+	awaitStored(ctx, t, cell.Replicas[0])
+	manifests, err := filepath.Glob(filepath.Join(cell.Configs[0].Dir, "store-1", "MANIFEST-*"))
+	must(t, errors.Join(err, os.WriteFile(slices.Max(manifests), make([]byte, 100), 0o600)))
+	cell.Replicas[0].CheckStoreSoon()
+	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
+	cell.Configs[0] = replica.OnDisk(cell.Configs[0], vfs.Default)
+	must(t, cell.Restart(0))
 	knownbug.Expect(t, func() error {
-		if !errors.Is(cell.Replicas[0].CheckStore(-1), storage.ErrDamaged) {
-			return errors.New("with no room for a second state, the check missed a dropped record")
+		if _, err := os.Stat(filepath.Join(cell.Configs[0].Dir, "quarantine")); err == nil {
+			return errors.New("the cell's only data has been set aside")
 		}
 		return nil
 	})

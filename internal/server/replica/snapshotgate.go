@@ -92,10 +92,3 @@ func (g *snapshotGate) end(notBefore clock.Instant) {
 	g.current = nil
 	g.notBefore = notBefore
 }
-
-// isReceiving reports whether a snapshot is coming.
-func (g *snapshotGate) isReceiving() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.current != nil
-}

@@ -29,6 +29,7 @@ type database struct {
 	reclaimer reclaimer
 	scheduler compactionScheduler
 	hold      compactionHold
+	catalog   catalog
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
@@ -60,7 +61,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
 	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
-	opts.FS = compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}
+	opts.FS = catalogFS{compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}, &db.catalog}
 	o := pebbleOptions(opts, db.latch, db.throttleBackground)
 	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
@@ -89,6 +90,9 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	db.mu.Lock()
 	db.saved.index, db.durable.index = view.Index, view.Index
 	db.mu.Unlock()
+	if !opts.readOnly {
+		db.latch.trip(classifyError(db.catalog.read(dir)))
+	}
 	if err := errors.Join(view.Close(), db.err()); err != nil {
 		return nil, errors.Join(err, db.close())
 	}

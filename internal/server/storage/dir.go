@@ -90,7 +90,8 @@ type Dir struct {
 	empty bool
 	// unusable is why the Log and Store cannot be opened, if they cannot.
 	unusable error
-	wasFull  bool // RemoveLeftovers has been needed
+	wasFull  bool        // RemoveLeftovers has been needed
+	lockFile os.FileInfo // nil unless it is on a real disk
 
 	relabelling sync.Mutex
 	version     uint32 // the cell version that the label states
@@ -121,6 +122,7 @@ func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 		}
 		return nil, fmt.Errorf("%w: stop the process that has %s open, or choose another directory", ErrInUse, path)
 	}
+	d.lockFile, _ = os.Stat(d.root.join(lockName))
 	// A process that was killed may have left renames that are visible but not durable.
 	if err := errors.Join(d.inspect(), d.root.sync()); err != nil {
 		return nil, errors.Join(err, d.lock.Close())

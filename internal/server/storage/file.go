@@ -180,6 +180,14 @@ func (f folder) writeTempLabel(name string, value any) error {
 
 func (f folder) commitLabel(name string) error { return f.rename(name+tempSuffix, name) }
 
+// writeLabel replaces a label, atomically and durably.
+func (f folder) writeLabel(name string, value any) error {
+	if err := f.writeTempLabel(name, value); err != nil {
+		return err
+	}
+	return f.commitLabel(name)
+}
+
 func (f folder) readLabel(name string, value any) error {
 	data, err := f.read(name)
 	if err != nil {

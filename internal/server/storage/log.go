@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,7 +32,7 @@ const (
 )
 
 // A Log is raft's durable state: entries, hard state and the caller's own meta.
-// It keeps no entries in memory, and is read only when it is opened.
+// It keeps no entries in memory, and is read only when it is opened or checked.
 //
 // No change is durable until Sync returns. After any failure every call returns
 // that error, since what a failed write or sync left on disk is unknown.
@@ -49,6 +50,9 @@ type Log struct {
 	syncs   int64  // of this segment
 	buf     []byte // frames that belong at written
 	dirty   bool   // a caller's change awaits Sync
+
+	extentMu sync.Mutex
+	extent   logExtent // for Check
 }
 
 // createLog makes an empty Log.
@@ -191,6 +195,9 @@ func (l *Log) commit(next *nextSegment) error {
 	}
 	err := inOrder(l.write, l.file.SyncData)
 	l.synced, l.dirty, l.syncs = l.written, false, l.syncs+1
+	if err == nil {
+		defer l.noteExtent()
+	}
 	if next == nil {
 		return err
 	}

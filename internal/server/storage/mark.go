@@ -83,10 +83,7 @@ func (d *Dir) MarkWitness(w *WitnessFile) error {
 	case w == nil:
 		return d.removeDurably(markName)
 	case err != nil || !mark.names(w):
-		if err := d.root.writeTempLabel(markName, w.mark); err != nil {
-			return err
-		}
-		if err := d.root.commitLabel(markName); err != nil {
+		if err := d.root.writeLabel(markName, w.mark); err != nil {
 			return err
 		}
 	}

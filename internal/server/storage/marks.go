@@ -11,10 +11,7 @@ const marksName = "MARKS"
 
 // WriteMarks replaces the marks, atomically and durably. It may be called while the Log and Store are in use.
 func (d *Dir) WriteMarks(marks any) error {
-	if err := d.root.writeTempLabel(marksName, marks); err != nil {
-		return err
-	}
-	return d.root.commitLabel(marksName)
+	return d.root.writeLabel(marksName, marks)
 }
 
 // ReadMarks reads what WriteMarks last wrote, if anything, into marks. It fails with ErrDamaged if that is corrupt.

@@ -2,12 +2,8 @@ package storage
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
-	"math/bits"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +15,7 @@ import (
 // CheckFiles reads the Store's files from the disk, and like a Scan stops the Store if it finds damage.
 // It leaves the cache alone, for that may have the last right copy of a block.
 func (v *View) CheckFiles(ctx context.Context) error {
-	err := inOrder(v.db.checkLiveManifest, func() error { return v.db.checkTables(ctx) })
+	err := inOrder(func() error { return v.db.catalog.check(v.db.dir) }, func() error { return v.db.checkTables(ctx) })
 	if errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) {
 		return v.db.fail(err)
 	}
@@ -82,51 +78,6 @@ func checkBlob(dir folder, id uint64) error {
 		values.Release()
 	}
 	return nil
-}
-
-// checkLiveManifest checks the newest. Pebble may be appending to that, or may have just replaced it.
-func (db *database) checkLiveManifest() error {
-	names, err := db.dir.list()
-	if err != nil {
-		return err
-	}
-	var newest string
-	for _, name := range names {
-		isLater := len(name) > len(newest) || len(name) == len(newest) && name > newest
-		if strings.HasPrefix(name, "MANIFEST-") && !strings.Contains(name, ".") && isLater {
-			newest = name
-		}
-	}
-	if newest == "" { // a listing can miss both the old and the new
-		return nil
-	}
-	data, err := db.dir.readOnce(newest)
-	switch {
-	case errors.Is(err, ErrDamaged): // it is missing, since it has been replaced
-		return nil
-	case err == nil && hasBadChunk(data):
-		return damaged("%s fails a checksum", newest)
-	}
-	return err
-}
-
-// hasBadChunk reads the format of Pebble's package record, whose own reader cannot tell an unfinished chunk from a bad one.
-func hasBadChunk(data []byte) bool {
-	const blockSize, headerSize = 32 << 10, 7 // a header has a checksum, a length and a type
-	for rest := range slices.Chunk(data, blockSize) {
-		for len(rest) >= headerSize {
-			end := headerSize + int(binary.LittleEndian.Uint16(rest[4:]))
-			if end > len(rest) {
-				break
-			}
-			sum := crc32.Checksum(rest[headerSize-1:end], crc32.MakeTable(crc32.Castagnoli))
-			if bits.RotateLeft32(sum, 17)+0xa282ead8 != binary.LittleEndian.Uint32(rest) {
-				return true
-			}
-			rest = rest[end:]
-		}
-	}
-	return false
 }
 
 func (db *database) hasTable(table pebble.SSTableInfo) bool {

@@ -6,8 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestCheckFindsRotInEachKindOfFileAndKeepsWhatIsCached(t *testing.T) {
@@ -37,18 +38,50 @@ func TestCheckFindsRotInEachKindOfFileAndKeepsWhatIsCached(t *testing.T) {
 	}
 }
 
-func TestManifestThatIsBeingWrittenIsNotTakenForDamaged(t *testing.T) {
-	for slack := range 16 { // so the first block ends in each way that it can
-		var file bytes.Buffer
-		w := record.NewWriter(&file)
-		for _, size := range []int{32<<10 - slack, 0, 70_000, 10} {
-			must(w.WriteRecord(bytes.Repeat([]byte("e"), size)))
-		}
-		check(w.Close())
-		for size := file.Len(); size > 0; size -= 61 {
-			if hasBadChunk(file.Bytes()[:size]) {
-				t.Fatalf("with a slack of %d, the first %d bytes are taken for damaged", slack, size)
+func TestCheckFindsDamageToWhatPebbleReadsOnlyAtAStart(t *testing.T) {
+	for _, kind := range []string{"/MANIFEST-", "OPTIONS-", "marker.manifest", "marker.format"} {
+		for _, isMissing := range []bool{true, strings.HasPrefix(kind, "marker")} { // or else it is cut short
+			fs := vfs.NewMem()
+			s := openTestStore(fs)
+			check(errors.Join(saveRange(s, 0, 3), s.Sync()))
+			for _, path := range filesIn(fs, storeName(firstStore)) {
+				if data := readFile(fs, path); strings.Contains(path, kind) && isMissing {
+					check(fs.Remove(path))
+				} else if strings.Contains(path, kind) {
+					writeFile(fs, path, data[:len(data)-1])
+				}
 			}
+			view := must(s.View())
+			if err := view.CheckFiles(t.Context()); !errors.Is(err, ErrDamaged) {
+				t.Errorf("with damage to %s (missing: %v) the check gave %v", kind, isMissing, err)
+			}
+			check(view.Close())
+			_ = s.Close() // it has stopped
 		}
+	}
+}
+
+func TestManifestThatIsBeingWrittenIsNotTakenForDamaged(t *testing.T) {
+	for _, limit := range []int64{1, 1 << 20} { // so it is replaced often, or only grows
+		disk := newTestDisk(vfs.NewCrashableMem())
+		opts := testOptions(disk)
+		opts.tunePebble = func(o *pebble.Options) { o.MaxManifestFileSize = limit }
+		d := openFormatted(opts)
+		s := must(d.OpenStore(0))
+		dir := folder{disk.mem, s.live.dir.path}
+		disk.beforeChange(func(op errorfs.Op) error {
+			if err := s.live.catalog.check(dir); err != nil {
+				t.Errorf("before a change to %s: %v", op.Path, err)
+			}
+			return nil
+		})
+		for i := range uint64(30) {
+			check(errors.Join(saveRange(s, i, i+1), s.Sync()))
+		}
+		check(errors.Join(s.Close(), d.Close()))
+		// Whatever follows the last sync may be a part of the next record.
+		manifest := dir.join(s.live.catalog.manifest.Load().name)
+		writeFile(disk.mem, manifest, append(readFile(disk.mem, manifest), "an unfinished record"...))
+		check(s.live.catalog.check(dir))
 	}
 }

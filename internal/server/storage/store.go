@@ -67,10 +67,7 @@ func parseStoreName(name string) (id uint64, ok bool) {
 
 // makeLive is the atomic step that makes a folder the Store.
 func makeLive(root folder, id uint64) error {
-	if err := root.writeTempLabel(liveStoreName, liveStoreLabel{id}); err != nil {
-		return err
-	}
-	return root.commitLabel(liveStoreName)
+	return root.writeLabel(liveStoreName, liveStoreLabel{id})
 }
 
 // createStore makes an empty Store.

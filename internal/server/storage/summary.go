@@ -65,14 +65,23 @@ func (s *logSummary) extend(entries []*raftpb.Entry) {
 	s.current().highest = max(s.current().highest, s.last)
 }
 
-// startAfter returns where the Log would begin if entries up to index were dropped.
-func (s *logSummary) startAfter(index uint64) logStart {
-	start := logStart{index: index, segment: s.current().id}
+// termAt and has take an entry after the start.
+func (s *logSummary) termAt(index uint64) (term uint64) {
 	for _, run := range s.terms {
 		if run.index <= index {
-			start.term = run.term
+			term = run.term
 		}
 	}
+	return term
+}
+
+func (s *logSummary) has(e *raftpb.Entry) bool {
+	return e.GetIndex() <= s.last && e.GetTerm() == s.termAt(e.GetIndex())
+}
+
+// startAfter returns where the Log would begin if entries up to index were dropped.
+func (s *logSummary) startAfter(index uint64) logStart {
+	start := logStart{index: index, term: s.termAt(index), segment: s.current().id}
 	if i := slices.IndexFunc(s.segments, func(span segmentSpan) bool { return span.highest > index }); i >= 0 {
 		start.segment = max(s.segments[i].id, s.start.segment)
 	}

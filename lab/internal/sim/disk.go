@@ -82,10 +82,17 @@ func (s *store) update(changes []state.Record) {
 
 func (s store) load(with settings) *state.State {
 	st := with.newState()
-	for _, key := range slices.Sorted(maps.Keys(s.records)) {
-		must(st.Restore([]byte(key), s.records[key]))
+	keys := slices.Sorted(maps.Keys(s.records))
+	scan := func(visit func(key, value []byte) error) (err error) {
+		for i := 0; i < len(keys) && err == nil; i++ {
+			err = visit([]byte(keys[i]), s.records[keys[i]])
+		}
+		return err
 	}
+	must(scan(st.Restore))
 	must(st.Restored())
+	_, err := state.CheckRecords(scan) // a running replica's check must pass whatever loads
+	must(err)
 	return st
 }
 

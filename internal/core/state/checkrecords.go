@@ -1,0 +1,217 @@
+package state
+
+// A running replica may have no memory for a second state. So it checks its store by adding up
+// the checksums of the records as they pass (S5). The sum must be the one that a load would come to.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// interestPasses is how often the interest log is read. Each pass holds the interests of only its share of the sessions.
+const interestPasses = 16
+
+var errPastInterests = errors.New("the scan has passed the interest log")
+
+// A Scan visits saved records in key order, and stops at the first error, which it returns. Each call visits the same.
+type Scan func(visit func(key, value []byte) error) error
+
+// CheckRecords returns the Sum of the state that some records hold, and fails as a load of them would.
+func CheckRecords(scan Scan) (sum uint64, err error) {
+	c := recordChecker{rest: New(), accounts: newAccountTable(nil, nil), locksInNodes: map[uint64]uint64{}}
+	err = scan(func(key, value []byte) error { return inRecord(asString(key), c.add(asString(key), value)) })
+	for pass := uint64(0); pass < interestPasses && c.hasPages && err == nil; pass++ {
+		err = c.addInterests(scan, pass)
+	}
+	if err != nil {
+		return 0, err
+	}
+	sum = c.rest.Sum() + c.sum
+	return sum, c.rest.verifyLoaded(sum, !c.hasNodes && len(c.tokens) == 0)
+}
+
+type recordChecker struct {
+	rest     *State       // takes the records that are few: the cell's, the root's and the quotas
+	sum      uint64       // of all the others
+	accounts AccountTable // only for their names
+	tokens   []uint64     // of the sessions, in order
+
+	lockPath     string            // of the last lock, which its claims follow
+	locksInNodes map[uint64]uint64 // their generations, by a hash of the path
+
+	hasNodes, hasPages bool
+}
+
+func (c *recordChecker) add(key string, value []byte) error {
+	if key == "" {
+		return errKey
+	}
+	switch kind, rest := key[0], key[1:]; {
+	case kind == kindSession && (len(rest) == tokenLen || len(rest) == tokenLen+1):
+		return c.addSession(rest, value)
+	case kind == kindInterest: // an earlier release's record of one interest is gone before a sum is saved
+		c.hasPages = c.hasPages || isPageKey(key)
+		return nil
+	case kind == kindNode && rest != name.Root:
+		return c.addNode(rest, value)
+	case kind == kindLock && strings.Contains(rest, positionSeparator):
+		return c.addClaimRecord(rest, value)
+	case kind == kindLock:
+		return c.addLock(rest, value)
+	case kind == kindContents:
+		c.rest.Contents.hashBalance -= contentsHash(rest, xxhash.Sum64(value))
+		return nil
+	}
+	return c.rest.restore(strings.Clone(key), value)
+}
+
+func (c *recordChecker) checkSession(token uint64) error {
+	if _, ok := slices.BinarySearch(c.tokens, token); !ok {
+		return errOrphan
+	}
+	return nil
+}
+
+// addSession takes a session's own record, or a page of its lanes.
+func (c *recordChecker) addSession(rest string, value []byte) error {
+	var r pb.SessionRecord
+	if err := decode(&r, value); err != nil {
+		return err
+	}
+	sess, firstLane := sessionOf(rest, &r), 0
+	if len(rest) > tokenLen {
+		firstLane = int(rest[tokenLen]) * pageLanes
+	} else {
+		principal := cmp.Or(r.Principal, legacyPrincipal)
+		sess.account = c.accounts.account(principal.Name)
+		sess.role = principal.Role
+		c.sum += sess.computeSum()
+		c.tokens = append(c.tokens, sess.Token)
+	}
+	for i, reply := range r.Lanes {
+		c.sum += laneSum(sess.Token, firstLane+i, reply)
+	}
+	return c.checkSession(sess.Token)
+}
+
+func (c *recordChecker) addNode(path string, value []byte) error {
+	var r pb.NodeRecord
+	if err := decode(&r, value); err != nil {
+		return err
+	}
+	n := nodeOf(&r, &c.accounts)
+	if n.hasAlteredContents() {
+		return errAlteredContents
+	}
+	if n.isExternal() {
+		c.rest.Contents.hashBalance += contentsHash(path, n.checksum)
+	}
+	if r.Lock != nil {
+		c.locksInNodes[xxhash.Sum64String(path)] = r.Lock.Generation
+		c.sum += lockSum(path, r.Lock.Generation)
+	}
+	c.sum += n.computeSum(path)
+	c.hasNodes = true
+	if n.owner == 0 {
+		return nil
+	}
+	return c.checkSession(n.owner)
+}
+
+func (c *recordChecker) addLock(path string, value []byte) error {
+	var r pb.LockRecord
+	err := decode(&r, value)
+	c.lockPath = strings.Clone(path)
+	c.sum -= lockSum(path, c.locksInNodes[xxhash.Sum64String(path)]) // this record overrules the node's
+	c.sum += lockSum(path, r.Generation)
+	for _, claim := range slices.Concat(r.Holders, r.Waiters) {
+		err = cmp.Or(err, c.addClaim(0, claim))
+	}
+	return err
+}
+
+func (c *recordChecker) addClaimRecord(rest string, value []byte) error {
+	path, position, _ := strings.Cut(rest, positionSeparator)
+	var r pb.ClaimRecord
+	switch err := decode(&r, value); {
+	case len(position) != positionLen:
+		return errKey
+	case err != nil:
+		return err
+	case path != c.lockPath:
+		return errNoLock
+	}
+	return c.addClaim(binary.BigEndian.Uint64([]byte(position)), &r)
+}
+
+func (c *recordChecker) addClaim(position uint64, r *pb.ClaimRecord) error {
+	c.sum += claimOf(c.lockPath, position, r).computeSum()
+	if r.Delayed {
+		return nil
+	}
+	return c.checkSession(r.Token)
+}
+
+func (c *recordChecker) addInterests(scan Scan, pass uint64) error {
+	replay := interestReplay{numbers: map[uint64]map[uint64]uint64{}}
+	for i := pass; i < uint64(len(c.tokens)); i += interestPasses {
+		replay.numbers[c.tokens[i]] = map[uint64]uint64{}
+	}
+	if err := scan(replay.addRecord); err != nil && !errors.Is(err, errPastInterests) {
+		return err
+	}
+	for token, numbers := range replay.numbers {
+		for nameHash, number := range numbers {
+			c.sum += interestSum(token, nameHash, number)
+		}
+	}
+	return nil
+}
+
+// An interestReplay follows the interest log for some sessions, as reduceEvents does.
+type interestReplay struct {
+	nameHashes []uint64                     // of all the names that the log has had, in order
+	numbers    map[uint64]map[uint64]uint64 // by token and the name's hash
+}
+
+func (r *interestReplay) addRecord(key, value []byte) error {
+	if key[0] > kindInterest {
+		return errPastInterests
+	}
+	if !isPageKey(asString(key)) {
+		return nil
+	}
+	var page pb.InterestLogPage
+	err := decode(&page, value)
+	if err == nil && !readPage(&page, r.addEvent) {
+		err = errPage
+	}
+	return inRecord(asString(key), err)
+}
+
+func (r *interestReplay) addEvent(e loggedEvent) {
+	if e.name != "" {
+		r.nameHashes = append(r.nameHashes, xxhash.Sum64String(e.name))
+		e.namesBack = 1
+	}
+	numbers, names := r.numbers[e.token], uint64(len(r.nameHashes))
+	switch {
+	case numbers == nil:
+	case e.namesBack > names: // the name's page is missing, which the sum shows
+	case e.namesBack == 0:
+		clear(numbers)
+	case e.number == 0:
+		delete(numbers, r.nameHashes[names-e.namesBack])
+	default:
+		nameHash := r.nameHashes[names-e.namesBack]
+		numbers[nameHash] = max(numbers[nameHash], e.number)
+	}
+}
