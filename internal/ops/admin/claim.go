@@ -34,12 +34,23 @@ func NewClaim() *Claim { return &Claim{id: rand.Uint64() | 1, held: map[string]c
 
 // Take waits until the cell is whole, and no other roll has claimed it. Call it before each restart.
 func (cl *Claim) Take(ctx context.Context, c Cell) error {
-	return c.retry(ctx, func(status bastion.Status) error {
-		if err := checkWhole(status); err != nil {
+	return c.retry(ctx, cl.taking(ctx, c))
+}
+
+// taking returns Take's step. The claims can take seconds, so only a status from after them lets the roll go on.
+func (cl *Claim) taking(ctx context.Context, c Cell) func(bastion.Status) error {
+	isClaimed := false
+	return func(status bastion.Status) error {
+		if err := checkWhole(status); err != nil || isClaimed {
+			isClaimed = false // a replica that restarts forgets
 			return err
 		}
-		return cl.attempt(ctx, c, status)
-	})
+		if err := cl.attempt(ctx, c, status); err != nil {
+			return err
+		}
+		isClaimed = true
+		return notYet("the replicas have only just been claimed")
+	}
 }
 
 func (cl *Claim) attempt(ctx context.Context, c Cell, status bastion.Status) error {

@@ -32,6 +32,17 @@ func TestSecondRollWaitsForTheFirst(t *testing.T) {
 	must(t, second.Take(withLongTimeout(t), c))
 }
 
+func TestRollGoesByAStatusFromAfterItsClaims(t *testing.T) {
+	whole := bastion.Status{Master: "r1", Replicas: []bastion.ReplicaStatus{{Name: "r1", State: "master"}}}
+	take := NewClaim().taking(t.Context(), Cell{})
+	for i, status := range []bastion.Status{whole, {}, whole} {
+		if !isTransient(take(status)) {
+			t.Fatalf("the roll goes on at status %d", i)
+		}
+	}
+	must(t, take(whole))
+}
+
 func TestKnownIssueNothingKeepsTwoRollsOfAnEarlierReleaseApart(t *testing.T) {
 	status := bastion.Status{Replicas: []bastion.ReplicaStatus{{Name: "r1", NewestVersion: claimVersion - 1}}}
 	must(t, NewClaim().attempt(t.Context(), Cell{}, status))
