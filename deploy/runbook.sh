@@ -23,13 +23,19 @@ send() { # MACHINE FOLDER OWNER; unpacks the archive on standard input
   on $1 "cd $2 && rm -rf .new && mkdir .new && tar -xo -C .new && chown $3: .new/* && sync .new/* && mv .new/* . && sync ."
 }
 send_text() { on $1 "cat >$2.new && sync $2.new && mv $2.new $2 && sync ${2%/*}"; } # MACHINE FILE
+send_unit() { # MACHINE UNIT; keeps the environment that was added to it there
+  local had own
+  had=$(on $1 "test ! -e /etc/systemd/system/$2 || cat /etc/systemd/system/$2") || return
+  own=$(grep ^Environment <<<$had | grep -vxFf deploy/$2) || true
+  { cat deploy/$2; [[ -z $own ]] || printf '\n[Service]\n%s\n' "$own"; } | send_text $1 /etc/systemd/system/$2
+}
 send_program() { # where the package's program runs, it replaces that: any other would hide the next package's
   local packaged
   packaged=$(on $1 'test ! -e /usr/lib/systemd/system/bastion-replica.service ||
     { test -e /usr/local/bin/bastion && test ! -L /usr/local/bin/bastion; } || echo yes') || return
   [[ -z $packaged ]] || { tar -c -C bin bastion | send $1 /usr/bin root; return; }
   tar -c -C bin bastion | send $1 /usr/local/bin root &&
-    tar -c -C deploy bastion-{replica,proxy}.service | send $1 /etc/systemd/system root &&
+    send_unit $1 bastion-replica.service && send_unit $1 bastion-proxy.service &&
     on $1 'systemctl daemon-reload && { id bastion >/dev/null 2>&1 || useradd --system --shell /bin/false bastion; }' &&
     on $1 'mkdir -p /etc/bastion/certs /var/lib/bastion && chown bastion: /var/lib/bastion && sync /etc/{,bastion} /var/lib/{,bastion}'
 }
@@ -137,11 +143,22 @@ restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
   echo $CELL >unfinished && sync unfinished . && finish_restore
 }
 start_replica() { enable_unit $1 bastion-replica; }
+redirect_proxy() { # gives it the members' addresses in place of any earlier ones; the cell's id, host names and tunnels stay
+  local settings had identity others
+  settings=$(on $1 'test ! -e /etc/bastion/proxy.yaml || cat /etc/bastion/proxy.yaml') || return
+  had=$(awk '/^[^-# \t\r]/ { keep = /^cell *:/ } keep' <<<$settings | sed -E 's/^cell *:|#.*//g; s/@/@ /; s/(^|\s)\[|\](\s|$)/ /g' | tr -s ' ,\t\r\42\47' '\n')
+  [[ -n $had ]] || return 0
+  identity=$(sed -nE "/^[0-9a-fA-F]{16}@/!s/.*@/$CELL@/; /@/p" <<<$had)
+  others=$(grep -vxF "$(addresses | tr , '\n')" <<<$had | sed -nE '/^[0-9.]+:7400$/d; /^[^:]+:[0-9]+$/s/^/,/p' | tr -d '\n')
+  awk -v line="cell: $identity$(addresses)$others" '/^[^-# \t\r]/ { drop = /^cell *:/; if (drop) print line } !drop' <<<$settings |
+    send_text $1 /etc/bastion/proxy.yaml
+}
 restart_proxy() { on $1 'systemctl restart bastion-proxy'; }
 only_finish() { echo "$(<unfinished) may have taken writes, so do not restore again: mend what failed, and run finish_restore" >&2; false; }
 finish_restore() { # starts the cell that restore_all has founded; it is safe to repeat
   [[ -s unfinished ]] && CELL=$(<unfinished) || { echo "no restore has come as far as starting its cell, or it is finished" >&2; return 1; }
-  each start_replica $REPLICAS && each restart_proxy $PROXIES && each ready $REPLICAS $PROXIES && cell_answers ||
+  each start_replica $REPLICAS && each redirect_proxy $PROXIES && each restart_proxy $PROXIES &&
+    each ready $REPLICAS $PROXIES && cell_answers ||
     { only_finish; return; }
   rm unfinished && sync .
 }
@@ -175,6 +192,22 @@ best_of() {
 
 install_replica() {
   is_stopped $1 && send_program $1 && send_certs $1 && send_config $1 && on $1 "$AS_REPLICA init $PLAN" && enable_unit $1 bastion-replica
+}
+replace_disk() { # MACHINE; sets its data aside, on the disk that it is on, and starts it on an empty directory
+  on $1 "grep -qxF 'cell-name: $CELL' /etc/bastion/replica.yaml || { echo 'its cell is not $CELL' >&2; exit 1; }" && has_usual_data $1 &&
+    on $1 "cd /var/lib/bastion && dir=\$(realpath -e $CELL) && bad=bad.$(date +%s) || exit
+      ! mountpoint -q \$dir || { echo \"\$dir is a whole disk: stop the replica, mount an empty one there for the user bastion, and start it\" >&2; exit 1; }
+      systemctl stop bastion-replica && if test -L $CELL
+      then mv -T \$dir \$dir.\$bad && ln -s \$dir.\$bad \$bad && mkdir -m 700 \$dir && chown bastion: \$dir && sync \$dir/..
+      else mv -T $CELL \$bad
+      fi && sync . && systemctl restart bastion-replica"
+}
+replace_member() { # OLD NEW [FLAG...]; it looks for itself whether that is done, since a cell below version 7 has no record of it
+  local shown
+  shown=$(bastion status --timeout 10m) || return
+  ! grep -q "^$1 " <<<$shown && grep -qE "^$2 +\S+ +(master|follower) " <<<$shown &&
+    [[ $(bastion member remove $1 --timeout 10m 2>&1) == *"has no member \"$1\""* ]] || # which waits until the swap is durable
+    bastion member replace $1 $2=${IP[$2]}:7400 --timeout 10m "${@:3}"
 }
 upgrade_server() { send_program $BASTION_SERVER_HOST && on $BASTION_SERVER_HOST "systemctl restart bastion-$BASTION_SERVER_ROLE"; } # for bastion roll
 

@@ -48,3 +48,54 @@ func TestRunbookUpgradesThePackagesProgramWhereThatRuns(t *testing.T) {
 		send_program r1; find machines/r1 -type f >>$DONE`)
 	wantDone(t, done, map[string]bool{"usr/bin/bastion": true, "usr/local/bin/bastion": false, "etc/systemd/system/bastion": false})
 }
+
+func TestUpgradeKeepsTheEnvironmentOfAUnit(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install; unit=machines/r1/etc/systemd/system/bastion-replica.service
+		sed -i '/^Type=/a Environment=BASTION_RAISE_AFTER=never' $unit; job Upgrade; job Upgrade; cp $unit $DONE`)
+	if want := readText(t, "deploy/bastion-replica.service") + "\n[Service]\nEnvironment=BASTION_RAISE_AFTER=never\n"; done != want {
+		t.Errorf("the unit is:\n%s", done)
+	}
+}
+
+func TestRestoreLeadsTheProxiesToTheNewCell(t *testing.T) {
+	t.Parallel()
+	for had, want := range map[string]string{
+		`\n  - 10.9.9.9:7400\n  - lb:7400`:        "",
+		` "prod@10.9.9.9:7400, lb:7400" # ours`:   "prod.1@",
+		` 0123456789abcdef@10.9.9.9:7400,lb:7400`: "0123456789abcdef@",
+	} {
+		done := typeIn(t, `REPLICAS=r1; each send_program r1 p1; printf 'cell:`+had+`\nzone: east\n' | send_text p1 /etc/bastion/proxy.yaml
+			echo >prod.backup; job Restore; cp machines/p1/etc/bastion/proxy.yaml $DONE`)
+		if done != "cell: "+want+"10.0.0.1:7400,lb:7400\nzone: east\n" {
+			t.Errorf("%s has become:\n%s", had, done)
+		}
+	}
+}
+
+func TestReplacedDiskStaysWhereItsLinkLeads(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install; on r2 'cd /var/lib && mv bastion/prod disk && ln -s ../disk bastion/prod && touch disk/log'
+		job Replace a disk && cd machines/r2/var/lib/bastion && echo $(readlink prod) $(ls prod/ || echo gone), $(ls bad.*/) >$DONE`)
+	if done != "../disk , log\n" {
+		t.Errorf("got %s", done)
+	}
+}
+
+func TestReplacingAMountedDiskStopsNothing(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install; mountpoint() { :; }; export -f mountpoint; job Replace a disk 2>>$DONE`)
+	wantDone(t, done, map[string]bool{"mount an empty one": true, "systemctl stop": false})
+}
+
+// Below cell version 7, "member replace" cannot tell a repeat from a mistake, and refuses.
+func TestReplacementIsFinishedThoughTheCellHasNoRecordOfIt(t *testing.T) {
+	t.Parallel()
+	const start = `install; eval "plain_$(declare -f bastion)"
+		bastion() { [[ $1 != member ]] || { echo "cell prod has no member \"$3\"" >&2; return 1; }; plain_bastion "$@"; }
+		`
+	for members, isWanted := range map[string]bool{`r6 a:1 follower 9`: true, `r6 a:1 learner 9`: false, `r5 b:1 unreachable 0\nr6 a:1 follower 9`: false} {
+		done := typeIn(t, start+`ANSWERS=$'cell prod: master r1\n`+members+`\n'; job Replace a replica`)
+		wantDone(t, done, map[string]bool{"certs revoke r5": isWanted})
+	}
+}
