@@ -47,9 +47,9 @@ func (d discovery[T]) follow(ctx context.Context, g *globals, c *bastion.Client,
 	return last
 }
 
-// asOneItem quotes an address that would otherwise be read as several.
+// asOneItem quotes an address that would otherwise be read as several, as an error, or as quoted.
 func asOneItem(address, separators string) string {
-	if strings.ContainsAny(strings.TrimSuffix(address, "\n"), separators) {
+	if strings.ContainsAny(strings.TrimSuffix(address, "\n"), separators) || strings.IndexAny(address, `?"`) == 0 {
 		return strconv.Quote(address)
 	}
 	return strings.TrimSuffix(address, "\n")

@@ -49,7 +49,8 @@ func readNoOctal(cmd *cobra.Command) {
 type decimal struct{ pflag.Value }
 
 func (d decimal) Set(text string) error {
-	if n, err := strconv.ParseUint(text, 10, 64); err == nil {
+	digits := strings.ReplaceAll(strings.TrimPrefix(text, "+"), "_", "")
+	if n, err := strconv.ParseUint(digits, 10, 64); err == nil {
 		text = strconv.FormatUint(n, 10)
 	}
 	return d.Value.Set(text)

@@ -14,6 +14,24 @@ func TestANumberWithLeadingZerosIsDecimal(t *testing.T) {
 	}
 }
 
+func TestNoNumberIsReadAsOctal(t *testing.T) {
+	for _, typed := range []string{"0_10", "01_0", "+010"} {
+		cmd, _, _ := newRoot(&printer{}).Find([]string{"dev"})
+		err := cmd.ParseFlags([]string{"--port", typed})
+		if got := cmd.Flags().Lookup("port").Value.String(); err != nil || got != "10" {
+			t.Errorf("%s is read as %s: %v", typed, got, err)
+		}
+	}
+}
+
+func TestNoAddressPassesForAnErrorOrForAnother(t *testing.T) {
+	for address, want := range map[string]string{"? x": `"? x"`, `"a\nb"`: `"\"a\\nb\""`, "a?b": "a?b"} {
+		if got := asOneItem(address, "\n"); got != want {
+			t.Errorf("%q is printed as %s", address, got)
+		}
+	}
+}
+
 func TestOneAddressIsNeverPrintedAsTwo(t *testing.T) {
 	members := []string{"a:1", "b:1 c:1", "d:1\ne:1"}
 	for oneLine, want := range map[bool]string{true: `a:1 "b:1 c:1" "d:1\ne:1"`, false: "a:1\nb:1 c:1\n" + `"d:1\ne:1"`} {

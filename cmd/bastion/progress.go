@@ -19,12 +19,25 @@ const (
 // withProgress runs long work under one line that says what it is doing and for
 // how long, and that is gone when it returns. Only a terminal is shown that.
 func withProgress[T any](work func(admin.Progress) (T, error)) (T, error) {
-	if !term.IsTerminal(int(os.Stderr.Fd())) || os.Getenv("TERM") == "dumb" {
+	if !showsProgress() {
 		return work(nil)
 	}
 	line := &progressLine{began: time.Now()}
 	defer line.erase()
 	return work(line.set)
+}
+
+func showsProgress() bool {
+	return term.IsTerminal(int(os.Stderr.Fd())) && os.Getenv("TERM") != "dumb"
+}
+
+// sayDuringProgress prints a line that stays.
+func sayDuringProgress(text string) {
+	text = "bastion: " + text
+	if showsProgress() {
+		text = eraseLine + text
+	}
+	fmt.Fprintln(os.Stderr, text)
 }
 
 type progressLine struct {

@@ -106,6 +106,9 @@ func readExport(file string) (_ *transfer.Export, err error) {
 }
 
 func (g *globals) importTree(root string, export *transfer.Export, options transfer.Options) error {
+	options.OnWhole = func(note string) {
+		sayDuringProgress("every node is imported, so do not import again; deleting " + note)
+	}
 	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (written int, _ error) {
 		return export.Import(ctx, c, root, options, progress)
 	})

@@ -97,17 +97,29 @@ func (g *globals) removeTree(root string, guards []bastion.WriteOption) error {
 		deleted := 0
 		for ops := range slices.Chunk(below, pb.MaxOps-1) {
 			if err := deleteAll(ctx, c, bastion.OpCheck(root, guards...), ops); err != nil {
-				return 0, fmt.Errorf("%w; part of %s may have been deleted", err, root)
+				return 0, withHidden(fmt.Errorf("%w; part of %s may have been deleted", err, root), tree)
 			}
 			deleted += len(ops)
 			progress("deleted %d of %d", deleted, tree.Len())
 		}
-		return c.Delete(ctx, root, guards...)
+		revision, err := c.Delete(ctx, root, guards...)
+		if err != nil && deleted > 0 {
+			err = fmt.Errorf("%w; part of %s may have been deleted", err, root)
+		}
+		return revision, withHidden(err, tree)
 	})
 	if err != nil {
 		return err
 	}
 	return g.printChange(root, revision)
+}
+
+// withHidden adds the likely reason why a directory of the tree is not empty.
+func withHidden(err error, tree bastion.Tree) error {
+	if errors.Is(err, bastion.ErrNotEmpty) && tree.Unreadable > 0 {
+		return fmt.Errorf("%w; nodes that you may not read: %d", err, tree.Unreadable)
+	}
+	return err
 }
 
 // deleteAll makes deletions in one transaction. If a node has gone already, or they are too much for one, it makes them singly.

@@ -128,7 +128,12 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 		if err != nil {
 			return 0, fmt.Errorf("nothing was imported: %w", err)
 		}
-		written, err = to.commitAll(batches, func(ops []*pb.Op) (uint64, error) { return Commit(ctx, c, ops) }, progress)
+		written, err = to.commitAll(batches, func(ops []*pb.Op) (uint64, error) {
+			if o.OnWhole != nil && ops[0].Kind == pb.Op_DELETE { // an import deletes nothing but its note
+				o.OnWhole(ops[0].Path)
+			}
+			return Commit(ctx, c, ops)
+		}, progress)
 		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
 			break
 		}

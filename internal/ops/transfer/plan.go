@@ -19,6 +19,10 @@ type Options struct {
 	Overwrite        bool // contents and ACLs that differ
 	IgnoreACLs       bool
 	RenameSequential bool // files, so that they sort before all that any cell makes
+
+	// OnWhole, if set, is called when only the note is left to delete. After that nothing in the cell
+	// keeps another run from serving items twice, so the operator must be told first.
+	OnWhole func(note string)
 }
 
 // A planned node is one as the steps so far will leave it.
