@@ -17,7 +17,7 @@ from concurrent import futures
 from types import TracebackType
 from typing import NamedTuple, TypeVar
 
-from . import _clock, _threads, errors, op
+from . import _clock, _log, _threads, errors, op
 from ._core import messages
 from ._core.calls import Result
 from ._core.lease import State
@@ -66,8 +66,8 @@ def _read_leader(client: Client, path: str, timeout: float | None = None) -> Lea
 def follow(client: Client, path: str) -> Iterator[Leader | None]:
     """Yield the current leader, now and whenever that changes. It may skip a short term, but never the latest.
 
-    It yields None while there is no leader, and also while this client cannot know: in jeopardy, and from
-    an expiry until client.recover has another session. It ends when the client is closed.
+    It yields None while there is no leader, and also while this client cannot know: in jeopardy, without the right
+    to read, and from an expiry until client.recover has another session. It ends when the client is closed.
     """
     return _leaders(_in_each_session(client, lambda session: _read_leaders(session, path)))
 
@@ -83,7 +83,12 @@ def _read_leaders(client: Client, path: str) -> Iterator[Leader | None | errors.
 
 
 def _leaders(states: Iterator[Leader | None | errors.Error]) -> Iterator[Leader | None]:
-    return _changes(state if isinstance(state, Leader) else None for state in states)
+    def leader(state: Leader | None | errors.Error) -> Leader | None:
+        if isinstance(state, errors.PermissionDenied):
+            _log.logger.warning("no leader can be known: %s", state)
+        return state if isinstance(state, Leader) else None
+
+    return _changes(map(leader, _changes(states)))
 
 
 class Term:

@@ -2,8 +2,8 @@
 
 Each loop yields the present state and then each change. It may merge changes, but never misses the latest.
 Where there is no value it yields an Error, which may pass: NotFound, IsDir or NotDir for what is at the path, and
-Jeopardy or Expired while the client cannot know. A loop ends when the client is closed. It raises
-PermissionDenied if the right to read is lost, and Invalid if another cell has taken this one's place.
+Jeopardy, Expired or PermissionDenied while the client cannot know. A loop ends when the client is closed.
+It raises Invalid if another cell has taken this one's place.
 """
 
 import contextlib
@@ -45,19 +45,19 @@ def _reads(client: Client, path: str, name: str, read: Callable[[str], T]) -> It
     def state() -> T | errors.Error:
         try:
             return read(path)
-        except (errors.NotFound, errors.IsDir, errors.NotDir, errors.Conflict, errors.Jeopardy) as e:
+        except (errors.NotFound, errors.IsDir, errors.NotDir, errors.Conflict, errors.Jeopardy, errors.PermissionDenied) as e:
             return e
 
     check_path(path)
     while True:
-        with contextlib.suppress(errors.LimitExceeded), Watcher(client._driver, path, name) as watcher:
+        with contextlib.suppress(errors.LimitExceeded, errors.PermissionDenied), Watcher(client._driver, path, name) as watcher:
             watcher._begin()  # client.watch would wait in silence for an outage to end
             while True:
                 before = lease()
                 yield state()
                 while not watcher.get(POLL) and lease() == before:
                     pass
-        client.lease(after=client.lease())  # while a quota allows no watch, read and try again at each renewal
+        client.lease(after=client.lease())  # while a quota or an ACL allows no watch, read and try again at each renewal
 
 
 def _in_each_session(client: Client, states: Callable[[Client], Iterable[T | errors.Error]]) -> Iterator[T | errors.Error]:

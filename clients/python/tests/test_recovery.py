@@ -101,6 +101,21 @@ class RecoveryTest(unittest.TestCase):
             self.cell.connect().write("/refused", "new")
             self.assertEqual(next(state for state in files if isinstance(state, bastion.File)).text, "new")
 
+    def test_loops_outlast_a_time_without_the_right_to_read(self):
+        admin, alice = self.cell.connect(), self.cell.connect(principal="alice")
+        admin.mkdir("/shut")
+        admin.set_acl("/shut", bastion.ACL("*"))
+        election.campaign(admin, "/shut", "here")
+        (path,) = (f"/shut/{entry.name}" for entry in admin.list("/shut").entries)
+        files, leaders = follow.file(alice, path), election.follow(alice, "/shut")
+        for _ in range(2):
+            self.assertEqual((next(files).text, next(leaders).address), ("here", "here"))
+            admin.set_acl(path, bastion.ACL(""))
+            self.assertIsInstance(next(files), bastion.PermissionDenied)
+            with self.assertLogs("bastion", "WARNING"):
+                self.assertIsNone(next(leaders))
+            admin.set_acl(path, bastion.ACL("*"))
+
     def test_recovery_outlasts_a_want_of_descriptors(self):
         client = self.cell.connect()
         self.addCleanup(client.close)
