@@ -3,6 +3,7 @@ package dialer
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"syscall"
@@ -23,9 +24,10 @@ var errOutdated = errors.New("the server answered a hello that is out of date")
 
 // An attempt is a connection that the core has asked for, and has yet to use or close.
 type attempt struct {
-	dialer *Dialer
-	id     dial.ID
-	cancel context.CancelFunc
+	dialer  *Dialer
+	id      dial.ID
+	cancel  context.CancelFunc
+	isProbe bool
 
 	mayGreet chan struct{} // is closed when the handshake may begin
 	hello    *pb.Hello     // is filled in by then
@@ -46,6 +48,10 @@ func Paced(connect wire.Dialer) wire.Dialer {
 			return nil, err
 		}
 		a := ctx.Value(attemptKey{}).(*attempt)
+		if a.isProbe {
+			a.probe(ctx, nc)
+			return nil, net.ErrClosed
+		}
 		remote := addr
 		if tcp, ok := nc.RemoteAddr().(*net.TCPAddr); ok {
 			remote = tcp.String()
@@ -61,6 +67,18 @@ func Paced(connect wire.Dialer) wire.Dialer {
 	}
 }
 
+// probe closes the connection. It learns nothing from one that cannot be half closed.
+func (a *attempt) probe(ctx context.Context, nc net.Conn) {
+	defer nc.Close()
+	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+	if half, ok := nc.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
+		return
+	}
+	if _, err := nc.Read(make([]byte, 1)); err == nil || errors.Is(err, io.EOF) {
+		a.dialer.step(func(clock.Instant) { a.dialer.core.Awake(a.id) })
+	}
+}
+
 // do is used under d.mu.
 func (d *Dialer) do(action dial.Action) {
 	i := slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.id == action.Attempt })
@@ -72,6 +90,11 @@ func (d *Dialer) do(action dial.Action) {
 		a := &attempt{dialer: d, id: action.Attempt, cancel: cancel, mayGreet: make(chan struct{}), hello: d.transport.Hello()}
 		d.attempts = append(d.attempts, a)
 		d.tasks.Go(func() { a.run(ctx, action.Addr) })
+	case dial.Probe:
+		ctx, cancel := context.WithTimeout(d.ctx, dial.LongestAttempt)
+		a := &attempt{dialer: d, id: action.Attempt, cancel: cancel, isProbe: true}
+		d.attempts = append(d.attempts, a)
+		d.tasks.Go(func() { _, _ = d.transport.Dial(context.WithValue(ctx, attemptKey{}, a), action.Addr) }) // Paced does the rest, and fails
 	case dial.Greet:
 		hello := d.attempts[i].hello
 		hello.Cell = action.Cell

@@ -1,5 +1,6 @@
 """Keeps a session on one connection after another. It belongs to the driver's thread."""
 
+import contextlib
 import logging
 import selectors
 import socket
@@ -14,7 +15,8 @@ from ._core.connector import Connector
 from ._core.pace import Attempt, Verb
 from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
-from ._steps import Steps, Wait
+from ._descriptors import has_spare_descriptor
+from ._steps import Steps, Wait, when_ready
 
 # A server checks what a hello says has been seen of the cell (R2). For so long that stands, though the client has since seen more.
 FRESH_HELLO = 4 * SECOND
@@ -121,6 +123,8 @@ class Link:
             verb, attempt = action
             if verb is Verb.CONNECT:
                 self._tasks[attempt] = self._attempt(attempt), Wait(until=0)
+            elif verb is Verb.PROBE:
+                self._tasks[attempt] = self._probe(attempt), Wait(until=0)
             elif verb is Verb.GREET and attempt in self._tasks:
                 steps, wait = self._tasks[attempt]
                 self._tasks[attempt] = steps, wait._replace(until=0)
@@ -139,6 +143,16 @@ class Link:
         if self._transport.dialer:
             return (yield from call_dialer(self._transport.dialer, target, (attempt.ends_at - attempt.since) / SECOND, self._wake))
         return (yield from _hosts.dial(target, self._wake))
+
+    def _probe(self, attempt: Attempt) -> Steps[None]:
+        if not has_spare_descriptor():
+            return
+        # The application's dialer may raise anything. A probe that fails shows nothing, and the connector ends it in its time.
+        with contextlib.suppress(Exception), contextlib.closing((yield from self._dial(attempt))) as sock:
+            sock.setblocking(False)
+            sock.shutdown(socket.SHUT_WR)
+            yield from when_ready(sock, selectors.EVENT_READ, lambda: sock.recv(1), (attempt.ends_at - attempt.since) / SECOND)
+            self._connector.awake(attempt)
 
     def _attempt(self, attempt: Attempt) -> Steps[None]:
         def await_hello(remote: str) -> Steps[messages.Hello]:

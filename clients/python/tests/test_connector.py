@@ -13,8 +13,6 @@ from bastion._core.monitor import Search
 from bastion._core.pace import Verb
 from bastion._core.protocol import SECOND, Code
 
-from . import knownbug
-
 OURS = m.Welcome(cell="cell", cell_id=1, replicas=[m.Address("r:1")])
 OTHER = m.Welcome(cell="cell", cell_id=2, error=m.Error(Code.INVALID, "this is another cell"))
 
@@ -88,6 +86,8 @@ class ConnectorTest(unittest.TestCase):
                 self.connector.connected(self.now, attempt, attempt.address)
             elif verb is Verb.CONNECT and refuses:
                 self.connector.failed(self.now, attempt, ConnectionRefusedError())
+            elif verb is Verb.PROBE and attempt.address in servers and not (delays or {}).get(attempt.address):
+                self.connector.awake(attempt)
             elif verb is Verb.GREET:
                 self.greeted += 1
                 due[attempt] = self.now + int((delays or {}).get(attempt.address, 0) * SECOND)
@@ -160,10 +160,9 @@ class ConnectorTest(unittest.TestCase):
         for strays in 1, 2, 3, 4:
             self.assertEqual(self.first_cell_in_time([(2, 0)] * strays + [(1, 4.5)] * 5)[0], 1)
 
-    def test_known_issue_a_new_client_waits_for_each_hung_address_until_one_answers(self):
-        _, took = self.first_cell_in_time([(1, 3600)] * 6 + [(1, 0)] * 3)
-        with knownbug.expect(self):
-            self.assertLess(took, 5)
+    def test_a_new_client_finds_the_addresses_that_are_not_hung(self):
+        _, took = self.first_cell_in_time([(1, 3600)] * 6 + [(1, 0)] * 3, "cell@")
+        self.assertLess(took, 5)
 
     def test_each_server_behind_a_name_is_counted(self):
         ours, stray = m.Welcome(cell="cell", cell_id=1), m.Welcome(cell="cell", cell_id=2)

@@ -24,9 +24,11 @@ from bastion import _clock, _connection, _hosts, _threads, aio, election, op
 from bastion._connection import Connection, _framed, _size
 from bastion._core import codec, pace
 from bastion._core import messages as m
+from bastion._core.addresses import AddressBook
 from bastion._core.endpoints import Table
 from bastion._core.protocol import SECOND, OpKind
 from bastion._driver import Driver, Outcome
+from bastion._link import Transport
 
 from .cell import PATIENCE, eventually
 
@@ -441,6 +443,22 @@ class DriverTest(unittest.TestCase):
         short = m.Leases(session=4 * SECOND, cache=SECOND, grace=LEASES.grace)
         self.cell.send(renewal=m.Renewal(self.client._driver.session.leases.last_keep_alive, short))
         eventually(lambda: self.client._driver.connector._effort.quick_wait == SECOND // 2)
+
+    def test_probes_find_the_one_server_that_runs(self):
+        hung, running, dialled = socket.create_server(("127.0.0.1", 0)), socket.create_server(("127.0.0.1", 0)), []
+
+        def dial(target, _):
+            dialled.append(target)
+            return socket.create_connection((running if dialled[8:9] == [target] else hung).getsockname())
+
+        book = AddressBook([f"s{i}:1" for i in range(9)], bastion.Placement.SPREAD)
+        with hung, running:
+            driver = Driver(book, Transport(dial, None, None), cache_bytes=0, lease=0, grace=0)
+            self.addCleanup(driver.abandon)
+            running.settimeout(PATIENCE)
+            for is_probe in True, False:
+                with running.accept()[0] as sock:
+                    self.assertEqual(sock.recv(1) == b"", is_probe)
 
     def test_a_change_that_times_out_has_an_unknown_outcome(self):
         def sleep_once_it_is_sent():

@@ -62,6 +62,7 @@ class Run:
 
     def reset(self):
         self.served_by, self.refusal, self.dialled, self.handshakes, self.open, self.most_open = None, None, [], 0, set(), 0
+        self.probes = 0
 
     def args(self, word, otherwise=""):
         return self.lines[word][0] if word in self.lines else otherwise.split()
@@ -103,7 +104,8 @@ class Run:
             self.after(MILLISECOND, lambda: self.connector.resolved(self.now, action, self.hosts[action]))
         else:
             verb, attempt = action
-            {Verb.CONNECT: self.connect, Verb.GREET: self.greet, Verb.CLOSE: self.open.discard, Verb.USE: self.use}[verb](attempt)
+            verbs = {Verb.CONNECT: self.connect, Verb.GREET: self.greet, Verb.CLOSE: self.open.discard, Verb.USE: self.use, Verb.PROBE: self.probe}
+            verbs[verb](attempt)
 
     def fault_of(self, server):
         if self.is_prelude:
@@ -127,6 +129,12 @@ class Run:
             self.after(wait, lambda: self.connector.failed(self.now, attempt, ConnectionRefusedError()))
         elif self.kind_of(attempt) != "drops":
             self.after(wait, lambda: self.connector.connected(self.now, attempt, attempt.address))
+
+    def probe(self, attempt):
+        self.probes += 1
+        fault = self.faults[attempt] = self.fault_of(self.servers[attempt.address])
+        if self.kind_of(attempt) not in ("refuses", "drops", "hung", "killed") or fault.get("probe") == "answered":
+            self.after(2 * max(seconds(fault.get("connect", 0)), MILLISECOND), lambda: self.connector.awake(attempt))
 
     def greet(self, attempt):
         self.handshakes += 1
@@ -179,7 +187,7 @@ class Run:
     def has_passed(self):
         by = self.args("served")[1:] or ["*"]
         is_served = self.served_by and fits(self.served_by, by) if "served" in self.lines else not self.served_by
-        counts = {"dials": len(self.dialled), "handshakes": self.handshakes, "open": self.most_open}
+        counts = {"dials": len(self.dialled), "handshakes": self.handshakes, "open": self.most_open, "probes": self.probes}
         is_sparing = all(count <= float(self.args(word, "inf")[0]) for word, count in counts.items())
         is_sparing &= not any(fits(server, self.args("spares")) for server in self.dialled)
         return is_served and is_sparing and bool(self.refusal) == ("refused" in self.lines)

@@ -9,6 +9,7 @@
 //
 //   - book.go has the addresses that are known, and table.go ranks the servers behind them;
 //   - pace.go begins and ends attempts, and answer.go judges what comes of them;
+//   - probe.go finds the servers that run among many that have hung;
 //   - goal.go has the reasons to dial while there is a connection;
 //   - vote.go greets servers for a Census, which says which cell is meant (P13);
 //   - refusal.go says when to give up.
@@ -72,6 +73,7 @@ const (
 	Greet                   // make the handshake, and call Answered or Failed
 	Close                   // end the attempt, of which nothing more need be reported
 	Use                     // use its connection, in place of any other
+	Probe                   // connect to Addr, close our half, and call Awake if the server closes its own
 )
 
 // An Action is what a Dialer asks of its driver. Each attempt ends with one Close or one Use.
@@ -131,6 +133,7 @@ type effort struct {
 	crowdWait  time.Duration // between handshakes, once servers have shown that they have too many
 	lag        time.Duration // see RanLate
 	stalls     int           // handshakes that have been silent for a turn
+	hasProbed  bool
 	useless    int           // handshakes that have ended, and come to nothing
 	pauseUntil clock.Instant // no connection is begun before then
 	awaited    string        // the name whose look-up ends that pause, if any

@@ -26,7 +26,7 @@ func greetings(d *Dialer, now clock.Instant) (begun []Action, closed []ID) {
 			begun = append(begun, a)
 		case Close:
 			closed = append(closed, a.Attempt)
-		case LookUp, Use:
+		case LookUp, Use, Probe:
 		}
 	}
 	return begun, closed

@@ -19,10 +19,11 @@ func expectToFail(t *testing.T, text string) {
 	})
 }
 
-func TestKnownIssueManyHungServersHoldASessionForOverFiveSeconds(t *testing.T) {
+// A relay before each closes a probe's connection itself.
+func TestKnownIssueManyHungServersBehindRelaysHoldASessionForOverFiveSeconds(t *testing.T) {
 	expectToFail(t, `proxies 8
 		fault p0 r* refuses
-		fault p[1-6] hung
+		fault p[1-6] hung probe=answered
 		served 5 p7`)
 }
 
@@ -44,13 +45,4 @@ func TestKnownIssueCrowdedServersKeepANewClientFromOneThatIsWell(t *testing.T) {
 	expectToFail(t, `when new
 		fault p[0-4] hangs-up greet=0.7
 		served 5`)
-}
-
-func TestKnownIssueShortLeaseEndsBeforeAClientPassesMostServers(t *testing.T) {
-	expectToFail(t, `proxies 3
-		sticky
-		lease 3
-		fault p[12] r[012] hung
-		fault p0 no-master
-		served 3 r*`)
 }

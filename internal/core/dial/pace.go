@@ -20,7 +20,8 @@ const (
 	connecting stage = iota
 	queued           // it has a connection, and waits until another handshake may begin
 	greeting
-	held // it has an answer, and waits for the vote
+	held    // it has an answer, and waits for the vote
+	probing // it will make no handshake
 )
 
 // An attempt is one connection, from when it is begun until it is used or closed.
@@ -74,7 +75,7 @@ func (d *Dialer) advance(now clock.Instant) {
 		if e.isDue(now, a.lateAt()) {
 			e.noteLate(a)
 		}
-		if e.isDue(now, a.since.Add(turn)) {
+		if a.stage != probing && e.isDue(now, a.since.Add(turn)) {
 			e.noteTurnOver(a)
 		}
 		if e.isDue(now, a.endsAt) {
@@ -225,10 +226,13 @@ func (d *Dialer) rank(now clock.Instant, p *endpoint) (rank int, ok bool) {
 		rank = 1
 	}
 	if e.attemptAt(p.server, greeting) != nil {
-		return rank + 4, e.isDue(now, e.repeatHandshakeAt())
+		return rank + 8, e.isDue(now, e.repeatHandshakeAt())
 	}
 	if !e.isUrgent(p) {
 		rank += 2
+	}
+	if !p.isAwake {
+		rank += 4
 	}
 	return rank, true
 }
@@ -253,11 +257,8 @@ func (d *Dialer) connect(now clock.Instant, p *endpoint) {
 	p.triedAt = now
 	p.dueAt = now.Add(redialAfter)
 	p.isWanted = false
-	to := p.server
-	if to == address.Canonical(p.addr) {
-		to = p.addr // an application's dialer may go by the spelling
-	}
-	d.ask(Action{Verb: Connect, Attempt: d.lastID, Addr: to})
+	p.isAwake = false
+	d.ask(Action{Verb: Connect, Attempt: d.lastID, Addr: p.addrToDial()})
 }
 
 // connectTimeoutAt returns how long a new connection to a server has to be made.
@@ -305,6 +306,7 @@ func (d *Dialer) greet(now clock.Instant, a *attempt) {
 	}
 	needsLists := id == 0 && !d.effort.given.Identity.IsID()
 	d.ask(Action{Verb: Greet, Attempt: a.id, Cell: d.cell.name, Zone: d.caller.Zone, CellID: id, WantsAllProxies: needsLists})
+	d.probeOthers(now, a)
 }
 
 // attempt returns nil for one that has ended.
@@ -367,6 +369,9 @@ func (d *Dialer) noteUseless(now clock.Instant, p *endpoint) {
 func (d *Dialer) noteCrowd(now clock.Instant, p *endpoint) {
 	e, longest := d.effort, longestCrowdWait
 	if d.hasSession {
+		if !slices.ContainsFunc(e.endpoints, func(p endpoint) bool { return p.isMember && p.hasHadTurn }) {
+			e.misses += stalledMisses - 1 // with the wait that follows, it takes as long as a stalled handshake
+		}
 		d.noteUseless(now, p)
 		longest = min(longest/2, cmp.Or(d.caller.Lease/crowdWaitsPerLease, longest))
 	} else {

@@ -17,6 +17,9 @@ const (
 	// hung replicas within P10's 5 s. Each later one does so for half as long again, up to longestWait.
 	quickHandshakes = 4
 	longestWait     = 3 * turn
+	// Once so many servers have let a hello wait for its turn, it probes at most maxProbes others.
+	silentBeforeProbes = 2
+	maxProbes          = 16
 	// A session whose lease is too short for those turns waits only such a part of it.
 	handshakesPerLease = 8
 	// A crowded server spends time even on the hellos that it drops. Each that does so doubles the waits, up to this.

@@ -37,6 +37,7 @@ type result struct {
 	refusal              error
 	dialled              []string
 	handshakes, mostOpen int
+	probes               int
 }
 
 type event struct {
@@ -159,6 +160,8 @@ func (r *run) do(a Action) {
 		r.after(time.Millisecond, func() { r.dialer.Resolved(r.now, a.Addr, r.addrs(r.scenario["host"][i][1:]...)) })
 	case Connect:
 		r.connect(a)
+	case Probe:
+		r.probe(a)
 	case Greet:
 		r.greet(a, c)
 	case Close:
@@ -211,6 +214,15 @@ func (r *run) connect(a Action) {
 			r.dialer.Connected(r.now, a.Attempt, a.Addr)
 		}
 	})
+}
+
+func (r *run) probe(a Action) {
+	port, _ := strconv.Atoi(strings.TrimPrefix(a.Addr, "10.0.0.1:"))
+	r.probes++
+	fault := r.faultOf(r.servers[port-1])
+	if !slices.Contains([]string{"refuses", "drops", "hung", "killed"}, r.kindOf(&conn{fault: fault})) || fault["probe"] == "answered" {
+		r.after(2*max(seconds(fault["connect"]), time.Millisecond), func() { r.dialer.Awake(a.Attempt) })
+	}
 }
 
 func (r *run) greet(a Action, c *conn) {

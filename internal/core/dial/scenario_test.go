@@ -77,7 +77,7 @@ func (s scenario) check(r result) error {
 		by := s.args("served", "")[1:]
 		ok = r.refusal == nil && r.servedBy != "" && (len(by) == 0 || fits(r.servedBy, by))
 	}
-	for word, count := range map[string]int{"dials": len(r.dialled), "handshakes": r.handshakes, "open": r.mostOpen} {
+	for word, count := range map[string]int{"dials": len(r.dialled), "handshakes": r.handshakes, "open": r.mostOpen, "probes": r.probes} {
 		ok = ok && count <= s.number(word, count)
 	}
 	if !ok || slices.ContainsFunc(r.dialled, func(server string) bool { return fits(server, s.args("spares", "")) }) {

@@ -40,6 +40,14 @@ type endpoint struct {
 	isWanted          bool // a search or a move has yet to try it
 	isDown            bool // its latest attempt failed at once, or it is a member and that failed or made no connection
 	wasUseless        bool // it has let us in, and that came to nothing
+	isAwake           bool // it has answered a probe since it was last tried
+}
+
+func (p *endpoint) addrToDial() string {
+	if p.server == address.Canonical(p.addr) {
+		return p.addr // an application's dialer may go by the spelling
+	}
+	return p.server
 }
 
 // A table has the servers that a caller may dial, and how each has fared.
@@ -125,6 +133,7 @@ func (t *table) carryOver(server, name, first string, rng *rand.PCG) endpoint {
 	} else if parent := t.lookFor(name); parent != nil {
 		p.order = parent.order&byName | p.order&^byName
 		p.isWanted = parent.isWanted
+		p.isAwake = parent.isAwake
 	}
 	if isIPv6(server) != isIPv6(first) {
 		p.order |= otherFamily

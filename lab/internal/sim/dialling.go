@@ -56,6 +56,8 @@ func (c *client) runDialer(now clock.Instant) {
 		switch action.Verb {
 		case dial.Connect:
 			c.connect(action)
+		case dial.Probe:
+			c.probe(action)
 		case dial.Greet:
 			a.secret = c.session.Secret()
 			c.later(c.net.transit(c.machine, a.to.machine), func() { c.deliverHello(action, a) })
@@ -69,6 +71,20 @@ func (c *client) runDialer(now clock.Instant) {
 			panic("sim: there are no host names")
 		}
 	}
+}
+
+func (c *client) probe(action dial.Action) {
+	c.attempts[action.Attempt] = &dialAttempt{}
+	i := slices.Index(c.proxyAddrs(), action.Addr)
+	if i < 0 {
+		return
+	}
+	p := c.proxies[i]
+	c.later(2*(c.net.transit(c.machine, p.machine)+c.net.transit(p.machine, c.machine)), func() {
+		if p.up && !p.paused && c.net.reachable(c.machine, p.machine) {
+			c.act(func(clock.Instant) { c.dialer.Awake(action.Attempt) })
+		}
+	})
 }
 
 // connect gets no answer across a partition. The kernel accepts a connection for a process that is paused.

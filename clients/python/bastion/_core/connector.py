@@ -21,6 +21,7 @@ from .dial_params import (
     MOVE_COOLDOWN,
     RECONNECT_JITTER,
     STAGGER,
+    STALLED_MISSES,
     TURN,
 )
 from .endpoints import LAST_RESORT, LONG_AGO, Endpoint, Untrusted
@@ -67,7 +68,7 @@ class Connector:
         self.last_failure = ""  # for people to read
         self._rand = rand
         self._actions: deque[Action] = deque()
-        self._effort = Effort(book, rand, self._actions.append, looks_up=looks_up)
+        self._effort = Effort(book, rand, self._actions.append, self._wants, looks_up=looks_up)
         self._vote: Vote | None = None  # takes the place of the table while there is no telling which cell is meant
         self._has_session = False
         self._lease = lease  # of its session, or zero until granted
@@ -87,7 +88,7 @@ class Connector:
                 self._end_vote(now)
             is_dialling = not self._present or self._has_goal() or e.attempts
             if is_dialling and not self._vote and not self._actions:
-                e.try_best(now, self._wants)
+                e.try_best(now)
         return self._actions.popleft() if self._actions else None
 
     def deadline(self) -> int:
@@ -113,6 +114,12 @@ class Connector:
         if a in self._effort.attempts:
             self._effort.connected(now, a, remote)
 
+    def awake(self, a: Attempt) -> None:
+        """Note that a server has closed the connection of a probe."""
+        if a in self._effort.attempts:
+            self._effort.table.find(a.server).is_awake = True
+            self._effort.end(a)
+
     def failed(self, now: int, a: Attempt, error: Exception) -> None:
         e = self._effort
         if a not in e.attempts:
@@ -133,6 +140,9 @@ class Connector:
         """It may also be a relay before a dead proxy, so a session counts the hang-up toward trying the replicas."""
         longest = LONGEST_CROWD_WAIT
         if self._has_session:
+            table = self._effort.table
+            if not any(other.is_member and other.has_had_turn for other in table.endpoints.values()):
+                table.misses += STALLED_MISSES - 1  # with the wait that follows, it takes as long as a stalled handshake
             self._effort.note_useless(now, p, pauses=self._pauses())
             longest = min(longest // 2, self._lease // CROWD_WAITS_PER_LEASE or longest)
         else:
@@ -276,7 +286,7 @@ class Connector:
             return
         self._effort.close_all()
         if self._present and self._present.was_of_use:
-            self._effort = Effort(self.book, self._rand, self._actions.append, looks_up=self._effort.looks_up)
+            self._effort = Effort(self.book, self._rand, self._actions.append, self._wants, looks_up=self._effort.looks_up)
 
     # Reasons to dial while there is a connection.
 

@@ -8,6 +8,8 @@ REDIAL_AFTER = 2 * TURN
 
 QUICK_HANDSHAKES = 4  # each holds up the next for a turn, and later ones for half as long again
 LONGEST_WAIT = 3 * TURN
+SILENT_BEFORE_PROBES = 2
+MAX_PROBES = 16
 HANDSHAKES_PER_LEASE = 8
 LONGEST_CROWD_WAIT = 8 * TURN
 CROWD_WAITS_PER_LEASE = 3

@@ -39,6 +39,10 @@ class Endpoint:
     is_wanted: bool = False  # a search has yet to try it
     is_down: bool = False  # its latest attempt failed at once, or it is a member and that failed or made no connection
     was_useless: bool = False  # it has let us in, and that came to nothing
+    is_awake: bool = False  # it has answered a probe since it was last tried
+
+    def address_to_dial(self) -> str:
+        return self.address if canonical(self.address) == self.server else self.server
 
 
 @dataclass
@@ -87,6 +91,7 @@ class Table:
             if parent and server not in old:
                 p.order = (*parent.order, _is_ipv6(server) != _is_ipv6(servers[0]), *p.order)
                 p.is_wanted = parent.is_wanted
+                p.is_awake = parent.is_awake
             p.tier = LAST_RESORT
             p.is_member = False
         return [self.endpoints[server] for server in servers if server in self.endpoints]

@@ -16,11 +16,13 @@ from .dial_params import (
     CONNECT_TIMEOUT,
     HANDSHAKE_TIMEOUT,
     LONGEST_WAIT,
+    MAX_PROBES,
     MAX_SLOW_CONNECTS,
     MIN_PAUSE,
     MISSES_BEFORE_REPLICAS,
     QUICK_HANDSHAKES,
     REDIAL_AFTER,
+    SILENT_BEFORE_PROBES,
     STAGGER,
     STALLED_MISSES,
     TURN,
@@ -34,6 +36,7 @@ class Stage(enum.Enum):
     QUEUED = enum.auto()  # it has a connection, and waits until another handshake may begin
     GREETING = enum.auto()
     HELD = enum.auto()  # it has an answer, and waits for the vote
+    PROBING = enum.auto()  # it will make no handshake
 
 
 @dataclass(eq=False)
@@ -67,6 +70,7 @@ class Verb(enum.Enum):
     GREET = enum.auto()  # and call answered or failed
     CLOSE = enum.auto()
     USE = enum.auto()  # in place of any other connection
+    PROBE = enum.auto()  # connect, close our half, and call awake if the server closes its own
 
 
 Action = tuple[Verb, Attempt] | str  # the latter is a name to look up, before a call of resolved
@@ -75,7 +79,10 @@ Action = tuple[Verb, Attempt] | str  # the latter is a name to look up, before a
 class Effort:
     """All the dialling since a connection was last of use."""
 
-    def __init__(self, book: AddressBook, rand: random.Random, ask: Callable[[Action], None], *, looks_up: bool) -> None:
+    def __init__(
+        self, book: AddressBook, rand: random.Random, ask: Callable[[Action], None], wants: Callable[[Endpoint], bool], *, looks_up: bool
+    ) -> None:
+        self._wants = wants  # whether there is reason to dial a server
         self._book = book
         self._rand = rand
         self._ask = ask
@@ -91,6 +98,7 @@ class Effort:
         self._awaited = ""  # the name whose look-up ends that pause
         self.quick_wait = TURN  # between the first handshakes. It is less for a session with a short lease.
         self.crowd_wait = 0  # between handshakes, once servers have shown that they have too many
+        self._has_probed = False
         self._stalls = 0  # handshakes that have been silent for a turn
 
     def is_due(self, now: int, at: int) -> bool:
@@ -107,7 +115,7 @@ class Effort:
             p = self.table.find(a.server)
             if self.is_due(now, a.late_at()):
                 self._note_late(a, p)
-            if self.is_due(now, a.since + TURN):
+            if a.stage is not Stage.PROBING and self.is_due(now, a.since + TURN):
                 p.has_had_turn = self.table.find(a.remote).has_had_turn = True
             if self.is_due(now, a.ends_at):
                 p.tried_at = now if a.stage is Stage.GREETING else p.tried_at
@@ -146,17 +154,17 @@ class Effort:
         latest = max(greeting, key=lambda a: a.since)
         return latest.since + min(len(greeting) * TURN, len({a.server for a in greeting}) * LONGEST_WAIT) + latest.distance()
 
-    def try_best(self, now: int, wants: Callable[[Endpoint], bool]) -> None:
+    def try_best(self, now: int) -> None:
         """Take the next step with the best server that is due, if there is one."""
         table = self.table
 
         def may_try(p: Endpoint) -> bool:
-            is_ready = self.in_stage(Stage.QUEUED, p.server) or (wants(p) and not table.is_being_looked_up(p) and self.is_due(now, p.due_at))
+            is_ready = self.in_stage(Stage.QUEUED, p.server) or (self._wants(p) and not table.is_being_looked_up(p) and self.is_due(now, p.due_at))
             return bool(is_ready) and (not self.in_stage(Stage.GREETING, p.server) or self.is_due(now, self._repeat_handshake_at()))
 
-        def rank(p: Endpoint) -> tuple[bool, bool, bool, tuple[int, int, tuple[float, ...]]]:
+        def rank(p: Endpoint) -> tuple[bool, bool, bool, bool, tuple[int, int, tuple[float, ...]]]:
             is_repeat = bool(self.in_stage(Stage.GREETING, p.server))
-            return is_repeat, not table.is_urgent(p), not self.in_stage(Stage.QUEUED, p.server), table.preference(p)
+            return is_repeat, not p.is_awake, not table.is_urgent(p), not self.in_stage(Stage.QUEUED, p.server), table.preference(p)
 
         if not self.is_due(now, self._next_handshake_at()) or not (due := list(filter(may_try, table.endpoints.values()))):
             return
@@ -192,12 +200,12 @@ class Effort:
     def connect(self, now: int, p: Endpoint) -> Attempt:
         slow = [a.server for a in self.in_stage(Stage.CONNECTING) if a.ends_at - a.since == CONNECT_TIMEOUT]
         timeout = TURN if p.server in slow or len(slow) >= MAX_SLOW_CONNECTS else CONNECT_TIMEOUT
-        a = Attempt(p.server, p.address if canonical(p.address) == p.server else p.server, now, now + timeout)
+        a = Attempt(p.server, p.address_to_dial(), now, now + timeout)
         self.attempts.append(a)
         self.is_fresh = False
         p.tried_at = now
         p.due_at = now + REDIAL_AFTER
-        p.is_wanted = False
+        p.is_wanted = p.is_awake = False
         self._ask((Verb.CONNECT, a))
         return a
 
@@ -220,6 +228,23 @@ class Effort:
         a.is_late = False
         a.hello = self._book.hello(may_be_any_cell=self.is_voting or self.table.find(a.server).is_given)
         self._ask((Verb.GREET, a))
+        self._probe_others(now, a)
+
+    def _probe_others(self, now: int, latest: Attempt) -> None:
+        """Find the servers that run among many that have hung, at no cost in handshakes. It follows probe.go."""
+        greeted = len({a.server for a in self.in_stage(Stage.GREETING)})
+        greets_many_anyway = self.is_voting or self.expects_silence
+        if self._has_probed or greeted <= SILENT_BEFORE_PROBES or greets_many_anyway:
+            return
+        self._has_probed = True
+        being_tried = {server for a in self.attempts for server in (a.server, a.remote)}
+        others = [p for p in self.table.endpoints.values() if self._wants(p) and not p.failures and p.server not in being_tried]
+        if greeted + len(others) <= QUICK_HANDSHAKES + 1:  # all will soon have been greeted
+            return
+        for p in sorted(others, key=lambda p: (not p.is_member, self.table.preference(p)))[:MAX_PROBES]:
+            a = Attempt(p.server, p.address_to_dial(), now, now + TURN + latest.distance(), Stage.PROBING)
+            self.attempts.append(a)
+            self._ask((Verb.PROBE, a))
 
     def end(self, a: Attempt, verb: Verb = Verb.CLOSE) -> None:
         self.attempts.remove(a)
