@@ -133,6 +133,7 @@ type effort struct {
 	crowdWait  time.Duration // between handshakes, once servers have shown that they have too many
 	lag        time.Duration // see RanLate
 	stalls     int           // handshakes that have been silent for a turn
+	givenUp    int           // attempts that were closed for the sake of their sockets
 	hasProbed  bool
 	useless    int           // handshakes that have ended, and come to nothing
 	pauseUntil clock.Instant // no connection is begun before then

@@ -35,9 +35,9 @@ func TestKnownIssueIdleClientDialsEveryReplicaThatIsDown(t *testing.T) {
 		dials 1`)
 }
 
-func TestKnownIssueClientWithNoSpareSocketWaitsAtAHungServer(t *testing.T) {
+func TestKnownIssueClientWithNoSpareSocketIsSlowToPassTwoHungServers(t *testing.T) {
 	expectToFail(t, `no-spare-sockets
-		fault p1 hung
+		fault p[12] hung
 		served 5`)
 }
 

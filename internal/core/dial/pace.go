@@ -211,6 +211,9 @@ func (d *Dialer) tryBest(now clock.Instant) {
 	case !e.isDue(now, e.nextConnectAt()):
 	case d.mayConnect():
 		d.lookUpOrConnect(now, best)
+	case d.hasWaitedEnough(now) && !best.hasHadTurn:
+		e.givenUp++
+		d.close(e.attempts[0])
 	default:
 		d.Starved(now)
 	}

@@ -39,3 +39,13 @@ func (d *Dialer) Sockets() (n int) {
 func (d *Dialer) mayConnect() bool {
 	return d.caller.MayHaveMore == nil || d.Sockets() == 0 || d.caller.MayHaveMore(d.Sockets())
 }
+
+// hasWaitedEnough reports whether its only socket would be better spent on another server. The wait doubles each time, since all may only be slow.
+func (d *Dialer) hasWaitedEnough(now clock.Instant) bool {
+	e := d.effort
+	if d.Sockets() != 1 || len(e.attempts) != 1 {
+		return false
+	}
+	patience := longestWait<<min(e.givenUp, 3) + lagFactor*e.lag
+	return now.Sub(e.attempts[0].since) >= patience
+}
