@@ -21,5 +21,10 @@ We considered having a proxy stay mute after any long gap, which needs no new fi
 
 ## Cost
 
-About 40 bytes for each heartbeat and its answer. The master knows only from the first answer after it wakes, so a lease that had less than that left can still end with no grace period.
+About 40 bytes for each heartbeat and its answer.
+
+The master knows only from the first answer after it wakes, so at first a lease that had less than that left still ended with no grace period. An expiry now waits until two proxies have answered after the lease,
+if two were answering (`TestLeaseThatEndsBeforeAStopIsShownEarnsAGracePeriod`). That only delays an expiry, within the same bound, so the model is unchanged. If the only other proxy has just died, the delay is up to 1.5 s.
+To wait for every proxy would also cover a second one on the master's machine, but each death of a proxy would then delay every expiry.
+
 A sole replica with no proxy has no other clock to go by.

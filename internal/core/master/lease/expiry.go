@@ -49,6 +49,7 @@ type expiry struct {
 	streaks streakTable
 	// inheritedHeardAt stands for the streak of a session that has none. It is brought up to date at each Tick.
 	inheritedHeardAt clock.Instant
+	twoHeardAt       clock.Instant // likewise: see stoppedclock.go
 	// unlistedGrace is the end of the grace periods for which the last handover had no room.
 	unlistedGrace clock.Instant
 
@@ -96,7 +97,7 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *Record
 	earned := e.judge(now, sess, contact{lease.streak, d.lease}).and(e.judgeEarlier(now, sess, lease.earlier))
 	d.grace = max(d.grace, earned.grace)
 	wait := max(d.lease, e.suspendedUntil)
-	if earned.undecided {
+	if earned.undecided || e.twoHeardAt < d.lease {
 		wait = max(wait, now+1) // for the proxy's next answer // mutant:contact-deadlines
 	}
 	d.expire = max(d.grace, min(wait, d.latest)) // mutant:contact-deadlines-2

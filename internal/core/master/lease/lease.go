@@ -159,6 +159,7 @@ func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds
 		t.inherit(now, handover)
 	}
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
+	t.expiry.twoHeardAt = clock.Never
 	t.AdoptLengths()
 	return t
 }

@@ -3,6 +3,7 @@ package lease
 // A master that was paused with its clock, as in a live migration, sees no break in its proxies' answers.
 // Their clocks have run on, and each answer has a reading. So a streak is broken by a gap on either clock.
 // A proxy on the master's own machine has noticed nothing, but any other can prove the stop, which breaks every streak.
+// So a session is not expired until one of those has answered after its lease, or all have fallen silent.
 
 import (
 	"cmp"
@@ -38,4 +39,16 @@ func (t *streakTable) compareClocks(now clock.Instant, proxy link.ProxyKey, up *
 			c.heardAt = min(c.heardAt, now.Add(-t.timeout-1))
 		}
 	}
+}
+
+// twoHeardAt returns until when two proxies have answered, so one that is not the master's own. It is Never if there are not two to wait for.
+func (t *streakTable) twoHeardAt(now clock.Instant) clock.Instant {
+	var latest, second clock.Instant
+	for _, c := range t.current {
+		if !t.isBroken(now, c.heardAt) && c.lastEcho.answeredAt != 0 {
+			second = max(second, min(latest, c.heardAt))
+			latest = max(latest, c.heardAt)
+		}
+	}
+	return cmp.Or(second, clock.Never)
 }

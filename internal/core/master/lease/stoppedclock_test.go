@@ -57,3 +57,36 @@ func TestLateAnswerOfAnotherProxyIsNotTakenForAStoppedClock(t *testing.T) {
 	p.answer(s)
 	s.wantEndIn(t, sess, 3*time.Second)
 }
+
+// answerFor has the master's own proxy and some others answer each heartbeat.
+func (s *sweeper) answerFor(d time.Duration, proxies ...*remoteProxy) {
+	for range d / sweepEvery {
+		s.pause(sweepEvery)
+		for _, p := range append(proxies, &remoteProxy{id: 1, link: s.link}) {
+			p.answer(s)
+		}
+		for _, e := range s.Sweep(s.now, 0) {
+			s.expired[e.Command.Session] = true
+		}
+	}
+}
+
+// The other proxy has to dial again when the master wakes.
+func TestLeaseThatEndsBeforeAStopIsShownEarnsAGracePeriod(t *testing.T) {
+	s, p := newSweeper(), &remoteProxy{id: 2, link: new(link.Table).Add(2)}
+	sess := s.open(3*time.Second, 5*time.Second)
+	s.answerFor(2500*time.Millisecond, p)
+	p.ahead += 4 * time.Second
+	s.answerFor(time.Second)
+	p.answer(s)
+	s.wantEndIn(t, sess, 4500*time.Millisecond)
+}
+
+func TestExpiryDoesNotWaitLongForAProxyThatHasDied(t *testing.T) {
+	s, p := newSweeper(), &remoteProxy{id: 2, link: new(link.Table).Add(2)}
+	sess := s.open(3*time.Second, 5*time.Second)
+	s.answerFor(2500*time.Millisecond, p)
+	if s.answerFor(pb.MaxEchoGap + 300*time.Millisecond); !s.expired[sess.Token] {
+		t.Error("it is still kept")
+	}
+}
