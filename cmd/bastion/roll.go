@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,8 @@ A server of b30bd03c shows a restart only by running another release. Proxies mu
 A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
-'bastion status' lists). The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
+'bastion status' lists during the roll, and those that it once listed, if they answer but are cut off).
+The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
 		Example: `  bastion roll --timeout 10m -- sh -c 'ssh root@$BASTION_SERVER_HOST systemctl restart bastion-$BASTION_SERVER_ROLE'`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if dash := cmd.ArgsLenAtDash(); dash < 0 || dash == len(args) {
@@ -57,13 +59,17 @@ func (g *globals) rollThrough(targets, command []string) error {
 	if err != nil {
 		return fmt.Errorf("no server was touched: %w", err)
 	}
-	for i, server := range roll.Servers {
+	for i := 0; i < len(roll.Servers); i++ {
+		server := roll.Servers[i]
 		err := g.conn.operate(claim.Take)
 		if err == nil {
 			err = g.restart(roll, server, command)
 		}
 		if err != nil {
 			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(roll.Servers), err)
+		}
+		if slices.Contains(targets, "proxies") {
+			roll.IncludeLateProxies()
 		}
 		done := fmt.Sprintf("%s %s serves again (%d of %d)\n", server.Role, server.Name, i+1, len(roll.Servers))
 		if err := g.out.print(map[string]string{"restarted": server.Name, "role": server.Role}, done); err != nil {

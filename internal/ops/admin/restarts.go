@@ -16,6 +16,7 @@ type process struct {
 	run           uint64
 	release       string
 	newestVersion int
+	isProxy       bool
 }
 
 // isRestartOf reports whether a server has surely restarted since it was the earlier process.
@@ -30,10 +31,10 @@ func (p process) isRestartOf(earlier process) bool {
 func processesOf(status bastion.Status) map[string]process {
 	processes := map[string]process{}
 	for _, r := range status.Replicas {
-		processes[r.Name] = process{r.Run, r.Release, r.NewestVersion}
+		processes[r.Name] = process{run: r.Run, release: r.Release, newestVersion: r.NewestVersion}
 	}
 	for _, p := range status.Proxies {
-		processes[p.Addr] = process{run: p.Run}
+		processes[p.Addr] = process{run: p.Run, isProxy: true}
 	}
 	return processes
 }

@@ -57,7 +57,16 @@ func (c Cell) PlanRoll(ctx context.Context, targets []string) (roll Roll, err er
 		if slices.Contains(targets, "proxies") && time.Since(began) < statusAge {
 			return notYet("it takes %v to list the proxies", statusAge)
 		}
-		roll.Servers, err = planRoll(status, slices.Sorted(maps.Keys(proxies)), targets)
+		addrs := slices.Sorted(maps.Keys(proxies))
+		if slices.Contains(targets, "proxies") {
+			for _, addr := range c.cutOffProxies(ctx, status) {
+				if !proxies[addr] {
+					addrs = append(addrs, addr)
+					roll.processes[addr] = process{}
+				}
+			}
+		}
+		roll.Servers, err = planRoll(status, addrs, targets)
 		return err
 	})
 	return roll, err
@@ -93,6 +102,15 @@ func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Serve
 		}
 	}
 	return plan, nil
+}
+
+// IncludeLateProxies adds to the end of the roll each proxy that has been listed since it was planned.
+func (roll *Roll) IncludeLateProxies() {
+	for _, name := range slices.Sorted(maps.Keys(roll.processes)) {
+		if s := (Server{RoleProxy, name, name}); roll.processes[name].isProxy && !slices.Contains(roll.Servers, s) {
+			roll.Servers = append(roll.Servers, s)
+		}
+	}
 }
 
 // AwaitReturn returns once a server has been restarted and serves again, and the cell is whole.

@@ -168,3 +168,13 @@ func TestARollLetsTheLastFollowerSettleBeforeTheMaster(t *testing.T) {
 		return
 	}
 }
+
+func TestARollTakesInAProxyThatIsListedLate(t *testing.T) {
+	status := statusWith("master", 0)
+	roll := Roll{Servers: []Server{{RoleProxy, "p:2", "p:2"}}, processes: processesOf(status)}
+	roll.IncludeLateProxies()
+	roll.IncludeLateProxies()
+	if got := fmt.Sprint(roll.Servers); got != "[{proxy p:2 p:2} {proxy p:1 p:1}]" {
+		t.Errorf("got %s", got)
+	}
+}
