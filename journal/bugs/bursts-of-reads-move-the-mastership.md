@@ -29,7 +29,12 @@ In a cell of three, by reading, a follower has only the former master to compare
 
 ## Why it is open
 
-No fix has been built. A probation that lasted longer would keep a master that is really slow, which is [the opposite bug](second-narrow-master-stayed.md).
+Two fixes were tried in scripted cells, and not kept:
+
+- To end the probation early only if the former master stayed slow passes both tests below. But it fails `TestProbationEndsThoughSomePingsAreLate`: a master that is really slow stays.
+- In a cell of three, to judge the next master by the round trips from before the complaint passes the second, and failed no other scripted test. But that is the rule that [failed on busy cores](second-narrow-master-stayed.md#fixes-that-failed).
+
+A probation that lasted longer would keep a master that is really slow, which is [the opposite bug](second-narrow-master-stayed.md).
 A master already ignores complaints while its own work fills its processors. To do so while its own replies fill its link has not been tried.
 
 ## Test

@@ -23,7 +23,7 @@ In the same case on the real programs, that master now goes after about 1 s, and
 At first that included a voter that was being sent a snapshot. [Independent testing](../runs/testing-consensus-fixes.md) showed that on a link of 10 Mbit/s the snapshot then deposed its own sender again and again, and a replica had not caught up after 190 s.
 Such a voter's complaint is now counted only as it was before (`TestFollowerThatIsSentASnapshotDoesNotDeposeItsSender`). A snapshot can still [cost its sender its place in other ways](snapshot-fills-a-narrow-link.md).
 
-**A busy master still ignores these complaints,** lest a flood depose it. That is a known issue.
+**A busy master still ignores these complaints,** lest a flood depose it. That is a known issue. To heed them mends it, and fails `TestBusyMasterStaysThoughItsProbesAreLate`.
 We considered heeding them once a probe has been out for 2 s while pings are prompt, and rejected that by argument. Thousands of busy connections on a link with fair queueing
 look the same, since pings pass them and a probe gets only its share. Such a flood would depose each master in turn.
 

@@ -152,7 +152,7 @@ This is that release's list, with what had been tried for each. [KNOWN_ISSUES.md
   Test: `TestFrozenPeerDoesNotKeepItsSuccessorOutWhileAMessageThatWasSetUpIsReceived`.
 - **In a cell of seven, three replicas that cannot send entries can keep writes waiting for 5 to 6 s**, if each becomes master in turn and round trips take tens of milliseconds.
   Only their connections for entries must be at fault, or probes would rule them out. Each after the first has 1 s for its first commit, and less would
-  depose sound masters on busy machines. Test: `TestKnownIssueThreeOfSevenThatCannotSendEntriesOnSlowLinks`.
+  depose sound masters on busy machines. Half a second mends this in scripted cells, and failed no other scripted test. It was not tried on busy machines, and not kept. Test: `TestKnownIssueThreeOfSevenThatCannotSendEntriesOnSlowLinks`.
 - **Heartbeats and pings fill links of under about 0.3 Mbit/s for a whole replica,** or 0.5 in a cell of seven, not counting packets' headers. Even small writes then wait for over 5 s. They can do so once, too, when links suddenly narrow to a little more than that.
   Probes and repeated heartbeats [already give way](probes-filled-the-narrowest-links.md) on such links. The rest is what finds a failed master, and has not been slowed. Test: `TestKnownIssueReplicasOwnMessagesFillTheNarrowestLinks`.
 - **While one tenant floods a proxy's narrow link with large writes, others wait:** for up to 43 s at 1 Mbit/s, and 20 s at 2. Principals take turns at the proxy, but over 2 MiB can be on the link ahead of the next turn.

@@ -28,6 +28,7 @@ In scripted cells of three, five and seven whose links were all narrow, with loa
 
 ## Fixes that failed
 
+- To end the first probation after 3 s mends the open case below. But a load that follows the master then moved the mastership six times in `TestSlownessThatFollowsTheMasterMovesItOnceAMinute`.
 - With no probation at all, 2 of 19 trials still took over 5 s. And a load could then move the mastership without end.
 - With only the first change, a slowness that followed the master and lingered for 5 s went round the cell. With two former masters slow, the third was no slower than a majority, and passed for well.
 - To judge it by the round trips at the time of the complaint cured that, but on busy cores no master was then ever well, and 13 of 42 trials took over 5 s. It is now compared with the quickest voter.

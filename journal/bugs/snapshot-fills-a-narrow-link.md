@@ -52,6 +52,20 @@ Even with the first form, the master resigned over slow pings as the first snaps
 
 It has not been tried to apply the first form only after a follower has lost a snapshot to a change of master. The follower would have to tell the next sender so.
 
+## The transfer now ends
+
+The sender can still be replaced, but its transfer no longer starts again without end. A receiver dropped any transfer of under 8 MiB a second for a later master's, whose link was no wider.
+Each time that it does so it now asks a sixteenth as much of the next, twice at most (`replica/snapshotgate.go`, `TestSnapshotOnNarrowLinksDoesNotStartAgainForEver`).
+These are the seconds that the real programs took for the first row above, with CUBIC, and one figure for each run:
+
+| | `fc763e37` | with the change |
+|---|---|---|
+| no other fault | 62, 92, 92, 112, 119 | 62, 62, 63, 89, 92 |
+| a handover every 15 s | over 150 in both, with neither installed | 82, 84 |
+
+The first row's runs differ mostly in how many elections they happened to have. The cost is that a second narrow sender in a row is kept, though a third might be quick.
+In a cell of three at 5 Mbit/s behind a queue of 1 s, no master was replaced, but a `bastion put` took up to 10 s without the change and 16 s with it. No transfer started again in either run.
+
 ## The master resigns between two snapshots
 
 Snapshots that fill the master's link make it slow to answer every follower's pings. In a cell of five, the two sound followers' complaints are no majority, and the complaint of one that is being sent a snapshot does not count.
@@ -64,7 +78,3 @@ The resignation only delays a spare replica, so it has been left.
 
 `TestKnownIssueSnapshotOverflowsANarrowLinksQueue` is expected to fail. It shows the overflow on a model of the link, and not the election.
 `TestKnownIssueMasterResignsBetweenTwoSnapshots` is expected to fail too, and shows the resignation.
-
-## Cost
-
-None.

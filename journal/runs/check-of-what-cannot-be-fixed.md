@@ -37,6 +37,7 @@ An image that runs an earlier program is beyond any fix. But on a disk from befo
 It could take every log with no stamp as expired, a sole voter's too. That would close `TestRecentChangeUnderAnEarlierReleaseIsNotProtected`, and copies with new times.
 The cost is a vouch when most machines of a cell reboot while it is still at version 3, by default for an hour after its upgrade. The guarantees already say that P7 wins over P10.
 [The journal](../old-disks.md) rejects this as a replacement for the founders' rule, and does not weigh it as an addition.
+It has [since been built](../bugs/undated-logs-elected-in-their-past.md), except for a sole voter.
 
 ## An address without an id
 

@@ -50,6 +50,36 @@ func TestLaterMastersSnapshotDisplacesOnlyOneThatIsSlow(t *testing.T) {
 	}
 }
 
+// Every sender's link is as narrow, and a later master keeps offering its own snapshot.
+func TestSnapshotOnNarrowLinksDoesNotStartAgainForEver(t *testing.T) {
+	for bytesPerSecond, want := range map[int]int{10_000_000 / 8: 1, 1_000_000 / 8: 2} {
+		var gate snapshotGate
+		now := clock.Now()
+		finishes := func() bool {
+			conn, _ := net.Pipe()
+			s := &incomingSnapshot{Conn: conn}
+			gate.admit(now, s)
+			defer gate.end(0)
+			for range 600 {
+				s.beginRead(now)
+				now = now.Add(100 * time.Millisecond)
+				s.endRead(now, bytesPerSecond/10)
+				gate.admit(now, &incomingSnapshot{})
+			}
+			return conn.SetDeadline(time.Time{}) == nil
+		}
+		for range 2 { // one that has finished leaves no patience for the next
+			restarts := 0
+			for restarts < 10 && !finishes() {
+				restarts++
+			}
+			if restarts != want {
+				t.Errorf("at %d bytes a second it started again %d times, want %d", bytesPerSecond, restarts, want)
+			}
+		}
+	}
+}
+
 func TestFailuresToSendASnapshotAreLoggedOnceAMinute(t *testing.T) {
 	var failures snapshotFailures
 	start := clock.Now()

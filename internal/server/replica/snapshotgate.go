@@ -21,6 +21,10 @@ var errSlowSnapshot = errors.New("it came too slowly from a follower, so the mas
 // spent waiting for bytes counts, so a slow receiver does not blame the sender.
 type incomingSnapshot struct {
 	net.Conn
+	// restarts counts the transfers just before this one that gave way though they were moving. The next sender's link
+	// may be no wider, so each leaves a sixteenth of slowSnapshotRate, and doubles slowSnapshotAfter.
+	restarts int
+
 	term         uint64 // of the master that asked for it
 	fromFollower bool
 
@@ -30,7 +34,7 @@ type incomingSnapshot struct {
 }
 
 func (s *incomingSnapshot) Read(p []byte) (int, error) {
-	if s.fromFollower && s.isSlow(clock.Now()) {
+	if isSlow, _ := s.judge(clock.Now()); isSlow && s.fromFollower {
 		return 0, errSlowSnapshot
 	}
 	s.beginRead(clock.Now())
@@ -48,26 +52,32 @@ func (s *incomingSnapshot) beginRead(now clock.Instant) {
 func (s *incomingSnapshot) endRead(now clock.Instant, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	allowed := time.Duration(bytes) * time.Second / slowSnapshotRate
+	allowed := time.Duration(bytes) * time.Second / (slowSnapshotRate >> (4 * s.restarts))
 	s.lag = max(s.lag+now.Sub(s.waitingSince)-allowed, 0)
 	s.waitingSince = 0
 }
 
-func (s *incomingSnapshot) isSlow(now clock.Instant) bool {
+// judge reports whether the transfer should give way to another, and whether its bytes are still coming.
+func (s *incomingSnapshot) judge(now clock.Instant) (isSlow, isMoving bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	lag := s.lag
+	var wait time.Duration
 	if s.waitingSince != 0 {
-		lag += now.Sub(s.waitingSince)
+		wait = now.Sub(s.waitingSince)
 	}
-	return lag > slowSnapshotAfter
+	limit := slowSnapshotAfter << s.restarts
+	return s.lag+wait > limit, wait < limit/2
 }
+
+// maxSnapshotRestarts leaves 32 KiB a second, which is less than a replica's other messages need.
+const maxSnapshotRestarts = 2
 
 // A snapshotGate lets in one snapshot at a time.
 type snapshotGate struct {
 	mu        sync.Mutex
 	current   *incomingSnapshot // nil while none is coming
 	notBefore clock.Instant
+	restarts  int // for the next transfer
 }
 
 // admit refuses a second sender, who tries again. The first goes on through a change of master,
@@ -79,10 +89,24 @@ func (g *snapshotGate) admit(now clock.Instant, s *incomingSnapshot) bool {
 	case now < g.notBefore:
 	case g.current == nil:
 		g.current = s
-	case s.term >= g.current.term && g.current.isSlow(now):
-		_ = g.current.Close() // its reader reports that
+		s.restarts = g.restarts
+		g.restarts = 0
+	case s.term >= g.current.term:
+		g.displaceIfSlow(now)
 	}
 	return g.current == s
+}
+
+func (g *snapshotGate) displaceIfSlow(now clock.Instant) {
+	isSlow, isMoving := g.current.judge(now)
+	if !isSlow {
+		return
+	}
+	g.restarts = g.current.restarts
+	if isMoving {
+		g.restarts = min(g.restarts+1, maxSnapshotRestarts)
+	}
+	_ = g.current.Close() // its reader reports that
 }
 
 // end lets in the next snapshot from a given time on.
