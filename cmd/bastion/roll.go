@@ -59,7 +59,7 @@ func (g *globals) rollThrough(targets, command []string) error {
 	if err != nil {
 		return fmt.Errorf("no server was touched: %w", err)
 	}
-	for i := 0; i < len(roll.Servers); i++ {
+	for i := 0; i < len(roll.Servers); i++ { //nolint:intrange // the plan can grow
 		server := roll.Servers[i]
 		err := g.conn.operate(claim.Take)
 		if err == nil {
