@@ -10,7 +10,7 @@ Principals take turns at the proxy, but four batches of over 512 KiB each can be
 
 ## Fix
 
-This bug is open. A fix was made and undone, and a second form of it failed too.
+A fix was made and undone, and a second form of it failed too. The third is kept.
 
 **The first form.** Once batches had been slow to cross the link for a second, and for 5 s after the last such, the proxy sent no more changes while 32 KiB of them were out.
 With the real programs and `tc`, 48 writers of 250 KB flooded three proxies for 50 s, beside three writers of another principal. Each row is one or two runs.
@@ -37,12 +37,27 @@ It cured those two cases and still helped on a narrow link, but a longer round t
 
 Those waits are worse than the bug, because they need no fault. A fixed window of 32 KiB passes one large write in each round trip, however wide the link is.
 
-It has not been tried to size the window by the measured rate and round trip, or to send batches in fragments.
+**The third form** has no trigger (`relay/largewindow.go`). Changes of over 4 KiB may have as much on the link as the master took of them in the last second, and 128 KiB more.
+At first a batch that had taken two seconds counted whole, and small writes still waited 7.9 s at 1 Mbit/s. It now counts by its rate.
+
+These are from a real replica and proxy, with one run each. Writers of 250 KB ran beside one small writer of another principal.
+
+| the proxy's link, and the writers | longest small write, before and after | longest large one | large writes done |
+|---|---|---|---|
+| 1 Mbit/s; 48 | 30.1 s, 3.8 s | over 50 s in both | 22, 23 |
+| 2 Mbit/s; 16 | 14.8 s, 1.7 s | 18.2 s, 17.2 s | 37, 39 |
+| 20 Mbit/s; 48 | 1.4 s, 1.2 s | 5.0 s, 5.1 s | 199, 197 |
+| 10 Mbit/s, 80 ms; bursts of 20 | 2.8 s, 0.9 s | 4.1 s, 4.4 s | 78, 77 |
+| no limit, 300 ms; 24 | 0.5 s, 0.4 s | 1.5 s, 1.7 s | 250, 290 |
+| no limit, 400 ms; bursts of 24 | 0.7 s, 0.5 s | 1.6 s, 2.4 s | 96, 86 |
+| no limit or delay; 48, twice | under 0.1 s | under 0.3 s | 2,958 and 3,062; 3,175 and 2,638 |
+
+A relay in user space made the limits and delays, so TCP's own slow start is not in these figures. They cannot be compared with those above.
 
 ## Test
 
-`TestKnownIssueFloodFillsANarrowLink` is expected to fail.
+`TestFloodDoesNotFillANarrowLink`.
 
 ## Cost
 
-None.
+After a second with no large change, a burst of them takes up to four more round trips. One that waits at the proxy for over half of its timeout is shed, as before.

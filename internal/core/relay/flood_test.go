@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A narrowLink is a world whose link to the master carries 1 Mbit/s of calls.
@@ -61,13 +59,10 @@ func waitBesideAFlood(after time.Duration) time.Duration {
 	return l.now.Sub(began)
 }
 
-// Principals take turns at the proxy, but a full window of large batches is on the link ahead of the next turn.
-func TestKnownIssueFloodFillsANarrowLink(t *testing.T) {
-	waited := max(waitBesideAFlood(time.Second), waitBesideAFlood(30*time.Second))
-	knownbug.Expect(t, func() error {
-		if waited > 5*time.Second {
-			return fmt.Errorf("a small write waited for %v", waited)
+func TestFloodDoesNotFillANarrowLink(t *testing.T) {
+	for after := time.Second / 2; after < 31*time.Second; after += 1700 * time.Millisecond {
+		if waited := waitBesideAFlood(after); waited > 5*time.Second {
+			t.Errorf("after %v a small write waited for %v", after, waited)
 		}
-		return nil
-	})
+	}
 }

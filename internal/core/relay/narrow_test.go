@@ -13,7 +13,7 @@ import (
 )
 
 // startCrawlingCall has a real session make a call that crawls along its proxy's link, with all else stuck behind it.
-func (w *world) startCrawlingCall() *session.Session {
+func (w *world) startCrawlingCall(size int) *session.Session {
 	s := session.New(w.now, session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}})
 	s.Connected(w.now)
 	s.Flush(func(*pb.ClientFrame, bool) {})
@@ -21,7 +21,7 @@ func (w *world) startCrawlingCall() *session.Session {
 	s.Receive(w.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 100, Leases: leases}}}})
 
 	w.narrow = true
-	write := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, pb.MaxFile)}
+	write := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, size)}
 	s.Change(w.now, &pb.Txn{Ops: []*pb.Op{write}}, func(*pb.Reply, error) {})
 	return s
 }
@@ -41,7 +41,7 @@ func (w *world) drive(s *session.Session, id ClientID) bool {
 func timeToLeaveANarrowLink(proxy Registration) time.Duration {
 	w := newWorld()
 	w.relay.Register(proxy)
-	s := w.startCrawlingCall()
+	s := w.startCrawlingCall(pb.MaxFile)
 	return w.until(func() bool { return w.drive(s, 1) || s.TakeSearch() > session.StopSearch })
 }
 
@@ -49,7 +49,7 @@ func timeToLeaveANarrowLink(proxy Registration) time.Duration {
 func TestKnownIssueSlowCallIsSentAgainBehindItself(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
-	s, id, began := w.startCrawlingCall(), ClientID(1), w.now
+	s, id, began := w.startCrawlingCall(100<<10), ClientID(1), w.now // the copy of a larger one waits at the proxy, which is no sooner
 	knownbug.Expect(t, func() error {
 		for w.now.Sub(began) < 14*time.Second {
 			w.run(time.Millisecond)

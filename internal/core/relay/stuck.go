@@ -89,7 +89,7 @@ func (rt *route) noteSlowBatch(round int) {
 // sends no client away unasked. Those who are waiting ping, and the pong tells them.
 func (r *Router) isCongested(toMaster *route) bool {
 	u, now := &r.relay.uplink, r.relay.now
-	return toMaster.slowness >= narrowSlowness && (r.callsWait(false) || u.priority.isBacklogged(now) || u.reads.isBacklogged(now))
+	return toMaster.slowness >= narrowSlowness && (r.callsWait(false) || u.priority.isBacklogged(now, u.large.isFull(now)) || u.reads.isBacklogged(now, false))
 }
 
 func (r *Router) hasCallsOut() bool { return r.relay.uplink.priority.inflight > 0 }

@@ -165,6 +165,7 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 		if q := &u.priority; d.Taken > 0 && q.inflight > 0 {
 			q.size.noteTrip(now.Sub(q.inflightAt[0]) - max(q.quickest, u.pingDelay))
 		}
+		u.large.noteTaken(now, u.priority.inflightAt[0], int(d.Taken))
 		u.priority.taken(now, int(d.Taken))
 	}
 	if d.Shared {
@@ -214,7 +215,7 @@ func (u *uplink) mustWait(now clock.Instant, t turn) bool {
 	case now < u.throttledUntil && slices.Contains(u.throttled, principal):
 		return true
 	}
-	return t.class == classLargeChange && u.largeChanges.Debt(now, principal) > largeBurst
+	return t.class == classLargeChange && (u.large.isFull(now) || u.largeChanges.Debt(now, principal) > largeBurst)
 }
 
 // canSendPriority reports whether calls other than reads are waiting, and the window has room for them.
@@ -261,6 +262,7 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 	most := q.size.calls(proxies)
 	limit := q.limit(now, shared, q.turns.Principals(), u.pingDelay)
 	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
+		isLarge := false
 		q.turns.Pop(func(t turn) (cost int) {
 			c, k := t.client, t.call()
 			if k == nil {
@@ -281,8 +283,14 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 			k.sent, q.queuedAt = true, k.queuedAt
 			calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked()})
 			size += k.size
+			if isLarge = t.class == classLargeChange; isLarge {
+				u.large.out[q.inflight] += k.size
+			}
 			return k.size
 		})
+		if isLarge && u.large.isFull(now) {
+			q.turns.Pause(func(t turn) bool { return u.mustWait(now, t) })
+		}
 	}
 	return calls, shed
 }

@@ -51,6 +51,7 @@ type uplink struct {
 	// turns.go has the way of calls.
 	priority, reads callQueue
 	largeChanges    share.Limiter[string] // by principal
+	large           largeWindow
 
 	callers        share.Recent[string]
 	sharedUntil    clock.Instant // the master has said that several principals are calling

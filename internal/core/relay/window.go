@@ -77,9 +77,10 @@ func (w *batchWindow) isStuck(now clock.Instant) bool {
 	return w.inflight > 0 && now.Sub(w.inflightAt[0]) >= stuckAfter
 }
 
-// isBacklogged is isStuck, but also counts the time for which calls wait at the proxy while the window is full.
-func (w *batchWindow) isBacklogged(now clock.Instant) bool {
-	return w.isStuck(now) || w.inflight == maxInflight && w.sentAt.Sub(w.queuedAt) >= stuckAfter/2
+// isBacklogged is isStuck, but also counts the time for which calls wait at the proxy while the window is full, of batches or of bytes.
+func (w *batchWindow) isBacklogged(now clock.Instant, isFullOfBytes bool) bool {
+	isFull := w.inflight == maxInflight || isFullOfBytes
+	return w.isStuck(now) || isFull && w.sentAt.Sub(w.queuedAt) >= stuckAfter/2
 }
 
 // open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
