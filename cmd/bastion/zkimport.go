@@ -74,7 +74,7 @@ func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKee
 	if err != nil {
 		return err
 	}
-	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (written int, _ error) {
+	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (int, error) {
 		var txns []*pb.Txn
 		to, err := zkimport.Survey(ctx, c, from.mount, root, func(nodes int) { progress("read %d nodes", nodes) })
 		if err == nil {
@@ -83,14 +83,7 @@ func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKee
 		if err != nil {
 			return 0, fmt.Errorf("nothing was imported: %w", err)
 		}
-		for i, txn := range txns {
-			progress("wrote %d nodes, %d%%", written, 100*i/len(txns))
-			if _, err := transfer.Commit(ctx, c, txn.Ops); err != nil {
-				return 0, transfer.Stopped(written, err)
-			}
-			written += len(txn.Ops)
-		}
-		return written, nil
+		return zkimport.Commit(txns, func(ops []*pb.Op) (uint64, error) { return transfer.Commit(ctx, c, ops) }, progress)
 	})
 	if err != nil {
 		return err

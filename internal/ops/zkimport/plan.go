@@ -28,6 +28,7 @@ type planner struct {
 	marks   []uint32          // see marksOf
 
 	mayReplaceReapable bool // the cell has shown that it can
+	isRootRight        bool // it is written only to stop earlier runs: see Commit
 }
 
 // Plan returns the transactions that put the tree at a destination.
@@ -58,6 +59,9 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 			ops = append(ops, op)
 		}
 	}
+	if len(ops) == 1 && p.isRootRight {
+		return nil, nil
+	}
 	return p.split(ops), nil
 }
 
@@ -66,7 +70,7 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 func (p *planner) split(ops []*pb.Op) (txns []*pb.Txn) {
 	for len(ops) > 0 {
 		fitting := 1
-		for size := ops[0].SizeVT(); fitting < min(len(ops), pb.MaxOps); fitting++ {
+		for size := ops[0].SizeVT(); fitting < min(len(ops), pb.MaxOps-1); fitting++ { // Commit adds one
 			if size += ops[fitting].SizeVT(); size > pb.MaxFile {
 				break
 			}
@@ -90,7 +94,7 @@ func (p *planner) haveSameNumber(a, b string) bool {
 	return wasIssued(a, parent.created()) && pb.ZKSequence(a, parent.created()) == pb.ZKSequence(b, parent.created())
 }
 
-// operation returns nil for a node that is right already.
+// operation returns nil for a node that is right already, unless that is the root.
 func (p *planner) operation(at string, n *node, origin uint32) (*pb.Op, error) {
 	acl, err := p.aclFor(at, n)
 	if err != nil {
@@ -106,8 +110,11 @@ func (p *planner) operation(at string, n *node, origin uint32) (*pb.Op, error) {
 		return nil, fmt.Errorf("%s: %w in every mount, as ZooKeeper's own; import to a path below the mount", at, bastion.ErrExists)
 	}
 	if old != nil {
-		if isNeeded, err := p.replace(at, old, imported); !isNeeded {
+		switch isNeeded, err := p.replace(at, old, imported); {
+		case err != nil, !isNeeded && at != p.root:
 			return nil, err
+		case !isNeeded:
+			p.isRootRight = true
 		}
 		op.IfGeneration = &old.stat.Generation
 		imported.IfAversion = &old.zk.Aversion

@@ -71,7 +71,7 @@ func TestImportsOfRandomTreesOverOthers(t *testing.T) {
 				if runs > len(source.nodes) {
 					t.Fatalf("%s, %+v: it does not end", root, o)
 				}
-				must(transfer.Commit(t.Context(), c, txns[0].Ops[:1]))
+				must(transfer.Commit(t.Context(), c, txns[0].Ops[:min(runs+1, 2)])) // each run begins with the root
 				after := survey()
 				checkStep(t, before, after, o)
 				txns = must(source.Plan(after, o))
