@@ -23,7 +23,7 @@ func (p *planner) checkFinished(t *Tree) error {
 	}
 	if done := p.deletedHere(t); len(done) > 0 {
 		return pb.Errorf(pb.Code_CONFLICT, "%d sequential nodes may have been deleted here since an earlier import, so a queue would serve them twice; "+
-			"delete the finished ones in the ZooKeeper too or, to have them back, delete their parent here: %s", len(done), p.some(done))
+			"check them, since any may be new instead. Then delete the finished ones in the ZooKeeper too or, to have them back, delete their parent here: %s", len(done), p.some(done))
 	}
 	return nil
 }
