@@ -40,19 +40,16 @@ type Config struct {
 	Credentials *trust.Credentials
 }
 
-const (
-	// drainTime is how long requests in flight may delay a stop.
-	drainTime = time.Second
-	// pageRequests is how many ordinary requests a page counts as, since it gathers hundreds of figures.
-	pageRequests = 32
-)
+// pageRequests is how many ordinary requests a page counts as, since it gathers hundreds of figures.
+const pageRequests = 32
 
 // Serve answers on ln until ctx ends, and then returns nil.
 func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	sessions := caller.NewSessionPool(cfg.Cell, cfg.Dial)
 	defer sessions.Close()
+	changes := &changeCounter{next: newHandler(cfg, sessions)}
 	srv := &http.Server{
-		Handler:           guard(&cellGuard{cfg: cfg, next: newHandler(cfg, sessions)}, cfg.Logger),
+		Handler:           guard(&cellGuard{cfg: cfg, next: changes}, cfg.Logger),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
@@ -75,13 +72,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	case err = <-failed:
 	case <-ctx.Done():
 	}
-
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
-	defer cancel()
-	if srv.Shutdown(drain) != nil {
-		err = errors.Join(err, srv.Close())
-	}
-	return err
+	return errors.Join(err, changes.drain(srv, cfg.Timeout))
 }
 
 // protocols includes HTTP/2 in the clear, as gRPC needs.
