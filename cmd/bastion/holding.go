@@ -11,10 +11,11 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/guard"
+	"github.com/tallowmere/bastion/internal/ops/guard/early"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const guardianName = "lock-guardian"
+const guardianName = early.GuardianCommand
 
 // A grant is a lock, or a term as leader.
 type grant interface{ Sequencer() bastion.Sequencer }

@@ -249,3 +249,14 @@ func TestKnownIssueJobDoesNotInheritAnIgnoredSIGTERM(t *testing.T) {
 		return nil
 	})
 }
+
+// A collection takes a thread for every fourth processor, and Go never ends one.
+func TestLockCollectsNoGarbageOnAllOfALargeMachinesProcessors(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m")
+	c.launcher = []string{"env", "GOMAXPROCS=128", "GOGC=100", "GODEBUG=gctrace=1"}
+	p := c.bastion("lock", "/l", "--", "true")
+	if p.wantExit(0); strings.Contains(p.stderr.String(), " 128 P") {
+		t.Error("it collected garbage on 128 processors")
+	}
+}

@@ -195,3 +195,45 @@ func TestInteractiveShellSurvivesJeopardy(t *testing.T) {
 		})
 	}
 }
+
+func TestControlZStopsARedirectedJob(t *testing.T) {
+	t.Parallel()
+	const job = `bastion lock /l -- sh job >/dev/null`
+	for what, command := range map[string]string{
+		"by itself":   job,
+		"in a script": `sh -c '` + job + `; exit $?'`,
+		"nested":      `bastion lock /outer -- ` + job,
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			c := startConsole(t, "cd '"+t.TempDir()+`'; set -m; mkfifo go
+				echo 'echo $$ >pid; echo held >&2; read x <go; exit 7' >job
+				`+command+`
+				until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.1; done
+				echo >go &
+				fg %1 >/dev/null; echo status $?`, "--session-lease=1m")
+			c.answer("held", controlZ)
+			c.screen.await(t, "status 7")
+		})
+	}
+}
+
+// A job that handles SIGTSTP may stop itself after the shell has continued bastion lock, or may end and leave a child stopped.
+func TestControlZLeavesNothingStoppedUnderTheLock(t *testing.T) {
+	t.Parallel()
+	for what, job := range map[string]string{
+		"it stops late": `trap "touch told; read x <go; sleep 0.5; kill -STOP $$; exit 7" TSTP; mkfifo never; exec 3<>never; echo held >&2; read x <&3`,
+		"it ends":       `trap "touch told; exit 7" TSTP; sh -c "echo held >&2; read x <go" & wait`,
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			c := startConsole(t, "cd '"+t.TempDir()+`'; set -m; mkfifo go
+				bastion lock /l -- sh -c '`+job+`' >/dev/null
+				until test -e told; do sleep 0.1; done; sleep 0.3
+				echo >go &
+				fg %1 >/dev/null; echo status $?`, "--session-lease=1m")
+			c.answer("held", controlZ)
+			c.screen.await(t, "status 7")
+		})
+	}
+}

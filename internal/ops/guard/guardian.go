@@ -97,6 +97,7 @@ type guardian struct {
 	launchExpiry <-chan time.Time
 	endRequest   syscall.Signal // the last signal that asked the job to end
 	outcome      *outcome       // nil while the command itself runs
+	suspension   suspension
 }
 
 func (g *guardian) report(r report) { _ = g.holder.send(r) } // the holder's death shows when we read
@@ -135,6 +136,7 @@ func (g *guardian) watch() {
 	for childless != nil || g.jobLingers() {
 		select {
 		case <-time.After(g.enforce()):
+			g.followHolder()
 		case o, ok := <-directives:
 			if !ok {
 				g.job.kill() // mutant:L3-watch
@@ -241,7 +243,7 @@ func (g *guardian) launchEnded(failed *outcome) {
 // commandChanged acts on a stop or the end of the command.
 func (g *guardian) commandChanged(status syscall.WaitStatus) {
 	if status.Stopped() {
-		g.report(report{Stopped: status.StopSignal()})
+		g.commandStopped(status.StopSignal())
 	} else {
 		g.commandEnded(status)
 	}

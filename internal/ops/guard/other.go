@@ -25,6 +25,7 @@ type tree struct{ group group }
 const ownProgram = ""
 
 func checkProc() error                    { return nil }
+func isSuspended(int) bool                { return false }
 func mayHaveBystanders() bool             { return false }
 func dieWithParent() *syscall.SysProcAttr { return nil }
 

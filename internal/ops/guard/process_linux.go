@@ -35,6 +35,7 @@ type stat struct {
 	parent  int
 	group   group
 	session int
+	hasTTY  bool
 	threads int
 	exiting bool
 	started uint64
@@ -83,7 +84,7 @@ func parseStat(text string) stat {
 	}
 	return stat{
 		name: text[from+1 : to], state: fields[0][0], parent: int(field(4)), group: group(field(5)), session: int(field(6)),
-		exiting: field(9)&flagExiting != 0, threads: int(field(20)), started: field(22),
+		exiting: field(9)&flagExiting != 0, threads: int(field(20)), started: field(22), hasTTY: field(7) != 0,
 	}
 }
 
@@ -93,6 +94,12 @@ func readProcess(pid int) *process {
 	p := &process{pid: pid}
 	p.stat = parseStat(p.file("stat"))
 	return p
+}
+
+// isSuspended reports whether a process on a terminal has been stopped by a signal.
+func isSuspended(pid int) bool {
+	p := readProcess(pid)
+	return p.hasTTY && p.state == 'T'
 }
 
 func (p *process) threadDir(tid int) string { return fmt.Sprintf("/proc/%d/task/%d", p.pid, tid) }

@@ -6,11 +6,9 @@ package guard
 import (
 	"runtime"
 	"sync"
-)
 
-// maxProcessors bounds how many threads run Go code at once, which would otherwise grow with the machine.
-// It comes too late for those of the first garbage collection, which with over 64 processors can begin before our code does.
-const maxProcessors = 2
+	"github.com/tallowmere/bastion/internal/ops/guard/early"
+)
 
 // A process needs a thread for each processor, one for the network poller, and one for each goroutine that is in a system call.
 const (
@@ -23,7 +21,7 @@ const (
 // reserveThreads leaves the runtime with at least n threads for goroutines to run on. It never ends an idle one.
 func reserveThreads(n int) {
 	UseSmallThreads()
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
+	early.UseFewProcessors()
 	var locked, unlocked sync.WaitGroup
 	locked.Add(n)
 	for range n {
