@@ -22,7 +22,7 @@ type Status struct {
 	Epoch     uint64 // rises with each new master
 	Sessions  uint64
 	Spare     int // how many more replicas can fail before the cell stops; one that is unproven has failed
-	Version   int // the cell's, which an operator raises after an upgrade; 0 if no replica knows it yet
+	Version   int // the cell's, which rises after an upgrade; 0 if no replica knows it yet
 	Replicas  []ReplicaStatus
 	Proxies   []ProxyStatus // those that stand alone, by address
 	Zones     []ZoneStatus  // those that any replica or proxy names, by name
@@ -37,7 +37,7 @@ type Status struct {
 // proxy that is dead or hung is left out.
 type ProxyStatus struct {
 	Addr    string
-	State   string // ready, full, hidden, adrift (it has no master) or draining
+	State   string // ready, busy, full, hidden, adrift (it has no master) or draining
 	Clients int
 	Via     string // the follower through which it reaches the master, if it cannot do so directly
 	Zone    string // empty if it names none

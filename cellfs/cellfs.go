@@ -2,8 +2,9 @@
 // http.FileServerFS, fs.WalkDir and the like.
 //
 // Every call reads through the client's cache, and so is current. An open file
-// or directory keeps the contents that it was opened with. A cell records no
-// times, so ModTime is zero; Sys returns a bastion.Stat.
+// or directory keeps the contents that it was opened with. Sys returns a
+// bastion.Stat, which has the times. ModTime is zero, since HTTP compares whole
+// seconds, and would take a file that was written twice in one for unchanged.
 package cellfs
 
 import (

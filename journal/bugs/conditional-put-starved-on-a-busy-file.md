@@ -37,3 +37,7 @@ Two other ways were considered, and not built:
 ## Cost
 
 None.
+
+## A later idea
+
+A `PUT` that has lost to another write could be answered as if it had come just before that one. But a feed would lack it, and the other write may have been a compare-and-swap. It was not built.

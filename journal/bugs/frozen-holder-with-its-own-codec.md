@@ -16,6 +16,7 @@ A message that is sent is encoded first, as a `grpc.PreparedMsg`. One that is re
 That would be wrong for a value that the handler has set up for its codec, such as one that points to where the data should go. So it is done only if the value
 is zero, or still holds the last message. A `PreparedMsg` also ignores `grpc.SetSendCompressor`. In those two cases the wait remains: see "Known issues" in the README.
 A shallow copy would end the wait, but would let a former holder's data into memory that the handler shares, which is worse.
+To wait until a message has arrived, and only then give gRPC the value, would be right, but `grpc.ServerStream` has no such wait.
 
 ## Test
 

@@ -18,6 +18,7 @@ The status is still 200, and a balancer that times each stream still ends a call
 |---|---|
 | Send `102 Processing` in place of the space | The manual promises the space, and Python's `http.client` takes 102 for the final status. |
 | End the body as a JSON error | A lenient caller would read it as a node with no `stat`, which means that it has been deleted. |
+| Answer with the unchanged node, so that the next call gets the true status | `Poll` promises a version that is not the known one, and a caller may act on any answer. |
 | Pad the gRPC message a few bytes at a time | Its length comes first, so every long `Poll` would be as large as the largest file. |
 
 ## Test
