@@ -23,7 +23,7 @@ Only the last was built.
 
 It applies to files that grow in place. The tests' disk now fails in this way, and shows a second case: on a full disk `RemoveLeftovers` deleted
 tables on the word of a manifest record that was only cached. A third is `fence`, which writes its marks over a spare file.
-A failed sync of a directory is left to the file system, since a journaling one stops.
+A failed sync of a directory was left to the file system, since a journaling one stops. [A later fix](bugs/failed-sync-of-names-without-a-journal.md) mends small folders on the others.
 
 ## The cost
 

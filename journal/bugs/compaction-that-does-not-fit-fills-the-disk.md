@@ -61,7 +61,9 @@ and its check that a store under half is not full. The code does not meet the ea
 With the change that is described next it passed at 40%, but at 60% a store that had been rewritten filled 77% of the disk, where 75 is allowed.
 The earlier test is now kept as an expected failure, `TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove`.
 
-## Still open
+## What it left
+
+[A later fix](store-that-could-make-room-counted-as-full.md) mends the first of these, and the third on small disks.
 
 With files at 36 to 39% of a shrunken disk, 5 to 8% of overwrites are refused as if the cell were full, for 0.1 to 0.2 s about every 2 s. [Independent testing](../runs/testing-reclaim-fixes.md) found this, and the fix above made it worse: before, under 0.5% were.
 Relocation leaves the store just over three eighths, the next Reclaim finds nothing and pauses, and the store passes half meanwhile: `TestStoreThatCouldMakeRoomIsNotFull`.

@@ -124,7 +124,7 @@ func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	}
 	d.lockFile, _ = os.Stat(d.root.join(lockName))
 	// A process that was killed may have left renames that are visible but not durable.
-	if err := errors.Join(d.inspect(), d.root.sync()); err != nil {
+	if err := inOrder(d.inspect, d.root.settleNames); err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
 	return d, nil

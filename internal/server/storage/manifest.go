@@ -29,7 +29,7 @@ func settleManifests(dir folder) error {
 			return err
 		}
 	}
-	return dir.sync()
+	return dir.settleNames()
 }
 
 // checkManifest looks for the damage that Pebble would not notice, or not

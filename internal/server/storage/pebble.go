@@ -57,6 +57,8 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
 	o.Levels[0].BlockSize = 16 << 10                  // each block costs a system call to read or write
 	o.TargetFileSizes[0] = 16 << 20
+	// A blob file is as large as its table, and is freed only if there is room for a copy of its live values (relocate.go).
+	o.TargetFileSizes[1] = max(opts.FlushSize, 128<<10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// reclaimPause is the least time after a Reclaim that could not make room before the next.
+	// reclaimPause is the least time after a Reclaim that could not make room before the next, unless saves wait for that.
 	reclaimPause = time.Second
 	// maxRemovalWait is how long a Reclaim waits for the room of the files that it has freed.
 	maxRemovalWait = 10 * time.Second
@@ -51,7 +51,7 @@ type Headroom struct {
 type reclaimer struct {
 	// These are set by Headroom.
 	blockSaves  atomic.Bool // the Store is over its share, and waiting will help
-	urgent      atomic.Bool // it is full, and its saves wait for the next Reclaim
+	over        atomic.Bool // it is over its share
 	lowOnSpace  atomic.Bool // a copy of the live records may not fit
 	pinnedSince time.Time   // since when Views have kept it over; zero if they do not
 	evictions   atomic.Int64
@@ -59,7 +59,7 @@ type reclaimer struct {
 	// These are set by Reclaim.
 	running   atomic.Bool
 	rewriting atomic.Bool // it is at step 2
-	exhausted atomic.Bool // the last could not bring the Store within its share
+	exhausted atomic.Bool // the last began with the Store over its share, could not mend that, and it has been over since
 	// cleanAt is how many bytes had been saved when one last began that found nothing that it could remove.
 	cleanAt   atomic.Int64
 	notBefore time.Time
@@ -129,6 +129,10 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 		return Headroom{}, err
 	}
 	room := space.storeBytes() - (onDisk - used.unfinished)
+	r.over.Store(room < 0)
+	if room >= 0 {
+		r.exhausted.Store(false)
+	}
 	r.lowOnSpace.Store(used.live+space.LogBytes()/2 > space.Free)
 	db.hold.update(used.tables <= space.Free, now)
 	switch {
@@ -143,7 +147,6 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 	full := room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()
 	saved, _ := db.progress()
 	urgent := full && space.Free < space.reserve() && saved.bytes-r.cleanAt.Load() > space.slack()
-	r.urgent.Store(urgent)
 	r.blockSaves.Store(room < 0 && !full || urgent)
 	pinned := !r.pinnedSince.IsZero() && now.Sub(r.pinnedSince) >= briefPin || full && db.hasViews()
 	return Headroom{Bytes: room, Full: full, Pinned: pinned}, nil
@@ -162,7 +165,7 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 		r.exhausted.Store(false)
 		return nil
 	}
-	if began.Before(r.notBefore) && (!r.urgent.Load() || db.hasViews()) {
+	if began.Before(r.notBefore) && (!r.blockSaves.Load() || db.hasViews()) {
 		return nil
 	}
 	r.running.Store(true)
@@ -171,6 +174,7 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	defer db.waiters.Add(-1)
 
 	r.waited = 0
+	wasOver := r.over.Load()
 	saved, _ := db.progress()
 	result, err := db.reclaim(ctx, measure, fileBytes)
 	// Saves wait only for work that gets somewhere. If none has come in, and the Store is no smaller, this does not.
@@ -181,7 +185,7 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 		result = foundNothing
 	}
 	r.last = reclaimRound{saved.index, size}
-	r.exhausted.Store(result != madeRoom)
+	r.exhausted.Store(wasOver && result != madeRoom)
 	if result == foundNothing {
 		r.cleanAt.Store(saved.bytes)
 	}

@@ -2,14 +2,11 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // In a large store a flush passes through several levels, and Pebble drops on the way whatever deletes nothing.
@@ -61,7 +58,7 @@ func TestSavesDoNotWaitForARewriteThatFreesNothing(t *testing.T) {
 	})
 }
 
-// A Reclaim that finds nothing pauses, and the store counts as full if it passes half meanwhile.
+// A Reclaim that finds nothing pauses, and the store may pass half meanwhile.
 func TestStoreThatCouldMakeRoomIsNotFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const files = 64
@@ -77,11 +74,13 @@ func TestStoreThatCouldMakeRoomIsNotFull(t *testing.T) {
 		if room.Bytes >= 0 {
 			t.Fatalf("the store is not over its share: %+v", room)
 		}
-		knownbug.Expect(t, func() error {
-			if room.Full {
-				return fmt.Errorf("with files that take 39%% of its disk it has %+v", room)
-			}
-			return nil
-		})
+		if room.Full {
+			t.Errorf("with files that take 39%% of its disk it has %+v", room)
+		}
+		before := s.live.usage().current
+		check(s.Reclaim(t.Context(), s.space, files*largeValue))
+		if after := s.live.usage().current; after >= before && after > s.space().storeBytes() {
+			t.Error("its saves wait, and Reclaim has done nothing")
+		}
 	})
 }

@@ -34,7 +34,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 	}
 	r := recovery{dir: d.root.sub(logName)}
 	settle := func() error { return r.settle(d.beginsSegments()) }
-	if err := inOrder(r.list, settle, r.readSecret, r.replay, r.trim); err != nil { // mutant:S3-log
+	if err := inOrder(r.list, r.dir.settleNames, settle, r.readSecret, r.replay, r.trim); err != nil { // mutant:S3-log
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
 	log, err := r.resume(d.opts, d.beginsSegments)

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/test/knownbug"
@@ -19,7 +20,11 @@ import (
 
 // newCrowdedStore returns a store whose live values take the given percentage of its disk.
 func newCrowdedStore(t *testing.T, files int, percent int64) *smallStore {
-	s := newSmallStore(t, int64(files)*largeValue*100/percent)
+	return newSmallStore(t, 0).crowd(files, percent)
+}
+
+func (s *smallStore) crowd(files int, percent int64) *smallStore {
+	s.capacity = int64(files) * largeValue * 100 / percent
 	// So that Pebble's manifest and a flush are small parts of the disk, as they are of a real one.
 	s.large, s.dir.opts.FlushSize = true, largeValue*3/2
 	s.reopen()
@@ -37,9 +42,15 @@ func (s *smallStore) hasWhatWasWritten() bool {
 	return maps.Equal(got.contents, s.want)
 }
 
-// newRewrittenStore is newCrowdedStore, but the store was last rewritten when its disk was larger. So its values are in one file.
+// newRewrittenStore is newCrowdedStore, but the store was last rewritten when its disk was larger.
+// Its values are in one file, as an earlier release or a far larger disk leaves them.
 func newRewrittenStore(t *testing.T, files int, percent int64) *smallStore {
-	s := newCrowdedStore(t, files, percent)
+	s := newSmallStore(t, 0)
+	s.dir.opts.tunePebble = func(o *pebble.Options) { o.TargetFileSizes[1] = 32 << 20 }
+	return s.crowd(files, percent).rewrite(t)
+}
+
+func (s *smallStore) rewrite(t *testing.T) *smallStore {
 	s.live.reclaimer.rewriting.Store(true)
 	check(errors.Join(s.Sync(), s.live.compactAll(t.Context())))
 	s.live.reclaimer.rewriting.Store(false)
@@ -50,6 +61,11 @@ func newRewrittenStore(t *testing.T, files int, percent int64) *smallStore {
 // overwrite returns an error if old values come to take over 15% of the disk, of which the files take the given percentage.
 func (s *smallStore) overwrite(files int, percent int64) error {
 	for i := range files {
+		for round := 0; s.live.reclaimer.blockSaves.Load(); round++ { // in a replica Reclaim goes on while a save waits
+			if s.maintain(); round == 10 {
+				return errors.New("saves go on waiting")
+			}
+		}
 		s.write(s.rng.IntN(files), false)
 		if i%4 != 3 {
 			continue
@@ -80,13 +96,26 @@ func TestOldValuesDoNotFillADiskThatHasNoRoomForACopy(t *testing.T) {
 	}
 }
 
-// A blob file is freed only if its live values fit in half of the free room, and a rewrite makes large ones.
+// A blob file is freed only if its live values fit in half of the free room.
 func TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove(t *testing.T) {
+	knownbug.Expect(t, func() error { return overwriteRewritten(t, newRewrittenStore) })
+}
+
+func TestRewriteMakesNoFileThatIsTooLargeToMove(t *testing.T) {
+	err := overwriteRewritten(t, func(t *testing.T, files int, percent int64) *smallStore {
+		return newCrowdedStore(t, files, percent).rewrite(t)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func overwriteRewritten(t *testing.T, newStore func(t *testing.T, files int, percent int64) *smallStore) error {
 	var failures []error
 	for _, percent := range []int64{40, 60} { // the first fails narrowly, and the second whatever the timing of compactions
 		synctest.Test(t, func(t *testing.T) {
 			const files = 64
-			s := newRewrittenStore(t, files, percent)
+			s := newStore(t, files, percent)
 			failures = append(failures, s.overwrite(files, percent))
 			if room := s.maintain(); room.Full != (percent > 50) {
 				failures = append(failures, fmt.Errorf("with files that take %d%% it has %+v", percent, room))
@@ -96,7 +125,7 @@ func TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove(t *testing.T) {
 			}
 		})
 	}
-	knownbug.Expect(t, func() error { return errors.Join(failures...) })
+	return errors.Join(failures...)
 }
 
 // To remove old values takes some room, so a store that has none cannot, however little of it is live.

@@ -7,7 +7,7 @@ package storage
 // and nothing names them until their sync has succeeded. That leaves the two kinds that grow
 // in place: the Log's newest segments, and Pebble's manifests. They are settled before they are read.
 //
-// Names need only a sync. A journaling file system stops if it cannot write them.
+// A journaling file system stops if it cannot write a name. Any other may go on showing it, so each folder is settled too.
 
 import (
 	"errors"
@@ -34,6 +34,19 @@ func (f folder) settle(name string) error {
 		return fmt.Errorf("make %s durable: %w", f.join(name), err)
 	}
 	return nil
+}
+
+// settleNames makes a folder's names durable even if a sync of them has failed, by giving the next sync something to write.
+// That is sure only while they fit in one block. A disk with no room for a name must still be opened, to be tidied.
+func (f folder) settleNames() error {
+	file, err := f.fs.Create(f.join(probeName), anyWrite)
+	if err == nil {
+		err = errors.Join(file.Close(), f.fs.Remove(f.join(probeName)))
+	}
+	if err != nil && !IsFull(err) {
+		return err
+	}
+	return f.sync()
 }
 
 func (f folder) syncAndEvict(name string) (gone bool, err error) {
