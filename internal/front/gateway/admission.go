@@ -91,5 +91,18 @@ func serveWithin(limiter *fair.HeadroomLimiter, principal string, next http.Hand
 
 // refuse answers in whichever protocol the call came in.
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	_ = connect.NewErrorWriter().Write(w, r, translate(err)) // fails only if the caller has gone
+	WriteError(w, r, translate(err))
+}
+
+// WriteError is refuse for an error that is already Connect's.
+func WriteError(w http.ResponseWriter, r *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(unfailingWriter{w}, r, err)
+}
+
+// An unfailingWriter hides that the caller has gone, since an ErrorWriter panics if a write to a stream fails.
+type unfailingWriter struct{ http.ResponseWriter }
+
+func (w unfailingWriter) Write(p []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(p)
+	return len(p), nil
 }

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/bastion/internal/address"
+	"github.com/tallowmere/bastion/internal/front/gateway"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -71,7 +72,7 @@ func (g *cellGuard) welcome(ctx context.Context) *pb.Welcome {
 func refuseCell(w http.ResponseWriter, r *http.Request, status int, err *connect.Error) {
 	rpc := connect.NewErrorWriter()
 	if r.Method == http.MethodPost && !strings.HasPrefix(r.URL.Path, filesPrefix) && rpc.IsSupported(r) {
-		_ = rpc.Write(w, r, err) // the caller may have left
+		gateway.WriteError(w, r, err)
 		return
 	}
 	http.Error(w, err.Message(), status)
