@@ -1529,16 +1529,17 @@ type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has every change after since, up to and including through. A proxy may give
 	// a page that begins before the Feed's since, and the client skips what it has had.
-	Since         uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	Changes       []byte `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`        // an encoded FeedChanges, in order of revision, with each revision whole
-	Nodes         []byte `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`            // likewise, all CREATED, as they are at through
-	Next          string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`              // where the scan goes on; empty at its end
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`    // the master's. See proto/README.md.
-	More          bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`             // through is not the master's present revision
-	Unreadable    uint32 `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // how many nodes the scan passed over. No checksum covers it. Earlier masters give this, and do not name them.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Since           uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Through         uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Changes         []byte `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`                                         // an encoded FeedChanges, in order of revision, with each revision whole
+	Nodes           []byte `protobuf:"bytes,4,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // likewise, all CREATED, as they are at through
+	Next            string `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                                               // where the scan goes on; empty at its end
+	Checksum        uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`                                     // the master's. See proto/README.md.
+	More            bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                                              // through is not the master's present revision
+	Unreadable      uint32 `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                                  // how many nodes the scan passed over. No checksum covers it. Earlier masters give this, and do not name them.
+	NamesUnreadable bool   `protobuf:"varint,9,opt,name=names_unreadable,json=namesUnreadable,proto3" json:"names_unreadable,omitempty"` // always set. After a page without it, from an earlier master, a client's set of those may be wrong.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
@@ -1625,6 +1626,13 @@ func (x *FeedPage) GetUnreadable() uint32 {
 		return x.Unreadable
 	}
 	return 0
+}
+
+func (x *FeedPage) GetNamesUnreadable() bool {
+	if x != nil {
+		return x.NamesUnreadable
+	}
+	return false
 }
 
 type FeedChanges struct {
@@ -3690,7 +3698,7 @@ const file_request_proto_rawDesc = "" +
 	"\x03net\x18\b \x01(\bR\x03net\x12\x1b\n" +
 	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
-	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xce\x01\n" +
+	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xf9\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
@@ -3701,7 +3709,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\b \x01(\rR\n" +
-	"unreadable\"w\n" +
+	"unreadable\x12)\n" +
+	"\x10names_unreadable\x18\t \x01(\bR\x0fnamesUnreadable\"w\n" +
 	"\vFeedChanges\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\x126\n" +
 	"\n" +

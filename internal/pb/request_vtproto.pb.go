@@ -1247,6 +1247,16 @@ func (m *FeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamesUnreadable {
+		i--
+		if m.NamesUnreadable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Unreadable != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unreadable))
 		i--
@@ -3600,6 +3610,9 @@ func (m *FeedPage) SizeVT() (n int) {
 	}
 	if m.Unreadable != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unreadable))
+	}
+	if m.NamesUnreadable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7567,6 +7580,26 @@ func (m *FeedPage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesUnreadable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesUnreadable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,9 +48,10 @@ func (s *Session) AskFeed(now clock.Instant, f *pb.Feed, done func(*pb.Reply, er
 
 // A Page is what was new in a reply.
 type Page struct {
-	Changes, Nodes []*pb.FeedChange
-	Unreadable     []*pb.FeedChange // as in a FeedChanges: those of the changes, and then those of the scan
-	Next           string           // where the scan goes on
+	Changes, Nodes      []*pb.FeedChange
+	Unreadable          []*pb.FeedChange // as in a FeedChanges: those of the changes, and then those of the scan
+	Next                string           // where the scan goes on
+	IsFromEarlierMaster bool             // some of it, so Unreadable may lack changes
 }
 
 // Take moves a feed on through a reply's pages (P14).
@@ -81,7 +82,8 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 	}
 	f.Revision = reached
 	f.IsBehind = last.More
-	return Page{changes, nodes.Changes, append(unreadable, nodes.Unreadable...), last.Next}, nil
+	isEarlier := slices.ContainsFunc(pages, func(p *pb.FeedPage) bool { return !p.NamesUnreadable })
+	return Page{changes, nodes.Changes, append(unreadable, nodes.Unreadable...), last.Next, isEarlier}, nil
 }
 
 // changesAfter takes changes that are in order of revision.
@@ -109,7 +111,8 @@ type TreeRead struct {
 	lacking map[string]bool // the nodes whose contents have yet to come
 	atLeast uint64          // that revision, once it has begun again
 
-	isUnshared bool // see Afresh
+	isUnshared  bool // see Afresh
+	mayMiscount bool // it has had a page from an earlier master
 }
 
 // NewTreeRead begins one.
@@ -161,6 +164,7 @@ func (t *TreeRead) TakePage(pages []*pb.FeedPage) (lacking []string, err error) 
 		return nil, nil
 	}
 	t.scan = page.Next
+	t.mayMiscount = t.mayMiscount || page.IsFromEarlierMaster
 	t.noteUnreadable(page.Unreadable)
 	if len(page.Unreadable) == 0 {
 		t.Unnamed += int(pages[0].Unreadable)
@@ -175,8 +179,12 @@ func (t *TreeRead) TakePage(pages []*pb.FeedPage) (lacking []string, err error) 
 	return lacking, nil
 }
 
+// ShouldReadAgain reports whether Unreadable may be wrong, and the master that made a page would put it right.
+func (t *TreeRead) ShouldReadAgain(page Page) bool { return t.mayMiscount && !page.IsFromEarlierMaster }
+
 // Advance takes a whole tree on to a revision, unless it is there already. The changes may begin before its own.
 func (t *TreeRead) Advance(page Page, through uint64) {
+	t.mayMiscount = t.mayMiscount || page.IsFromEarlierMaster
 	t.noteUnreadable(changesAfter(t.Revision, page.Unreadable))
 	for _, c := range page.Changes {
 		if c.Revision > t.Revision { // mutant:P14-Advance

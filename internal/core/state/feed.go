@@ -50,7 +50,7 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 	if _, err := s.Access.PermitRead(sess, s.Lookup(f.Path)); err != nil {
 		return nil, 0, err
 	}
-	page = &pb.FeedPage{Since: f.Since, Next: f.Scan}
+	page = &pb.FeedPage{Since: f.Since, Next: f.Scan, NamesUnreadable: true}
 	if f.Since == 0 {
 		page.Since = s.meta.revision
 	}

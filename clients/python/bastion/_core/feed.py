@@ -17,6 +17,7 @@ class Advance(NamedTuple):
     through: int
     is_behind: bool  # the master had gone further when it made the last page
     unreadable: list[messages.FeedChange]  # the changes to TreeRead.unreadable
+    is_from_earlier_master: bool = False  # some of it, so those may be too few
 
 
 def _decode(encoded: bytes) -> messages.FeedChanges:
@@ -43,7 +44,7 @@ def take(reply: messages.Reply, reached: int) -> Advance:
         changes += _after(reached, decoded.changes)
         unreadable += _after(reached, decoded.unreadable)
         reached = max(reached, page.through)
-    return Advance(changes, reached, reply.feed.pages[-1].more, unreadable)
+    return Advance(changes, reached, reply.feed.pages[-1].more, unreadable, not all(page.names_unreadable for page in reply.feed.pages))
 
 
 class TreeRead:
@@ -61,6 +62,7 @@ class TreeRead:
         self.nodes: dict[str, messages.FeedChange] = {}
         self.unreadable: dict[str, int] = {}  # the nodes that may not be read, in directories that may, and a revision at which each was so
         self.unnamed = 0  # more of those, which a master of an earlier release has only counted
+        self.may_miscount = False  # it has had a page from such a master
         self.lacking: set[str] = set()  # the files whose contents have yet to come
         self._scan = path  # empty once every node has been seen
         self._at_least = 0  # the highest revision of which it has seen any part
@@ -92,6 +94,7 @@ class TreeRead:
 
     def advance(self, by: Advance) -> None:
         """Go on to a revision, unless the tree is there already. The changes may begin before its own."""
+        self.may_miscount |= by.is_from_earlier_master
         self._at_least = max(self._at_least, by.through)
         for change in by.changes:
             if change.revision > self.revision:

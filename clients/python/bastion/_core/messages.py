@@ -129,6 +129,7 @@ class FeedPage:
     checksum: int = scalar(6, "fixed32")
     more: bool = scalar(7, "bool")
     unreadable: int = scalar(8, "uint")
+    names_unreadable: bool = scalar(9, "bool")
 
 
 @dataclass(slots=True)
