@@ -151,8 +151,14 @@ func (l *link) received(f *pb.ServerFrame, secret, seen uint64, lease time.Durat
 }
 
 // search starts or stops a search, as the session asks.
-func (l *link) search(search session.Search) {
-	if search != session.NoSearch {
-		l.Tell(func(core *dial.Dialer, _ clock.Instant) { core.Search(search, l.unreachable) })
+func (l *link) search(search session.Search, isLate bool) {
+	if search == session.NoSearch {
+		return
 	}
+	l.Tell(func(core *dial.Dialer, now clock.Instant) {
+		core.Search(search, l.unreachable)
+		if isLate {
+			core.Hurry(now)
+		}
+	})
 }

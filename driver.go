@@ -119,7 +119,7 @@ func (d *driver) stepLocked(out *wire.Outbox, f func(now clock.Instant)) {
 	f(now)
 	d.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(d.conn, f, urgent) })
 	if d.link != nil {
-		d.link.search(d.session.TakeSearch())
+		d.link.search(d.session.TakeSearch(), d.session.IsSearchLate())
 	}
 	d.session.AlignKeepAlive(keepAlivePhase)
 	at := min(d.watchLease(now), d.session.Deadline())

@@ -98,6 +98,8 @@ class Link:
         search, session.monitor.search_request = session.monitor.search_request, None
         if search and self._connection:
             self._connector.search(search, self._unreachable)
+            if session.monitor.is_search_late:
+                self._connector.hurry(session.leases.now)
         self._act()
 
     def _send(self, frame: messages.ClientFrame, urgent: bool) -> None:

@@ -20,6 +20,7 @@ from bastion._core.protocol import MILLISECOND, SECOND, Code
 SEEDS = 10  # at least, for each scenario
 SEARCHES = {
     "search-any": (Search.ANY_SERVER, 3600),
+    "search-late": (Search.ANY_SERVER, 3600),
     "search-new": (Search.NEW_CONNECTION, 3600),
     "search-master": (Search.MASTER, 1),
     "search-few": (Search.FEW_REPLICAS, 3),
@@ -78,6 +79,8 @@ class Run:
         elif self.present is present:
             search, every = SEARCHES[event]
             self.connector.search(search, addresses)
+            if event == "search-late":
+                self.connector.hurry(self.now)
             self.after(every * SECOND, lambda: self.begin(event, addresses, present))
 
     def after(self, wait, do):

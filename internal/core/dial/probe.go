@@ -5,8 +5,8 @@ package dial
 // half, which costs it no handshake. For one that has hung, only its kernel answers. Probes change the order of handshakes, and not their pace.
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -20,30 +20,46 @@ func (d *Dialer) probeOthers(now clock.Instant, latest *attempt) {
 		return
 	}
 	e.hasProbed = true
-	var others []*endpoint
+	others := slices.Concat(d.untried(func(p *endpoint) bool { return p.isMember }), d.untried(func(p *endpoint) bool { return !p.isMember }))
+	if greeted+len(others) > quickHandshakes+1 { // or else all will soon have been greeted
+		d.probe(now, others[:min(len(others), maxProbes)], turn+latest.distance())
+	}
+}
+
+// Hurry follows a Search that has begun too late to spend a turn on a hung server. It probes the best few before it greets any.
+func (d *Dialer) Hurry(now clock.Instant) {
+	if !d.goal.takesAny() {
+		return
+	}
+	others := d.untried(func(*endpoint) bool { return true })
+	if len(others) > 1 {
+		d.probe(now, others[:min(len(others), quickHandshakes)], turn)
+		d.effort.pauseUntil = max(d.effort.pauseUntil, now.Add(stagger))
+	}
+}
+
+// untried returns those of some servers of which nothing is known, the best first.
+func (d *Dialer) untried(suits func(*endpoint) bool) (found []*endpoint) {
+	e := d.effort
 	for i := range e.endpoints {
 		p := &e.endpoints[i]
 		isBeingTried := slices.ContainsFunc(e.attempts, func(a *attempt) bool { return a.isAt(p.server) })
-		if d.wants(p) && p.failures == 0 && !isBeingTried {
-			others = append(others, p)
+		if isUnknown := p.failures == 0 && !isBeingTried; isUnknown && d.wants(p) && suits(p) {
+			found = append(found, p)
 		}
 	}
-	if greeted+len(others) <= quickHandshakes+1 { // all will soon have been greeted
+	slices.SortFunc(found, func(p, q *endpoint) int { return e.compare(p, q, d.caller.Zone) })
+	return found
+}
+
+// probe takes no socket from a process that is using many, since handshakes need them more.
+func (d *Dialer) probe(now clock.Instant, servers []*endpoint, timeout time.Duration) {
+	if d.caller.MayHaveMore != nil && !d.caller.MayHaveMore(1) {
 		return
 	}
-	rank := func(p *endpoint) int {
-		if p.isMember {
-			return 0
-		}
-		return 1
-	}
-	slices.SortFunc(others, func(p, q *endpoint) int { return cmp.Or(rank(p)-rank(q), e.compare(p, q, d.caller.Zone)) })
-	for _, p := range others[:min(len(others), maxProbes)] {
-		if !d.mayConnect() {
-			return
-		}
+	for _, p := range servers {
 		d.lastID++
-		e.attempts = append(e.attempts, &attempt{id: d.lastID, server: p.server, stage: probing, since: now, endsAt: now.Add(turn + latest.distance())})
+		d.effort.attempts = append(d.effort.attempts, &attempt{id: d.lastID, server: p.server, stage: probing, since: now, endsAt: now.Add(timeout)})
 		d.ask(Action{Verb: Probe, Attempt: d.lastID, Addr: p.addrToDial()})
 	}
 }

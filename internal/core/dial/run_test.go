@@ -119,6 +119,7 @@ func (r *run) begin(event string, addrs []string) {
 		"move":          func() { r.dialer.Move(r.now, &pb.Move{To: addrs[0]}) },
 		"drain":         func() { r.dialer.Move(r.now, &pb.Move{To: strings.Join(addrs, ""), Draining: true}) },
 		"search-any":    func() { repeat(session.SearchAnyServer, time.Hour) },
+		"search-late":   func() { repeat(session.SearchAnyServer, time.Hour); r.dialer.Hurry(r.now) },
 		"search-new":    func() { repeat(session.SearchNewConnection, time.Hour) },
 		"search-master": func() { repeat(session.SearchMaster, time.Second) },
 		"search-few":    func() { repeat(session.SearchFewReplicas, 3*time.Second) },

@@ -20,6 +20,9 @@ const (
 	// However slow all is known to be, a search must begin in time to end within P10's 5 s.
 	maxSearchSlack = 3500 * time.Millisecond
 
+	// With more than this, too little of those is left to greet three hung servers.
+	lateSearchSlack = time.Second
+
 	// An outage looks to a proxy like a partition, so a whole fleet searches for as long as one lasts. An idle
 	// session that has gone so long without a renewal searches less often, though still within P10's 5 s.
 	longOutage      = 6 * time.Second
@@ -107,6 +110,11 @@ func (m *connMonitor) searchAt(d demand) clock.Instant {
 	}
 	// A deadline in the past would be taken for a late timer.
 	return max(after(m.pingedAt, searchAfter<<m.moves+min(m.slack(), maxSearchSlack)-m.pingHoldback()), m.calledAt)
+}
+
+// IsSearchLate reports whether the search that is under way was long put off.
+func (s *Session) IsSearchLate() bool {
+	return s.monitor.search.active == SearchAnyServer && s.monitor.slack() > lateSearchSlack
 }
 
 // searchIfDue reports whether it began a search.

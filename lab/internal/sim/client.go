@@ -71,7 +71,11 @@ func (c *client) actAfter(d time.Duration, in input) { c.later(d, func() { c.act
 // flush ends each use of the session, and does what it asks.
 func (c *client) flush(now clock.Instant) {
 	c.checkClient(now)
-	c.dialer.Search(c.session.TakeSearch(), nil)
+	search := c.session.TakeSearch()
+	c.dialer.Search(search, nil)
+	if search != session.NoSearch && c.session.IsSearchLate() {
+		c.dialer.Hurry(now)
+	}
 	c.runDialer(now)
 	c.session.Flush(c.send)
 	if c.session.Finished() {

@@ -340,6 +340,11 @@ class Connector:
         if search is Search.FEW_REPLICAS:  # of any more than a minority, one has a master if the cell does
             self._goal.answers_left = max(1, len(unreachable) - self.book.members // 2)
 
+    def hurry(self, now: int) -> None:
+        """Follow a search that has begun too late to spend a turn on a hung server."""
+        if self._goal.takes_any():
+            self._effort.hurry(now)
+
     def _want(self, most: int, suits: Callable[[Endpoint], bool]) -> None:
         """Have a search try the best few of some servers. It passes over those that are keeping it waiting already."""
         e = self._effort

@@ -33,6 +33,7 @@ PING_STAYING = 3500 * MILLISECOND  # after one that says to stay; a fault is sti
 PONG_TIMEOUT = 800 * MILLISECOND
 SEARCH_AFTER = 200 * MILLISECOND  # from the ping
 MAX_SEARCH_SLACK = 3500 * MILLISECOND  # however slow all is known to be, a search must begin in time to end within P10's 5 s
+LATE_SEARCH_SLACK = SECOND  # with more, too little of those is left to greet three hung servers
 SEARCH_AGAIN = SECOND  # while the proxy goes on saying that it is cut off
 SHORT_LEASE = 6 * SECOND  # a shorter one has no room for the usual waits
 # An outage looks to a proxy like a partition, so a whole fleet searches for as long as one lasts. An idle
@@ -112,6 +113,10 @@ class Monitor:
     def overloaded(self) -> bool:
         """Whether the proxy has been busy, or this process has, since a renewal last came promptly."""
         return self._lag == MAX_LAG
+
+    @property
+    def is_search_late(self) -> bool:
+        return self._conn.search is Search.ANY_SERVER and self._slack() > LATE_SEARCH_SLACK
 
     def connected(self, now: int, renewal_timeout: int) -> None:
         if self._conn.search:

@@ -237,12 +237,24 @@ class Effort:
         if self._has_probed or greeted <= SILENT_BEFORE_PROBES or greets_many_anyway:
             return
         self._has_probed = True
+        others = sorted(self._untried(), key=lambda p: not p.is_member)
+        if greeted + len(others) > QUICK_HANDSHAKES + 1:  # or else all will soon have been greeted
+            self._probe(now, others[:MAX_PROBES], TURN + latest.distance())
+
+    def hurry(self, now: int) -> None:
+        """Probe the best few before any is greeted."""
+        if len(others := self._untried()) > 1:
+            self._probe(now, others[:QUICK_HANDSHAKES], TURN)
+            self.pause_until = max(self.pause_until, now + STAGGER)
+
+    def _untried(self) -> list[Endpoint]:
         being_tried = {server for a in self.attempts for server in (a.server, a.remote)}
-        others = [p for p in self.table.endpoints.values() if self._wants(p) and not p.failures and p.server not in being_tried]
-        if greeted + len(others) <= QUICK_HANDSHAKES + 1:  # all will soon have been greeted
-            return
-        for p in sorted(others, key=lambda p: (not p.is_member, self.table.preference(p)))[:MAX_PROBES]:
-            a = Attempt(p.server, p.address_to_dial(), now, now + TURN + latest.distance(), Stage.PROBING)
+        found = [p for p in self.table.endpoints.values() if self._wants(p) and not p.failures and p.server not in being_tried]
+        return sorted(found, key=self.table.preference)
+
+    def _probe(self, now: int, servers: list[Endpoint], timeout: int) -> None:
+        for p in servers:
+            a = Attempt(p.server, p.address_to_dial(), now, now + timeout, Stage.PROBING)
             self.attempts.append(a)
             self._ask((Verb.PROBE, a))
 
