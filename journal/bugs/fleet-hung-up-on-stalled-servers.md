@@ -29,3 +29,7 @@ A process with no descriptor to spare must hang up in order to dial (`TestKnownI
 With this fix and [the next](servers-handshakes-waited-behind-clients.md), servers that ran for 10% of 70 s lost no session. For 4% of 80 s they lost 3,248 of 8,000, and the rest were back 2 s after the end.
 Each is one run. We did not find out whether renewals alone would have fitted in that time. But clients go on dialling, since a starved cell looks to them like a proxy that is stuck,
 which they must leave (`TestKnownIssueSessionDialsStarvedServersThoughItsProxyAnswers`). Servers that put off clients' handshakes while their own renewals are late were not tried.
+
+A later run on a busier machine measured the most that clients could gain. With servers that ran for 4% of 80 s, three runs lost all 8,000 sessions.
+A client that never dialled while it had a connection lost 1,420, in one run. So dialling does much of the harm, but no rule for clients would end it, and that client would never leave a hung proxy. It was not kept.
+The original case, of 35 s, lost no session.

@@ -581,3 +581,23 @@ class WallClockTest(SessionTest):
         self.assertIs(self.session.leases.state, State.JEOPARDY)
         self.renew()
         self.assertIs(self.session.leases.state, State.SAFE)
+
+
+class ShedTest(SessionTest):
+    def write(self, timeout=SECOND):
+        return self.step(self.session.commit, TXN, self.results.append, self.now + timeout)
+
+    def test_after_many_late_answers_hasty_changes_are_turned_away_unsent(self):
+        late = [self.write() for _ in range(8)]
+        self.wait(1)
+        for call in late:
+            self.step(self.session.cancel, call, errors.Unavailable("late"))
+            self.write()
+        self.reply(self.requests()[0])
+        self.write()
+        self.assertEqual((type(self.results[-1]), self.requests()), (errors.Overloaded, []))
+        self.write(60 * SECOND)
+        self.sent()
+        self.wait(1)
+        self.write()
+        self.sent()

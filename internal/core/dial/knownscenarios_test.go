@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/test/knownbug"
@@ -45,4 +46,11 @@ func TestKnownIssueCrowdedServersKeepANewClientFromOneThatIsWell(t *testing.T) {
 	expectToFail(t, `when new
 		fault p[0-4] hangs-up greet=0.7
 		served 5`)
+}
+
+// The silent address may be the cell that is meant, and the other a stranger (P13).
+func TestKnownIssueHalfOfABareListIsNotEnough(t *testing.T) {
+	w := world{Cell: "10.0.0.1:1,10.0.0.2:1", Servers: []server{{At: []string{"10.0.0.1:1"}, ID: 1, Name: "prod", Members: []string{"10.0.1.1:1"}}}}
+	c := w.survey(t, rand.New(rand.NewPCG(0, 0)), func(*Census) {})
+	knownbug.Expect(t, func() error { return c.Doubt(ToUse) })
 }

@@ -11,6 +11,7 @@ from .. import errors
 from . import checksums, codec, listing, messages
 from .lease import Leases, State, state_error
 from .protocol import MAX_FRAME_REQUESTS, MAX_LANES, MILLISECOND, NEVER, SECOND, Code, to_error
+from .shed import ShedLimit
 
 MAX_READS = 128  # in flight for the application, and as many for watches: all their answers must fit in the proxy's queue
 WINDOW_BYTES = 16 << 20
@@ -89,9 +90,13 @@ class Window:
         # A heap. The lowest goes first, since a cell that is short of memory accepts only lanes that it remembers.
         self._free: list[int] = []
 
+    @property
+    def taken(self) -> int:
+        return self._lanes - len(self._free)
+
     def next(self) -> Call | None:
         """Take the first call from the queue and give it a lane, if there is one and there is room."""
-        if not self.queue or self._lanes - len(self._free) >= self.limit or self.bytes >= WINDOW_BYTES:
+        if not self.queue or self.taken >= self.limit or self.bytes >= WINDOW_BYTES:
             return None
         call, _ = self.queue.popitem(last=False)
         if self._free:
@@ -119,6 +124,7 @@ class CallTable:
         # The master may hold back those in long_polls, which must not delay the others.
         self.polls, self.long_polls = Window(MAX_READS // 2), Window(MAX_READS // 2)
 
+        self._shed_limit = ShedLimit()
         self._in_flight: dict[int, Call] = {}  # in order of id
         self._unsent: list[Call] = []  # some may have finished since
         self._refused: list[Call] = []  # by an overloaded cell; all go again at retry_at
@@ -135,6 +141,8 @@ class CallTable:
         """Enqueue a call on the application's behalf, or fail it if the session may not make it."""
         may_wait = self._leases.state is State.JEOPARDY and call.window is not self.reads
         error = None if may_wait else state_error(self._leases.state, self._leases.note)
+        if error is None and not self._shed_limit.admit(self._leases.now, call.deadline, self.changes.taken):
+            error = errors.Overloaded(OVERLOADED)
         if error is None:
             self.enqueue(call)
         else:
@@ -232,6 +240,7 @@ class CallTable:
         if call is None:  # cancelled, or answered already
             if reply.id in self._abandoned:
                 self._free_lane(self._abandoned[reply.id])
+            self._shed_limit.note_late_reply(self._leases.now, self.changes.taken)
             return False
         reply = call.verified(reply)
         error = reply.error
@@ -243,18 +252,28 @@ class CallTable:
         elif reply.feed and self._leases.state is State.JEOPARDY:  # no read is answered then (P5)
             self._back_off(call)
         elif error is None:
-            self.finish(call, reply)
+            self._answered(call, reply)
         elif error.code == Code.EXPIRED:
             return True
         elif error.shed and call.request.timeout and not call.may_have_arrived:
-            self.finish(call, errors.Overloaded(OVERLOADED))
+            self._shed(call)
         elif error.code == Code.OVERLOADED:
             self._back_off(call)
         else:
-            self.finish(call, to_error(error, of_change=call.request.change is not None))
+            self._answered(call, to_error(error, of_change=call.request.change is not None))
         if call.phase is not Phase.IN_FLIGHT and call.may_have_arrived and call.backoff and call.request.change is not None:
             self._retry_next_change()
         return False
+
+    def _answered(self, call: Call, result: Result) -> None:
+        if call.timeout:
+            self._shed_limit.note_answered(call.timeout, self._time_left(call))
+        self.finish(call, result)
+
+    def _shed(self, call: Call) -> None:
+        """Fail a change that is sure to have had no effect."""
+        self.finish(call, errors.Overloaded(OVERLOADED))
+        self._shed_limit.note_shed(self._leases.now, call.timeout, self.changes.taken)
 
     def _read_on(self, call: Call, progress: listing.Progress, read: messages.Read, answer: messages.Answer) -> None:
         """Finish a call that reads a listing, or send its next request in the same lane."""
@@ -281,7 +300,7 @@ class CallTable:
         """
         at = self._leases.now + jitter(self._rand, call.backoff)
         if call.timeout and not call.may_have_arrived and call.deadline - at < call.timeout // 2:
-            self.finish(call, errors.Overloaded(OVERLOADED))
+            self._shed(call)
             return
         self._refused.append(call)
         self.retry_at = min(self.retry_at, at)
@@ -332,6 +351,8 @@ class CallTable:
 
     def cancel(self, call: Call, cause: errors.Error) -> None:
         """Fail a call. A change that has been sent may still take effect (P8)."""
+        if call.timeout and call.unanswered:
+            self._shed_limit.note_given_up(call.timeout, self._time_left(call))
         change = call.request.change
         if call.may_have_arrived and change and change.txn:
             cause = errors.UnknownOutcome(f"the change may or may not take effect: {cause}")
