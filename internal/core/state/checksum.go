@@ -114,6 +114,9 @@ func (h checksum) reply(r *pb.Reply) checksum {
 	if r.Zk != nil {
 		h = h.zkReply(r.Zk)
 	}
+	if r.Checksum != 0 { // only a proxy sets it
+		h = h.number(uint64(r.Checksum))
+	}
 	if r.LockDelay != nil { // only the reply to an Await has it, and that is never saved
 		h = h.number(*r.LockDelay)
 	}
