@@ -222,6 +222,9 @@ They are as strict again. Two that had been given longer limits for slow disks h
 We did not find the cause, and 58 more runs passed. The lab's network could have done this in two ways: it stopped taking a replica's calls, silently, at any error of `Accept`, and one dial that hung held up all later ones.
 It now reports the first, and dials for each call apart. No assertion has changed. If the failure comes again without that report, suspect the replica or the command.
 
+A second search did not find it either. With eight cells on three cores, 96 runs passed. Of 174,000 dials on loopback beside half-closed connections, none took over 30 ms. Beside the fleet's tests, the process held at most 1,101 of its 20,000 descriptors.
+The error shows that a connection was made, and its hello not answered. It may be from an early attempt, since `admin.Cell.retry` keeps that error if a later status never comes.
+
 ## A store that was not over its share
 
 `TestStoreThatCouldMakeRoomIsNotFull` failed once in its set-up, on busy cores, and not again. We infer that a compaction freed the old values first. The set-up now overwrites until the store is over its share, for up to five rounds.

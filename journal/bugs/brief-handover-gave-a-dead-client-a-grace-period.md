@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by** the simulator, in seed 250091392 at `9b38422a`.
+**Found by** the simulator, in seed 250091392 at `9b38422a`, and in seed 1402 at `300a891c`, where the gap was 301 ms.
 
 **How it showed.** A client died while the mastership was handed over twice a second. Its lease was 3 s, and its session lasted 11.5 s.
 
@@ -10,9 +10,10 @@ This bug is open.
 The two masters' clocks counted about 0.12 s between the proxy's answers, since time stands still for them in a handover. But [the proxy's own clock counts too](stopped-clock-earned-no-grace-period.md), and it showed over 0.3 s.
 So the contact rule did as it says. With the default shortest lease it takes a gap of 1.5 s.
 
-**Why it stays.** Neither fix was built.
+**Why it stays.** None of these was built:
 
 - To overlook the proxy's clock across a handover would end a live session whose master was paused just before it. That is the case "it hands over at once" of `TestStopOfTheMastersClockEarnsAGracePeriod`.
+- To send one more heartbeat as the handover begins would shorten the gap by up to 0.1 s. But its answer would come after the note, and so hide just such a pause from both masters.
 - To judge each gap by each session's own lease takes a record of gaps, in the handover's note too. That is a new rule for ending sessions sooner, and it would help only where the shortest lease has been lowered, or a handover is very slow.
 
 **Test.** `TestKnownIssueHandoverThatOutlastsHalfTheShortestLeaseEarnsAGracePeriod` is expected to fail.
