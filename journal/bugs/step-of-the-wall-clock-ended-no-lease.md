@@ -16,10 +16,13 @@ If the step uses up the session lease, there were three choices:
 |---|---|---|
 | Jeopardy at once | Right | Every leader on the machine steps down |
 | Stay safe for a second, while the cell is asked | `Lock.Err` is wrong meanwhile | Harmless |
-| **That, but whoever asks waits for the answer** | Only a Go lock's context runs on, for up to 1.1 s | A wait of one round trip |
+| **That, but whoever asks waits for the answer** | Only a Go lock's context, or a job, runs on for about a second | A wait of one round trip |
 
-**Test.** `TestClientTrustsNoLeaseThatAStepOfTheWallClockHasPassed`, `TestStepOfTheWallClockCostsNoJeopardyIfTheCellAnswers`, `TestRenewalFromBeforeAStepOfTheWallClockConfirmsNothing`, `TestOnlyForwardStepsOfTheWallClockAreCounted`, and their twins in Python.
-All give the client a clock of their own. No real machine's clock was stepped.
+An independent test then paused `bastion lock` with its clocks, and woke it with no network. A job without a cgroup ran for 16 s beside its successor, since it runs through jeopardy until a time that was fixed beforehand.
+In jeopardy, steps now come off that time too, and in that test it ran for 1.6 s. So such a job is killed if a large step meets an outage, though the step may only have mended the wall clock.
+
+**Test.** `TestStepOfTheWallClockEndsAJobOnlyInJeopardy`, `TestClientTrustsNoLeaseThatAStepOfTheWallClockHasPassed`, `TestStepOfTheWallClockCostsNoJeopardyIfTheCellAnswers`, `TestRenewalFromBeforeAStepOfTheWallClockConfirmsNothing`, `TestOnlyForwardStepsOfTheWallClockAreCounted`, and their twins in Python.
+These give the client a clock of their own. No real machine's clock was stepped.
 
 **Cost.** A revalidation of the cache at each step. Jeopardy, if a step of about a lease or more comes while the cell takes over a second to answer. Two more readings of a clock in each of Python's cache hits.
 

@@ -14,6 +14,15 @@ import (
 // leftoverNoticeDelay is how long the job may outlast its command before the user is told why we have not exited.
 const leftoverNoticeDelay = time.Second
 
+// stepPoll is how often a holder in jeopardy looks for a step of the wall clock.
+const stepPoll = 100 * time.Millisecond
+
+// wallClockSteps is clock.Stepped as of now.
+func wallClockSteps() time.Duration {
+	clock.Now()
+	return clock.Stepped()
+}
+
 // holder is the side of the link that has the session.
 type holder struct {
 	client   Session
@@ -27,8 +36,9 @@ type holder struct {
 	state    bastion.State
 	notices  notices
 
-	runsOn bool          // the job has been launched without a cgroup, and so runs through jeopardy
-	killAt time.Duration // when such a job must be dead; otherwise zero
+	runsOn  bool          // the job has been launched without a cgroup, and so runs through jeopardy
+	killAt  time.Duration // when such a job must be dead; otherwise zero
+	stepped time.Duration // wallClockSteps, before the lease from which that comes
 
 	// mayLaunch is sentry.ready while the launcher waits, and otherwise nil. The wait has no
 	// time limit, since a busy machine is no reason to refuse a job. A signal or the loss of the lock ends it.
@@ -53,7 +63,9 @@ func (h *holder) supervise() (Result, error) {
 		case <-changed:
 			changed = h.sendLease()
 		case <-h.overdue():
-			h.abort() // the guardian should have killed the job, but may be in a state that not even SIGKILL ends
+			if h.timeToRun() <= 0 {
+				h.abort() // the guardian knows of no step, and may be in a state that not even SIGKILL ends
+			}
 		case sig := <-h.cmd.Signals:
 			h.forward(sig.(syscall.Signal))
 		case ready := <-h.whenSafe(h.mayLaunch):
@@ -77,12 +89,24 @@ func (h *holder) supervise() (Result, error) {
 	}
 }
 
-// overdue yields when a job that cannot be frozen has run for as long as it may.
+// overdue yields when a job that cannot be frozen may have run for long enough.
 func (h *holder) overdue() <-chan time.Time {
 	if h.killAt == 0 {
 		return nil
 	}
-	return time.After(h.killAt - now())
+	if h.state == bastion.Jeopardy {
+		return time.After(min(h.timeToRun(), stepPoll))
+	}
+	return time.After(h.timeToRun())
+}
+
+// timeToRun allows, in jeopardy, for clocks that have stood still for as long as the wall clock was then stepped (L2).
+func (h *holder) timeToRun() time.Duration {
+	left := h.killAt - now()
+	if h.state == bastion.Jeopardy {
+		left -= wallClockSteps() - h.stepped
+	}
+	return left
 }
 
 // whenSafe keeps a job from starting in jeopardy.
@@ -152,7 +176,7 @@ func (h *holder) commandEnded() {
 // closes when that changes.
 func (h *holder) sendLease() <-chan struct{} {
 	// The clock is read first: a pause between these lines shortens the deadline.
-	asked := now()
+	asked, stepped := now(), wallClockSteps()
 	state, left, changed := h.client.Lease()
 	previous := h.state
 	h.state = state
@@ -161,6 +185,7 @@ func (h *holder) sendLease() <-chan struct{} {
 		// The job gets the terminal back before it runs: a shell that finds itself without one exits.
 		h.tty.lend(h.borrowed)
 		h.borrowed = 0
+		h.stepped = stepped
 		h.renew(asked, left)
 		if previous != state {
 			h.notices.post("the lock is safe again; the command continues")
@@ -187,7 +212,7 @@ func (h *holder) renew(asked, left time.Duration) {
 
 func (h *holder) enterJeopardy() {
 	if h.runsOn {
-		if left := h.killAt - now(); left > 0 {
+		if left := h.timeToRun(); left > 0 {
 			h.notices.post(fmt.Sprintf("the lock is in jeopardy; the command will be killed within %v unless the cell answers", left.Round(100*time.Millisecond)))
 		}
 		return
