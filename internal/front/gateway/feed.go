@@ -30,13 +30,16 @@ const (
 )
 
 func (s service) Follow(ctx context.Context, r *api.FollowRequest, stream *connect.ServerStream[api.Changes]) error {
+	named := false // the last NamesUnreadable
 	for sentAt := (time.Time{}); ; {
 		// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
 		changes, err := s.nextChanges(ctx, r, !sentAt.IsZero())
 		if err != nil {
 			return err
 		}
-		if hasNews(changes) || r.Scan != "" || time.Since(sentAt) >= s.MaxSilence {
+		differs := hasNews(changes) || changes.NamesUnreadable != named
+		named = changes.NamesUnreadable
+		if differs || r.Scan != "" || time.Since(sentAt) >= s.MaxSilence {
 			release := hold(ctx, slices.Concat(changes.Changes, changes.Unreadable))
 			err = stream.Send(changes)
 			release()
@@ -96,7 +99,10 @@ func (s service) nextChanges(ctx context.Context, r *api.FollowRequest, mayWait 
 	if err != nil {
 		return nil, err
 	}
-	return &api.Changes{Changes: append(page.Changes, page.Nodes...), Revision: place.Revision, Scan: page.Next, Unreadable: page.Unreadable}, nil
+	return &api.Changes{
+		Changes: append(page.Changes, page.Nodes...), Revision: place.Revision, Scan: page.Next,
+		Unreadable: page.Unreadable, NamesUnreadable: !page.IsFromEarlierMaster,
+	}, nil
 }
 
 func lacksContents(node *pb.FeedChange) bool { return len(node.Contents) < int(node.Stat.GetSize()) }

@@ -79,3 +79,9 @@ func TestABusySubtreeOnDiskComesWithTheContentsOfItsRevision(t *testing.T) {
 		equal(c, pages > 1, true)
 	}
 }
+
+// An earlier gateway leaves out the unreadable nodes, which would look just as if there were none.
+func TestAFeedSaysThatItNamesWhatIsUnreadable(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	equal(c, must(c.gateways[0].NextChanges(c.ctx, &api.FollowRequest{Path: "/d"})).NamesUnreadable, true)
+}

@@ -88,6 +88,7 @@ func (p *jsonPrinter) changes(c *api.Changes) {
 	p.number64("revision", c.Revision)
 	p.text("scan", c.Scan)
 	printList(p, "unreadable", c.Unreadable, func(c *pb.FeedChange) { printObject(p, c, p.change) })
+	p.flag("namesUnreadable", c.NamesUnreadable)
 }
 
 func (p *jsonPrinter) change(c *pb.FeedChange) {

@@ -423,9 +423,12 @@ type Changes struct {
 	Scan     string                 `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
 	// What the subtree lacks: the paths of nodes that you may not read, in directories that you may list.
 	// Add each that is CREATED to a set, and remove each that is DELETED. You have the whole subtree if that is empty.
-	Unreadable    []*pb.FeedChange `protobuf:"bytes,4,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unreadable []*pb.FeedChange `protobuf:"bytes,4,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Set unless, during an upgrade, this server or the master is too old to give unreadable.
+	// After a message without it your set may be wrong: to mend that, begin again at the next that has it.
+	NamesUnreadable bool `protobuf:"varint,5,opt,name=names_unreadable,json=namesUnreadable,proto3" json:"names_unreadable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -484,6 +487,13 @@ func (x *Changes) GetUnreadable() []*pb.FeedChange {
 		return x.Unreadable
 	}
 	return nil
+}
+
+func (x *Changes) GetNamesUnreadable() bool {
+	if x != nil {
+		return x.NamesUnreadable
+	}
+	return false
 }
 
 // A Ticket names one change of one session. However often the change is sent,
@@ -1578,14 +1588,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04scan\x18\x03 \x01(\tR\x04scan\x12\x1b\n" +
-	"\tstat_only\x18\x04 \x01(\bR\bstatOnly\"\xa3\x01\n" +
+	"\tstat_only\x18\x04 \x01(\bR\bstatOnly\"\xce\x01\n" +
 	"\aChanges\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.bastion.v1.FeedChangeR\achanges\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04scan\x18\x03 \x01(\tR\x04scan\x126\n" +
 	"\n" +
 	"unreadable\x18\x04 \x03(\v2\x16.bastion.v1.FeedChangeR\n" +
-	"unreadable\"N\n" +
+	"unreadable\x12)\n" +
+	"\x10names_unreadable\x18\x05 \x01(\bR\x0fnamesUnreadable\"N\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

@@ -401,6 +401,16 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamesUnreadable {
+		i--
+		if m.NamesUnreadable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Unreadable) > 0 {
 		for iNdEx := len(m.Unreadable) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Unreadable[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1616,6 +1626,9 @@ func (m *Changes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NamesUnreadable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
