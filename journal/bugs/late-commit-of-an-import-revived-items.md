@@ -7,6 +7,6 @@
 **Cause.** A new node's only guard was that it is absent.
 
 **Fix.** Every run that has work writes the root first, and its later transactions check that nobody has since. So a client that sets the root's data also stops an import, and the root's watchers hear of each run.
-A run's first transaction has only the root's own guard. In an ordinary `import`, the first that has items is guarded by the absence of the note, which holds again once another run has finished: it then counts as the start of a new import.
+A run's first transaction has only the root's own guard. An ordinary `import` has [a fix of its own](late-commit-of-a-plain-import-revived-items.md).
 
 **Test.** `TestARunThatAnotherHasOvertakenMakesNoNode`.

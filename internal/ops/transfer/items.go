@@ -3,6 +3,9 @@ package transfer
 // Sequential files are the items of queues. One that is absent may have yet to be imported, or may have been
 // finished, and must not be served again. So they are imported in order, and each transaction also notes in a file
 // how many have been. A later run goes on from there. The note is deleted once all else is known to be written.
+//
+// The note is made before any item, so that each transaction with items is guarded by one of its generations.
+// Its absence would be no guard against a late one, since that holds again once another run has finished.
 
 import (
 	"crypto/sha256"
@@ -32,6 +35,9 @@ type tally struct {
 	paths hash.Hash
 }
 
+// firstNote is that of an import which has made no item yet.
+var firstNote = (&tally{paths: sha256.New()}).note()
+
 func (t *tally) add(path string) {
 	t.count++
 	fmt.Fprintln(t.paths, path)
@@ -43,7 +49,7 @@ func (t *tally) note() string {
 
 // resume finds how far any earlier run has come.
 func (p *planner) resume(nodes []line) (*itemPlanner, error) {
-	ip := &itemPlanner{planner: p, noteGeneration: new(uint64), passed: tally{paths: sha256.New()}}
+	ip := &itemPlanner{planner: p, passed: tally{paths: sha256.New()}}
 	ip.noteName = fmt.Sprintf("~import-%.4x", sha256.Sum256([]byte(p.Root)))
 	var note bastion.File
 	for at, f := range p.Tree.All() {
@@ -56,6 +62,9 @@ func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 		return ip, p.checkNoneFinished(nodes)
 	}
 	ip.noteGeneration = &note.Generation
+	if note.Data == firstNote {
+		return ip, p.checkNoneFinished(nodes)
+	}
 	earlier := tally{paths: sha256.New()}
 	var removal error
 	for _, l := range nodes {
@@ -111,13 +120,13 @@ func (p *itemPlanner) put(l line) error {
 	if p.passed.count <= p.imported {
 		return nil
 	}
-	if err := p.planner.put(l); err != nil {
-		return err
-	}
 	if p.note == "" {
-		if err := p.placeNote(path.Dir(l.Path)); err != nil {
+		if err := p.makeNote(path.Dir(l.Path)); err != nil {
 			return err
 		}
+	}
+	if err := p.planner.put(l); err != nil {
+		return err
 	}
 	if b := p.batches[len(p.batches)-1]; p.noteGeneration != &b.revision {
 		p.noteWrite = &pb.Op{Kind: pb.Op_WRITE, Path: p.note, IfGeneration: p.noteGeneration}
@@ -125,6 +134,21 @@ func (p *itemPlanner) put(l line) error {
 		b.Ops = append(b.Ops, p.noteWrite)
 	}
 	p.noteWrite.Contents = []byte(p.passed.note())
+	return nil
+}
+
+// makeNote does so in a transaction of its own, and begins the next.
+func (p *itemPlanner) makeNote(dir string) error {
+	if _, err := p.directory(dir); err != nil {
+		return err
+	}
+	if err := p.placeNote(dir); err != nil {
+		return err
+	}
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: p.note, Contents: []byte(firstNote), IfGeneration: new(uint64)}
+	b := &Batch{Ops: []*pb.Op{op}, newNodes: 1, newBytes: len(firstNote), goesAlone: true}
+	p.noteGeneration = &b.revision
+	p.batches = append(p.batches, b, &Batch{})
 	return nil
 }
 
@@ -140,9 +164,6 @@ func (p *itemPlanner) placeNote(dir string) error {
 		return err
 	}
 	p.note = note
-	b := p.batches[len(p.batches)-1]
-	b.newNodes++
-	b.newBytes += len(p.passed.note())
 	return nil
 }
 

@@ -97,3 +97,42 @@ func TestAnImportDoesNotTakeTheItemsOfARemovedDirectoryForFinished(t *testing.T)
 		})
 	}
 }
+
+func TestALateTransactionOfAStoppedImportRevivesNoItem(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/from"), bastion.OpCreateSequential("/from/job-", nil))
+	e := s.export("/from")
+	for heldUp, root := range []string{"/first", "/second"} {
+		s.do(bastion.OpMkdir(root))
+		to := must(Survey(s.ctx, s.admin, root, func(int) {}))
+		var late []*pb.Op
+		_, err := to.commitAll(must(e.Plan(to, Options{})), func(ops []*pb.Op) (uint64, error) {
+			if heldUp--; heldUp >= 0 {
+				return Commit(s.ctx, s.admin, ops)
+			}
+			late = ops
+			return 0, errKilled
+		}, quiet)
+		if !errors.Is(err, errKilled) {
+			t.Fatal(err)
+		}
+		consume := func(want int) {
+			t.Helper()
+			for name := range s.read(root) {
+				if strings.HasPrefix(name, "/job-") {
+					s.do(bastion.OpDelete(root + name))
+					want--
+				}
+			}
+			if want != 0 {
+				t.Errorf("%s has %d items too many", root, -want)
+			}
+		}
+		must(e.Import(s.ctx, s.admin, root, Options{}, quiet))
+		consume(1)
+		_, _ = Commit(s.ctx, s.admin, late)
+		consume(0)
+		must(e.Import(s.ctx, s.admin, root, Options{}, quiet)) // a new import is not misled by what that has left
+		consume(1)
+	}
+}

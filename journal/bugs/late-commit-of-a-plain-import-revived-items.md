@@ -1,0 +1,14 @@
+# A late commit of an export's import brought finished items back
+
+**Found by** an independent test of [the same fix for ZooKeeper](late-commit-of-an-import-revived-items.md).
+
+**How it showed.** A paused proxy held an import's first transaction. A second run succeeded, and a consumer finished the queue. When the proxy went on, all five items came back.
+
+**Cause.** That transaction was guarded only by the absence of its items and of the note, which held again.
+
+**Fix.** The note is made first, by itself. So every transaction with items is guarded by one of its generations.
+
+**Test.** `TestALateTransactionOfAStoppedImportRevivesNoItem`.
+
+**Cost.** One or two more transactions. A late one can leave a note of no items, which the next import removes.
+A command that is itself paused before its first write, and goes on after another has finished, is still a new import.
