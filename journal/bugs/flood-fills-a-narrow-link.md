@@ -54,9 +54,12 @@ These are from a real replica and proxy, with one run each. Writers of 250 KB ra
 
 A relay in user space made the limits and delays, so TCP's own slow start is not in these figures. They cannot be compared with those above.
 
+An independent test of this form found that it starved others' large changes, if one of the flood's filled the window alone. The queue resumed first the flow that it had paused first, which was the flood's.
+Principals that find the window full now wait in a line, and each sends 128 KiB in its turn. The table is from before that.
+
 ## Test
 
-`TestFloodDoesNotFillANarrowLink`.
+`TestFloodDoesNotFillANarrowLink`, `TestPrincipalsTakeTurnsAtAFullWindowOfLargeChanges`.
 
 ## Cost
 

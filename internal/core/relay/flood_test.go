@@ -66,3 +66,38 @@ func TestFloodDoesNotFillANarrowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestPrincipalsTakeTurnsAtAFullWindowOfLargeChanges(t *testing.T) {
+	for _, sendsSmallToo := range []bool{false, true} {
+		l := &narrowLink{world: newWorld()}
+		l.relay.out, l.narrow, l.dialsFail = l, true, true
+		l.relay.Register(Registration{Addr: "proxy:1"})
+		const mallory, alice, writes = 2, 3, 10
+		l.relay.Connect(mallory, &pb.Principal{Name: "mallory"}, 200)
+		l.relay.Connect(alice, &pb.Principal{Name: "alice"}, 300)
+		request := uint64(0)
+		write := func(id ClientID, count, size int) {
+			for range count {
+				request++
+				l.relay.FromClient(l.now, id, &pb.ClientFrame{Requests: []*pb.Request{writeOf(request, make([]byte, size))}})
+			}
+		}
+		write(mallory, 30, pb.MaxFile)
+		l.carry()
+		write(alice, writes, 5000)
+		arrived := 0
+		for end := l.now.Add(5 * time.Second); l.now < end; {
+			if sendsSmallToo {
+				write(mallory, 1, 0)
+			}
+			for _, call := range l.carry() {
+				if call.Client == alice {
+					arrived++
+				}
+			}
+		}
+		if arrived != writes {
+			t.Errorf("in 5 s, %d of alice's %d writes arrived; the flood has small ones too: %v", arrived, writes, sendsSmallToo)
+		}
+	}
+}

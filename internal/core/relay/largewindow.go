@@ -5,6 +5,8 @@ package relay
 // As in TCP, that doubles with each round trip for as long as the link keeps up.
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -20,6 +22,11 @@ type largeWindow struct {
 	out     [maxInflight]int // in each batch that the master has yet to take, oldest first
 	taken   int              // lately, as of takenAt
 	takenAt clock.Instant
+
+	// A queue forgets whose turn it was when its flows pause. So the principals that have found the window full wait in a line.
+	line      []string
+	isWaiting map[string]bool // has the same principals; false only during a sweep
+	firstSent int             // the first goes until this reaches largeWindowBytes
 }
 
 func (w *largeWindow) latelyTaken(now clock.Instant) int {
@@ -51,4 +58,47 @@ func (w *largeWindow) isFull(now clock.Instant) bool {
 		room -= bytes
 	}
 	return room <= 0
+}
+
+// mustWait reports whether a principal's next large change must, and if need be gives it a place in the line.
+func (w *largeWindow) mustWait(now clock.Instant, principal string) bool {
+	isFull := w.isFull(now)
+	_, hasPlace := w.isWaiting[principal]
+	if isFull && !hasPlace {
+		w.line = append(w.line, principal)
+	}
+	if isFull || hasPlace {
+		if w.isWaiting == nil {
+			w.isWaiting = map[string]bool{}
+		}
+		w.isWaiting[principal] = true
+	}
+	return isFull || len(w.line) > 0 && w.line[0] != principal
+}
+
+// noteSent counts a change in the given one of the batches that are out.
+func (w *largeWindow) noteSent(batch, bytes int) {
+	w.out[batch] += bytes
+	if len(w.line) == 0 {
+		return
+	}
+	if w.firstSent += bytes; w.firstSent >= largeWindowBytes {
+		delete(w.isWaiting, w.line[0])
+		w.line = w.line[1:]
+		w.firstSent = 0
+	}
+}
+
+// sweep drops from the line those about which mustWait is not asked by ask. It reports whether the first was one.
+func (w *largeWindow) sweep(ask func()) (hasMoved bool) {
+	for _, principal := range w.line {
+		w.isWaiting[principal] = false
+	}
+	ask()
+	if hasMoved = len(w.line) > 0 && !w.isWaiting[w.line[0]]; hasMoved {
+		w.firstSent = 0
+	}
+	w.line = slices.DeleteFunc(w.line, func(principal string) bool { return !w.isWaiting[principal] })
+	maps.DeleteFunc(w.isWaiting, func(_ string, isWaiting bool) bool { return !isWaiting })
+	return hasMoved
 }

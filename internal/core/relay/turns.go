@@ -197,10 +197,17 @@ func (u *uplink) queueCall(now clock.Instant, c *client, k *call) {
 // pause keeps back the calls that must wait, until the next call. HoldsReads may be nil.
 func (u *uplink) pause(now clock.Instant, holdsReads func(principal string) bool) {
 	if !u.priority.turns.IsEmpty() {
-		u.priority.turns.Pause(func(t turn) bool { return u.mustWait(now, t) })
+		u.pausePriority(now)
 	}
 	if !u.reads.turns.IsEmpty() {
 		u.reads.turns.Pause(func(t turn) bool { return holdsReads != nil && holdsReads(t.client.principal.GetName()) })
+	}
+}
+
+func (u *uplink) pausePriority(now clock.Instant) {
+	pause := func() { u.priority.turns.Pause(func(t turn) bool { return u.mustWait(now, t) }) }
+	if u.large.sweep(pause) {
+		pause()
 	}
 }
 
@@ -215,7 +222,7 @@ func (u *uplink) mustWait(now clock.Instant, t turn) bool {
 	case now < u.throttledUntil && slices.Contains(u.throttled, principal):
 		return true
 	}
-	return t.class == classLargeChange && (u.large.isFull(now) || u.largeChanges.Debt(now, principal) > largeBurst)
+	return t.class == classLargeChange && (u.largeChanges.Debt(now, principal) > largeBurst || u.large.mustWait(now, principal))
 }
 
 // canSendPriority reports whether calls other than reads are waiting, and the window has room for them.
@@ -262,7 +269,7 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 	most := q.size.calls(proxies)
 	limit := q.limit(now, shared, q.turns.Principals(), u.pingDelay)
 	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
-		isLarge := false
+		isLarge, hadLine := false, len(u.large.line) > 0
 		q.turns.Pop(func(t turn) (cost int) {
 			c, k := t.client, t.call()
 			if k == nil {
@@ -284,12 +291,15 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 			calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked()})
 			size += k.size
 			if isLarge = t.class == classLargeChange; isLarge {
-				u.large.out[q.inflight] += k.size
+				u.large.noteSent(q.inflight, k.size)
 			}
 			return k.size
 		})
-		if isLarge && u.large.isFull(now) {
-			q.turns.Pause(func(t turn) bool { return u.mustWait(now, t) })
+		if isLarge && (hadLine || u.large.isFull(now)) {
+			u.pausePriority(now)
+		}
+		if isLarge && hadLine && u.large.firstSent == 0 {
+			break // its turn is over, and the master would take none of it until the next one's had come too
 		}
 	}
 	return calls, shed
