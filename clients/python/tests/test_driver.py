@@ -114,6 +114,8 @@ class DriverTest(unittest.TestCase):
     def setUp(self):
         self.slept, real_now = 0, _clock.now  # the test adds to it, as a suspension would
         self.patch(_clock, "now", lambda: real_now() + self.slept * SECOND)
+        self.patch(bastion._core.lease, "MAX_SESSION_LEASE", LEASES.session)  # ours are longer than any real cell's
+        self.patch(bastion._core.lease, "MAX_CACHE_LEASE", LEASES.cache)
         self.cell = FakeCell()
         self.addCleanup(self.cell.listener.stop)
         self.client = bastion.connect("127.0.0.1:%d" % self.cell.listener.address[1])

@@ -103,7 +103,7 @@ class Leases:
 
     def extend(self, sent_at: int, leases: messages.Leases, *, overloaded: bool) -> None:
         self._asked = {at: stepped for at, stepped in self._asked.items() if at >= sent_at}
-        lost = self.stepped - self._asked[sent_at]
+        lost = self.stepped - self._asked.get(sent_at, 0)
         # Count from the send: we cannot know how long the answer travelled (L2).
         self.cache_until = max(self.cache_until, sent_at + less_drift(min(leases.cache, MAX_CACHE_LEASE)) - lost)
         self.sure_until = max(self.sure_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)) - lost)
