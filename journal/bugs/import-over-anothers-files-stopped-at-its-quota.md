@@ -6,6 +6,6 @@
 
 **Cause.** The plan counted only their growth, but a write moves the whole file to its writer's account.
 
-**Fix.** It counts each file that another wrote last, unless that shrinks.
+**Fix.** It counts each file that another wrote last, as the cell does. At first it left out those that shrink, but a test of the fix found that they move too while there is room (`TestShrunkenFilesOfAnothersTakeTheRoomOfLaterOnes`).
 
 **Test.** `TestAnImportOverAnothersFilesNeedsRoomForThem`.

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
@@ -144,4 +145,26 @@ func TestKnownIssueOldCellThatHasMovedServesBesideItsRestoration(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestSecondRestoreKeepsTheFirstCellsAddresses(t *testing.T) {
+	t.Parallel()
+	ctx, root := withLongTimeout(t), t.TempDir()
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(root, "backup"))
+	must(t, errors.Join(err, cell.Replicas[0].Close()))
+	cfg := cell.Configs[0]
+	cfg.FormerAddrs = []string{"127.0.0.1:1"}
+	for i, name := range []string{"prod.1", "prod.2"} {
+		cfg.Cell = name
+		cfg.Dir = filepath.Join(root, name)
+		_, err := Restore(filepath.Join(root, "backup"), Restoration{Incarnation: uint64(i + 1), AsCopy: i == 0}, cfg, nil)
+		must(t, err)
+		cfg.FormerAddrs = nil
+	}
+	if addrs, err := storage.ReadFormerAddrs(cfg.Dir, storage.Options{}); strings.Join(addrs, ",") != "127.0.0.1:1" {
+		t.Errorf("it calls %v (%v)", addrs, err)
+	}
 }

@@ -44,16 +44,6 @@ func (s Summary) members() []*pb.PeerMember {
 	return at.Membership.GetMembers()
 }
 
-// addrsLeftBy returns the addresses of the backup's members that newCell does not keep.
-func (s Summary) addrsLeftBy(newCell replica.Config) (addrs []string) {
-	for _, m := range s.members() {
-		if !hasMemberAt(newCell, m.Addr) {
-			addrs = append(addrs, m.Addr)
-		}
-	}
-	return addrs
-}
-
 func hasMemberAt(cell replica.Config, addr string) bool {
 	return slices.ContainsFunc(cell.Members, func(m replica.Member) bool { return m.Addr == addr })
 }

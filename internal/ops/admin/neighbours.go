@@ -6,8 +6,10 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -15,13 +17,14 @@ import (
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
-// checkNeighbours fails if a directory beside cfg.Dir holds an earlier restore whose incarnation is not below the given one.
-// It goes by the cells' names to tell which are related, and passes over a directory that is damaged or in use.
-func checkNeighbours(cfg replica.Config, backupsCell string, incarnation uint64) error {
+// neighbours returns the directories beside cfg.Dir that hold earlier cells of its line, with those cells' names.
+// It goes by the names to tell which are related.
+func neighbours(cfg replica.Config, backupsCell string) (map[string]string, error) {
 	own, err := filepath.Abs(cfg.Dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	cells := map[string]string{}
 	entries, _ := os.ReadDir(filepath.Dir(own)) // it need not exist yet
 	for _, entry := range entries {
 		dir := filepath.Join(filepath.Dir(own), entry.Name())
@@ -29,14 +32,36 @@ func checkNeighbours(cfg replica.Config, backupsCell string, incarnation uint64)
 		if err != nil || id.Cell == cfg.Cell { // a fellow founder may be about to start, and must not find its directory locked
 			continue
 		}
-		if stem(id.Cell) != stem(cfg.Cell) && stem(id.Cell) != stem(backupsCell) {
-			continue
+		if stem(id.Cell) == stem(cfg.Cell) || stem(id.Cell) == stem(backupsCell) {
+			cells[dir] = id.Cell
 		}
+	}
+	return cells, nil
+}
+
+// checkNeighbours fails if one holds an earlier restore whose incarnation is not below the given one.
+// It passes over a directory that is damaged or in use.
+func checkNeighbours(cells map[string]string, incarnation uint64) error {
+	for _, dir := range slices.Sorted(maps.Keys(cells)) {
 		if used := incarnationOf(dir); used >= incarnation {
-			return fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, id.Cell, used)
+			return fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, cells[dir], used)
 		}
 	}
 	return nil
+}
+
+// formerAddrs returns where the backup's members were, and those of the cells
+// that its neighbours replaced, but for the addresses that newCell keeps.
+func formerAddrs(backup Summary, neighbours map[string]string, newCell replica.Config) (addrs []string) {
+	for _, m := range backup.members() {
+		addrs = append(addrs, m.Addr)
+	}
+	for dir := range neighbours {
+		earlier, _ := storage.ReadFormerAddrs(dir, storage.Options{}) // damage there must not stop a restore
+		addrs = append(addrs, earlier...)
+	}
+	slices.Sort(addrs)
+	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return hasMemberAt(newCell, addr) })
 }
 
 // stem returns what the names prod, prod2 and prod.3 have in common.

@@ -51,7 +51,11 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	if err := st.Reincarnate(how.Incarnation); err != nil {
 		return summary, err
 	}
-	if err := checkNeighbours(cfg, summary.Cell, how.Incarnation); err != nil {
+	earlier, err := neighbours(cfg, summary.Cell)
+	if err != nil {
+		return summary, err
+	}
+	if err := checkNeighbours(earlier, how.Incarnation); err != nil {
 		return summary, err
 	}
 	if !how.AsCopy {
@@ -59,7 +63,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 			return summary, err
 		}
 		cfg.Ancestors = address.WithIncarnation(summary.Lineage(), how.Incarnation)
-		cfg.FormerAddrs = summary.addrsLeftBy(cfg)
+		cfg.FormerAddrs = formerAddrs(summary, earlier, cfg)
 	}
 	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)

@@ -356,3 +356,21 @@ func TestAnImportOverAnothersFilesNeedsRoomForThem(t *testing.T) {
 	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: 10, Bytes: 10 * bastion.MaxFileSize}))
 	must(e.Import(s.ctx, s.alice, "/team", Options{Overwrite: true}, quiet))
 }
+
+func TestShrunkenFilesOfAnothersTakeTheRoomOfLaterOnes(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/team"), bastion.OpSetACL("/team", bastion.ACL{Read: "*", Write: "team"}), write("/team/new", ""))
+	fill := func(size int) {
+		for i := range 10 {
+			s.do(write(fmt.Sprint("/team/", i), strings.Repeat("x", size)))
+		}
+	}
+	fill(bastion.MaxFileSize - 1)
+	e := s.export("/team")
+	fill(bastion.MaxFileSize)
+	s.do(bastion.OpDelete("/team/new"))
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: 10}))
+	if written, err := e.Import(s.ctx, s.alice, "/team", Options{Overwrite: true}, quiet); written > 0 || !errors.Is(err, bastion.ErrLimit) {
+		t.Errorf("it wrote %d nodes, and gave %v", written, err)
+	}
+}

@@ -154,13 +154,24 @@ func (p *planner) put(l line) error {
 	ops = l.withACL(ops, !l.suits(old.acl))
 	b := p.batchFor(l)
 	b.guard(ops[0], old.generation, old.aclGeneration)
-	b.newBytes += len(l.contents()) - len(old.contents)
-	// A write moves the whole file to the importer's account, unless it shrinks it and there is no room.
-	if ops[0].Kind == pb.Op_WRITE && p.isAnothers(old) && len(l.contents()) >= len(old.contents) {
-		b.newNodes++
-		b.newBytes += len(old.contents)
+	if ops[0].Kind == pb.Op_WRITE {
+		p.charge(b, old, len(l.contents()))
 	}
 	return p.add(b, l, old, ops)
+}
+
+// charge counts a write as the cell will. Another's file moves whole to the importer's account, unless it shrinks and there is no room.
+func (p *planner) charge(b *Batch, old *planned, size int) {
+	if !p.isAnothers(old) {
+		b.newBytes += size - len(old.contents)
+		return
+	}
+	b.newNodes++
+	b.newBytes += size
+	if size < len(old.contents) && p.checkQuota(p.batches) != nil {
+		b.newNodes--
+		b.newBytes -= size
+	}
 }
 
 func (p *planner) create(l line) error {

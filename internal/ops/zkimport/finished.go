@@ -65,16 +65,15 @@ func (p *planner) deletedHere(t *Tree) (paths []string) {
 	}
 	unfinished := p.lackOnlyAwaited()
 	for dir := range absent {
-		if unfinished[dir] {
-			continue
-		}
 		parent := p.nodes[dir].zk
 		lastNumber := pb.ZKSequence(lastMade[dir], parent.Copied)
 		for i, at := range absent[dir] {
 			// Ordinary names may end in the same number as the last one that was copied.
 			isAhead := !wasIssued(at, parent.Copied) || at > lastMade[dir] && pb.ZKSequence(at, parent.Copied) == lastNumber
 			isAwaited := len(absent[dir])-i <= int(parent.Awaited) && isAhead
-			if wasIssued(at, parent.Created) && !isAwaited {
+			// Counting excuses no lower number: that has surely been copied, and an import of a subtree can leave the count too high.
+			isCounted := unfinished[dir] && !wasIssued(at, parent.Copied-1)
+			if wasIssued(at, parent.Created) && !isAwaited && !isCounted {
 				paths = append(paths, at)
 			}
 		}

@@ -441,3 +441,17 @@ func TestAnImportOfAUsedQueueWithCompanionsGoesOnAfterAnyTransaction(t *testing.
 		written += len(txns[0].Ops)
 	}
 }
+
+func TestACountThatIsTooHighRevivesNoItem(t *testing.T) {
+	source := &Tree{nodes: []*node{{path: "/", acl: open, stat: &zk.Stat{Ctime: 7, Cversion: 2, NumChildren: 2}}}}
+	for i := range 2 {
+		source.nodes = append(source.nodes, &node{path: fmt.Sprintf("/item-%010d", i), acl: open, stat: &zk.Stat{Ctime: 9}})
+	}
+	_, err := source.Plan(&Destination{mount: "/zk", root: "/zk/q", nodes: map[string]*existing{
+		"/zk/q":                 {&pb.Stat{Created: 7, Instance: 1}, &pb.ZKNodeRecord{Created: 2, Copied: 2, Awaited: 1, Children: 1, Pzxid: 3}},
+		"/zk/q/item-0000000001": {&pb.Stat{Created: 9, Instance: 2}, &pb.ZKNodeRecord{}},
+	}}, transfer.Options{Overwrite: true})
+	if !strings.HasSuffix(fmt.Sprint(err), ": /q/item-0000000000") {
+		t.Errorf("it gave %v", err)
+	}
+}

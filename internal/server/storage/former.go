@@ -22,13 +22,21 @@ func (d *Dir) SetFormerAddrs(addrs []string) error {
 }
 
 // FormerAddrs returns them, if there are any, and when they were recorded.
-func (d *Dir) FormerAddrs() (addrs []string, since time.Time, err error) {
-	info, err := d.root.fs.Stat(d.root.join(formerName))
+func (d *Dir) FormerAddrs() (addrs []string, since time.Time, err error) { return d.root.formerAddrs() }
+
+// ReadFormerAddrs returns those of the directory at path. It takes no lock.
+func ReadFormerAddrs(path string, opts Options) ([]string, error) {
+	addrs, _, err := folder{opts.withDefaults().FS, path}.formerAddrs()
+	return addrs, err
+}
+
+func (f folder) formerAddrs() (addrs []string, since time.Time, err error) {
+	info, err := f.fs.Stat(f.join(formerName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, time.Time{}, nil
 	} else if err != nil {
 		return nil, time.Time{}, err
 	}
-	text, err := d.root.read(formerName)
+	text, err := f.read(formerName)
 	return strings.Fields(string(text)), info.ModTime(), err
 }
