@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // throttle stops r for a part of every 40 ms, and tells it so afterwards.
@@ -87,4 +90,26 @@ func TestLongPassesAreNoSymptom(t *testing.T) {
 		master.pause(150 * time.Millisecond)
 		c.wantNoElection(151 * time.Millisecond)
 	}
+}
+
+// The load takes the master's CPU, and would take any successor's too.
+func TestKnownIssueMasterThatItsLoadKeepsFromRunningIsReplaced(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	var overload func()
+	overload = func() {
+		if r := c.latestMaster(); r != nil {
+			r.node.Saturated(r.clock(), 40*time.Millisecond)
+			r.pause(33 * time.Millisecond)
+			c.after(33*time.Millisecond, func() { r.node.Paused(38 * time.Millisecond) })
+		}
+		c.after(40*time.Millisecond, overload)
+	}
+	overload()
+	knownbug.Expect(t, func() error {
+		if c.within(2*time.Second, func() bool { return c.latestMaster() != master }) {
+			return errors.New("it gave up the mastership, though no other could do better")
+		}
+		return nil
+	})
 }

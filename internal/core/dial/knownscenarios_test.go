@@ -54,3 +54,13 @@ func TestKnownIssueHalfOfABareListIsNotEnough(t *testing.T) {
 	c := w.survey(t, rand.New(rand.NewPCG(0, 0)), func(*Census) {})
 	knownbug.Expect(t, func() error { return c.Doubt(ToUse) })
 }
+
+// Each proxy of its zone is slow over a handshake, for want of CPU. The one that the client abandons there makes that worse.
+func TestKnownIssueClientLeavesAZoneWhoseProxiesAreSlow(t *testing.T) {
+	expectToFail(t, `proxies 15
+		zones
+		zone a
+		when search-late
+		fault p0 p3 p6 p9 p12 well greet=2
+		served 5 p0 p3 p6 p9 p12`)
+}

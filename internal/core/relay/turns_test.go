@@ -114,6 +114,13 @@ func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
 }
 
 func TestANetworkThatTurnsSlowIsNotTakenForABusyMaster(t *testing.T) {
+	if took := timeToSend(0, 120*time.Millisecond); took > 3*time.Second {
+		t.Errorf("the calls took %v to send", took)
+	}
+}
+
+// timeToSend returns how long a principal's backlog takes to leave, by a link whose first call met another delay.
+func timeToSend(first, delay time.Duration) time.Duration {
 	const calls = 4000 // what a principal may send in about two seconds, beside others
 	w := newWorld()
 	w.relay.uplink.sharedUntil = clock.Never
@@ -127,14 +134,13 @@ func TestANetworkThatTurnsSlowIsNotTakenForABusyMaster(t *testing.T) {
 		w.calls = nil
 		return w.relay.uplink.priority.turns.IsEmpty()
 	}
+	w.delay = first
 	send(1)
 	w.until(allSent)
 	w.run(time.Second)
-	w.delay = 120 * time.Millisecond
+	w.delay = delay
 	for id := range uint64(calls) {
 		send(2 + id)
 	}
-	if took := w.until(allSent); took > 3*time.Second {
-		t.Errorf("%d calls took %v to send", calls, took)
-	}
+	return w.until(allSent)
 }

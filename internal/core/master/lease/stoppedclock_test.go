@@ -48,6 +48,18 @@ func TestStopOfTheMastersClockEarnsAGracePeriod(t *testing.T) {
 	}
 }
 
+// The stop has taken the half of its lease in which the client would have been renewed. So a handover is allowed no longer a gap.
+func TestBriefStopJustBeforeAHandoverEarnsTheShortestLeaseAGracePeriod(t *testing.T) {
+	const shortest = 600 * time.Millisecond
+	s, p := newSweeper(), &remoteProxy{id: 1, link: new(link.Table).Add(2)}
+	sess := s.open(shortest, 5*time.Second)
+	p.answer(s)
+	p.ahead += 390 * time.Millisecond
+	s.Table = NewTable(s.now, s.state, s.configured, Bounds{Min: shortest}, s.HandOver(s.now))
+	p.answer(s)
+	s.wantEndIn(t, sess, shortest+5*time.Second)
+}
+
 func TestLateAnswerOfAnotherProxyIsNotTakenForAStoppedClock(t *testing.T) {
 	s, p := newSweeper(), &remoteProxy{id: 2, link: new(link.Table).Add(2)}
 	late := p.echo(s)
