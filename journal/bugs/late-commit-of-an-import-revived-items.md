@@ -10,3 +10,5 @@
 A run's first transaction has only the root's own guard. An ordinary `import` has [a fix of its own](late-commit-of-a-plain-import-revived-items.md).
 
 **Test.** `TestARunThatAnotherHasOvertakenMakesNoNode`.
+
+**Still open.** A test of the fix found that a later run from a wider or narrower root stops nobody. Each transaction could check every parent to which it adds, and each run write those. That is not built.

@@ -58,6 +58,13 @@ func TestUpgradeKeepsTheEnvironmentOfAUnit(t *testing.T) {
 	}
 }
 
+func TestUpgradeKeepsAContinuedLineOfAUnit(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `send_program r1; unit=machines/r1/etc/systemd/system/bastion-replica.service
+		printf '%s\n' 'Environment=A=1\' B=2 >>$unit; send_program r1; cp $unit $DONE`)
+	wantDone(t, done, map[string]bool{"Environment=A=1 B=2\n": true})
+}
+
 func TestRestoreLeadsTheProxiesToTheNewCell(t *testing.T) {
 	t.Parallel()
 	for had, want := range map[string]string{

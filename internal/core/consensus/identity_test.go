@@ -330,7 +330,7 @@ func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 }
 
 func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
-	c, master, rest := servingCell(t, 5, atVersionThree)
+	c, master, rest := servingCell(t, 5, neverStamping)
 	c.remove(master, rest[0], rest[1])
 	c.settle()
 	c.crash(c.replicas...)

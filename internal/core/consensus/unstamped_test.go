@@ -194,7 +194,7 @@ func TestShrunkenCellRestartsUnattended(t *testing.T) {
 }
 
 func TestOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter(t *testing.T) {
-	c, master, rest := shrunkenCell(t, atVersionThree)
+	c, master, rest := shrunkenCell(t, neverStamping)
 	three, old := []*replica{master, rest[0], rest[1]}, disksOf(master, rest[0])
 	c.addReplica()
 	c.addReplica()
@@ -284,7 +284,7 @@ func TestFormerMembersOnOldDisksCannotHarmACellThatRequiresProof(t *testing.T) {
 }
 
 func TestCellThatRequiresProofStillDoesOnceItsVersionIsRaised(t *testing.T) {
-	c, _, _ := servingCell(t, 3, atVersionThree, requiringProof)
+	c, _, _ := servingCell(t, 3, neverStamping, requiringProof)
 	c.raiseVersion()
 	c.cutPower(c.replicas...)
 	c.vouchAsAdvised(c.replicas...)

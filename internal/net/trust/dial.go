@@ -55,6 +55,25 @@ func (c *Credentials) ServerDialer(dial Dialer) Dialer {
 	}
 }
 
+// UnverifiedDialer shows our certificate to any server at all, even one that is revoked, unless c is nil.
+// So nothing that is sent may be a secret, and nothing that comes back may be believed.
+func (c *Credentials) UnverifiedDialer(dial Dialer) Dialer {
+	if c == nil {
+		return dial
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		nc, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		b, _ := c.current()
+		cfg := b.config()
+		cfg.NextProtos = []string{serverProtocol}
+		cfg.InsecureSkipVerify = true
+		return handshake(ctx, nc, addr, cfg)
+	}
+}
+
 // dial accepts any server of our cell, wherever it is: clients learn addresses
 // from the cell itself, so a host name would prove nothing more.
 func (b *bundle) dial(ctx context.Context, dial Dialer, addr string, cfg *tls.Config) (_ net.Conn, peer chain, err error) {
@@ -69,12 +88,17 @@ func (b *bundle) dial(ctx context.Context, dial Dialer, addr string, cfg *tls.Co
 		}
 		return err
 	}
+	conn, err := handshake(ctx, nc, addr, cfg)
+	return conn, peer, err
+}
+
+func handshake(ctx context.Context, nc net.Conn, addr string, cfg *tls.Config) (net.Conn, error) {
 	conn := tls.Client(nc, cfg)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = nc.Close()
-		return nil, nil, fmt.Errorf("%s: %w", addr, Explain(err))
+		return nil, fmt.Errorf("%s: %w", addr, Explain(err))
 	}
-	return conn, peer, nil
+	return conn, nil
 }
 
 func (b *bundle) verifyServer(shown []*x509.Certificate) (chain, error) {

@@ -74,6 +74,18 @@ func TestARevokedServerIsRefusedAndItsTicketsAreVoid(t *testing.T) {
 	p2.want(t, unaware, "bob,resumed=false")
 }
 
+func TestARevokedServerCanStillBeToldWhoWeAre(t *testing.T) {
+	c := newCell(t)
+	p1 := c.serve("p1")
+	p1.creds.StopReloading()
+	_, err := c.Revoke("p1")
+	must(t, err)
+	alice := c.load("client", "alice")
+	_, _, err = p1.call(t, alice.ServerDialer(plain))
+	wantError(t, err, "revoked")
+	p1.want(t, alice.UnverifiedDialer(plain), "alice,resumed=false")
+}
+
 func TestARevokedNameLosesItsRole(t *testing.T) {
 	c := newCell(t)
 	for _, role := range []string{"admin", "proxy", "replica"} {

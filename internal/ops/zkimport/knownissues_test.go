@@ -2,10 +2,13 @@ package zkimport
 
 import (
 	"errors"
+	"fmt"
+	"path"
 	"testing"
 
 	"github.com/go-zookeeper/zk"
 
+	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
@@ -31,4 +34,33 @@ func TestKnownIssueNewItemIsTakenForFinishedAfterAChildIsMadeHere(t *testing.T) 
 		"/zk/q/consumer": {&pb.Stat{Created: 8, Instance: 2, Ephemeral: true}, &pb.ZKNodeRecord{}},
 	}}, transfer.Options{Overwrite: true})
 	knownbug.Expect(t, func() error { return err })
+}
+
+func TestKnownIssueRunFromAnotherRootDoesNotStopAnEarlierOne(t *testing.T) {
+	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
+	const items = 2 * pb.MaxOps
+	queueAt := func(dir string) []*node {
+		nodes := []*node{{path: dir, acl: open, stat: &zk.Stat{Cversion: items, NumChildren: items}}}
+		for i := range items {
+			nodes = append(nodes, &node{path: path.Join(dir, fmt.Sprintf("item-%010d", i)), acl: open, stat: &zk.Stat{}})
+		}
+		return nodes
+	}
+	plan := func(root string, nodes []*node) []*pb.Txn {
+		return must((&Tree{nodes: nodes}).Plan(must(Survey(t.Context(), c, "/zk", root, func(int) {})), transfer.Options{}))
+	}
+	top := &node{path: "/", acl: open, stat: &zk.Stat{Cversion: 1, NumChildren: 1}}
+	commits := 0
+	_, err := Commit(plan("/zk/app", append([]*node{top}, queueAt("/q")...)), func(ops []*pb.Op) (uint64, error) {
+		if commits++; commits == 2 {
+			must(transfer.Commit(t.Context(), c, plan("/zk/app/q", queueAt("/"))[0].Ops[:1]))
+		}
+		return transfer.Commit(t.Context(), c, ops)
+	}, t.Logf)
+	knownbug.Expect(t, func() error {
+		if err == nil {
+			return errors.New("the first run went on making items")
+		}
+		return nil
+	})
 }

@@ -6,11 +6,11 @@ package replica
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -49,21 +49,57 @@ func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
 		}
 		wasOldCell = isOldCell
 		isOtherCell := other.GetCellId() != 0 && !isOldCell
-		isStranger := isOtherCell || trust.IsUntrusted(err) || errors.Is(err, wire.ErrMalformed)
+		refusal, _ := errors.AsType[*pb.Error](err)
+		isStranger := isOtherCell || refusal.GetCode() == pb.Code_PERMISSION || errors.Is(err, wire.ErrMalformed)
 		if isStranger || time.Since(restoredAt) > oldCellLifetime {
 			pause = rareCallPause
 		}
 	}
 }
 
-// showLineage returns the answer of the server at addr, which is a refusal, or nil.
+// showLineage returns the answer of the server at addr, which is a refusal, or nil. Lost machines are
+// often revoked, so it may be anybody: use the answer only for the log, and the time of the next call.
 func (r *Replica) showLineage(addr string, own *pb.Welcome) (*pb.Welcome, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, wire.CallTimeout)
 	defer cancel()
 	hello := &pb.Hello{Role: pb.Hello_PEER, Cell: r.cfg.Cell, CellId: own.CellId, Replica: r.cfg.Name, Ancestors: own.Ancestors}
-	nc, welcome, err := wire.Dial(ctx, r.cfg.Credentials.ServerDialer(wire.ConnectFrom(r.listener.Addr())), addr, hello)
+	dial := r.cfg.Credentials.UnverifiedDialer(eagerly(wire.ConnectFrom(r.listener.Addr())))
+	nc, welcome, err := wire.Dial(ctx, dial, addr, hello)
 	if err == nil {
 		_ = nc.Close() // nothing more is wanted of it
 	}
 	return welcome, err
+}
+
+// eagerly begins another attempt at each heartbeat, and returns the first to end.
+// A machine that is off drops packets, and TCP would try again only after a second.
+func eagerly(dial wire.Dialer) wire.Dialer {
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		wanted, cancel := context.WithCancel(context.Background()) // ctx has a note that only one attempt may write
+		defer cancel()
+		ended := make(chan attempt)
+		for {
+			go func() {
+				conn, err := dial(wanted, addr)
+				select {
+				case ended <- attempt{conn, err}:
+				case <-wanted.Done():
+					if err == nil {
+						_ = conn.Close()
+					}
+				}
+			}()
+			select {
+			case first := <-ended:
+				return first.conn, first.err
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-time.After(pb.Heartbeat):
+			}
+		}
+	}
 }
