@@ -11,6 +11,7 @@ import (
 // It is for when the store is damaged. Only contents that have left memory are asked of stored, which need not be trusted:
 // CheckRecords checks them. Afterwards the state can only be exported again, since its interest log no longer continues the old store's.
 func (s *State) Export(stored func(key string) ([]byte, error), visit func(Record) error) error {
+	s.TakeChanges() // and drop them: they continue the old store, and their pages of interests would be stale in the new
 	e := &exporter{State: s, visit: visit}
 	s.changes.mark(cellKey)
 	// This is about the order of the keys, which spares the new store most compactions.
@@ -39,7 +40,7 @@ type exporter struct {
 const exportStep = 256
 
 func (e *exporter) count(marked int) {
-	if e.marked += marked; e.marked >= exportStep {
+	if e.marked += marked; e.marked >= min(exportStep, e.meta.steps.Records) {
 		e.flush()
 	}
 }
