@@ -92,7 +92,7 @@ type connMonitor struct {
 // A demand is what the session needs of its connection at some moment.
 type demand struct {
 	opened    bool // there is a session to keep
-	replyDue  bool // a call that may not block is in flight
+	replyDue  bool // a call that may not block is in flight, or a renewal is as urgent
 	congested bool // the proxy has just said so, and another is worth trying
 }
 

@@ -170,7 +170,7 @@ func (s *Session) AlignKeepAlive(phase time.Duration) {
 }
 
 func (s *Session) demand() demand {
-	return demand{opened: s.secret != 0, replyDue: s.calls.repliesDue > 0}
+	return demand{opened: s.secret != 0, replyDue: s.calls.repliesDue > 0 || s.lease.awaitsConfirmation()}
 }
 
 func (s *Session) keepAliveIfDue() {

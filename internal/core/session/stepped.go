@@ -26,6 +26,9 @@ func (s *Session) WallClockStepped(now clock.Instant, by time.Duration) {
 	l.sessionUntil = min(l.sessionUntil, max(l.sureUntil, l.now.Add(confirmWithin)))
 	l.cacheUntil = min(l.cacheUntil, max(l.cacheUntil.Add(-by), l.now))
 	l.renewAt = l.now
+	if l.awaitsConfirmation() {
+		s.monitor.sentCall(l.now)
+	}
 	// A new master may have renewed us since the stop, while we took the cache lease to be unbroken (C6).
 	s.reader.invalidateAll()
 	s.reader.revalidate()
@@ -34,5 +37,7 @@ func (s *Session) WallClockStepped(now clock.Instant, by time.Duration) {
 // AwaitsConfirmation reports whether the session is Safe only until a renewal has had time to come.
 func (s *Session) AwaitsConfirmation(now clock.Instant) bool {
 	s.advance(now)
-	return s.lease.state == Safe && s.lease.now >= s.lease.sureUntil
+	return s.lease.awaitsConfirmation()
 }
+
+func (l *lease) awaitsConfirmation() bool { return l.state == Safe && l.now >= l.sureUntil }

@@ -50,3 +50,16 @@ func TestRenewalFromBeforeAStepOfTheWallClockConfirmsNothing(t *testing.T) {
 	c.grant(after)
 	expect.Is(t, c.Err(c.now), nil)
 }
+
+func TestSessionSearchesAtOnceIfItsServerIsSilentAfterAStepOfTheWallClock(t *testing.T) {
+	c := open(0)
+	c.Connected(c.now)
+	c.grant(c.now)
+	limit := c.step(time.Hour).Add(time.Second / 2)
+	for c.TakeSearch() != session.SearchAnyServer {
+		if c.now = c.Deadline(); c.now > limit {
+			t.Fatal("it is too late to be renewed elsewhere")
+		}
+		c.Tick(c.now)
+	}
+}

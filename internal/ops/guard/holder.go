@@ -268,6 +268,8 @@ func (h *holder) killJob() (Result, error) {
 		return Result{Status: SignalStatus(syscall.SIGINT), interrupted: true}, nil
 	case h.abortedBy != 0:
 		return Result{Status: SignalStatus(syscall.SIGKILL)}, nil
+	case cause == nil && h.state == bastion.Jeopardy && wallClockSteps() > h.stepped:
+		return Result{}, fmt.Errorf("%w: the wall clock was stepped forward and the cell did not answer, so the command was killed, unless it had ended", ErrLost)
 	case cause != nil:
 		return Result{}, fmt.Errorf("%w, so the command was killed, unless it had ended: %w", ErrLost, cause)
 	}

@@ -102,7 +102,14 @@ class Session:
         self.leases.stepped += step
         if self.leases.is_open:
             self.leases.shorten(step)
+            if self._reply_due():
+                self.monitor.sent_call(self.leases.now)
             self.reader.invalidate_all()  # a new master may have renewed us since, while we took the cache lease to be unbroken (C6)
+
+    def _reply_due(self) -> bool:
+        """Report whether a call that may not block is in flight, or a renewal is as urgent."""
+        awaits_confirmation = self.leases.state is State.SAFE and self.leases.now >= self.leases.sure_until
+        return self._calls.replies_due > 0 or awaits_confirmation
 
     def tick(self) -> bool:
         """Do what has fallen due, and report whether the connection has been silent for so long that we must leave it."""
@@ -110,7 +117,7 @@ class Session:
             return False
         self._calls.retry_if_due()
         self.reader.shorten_queued_polls()
-        action = self.monitor.tick(self.leases.now, self._calls.replies_due > 0) if self.monitor.up else None
+        action = self.monitor.tick(self.leases.now, self._reply_due()) if self.monitor.up else None
         if action is Action.PING or action is Action.ROUTINE_PING:
             # No KeepAlive goes with it: a slow master must not be sent more for being slow.
             self._control.ping, self._control.routine = True, action is Action.ROUTINE_PING
@@ -119,7 +126,7 @@ class Session:
     def deadline(self) -> int:
         due = min(self._calls.retry_at, self.reader.shorten_at, self.leases.deadline())
         if self.monitor.up:
-            due = min(due, self.leases.renew_at, self.monitor.deadline(self._calls.replies_due > 0))
+            due = min(due, self.leases.renew_at, self.monitor.deadline(self._reply_due()))
         return due
 
     # The connection.
@@ -169,7 +176,7 @@ class Session:
         if frame.no_master and not self.monitor.awaits_renewal and not self.finished:
             self._keep_alive()  # the renewal timeout on this proxy runs from then
         congested = frame.congested and not self._calls.keeps_moving()
-        self.monitor.received(self.leases.now, frame, self._calls.replies_due > 0, congested=congested)
+        self.monitor.received(self.leases.now, frame, self._reply_due(), congested=congested)
 
     def flush(self, send: Callable[[messages.ClientFrame, bool], None]) -> None:
         """End a step, and pass on each frame to be sent, with whether it is urgent and may overtake others (L5)."""
