@@ -2,12 +2,14 @@ package bastion_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // dialAs returns a client that is no administrator.
@@ -139,4 +141,10 @@ func TestHandleIsGoneThoughItsSuccessorIsForbidden(t *testing.T) {
 
 	changed(t, nil)(admin.SetACL(ctx, dir, bastion.ACL{})) // she may no longer know what comes and goes there
 	allFailWith(bastion.ErrPermission)
+	knownbug.Expect(t, func() error {
+		if _, err := handle.Read(ctx); !errors.Is(err, bastion.ErrGone) {
+			return err
+		}
+		return nil
+	})
 }
