@@ -39,8 +39,14 @@ func TestHandshakeFromBeforeASessionIsNotUsedForIt(t *testing.T) {
 	now := clock.Instant(turn)
 	second, _ := greetings(d, now)
 	d.Answered(now, second[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1, NoMaster: true})
-	if _, closed := greetings(d, now); len(closed) != 0 {
-		t.Fatal("the first handshake did not go on beside a server with no master")
+	for range 2 { // the other has a round in which to show a master
+		now = now.Add(turn)
+		if _, closed := greetings(d, now); len(closed) != 0 {
+			t.Fatal("the first handshake did not go on beside a server with no master")
+		}
+	}
+	if !d.isConnected() {
+		t.Fatal("the second is not used")
 	}
 	d.Opened(now, "prod", 1)
 	if _, closed := greetings(d, now); !slices.Contains(closed, first[0].Attempt) {
