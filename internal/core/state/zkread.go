@@ -104,7 +104,6 @@ func (s *State) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {
 
 // refuse takes the node at the operation's path, or nil.
 func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
-	access := &rd.state.Access
 	var isAllowed bool
 	switch {
 	case op.Kind == pb.ZKOp_GET_EPHEMERALS:
@@ -113,8 +112,9 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 		return pb.ZKCode_ZK_BAD_ARGUMENTS
 	case !n.isZK():
 		return pb.ZKCode_ZK_NO_NODE
+	case !rd.state.Access.allows(rd.session, n.acl.GetRead()): // so ZooKeeper's ACL takes no work to judge
 	case op.Kind == pb.ZKOp_EXISTS, hasPassedACL(op, n):
-		isAllowed = access.allows(rd.session, n.acl.GetRead())
+		isAllowed = true
 	case len(op.Data) > 0 && bytes.Equal(op.Data, n.zkACLTag()): // it refused an earlier call of the same request
 	case op.Kind == pb.ZKOp_GET_ACL:
 		isAllowed = rd.allows(n, pb.ZKPermRead|pb.ZKPermAdmin)

@@ -237,3 +237,21 @@ func TestAMultiReadThatMegabytesOfACLsRefuseIsAnsweredAsOfItsEnd(t *testing.T) {
 		equal(t, pb.ZKCode(binary.BigEndian.Uint32(reply.Take(header + 4)[header:])), -pb.ZKCode_ZK_NO_AUTH)
 	}
 }
+
+func TestAMultiReadThatTheCellRefusesIsAnsweredWhateverItsNodesACLs(t *testing.T) {
+	z := newCell(t)
+	reads := z.makeWithLongACLs(pb.ZKPermAll)
+	for i := range reads {
+		z.setReaders("", fmt.Sprint("/", i))
+	}
+	c := z.open(named("alice"))
+	c.ask(zkpacket.Multi(jute.OpMultiRead, reads...))
+	for len(c.calls) > 0 {
+		z.multi(z.admin, writing("/", ""))
+		z.answerRead(c)
+	}
+	c.expect(fmt.Sprint("#1 at ", z.state.ZKRevision()))
+	for range reads {
+		equal(t, pb.ZKCode(binary.BigEndian.Uint32(c.body.Take(13)[9:])), -pb.ZKCode_ZK_NO_AUTH)
+	}
+}
