@@ -51,9 +51,10 @@ type conn struct {
 	isGivenUp      bool          // the client has closed its session, so no renewal will come
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
-	lastPacketAt clock.Instant
-	pingsOften   bool // so it is of a library that tells pongs from replies
-	isProbed     bool // it has been sent a packet since it was last heard, or presumed to be
+	lastPacketAt clock.Instant // the earliest that it can have come
+	isInDoubt    bool          // that packet was read late, and its machine has not been found reachable since
+	pingsOften   bool          // so it is of a library that tells pongs from replies
+	isProbed     bool          // it has been sent a packet since it was last heard, or presumed to be
 
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results
@@ -112,10 +113,11 @@ func (c *conn) advance() {
 		return
 	}
 	c.lease.noteArrivals(c.front.now)
+	c.settleDoubt()
 	if c.secret != 0 && c.lease.heard { // mutant:Z1-heard
 		c.renew()
 	}
-	if c.lease.heard {
+	if c.lease.heard || c.isInDoubt {
 		c.wakeAtTick()
 	}
 	c.sendIfDue(&c.call)

@@ -42,7 +42,7 @@ func FuzzPackets(f *testing.F) {
 			if q, err := jute.ReadRequest(packet); err == nil && q.Opcode != jute.OpPing {
 				q.Xid = 1
 				owed++
-				c.front.FromClient(c.id, q)
+				c.front.FromClient(c.id, q, c.now)
 			}
 		}
 		c.front.Flush(c.now)

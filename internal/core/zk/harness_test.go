@@ -35,14 +35,16 @@ type client struct {
 	granted  time.Duration
 	seen     uint64 // the zxid of its last reply
 
-	heard      []string // since the last expect
-	body       zkpacket.Reader
-	calls      []*pb.Request
-	poll       *pb.Request
-	keepAlives []int64
-	backlogged bool
-	unread     bool
-	isReadOn   bool
+	heard         []string // since the last expect
+	body          zkpacket.Reader
+	calls         []*pb.Request
+	poll          *pb.Request
+	keepAlives    []int64
+	backlogged    bool
+	unread        bool
+	isReadOn      bool
+	isUnreachable bool
+	readLag       time.Duration // for how long what it sends has lain unread
 }
 
 func newRig(t testing.TB) *rig {
@@ -96,6 +98,7 @@ func (r *rig) Hangup(id zk.ConnID, _ error) {
 }
 func (r *rig) Backlogged(id zk.ConnID) bool            { return r.clients[id].backlogged }
 func (r *rig) Unread(id zk.ConnID) bool                { return r.clients[id].unread }
+func (r *rig) Unreachable(id zk.ConnID) bool           { return r.clients[id].isUnreachable }
 func (r *rig) Hurry(id zk.ConnID, needsPing bool)      { r.clients[id].isReadOn = needsPing }
 func (*rig) Finished(zk.ConnID, int)                   {}
 func (*rig) Join(zk.ConnID, zk.Caller, uint64, uint64) {}
@@ -146,7 +149,7 @@ func (c *client) send(requests ...fields) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		c.front.FromClient(c.id, q)
+		c.front.FromClient(c.id, q, c.now.Add(-c.readLag))
 	}
 	c.front.Flush(c.now)
 }

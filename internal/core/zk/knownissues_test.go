@@ -114,3 +114,13 @@ func TestKnownIssueMultiReadOfMegabytesThatKeepChangingTimesOut(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueRequestThatTheNetworkDelaysMakesAPingSeemEarly(t *testing.T) {
+	c := pingAfterLateRequest(t, 0)
+	knownbug.Expect(t, func() error {
+		if c.getsPongUnasked() {
+			return errors.New("it got a pong for no ping")
+		}
+		return nil
+	})
+}

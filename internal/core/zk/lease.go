@@ -30,6 +30,8 @@ const (
 	renewEvery = slack - margin // while one is unanswered, so a session lasts a whole timeout from when it was last heard
 	// goodFor is for how long after its arrival the master's word is used. The reply to a slower call needs another.
 	goodFor = margin / 4
+	// lateAfter is for how long a packet may have lain unread, and still show by itself that its client is alive.
+	lateAfter = margin / 4
 
 	// minTimeout is ZooKeeper's default too. A third of it outlasts a failover.
 	minTimeout = 2 * slack
@@ -184,7 +186,7 @@ func (c *conn) mayAnswer(cameAfter clock.Instant) bool {
 		return true
 	case l.waitingFrom == 0 && l.outlastsBelief(now, l.until) && (!isCheckSlow || l.hasHadAnswer):
 		c.checkLease(cameAfter)
-	case !l.hasHadAnswer:
+	case !l.hasHadAnswer && !c.isInDoubt:
 		l.isForAnswer = l.isForAnswer || l.waitingFrom == 0
 		c.renew() // mutant:Z1-owed
 	}
@@ -239,14 +241,31 @@ func (c *conn) takePing() {
 		c.pingedAt = c.lease.stamp
 	}
 	c.owesPong = true
-	c.lease.hear()
 }
 
-func (c *conn) noteHabit(q *jute.Request) {
+// hearPacket takes a packet as a sign of life, unless it was read late: a dead client may have left megabytes in our socket.
+func (c *conn) hearPacket(cameAt clock.Instant) {
+	c.isInDoubt = c.front.now.Sub(cameAt) > lateAfter
+	if !c.isInDoubt {
+		c.lease.hear()
+	}
+}
+
+// settleDoubt lets a packet that was read late count, as soon as the client's machine answers.
+func (c *conn) settleDoubt() {
+	if c.isInDoubt && !c.front.out.Unreachable(c.id) {
+		c.isInDoubt = false
+		c.lease.hear()
+	}
+}
+
+// noteHabit looks for a ping that Rust's library would not send: an early one, or one with a request out.
+// The silence before it is taken at its longest, or a packet that was read late would make the ping seem early.
+func (c *conn) noteHabit(q *jute.Request, cameAt clock.Instant) {
 	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt))
-	c.lastPacketAt = c.front.now
+	c.lastPacketAt = cameAt
 	c.isProbed = false
-	if q.Opcode == jute.OpPing && silence < c.lease.timeout/2 {
+	if q.Opcode == jute.OpPing && (silence < c.lease.timeout/2 || len(c.queue) > 0) {
 		c.pingsOften = true
 	}
 }
@@ -262,7 +281,7 @@ func (c *conn) presumePing() {
 		if c.pingsOften {
 			c.takePing()
 		}
-		if c.isProbed {
+		if c.pingsOften || c.isProbed {
 			c.isProbed = false
 			c.lease.hear()
 		}

@@ -238,3 +238,57 @@ func TestAShortChangeOfMasterDisconnectsNobody(t *testing.T) {
 	c.pass(zk.TickEvery)
 	c.expect("hangup")
 }
+
+// getsPongUnasked stops reading the client.
+func (c *client) getsPongUnasked() bool {
+	c.unread = true
+	c.pass(timeout/4 + zk.TickEvery)
+	if len(c.keepAlives) > 0 {
+		c.renewLast()
+	}
+	return slices.Contains(c.heard, "pong")
+}
+
+// pingAfterLateRequest returns a client that has pinged as Rust's does. Its request took a third of its timeout to be read, of which the server knows so much.
+func pingAfterLateRequest(t *testing.T, knownLag time.Duration) *client {
+	c := newRig(t).open(named("a"))
+	c.pass(timeout / 3)
+	c.readLag = knownLag
+	c.ask(set("/a"))
+	c.results(1, &pb.ZKResult{Zxid: 1})
+	c.readLag = 0
+	c.pass(timeout / 3)
+	c.ask(ping)
+	c.expect("#1 at 1", "pong")
+	c.ask(set("/a"))
+	return c
+}
+
+func TestARequestThatWasReadLateMakesNoPingSeemEarly(t *testing.T) {
+	equal(t, pingAfterLateRequest(t, timeout/3).getsPongUnasked(), false)
+}
+
+func TestAClientThatPingsWithARequestOutHasItsPingsPresumed(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.pass(timeout * 3 / 5)
+	c.readLag = timeout * 3 / 5
+	c.ask(set("/a"), ping)
+	c.expect("pong")
+	equal(t, c.getsPongUnasked(), true)
+}
+
+func TestPacketsThatWereReadLateRenewOnlyOnceTheClientsMachineAnswers(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.pass(timeout * 3 / 5)
+	c.readLag = timeout / 2
+	c.isUnreachable = true
+	c.send(set("/a"), ping)
+	c.results(1, &pb.ZKResult{Zxid: 1})
+	c.pass(time.Second)
+	equal(t, len(c.keepAlives), 0)
+	c.expect()
+	c.isUnreachable = false
+	c.pass(zk.TickEvery)
+	c.renew()
+	c.expect("pong", "#1 at 1")
+}

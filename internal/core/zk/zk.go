@@ -55,6 +55,8 @@ type Outbox interface {
 	Backlogged(id ConnID) bool
 	// Unread reports whether the server has stopped reading from a client that is still connected.
 	Unread(id ConnID) bool
+	// Unreachable reports whether the client's machine has ended the connection, or is overdue in acknowledging a packet.
+	Unreachable(id ConnID) bool
 	// Hurry has an unread client go before those that have more time. If it must, it is read on as far as its next ping, while there is memory to spare.
 	Hurry(id ConnID, needsPing bool)
 	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished, or whose principal has.
@@ -107,11 +109,11 @@ func (f *Front) Connect(now clock.Instant, id ConnID, who Caller, first jute.Con
 	c.begin()
 }
 
-// FromClient takes any later packet.
-func (f *Front) FromClient(id ConnID, q *jute.Request) {
+// FromClient takes any later packet, which may have lain unread since cameAt.
+func (f *Front) FromClient(id ConnID, q *jute.Request, cameAt clock.Instant) {
 	if c := f.conns[id]; c != nil {
-		c.lease.hear()
-		c.noteHabit(q)
+		c.hearPacket(cameAt)
+		c.noteHabit(q, cameAt)
 		c.enqueue(q)
 		c.wake()
 	}

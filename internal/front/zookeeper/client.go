@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
@@ -43,6 +44,7 @@ type client struct {
 	room       *room
 	place      *place
 	awaitsTurn atomic.Bool
+	lag        readLag // it belongs to the reader
 
 	mu         sync.Mutex
 	ended      bool
@@ -89,7 +91,7 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 		if err != nil {
 			break
 		}
-		p.inbox.postInTurn(input{client: c, request: q})
+		p.inbox.postInTurn(input{client: c, request: q, cameAt: c.lag.earliestArrival()})
 	}
 	p.inbox.postInTurn(input{client: c})
 	c.conn.CloseAfter(wire.Raw(nil))
@@ -116,7 +118,9 @@ func (p *port) readFirst(nc net.Conn) (jute.Connect, bool) {
 }
 
 func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTurn) (*jute.Request, error) {
+	readyAt := clock.Now()
 	head, err := in.Peek(jute.LengthSize)
+	c.lag.notePacket(readyAt, clock.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package zookeeper
 import (
 	"sync"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -15,6 +16,7 @@ type input struct {
 	client  *client
 	first   *jute.Connect
 	request *jute.Request
+	cameAt  clock.Instant // the earliest that the request can have come
 	frame   *pb.ServerFrame
 }
 

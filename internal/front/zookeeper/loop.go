@@ -79,7 +79,7 @@ func (l *loop) step(in input) {
 		l.front.FromRelay(c.id, in.frame)
 	case in.request != nil:
 		l.counts.received++
-		l.front.FromClient(c.id, in.request)
+		l.front.FromClient(c.id, in.request, in.cameAt)
 	case in.first != nil:
 		l.clients[c.id] = c
 		l.front.Connect(clock.Now(), c.id, c.who, *in.first)
@@ -131,6 +131,7 @@ func (l *loop) Backlogged(id zk.ConnID) bool {
 }
 
 func (l *loop) Unread(id zk.ConnID) bool           { return l.clients[id].isUnread() }
+func (l *loop) Unreachable(id zk.ConnID) bool      { return l.clients[id].conn.Unreachable() }
 func (l *loop) Hurry(id zk.ConnID, needsPing bool) { l.clients[id].hurry(needsPing) }
 func (l *loop) Finished(id zk.ConnID, cost int)    { l.clients[id].finish(cost) }
 

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -167,5 +169,31 @@ func TestAReaderThatMayNoLongerPassItsWindowHoldsUpNoOther(t *testing.T) {
 	r.resize(holder, size/2)
 	if seeker.takeRoom(chargeStep) || !r.tryGrow(newPlace("a"), window) {
 		t.Error("the wrong one waits")
+	}
+}
+
+func TestAPrincipalThatHoldsLittleHasRoomToSpareBesideAGreedyOne(t *testing.T) {
+	r, modest := newRoom(32<<20), newPlace("modest")
+	for hasRoom := true; hasRoom; {
+		hasRoom = r.tryGrow(newPlace("greedy"), window)
+	}
+	if r.resize(modest, 2*window); !r.hasSpare(modest) {
+		t.Error("it would not be read as far as its ping")
+	}
+}
+
+func TestPacketsBehindAStoppedReaderAreDatedFromTheStopUntilTheClientPauses(t *testing.T) {
+	var lag readLag
+	start := clock.Instant(1)
+	for _, step := range []struct{ ready, found, want time.Duration }{
+		{0, 0, 0},
+		{2000, 2000, 0},
+		{3000, 3010, 10}, // it was in the client's kernel
+		{3010, 4000, 4000},
+	} {
+		lag.notePacket(start.Add(step.ready*time.Millisecond), start.Add(step.found*time.Millisecond))
+		if got := lag.earliestArrival().Sub(start); got != step.want*time.Millisecond {
+			t.Errorf("the packet found at %d ms is dated %v", step.found, got)
+		}
 	}
 }

@@ -155,12 +155,12 @@ func (p *zkPort) accept(e *end) {
 		asked := map[int]clock.Instant{0: p.origin} // the greeting begins with a zero
 		p.open[id] = &zkConn{end: e, asked: asked, keepAlives: map[int64]clock.Instant{}, checks: map[uint64]clock.Instant{}}
 		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
-		e.receive = func(_ clock.Instant, packet []byte) { p.receive(id, packet) }
+		e.receive = func(now clock.Instant, packet []byte) { p.receive(id, packet, now) }
 	}
 }
 
 // receive now and then stops reading a connection, as a server does that has no room for the next request.
-func (p *zkPort) receive(id zk.ConnID, packet []byte) {
+func (p *zkPort) receive(id zk.ConnID, packet []byte, cameAt clock.Instant) {
 	c := p.open[id]
 	switch {
 	case c == nil:
@@ -168,17 +168,17 @@ func (p *zkPort) receive(id zk.ConnID, packet []byte) {
 		c.unread = append(c.unread, packet)
 	case xidOf(packet) == zkpacket.PingXid:
 		c.hasPinged = true
-		p.read(id, packet)
+		p.read(id, packet, cameAt)
 	case p.phase != calm && p.chance(0.002):
 		c.peer.getsNoPongs = c.peer.getsNoPongs || !c.hasPinged
 		c.unread = [][]byte{packet}
-		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id) }) })
+		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id, cameAt) }) })
 	default:
-		p.read(id, packet)
+		p.read(id, packet, cameAt)
 	}
 }
 
-func (p *zkPort) resume(id zk.ConnID) {
+func (p *zkPort) resume(id zk.ConnID, stoppedAt clock.Instant) {
 	c := p.open[id]
 	if c == nil || c.closed {
 		return
@@ -186,15 +186,15 @@ func (p *zkPort) resume(id zk.ConnID) {
 	packets := c.unread
 	c.unread = nil
 	for _, packet := range packets {
-		p.receive(id, packet)
+		p.receive(id, packet, stoppedAt)
 	}
 }
 
-func (p *zkPort) read(id zk.ConnID, packet []byte) {
+func (p *zkPort) read(id zk.ConnID, packet []byte, cameAt clock.Instant) {
 	q, err := jute.ReadRequest(packet)
 	must(err)
 	p.open[id].noteAsked(xidOf(packet), p.origin)
-	p.front.FromClient(id, q)
+	p.front.FromClient(id, q, cameAt)
 }
 
 func (c *zkConn) noteAsked(xid int, origin clock.Instant) {
@@ -207,9 +207,13 @@ func (c *zkConn) noteAsked(xid int, origin clock.Instant) {
 // Hurry does nothing, since a server that has stopped reading here has no memory for anybody.
 func (*zkPort) Hurry(zk.ConnID, bool) {}
 
+func (p *zkPort) Unreachable(id zk.ConnID) bool {
+	return !p.net.reachable(p.machine, p.open[id].peer.owner.machine)
+}
+
 func (p *zkPort) Unread(id zk.ConnID) bool {
 	c := p.open[id]
-	if c.unread == nil || !p.net.reachable(p.machine, c.peer.owner.machine) {
+	if c.unread == nil || p.Unreachable(id) {
 		return false
 	}
 	p.reach(ZKUnread)
