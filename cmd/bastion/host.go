@@ -76,6 +76,7 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 		}
 		h.out.logger().Info("starting "+title+" again", "after", err)
 		debug.FreeOSMemory() // or the last run's state would lie beside the one that is loaded
+		tuning.TrimCHeap()
 	}
 }
 

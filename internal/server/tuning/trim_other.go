@@ -1,0 +1,6 @@
+//go:build !cgo || !linux
+
+package tuning
+
+// TrimCHeap has nothing to do without glibc.
+func TrimCHeap() {}
