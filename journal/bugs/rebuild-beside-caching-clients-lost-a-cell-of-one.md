@@ -14,11 +14,19 @@ The fresh log is numbered from 0, so those pages stayed beside it, and the new s
 
 `State.Export` first drops the unsaved changes. All that it writes then comes from its walk of the state.
 
+One failure no longer ends a rebuild. If the export fails for any reason, the replica copies the records that its open store can still read, and checks those. That is all of them if only the manifest is damaged.
+If the disk refuses a new store, log or label, the process keeps its memory and tries again, as it did for a full disk.
+
 ## Test
 
 `TestExportIsTheSameWhateverIsUnsaved` rebuilds at random moments, at every cell version, amid saves and with unsaved changes of every kind.
-The export must equal, byte for byte, one with nothing unsaved, and a replica that runs on from it must agree with one that never stopped. It fails without the fix.
+The export must equal, byte for byte, one with nothing unsaved, and a replica that runs on from it must agree with one that never stopped. It fails without the fix, as does `TestCellOfOneOutlivesARebuildThatFailsOrComesAtAStop`.
 
 ## Cost
 
-None.
+A cell of one whose data is damaged, and whose disk refuses writes, now waits for the operator instead of exiting.
+
+## Still open
+
+If the damage is to contents that are not in memory, neither source is whole, and the files that memory did have are lost too: `TestKnownIssueLostContentsCostACellOfOneItsOtherFiles`.
+To go on without the one file would give wrong answers. It takes a salvage that leaves files out and names them, which has not been tried.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -23,7 +24,21 @@ func (r *Replica) rebuildStore(cause error) bool {
 	}
 	r.cfg.Logger.Error("this replica's store is damaged, and no other can repair it, so it is writing a new one from its memory; look at its disk", "error", cause)
 	position := storage.Position{Index: at.Index, Data: at.Marshal()}
-	return r.writeOnceThereIsRoom("a new store", func() error { return r.writeNewStore(st, position) })
+	mustWait := isRefusedByDisk
+	if !errors.Is(cause, storage.ErrDamaged) { // the disk has failed, and the old store may well be sound
+		mustWait = storage.IsFull
+	}
+	return r.keepWriting("a new store", mustWait, func() error {
+		err := r.writeNewStore(st, position)
+		if err == nil || storage.IsFull(err) {
+			return err
+		}
+		r.cfg.Logger.Error("cannot write a store from memory, so it is copying the old one's records", "error", err)
+		if copyErr := r.recopyStore(); copyErr == nil || storage.IsFull(copyErr) {
+			return copyErr
+		}
+		return err
+	})
 }
 
 // errLogDamaged stops a replica for rebuildLog.
@@ -37,8 +52,8 @@ func (r *Replica) rebuildLog() {
 	}
 	if err := r.disk.checkLogAndLabels(context.Background()); errors.Is(err, storage.ErrDamaged) {
 		r.cfg.Logger.Error("this replica's log or a label is damaged, and no other can repair it, so it is writing a new one from its memory; look at its disk", "error", err)
-		r.writeOnceThereIsRoom("a new label", r.disk.rewriteLabels)
-		r.writeOnceThereIsRoom("a new log", r.writeNewLog)
+		r.keepWriting("a new label", isRefusedByDisk, r.disk.rewriteLabels)
+		r.keepWriting("a new log", isRefusedByDisk, r.writeNewLog)
 	}
 }
 
@@ -63,19 +78,35 @@ func (r *Replica) writeNewLog() error {
 
 const maxRebuildPause = 8 * time.Second
 
-// writeOnceThereIsRoom reports whether write has succeeded.
-func (r *Replica) writeOnceThereIsRoom(what string, write func() error) bool {
+// isRefusedByDisk reports whether a failure is one that an operator may be able to mend. To exit would lose the only sound copy.
+func isRefusedByDisk(err error) bool {
+	errno, isRefusal := errors.AsType[syscall.Errno](err)
+	return isRefusal && errno != syscall.ENOENT
+}
+
+// keepWriting reports whether write has succeeded. It tries again after each failure that mustWait accepts.
+func (r *Replica) keepWriting(what string, mustWait func(error) bool, write func() error) bool {
 	for pause := probeEvery; ; pause = min(2*pause, maxRebuildPause) {
 		switch err := write(); {
 		case err == nil:
 			return true
-		case !storage.IsFull(err):
+		case storage.IsFull(err):
+			r.cfg.Logger.Error("the disk has no room for " + what + "; make room, and do not kill this process, whose memory has the only sound copy")
+		case mustWait(err):
+			r.cfg.Logger.Error("the disk refuses "+what+"; mend that, and do not kill this process, whose memory has the only sound copy", "error", err)
+		default:
 			r.cfg.Logger.Error("cannot write "+what, "error", err)
 			return false
 		}
-		r.cfg.Logger.Error("the disk has no room for " + what + "; make room, and do not kill this process, whose memory has the only sound copy")
 		time.Sleep(pause)
 	}
+}
+
+func (r *Replica) recopyStore() error {
+	return r.disk.store.Recopy(func(view *storage.View) error {
+		_, err := checkRecords(context.Background(), view)
+		return err
+	})
 }
 
 // writeNewStore first frees the garbage, since the new store's buffers may lie outside Go's heap.

@@ -231,9 +231,12 @@ func (r *Replica) shutDown() {
 	logErr := r.disk.log.Close()
 	r.rebuildLog()
 	r.disk.log = nil
-	switch cause := context.Cause(r.ctx); {
+	switch cause := r.checkSoleStore(context.Cause(r.ctx)); {
 	case errors.Is(cause, storage.ErrDamaged) && r.rebuildStore(cause):
-		r.err = fmt.Errorf("%w: its store has been rebuilt after this: %w", ErrStartAgain, cause)
+		_ = r.disk.unload() // the old store would repeat its damage
+		if !errors.Is(cause, errStopped) {
+			r.err = fmt.Errorf("%w: its store has been rebuilt after this: %w", ErrStartAgain, cause)
+		}
 	case errors.Is(cause, storage.ErrDamaged) && errors.Is(cause, state.ErrWrongSum): // the data is set aside only if a load agrees
 		r.err = fmt.Errorf("%w; start it again, and it will repair itself from the others", cause)
 	case errors.Is(cause, storage.ErrDamaged):

@@ -69,14 +69,29 @@ func (r *Replica) checkStore() error {
 	if err := r.checkState(); err != nil {
 		return err // a replica that has halted keeps its data as it is
 	}
-	view, err := r.disk.store.View()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	defer r.streams.add(&canceller{cancel})()
+	return r.disk.checkStore(ctx)
+}
+
+// checkSoleStore adds to the cause of a sole voter's stop any damage that its store has. Every goroutine of the replica must have ended.
+func (r *Replica) checkSoleStore(cause error) error {
+	if st, _ := r.node.SoleCopy(); st == nil || errors.Is(cause, storage.ErrDamaged) || !r.disk.dir.IsStillLocked() {
+		return cause
+	}
+	if err := r.disk.checkStore(context.Background()); errors.Is(err, storage.ErrDamaged) {
+		return fmt.Errorf("%w, and a last check of the store in %s failed: %w", cause, r.cfg.Dir, err)
+	}
+	return cause
+}
+
+func (d *disk) checkStore(ctx context.Context) error {
+	view, err := d.store.View()
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	defer r.streams.add(&canceller{cancel})()
 	if err := view.CheckFiles(ctx); err != nil {
 		return err
 	}

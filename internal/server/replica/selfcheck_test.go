@@ -147,6 +147,23 @@ func TestCellOfOneKeepsItsOldStoreIfMemoryLacksWhatWasLost(t *testing.T) {
 	must(t, cell.Restart(0))
 }
 
+func TestKnownIssueLostContentsCostACellOfOneItsOtherFiles(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 1)
+	must(t, cell.Replicas[0].Close())
+	must(t, cell.Restart(0)) // with no contents in memory
+	_, err := c.Fetch(ctx, "/small")
+	must(t, errors.Join(err, c.Close()))
+	must(t, cell.Replicas[0].Forge(storage.Record{Key: contentsKey, Value: []byte("other contents")}))
+	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
+	knownbug.Expect(t, func() error {
+		if err := cell.Replicas[0].Err(); !errors.Is(err, replica.ErrStartAgain) {
+			return fmt.Errorf("it saved none of what its memory had: %w", err)
+		}
+		return nil
+	})
+	must(t, cell.Restart(0))
+}
+
 func TestChecksFindNothingInAStoreThatIsBeingWritten(t *testing.T) {
 	ctx, cell, c := startWith(t, 1, replica.Config{LogBytes: 64 << 10})
 	written := make(chan error, 1)
@@ -217,26 +234,67 @@ func TestCellOfOneOutlivesDamageToItsLogAndLabels(t *testing.T) {
 	}
 }
 
-// A dyingDisk is left as it was when the first new store was begun, as by a process that is killed then.
-type dyingDisk struct{ vfs.FS }
-
-func (d dyingDisk) MkdirAll(name string, perm os.FileMode) error {
-	if strings.Contains(name, "store-2") || strings.Contains(name, "quarantine") {
-		return syscall.EROFS
-	}
-	return d.FS.MkdirAll(name, perm)
+// A hookedDisk asks before it makes a folder.
+type hookedDisk struct {
+	vfs.FS
+	beforeFolder func(path string) error
 }
 
-func TestKnownIssueCellOfOneThatIsKilledBeforeItsRebuildIsLost(t *testing.T) {
-	ctx, cell, c := startWith(t, 1, replica.OnDisk(replica.Config{}, dyingDisk{vfs.Default}))
+func (d hookedDisk) MkdirAll(path string, perm os.FileMode) error {
+	if err := d.beforeFolder(path); err != nil {
+		return err
+	}
+	return d.FS.MkdirAll(path, perm)
+}
+
+func startWithRottenManifest(t *testing.T, beforeFolder func(path string) error) (context.Context, *testcell.Cell, *bastion.Client) {
+	ctx, cell, c := startWith(t, 1, replica.OnDisk(replica.Config{}, hookedDisk{vfs.Default, beforeFolder}))
 	_, err := c.Commit(ctx, bastion.OpWrite("/small", []byte(smallContents)), bastion.OpWrite("/f", []byte(trueContents)))
-	must(t, errors.Join(err, c.Close()))
+	must(t, err)
 	awaitStored(ctx, t, cell.Replicas[0])
 	manifests, err := filepath.Glob(filepath.Join(cell.Configs[0].Dir, "store-1", "MANIFEST-*"))
 	must(t, errors.Join(err, os.WriteFile(slices.Max(manifests), make([]byte, 100), 0o600)))
+	return ctx, cell, c
+}
+
+func TestCellOfOneOutlivesARebuildThatFailsOrComesAtAStop(t *testing.T) {
+	for name, failures := range map[string]map[string]error{
+		"at a stop":        nil,
+		"the export fails": {"store-2": errors.New("a bug")},
+		"the disk refuses": {"store-2": syscall.EROFS, "store-3": syscall.EROFS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cell, c := startWithRottenManifest(t, func(path string) error { return failures[filepath.Base(path)] })
+			_, err := c.Write(ctx, "/last", nil, bastion.Ephemeral())
+			if must(t, err); failures == nil {
+				for cell.Replicas[0].CheckState() != nil { // until then it makes no check
+					must(t, ctx.Err())
+					time.Sleep(10 * time.Millisecond)
+				}
+				must(t, cell.Replicas[0].Close())
+			} else {
+				cell.Replicas[0].CheckStoreSoon()
+				awaitStop(ctx, t, cell.Replicas[0], replica.ErrStartAgain)
+			}
+			must(t, cell.Restart(0))
+			expectFiles(ctx, t, c)
+			_, err = c.Fetch(ctx, "/last")
+			must(t, err)
+		})
+	}
+}
+
+func TestKnownIssueCellOfOneThatIsKilledBeforeItsRebuildIsLost(t *testing.T) {
+	killed := filepath.Join(t.TempDir(), "data") // as a process leaves it that is killed when it begins a new store
+	ctx, cell, c := startWithRottenManifest(t, func(string) error { return nil })
+	dir := cell.Configs[0].Dir
+	must(t, c.Close())
+	for os.CopyFS(killed, os.DirFS(dir)) != nil { // a file may be renamed meanwhile
+		must(t, errors.Join(ctx.Err(), os.RemoveAll(killed)))
+	}
 	cell.Replicas[0].CheckStoreSoon()
 	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
-	cell.Configs[0] = replica.OnDisk(cell.Configs[0], vfs.Default)
+	must(t, errors.Join(os.RemoveAll(dir), os.Rename(killed, dir)))
 	must(t, cell.Restart(0))
 	knownbug.Expect(t, func() error {
 		if _, err := os.Stat(filepath.Join(cell.Configs[0].Dir, "quarantine")); err == nil {

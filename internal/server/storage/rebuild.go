@@ -38,6 +38,36 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 	return inOrder(staged.db.close, func() error { return makeLive(s.root, staged.id) })
 }
 
+// Recopy is Rebuild with the records that the Store can still read. Damage to a manifest, or to a block that is cached, costs none.
+func (s *Store) Recopy(check func(*View) error) error {
+	old := s.current()
+	old.latch.trip(ErrClosed)
+	iter, err := old.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = iter.Close() }() // repeats the error that a read has reported
+	view := View{iter: iter}
+	if err := view.readPosition(); err != nil {
+		return err
+	}
+	if view.Index < s.Durable() {
+		return damaged("its records have gone back to entry %d", view.Index)
+	}
+	return s.Rebuild(view.Position, func(_ func(string) ([]byte, error), add func(Record) error) error {
+		for ok := iter.SeekGE([]byte{recordPrefix}); ok; ok = iter.Next() {
+			value, err := iter.ValueAndErr()
+			if err == nil {
+				err = add(Record{Key: bytes.Clone(iter.Key()[1:]), Value: bytes.Clone(value)})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return iter.Error()
+	}, check)
+}
+
 // salvage is get for a database that has stopped.
 func (db *database) salvage(key string) ([]byte, error) {
 	value, closer, err := db.pebble.Get(append([]byte{recordPrefix}, key...))
