@@ -36,7 +36,7 @@ func startConsole(t *testing.T, script string, cellFlags ...string) *console {
 	c := &console{t: t, cell: cell, keyboard: tty}
 	go io.Copy(&c.screen, tty)
 	t.Cleanup(func() {
-		sh.Process.Kill()
+		_ = syscall.Kill(-sh.Process.Pid, syscall.SIGKILL) // a holder that outlived its cell would dial the next test's ports
 		sh.Wait()
 		tty.Close()
 		if t.Failed() {
