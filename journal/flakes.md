@@ -233,3 +233,8 @@ The error shows that a connection was made, and its hello not answered. It may b
 
 `TestABusySubtreeOnDiskComesWithTheContentsOfItsRevision` once found its 20 files, all right, in one page, and it demands several.
 By reading, that happens if four are still in memory, since the gateway fetches 16 more. It now has 24 files, and the same assertions.
+
+## A stray caller at `TestACellInTLS`
+
+Once, its first replica logged a caller in the clear, every second. A listener on each block of ports that a test had released showed who could do that:
+the tests of terminals killed only their shell, and left `bastion lock` dialling a cell that had gone. They now kill its process group. That these were the callers is inferred.
