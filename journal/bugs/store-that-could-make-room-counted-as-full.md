@@ -33,3 +33,5 @@ Saves wait for one Reclaim before a store counts as full. A small disk has more 
 - **A snapshot needs the disk for two copies.** To stage only the records that differ would not help after the overwrites that most often call for one. That was not built either.
 - **A snapshot needs memory for two states:** `TestKnownIssueSnapshotIsLoadedBesideTheOldState`. We built [another way](../../journal/bugs/snapshot-loaded-at-a-restart.patch) for a state of over a fifth of the memory: check the snapshot on disk, install it, and start again to load it.
   With 2.5 million files and a limit of 1,280 MiB, in a build with cgo, the peak rose from 1,128 MiB to 1,288, probably through the check's garbage, and catching up took 10.5 s instead of 7.1. So we left it out.
+- **A disk that shrinks quickly under overwrites** can be filled to the last byte by the replica itself, as an independent test found with files at 55 to 60% of it. No fix has been tried.
+  After a kill it could not open its data in 2 runs of 4; with the earlier size of files in 1 of 4, and `fc763e37` in 1 of 4.
