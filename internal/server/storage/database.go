@@ -40,6 +40,9 @@ type database struct {
 	flusher       sync.WaitGroup
 	gets          sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
 
+	pinning sync.Once
+	pinned  *pebble.Iterator // see pinSoundFiles
+
 	committing sync.Mutex // held for each commit, and by saveAgain and saveEndsAgain from their read to their commit
 
 	mu             sync.Mutex
@@ -60,6 +63,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		dir: dir, latch: newFailureLatch(), flushSize: opts.FlushSize, fullDisk: opts.fullDisk,
 		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
+	db.latch.beforeFalseSync = db.pinSoundFiles
 	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
 	opts.FS = catalogFS{compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}, &db.catalog}
 	o := pebbleOptions(opts, db.latch, db.throttleBackground)
@@ -278,5 +282,6 @@ func (db *database) release() error {
 	if db.users.Add(-1) > 0 {
 		return nil
 	}
+	db.unpin()
 	return db.pebble.Close()
 }

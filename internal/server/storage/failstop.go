@@ -26,6 +26,8 @@ type failureLatch struct {
 	once    sync.Once
 	cause   error
 	tripped chan struct{}
+	// beforeFalseSync, unless nil, is called before Pebble is told of a sync that was not made.
+	beforeFalseSync func()
 }
 
 func newFailureLatch() *failureLatch { return &failureLatch{tripped: make(chan struct{})} }
@@ -50,6 +52,14 @@ func (l *failureLatch) err() error {
 func (l *failureLatch) guard(change func() error) {
 	if l.err() == nil {
 		l.trip(change())
+	}
+}
+
+// guardSync is guard for the sync of a file.
+func (l *failureLatch) guardSync(sync func() error) {
+	l.guard(sync)
+	if l.err() != nil && l.beforeFalseSync != nil {
+		l.beforeFalseSync()
 	}
 }
 
@@ -125,12 +135,12 @@ func (f *failStopFile) Write(p []byte) (int, error) {
 }
 
 func (f *failStopFile) Sync() error {
-	f.latch.guard(f.File.Sync)
+	f.latch.guardSync(f.File.Sync)
 	return nil
 }
 
 func (f *failStopFile) SyncData() error {
-	f.latch.guard(f.File.SyncData)
+	f.latch.guardSync(f.File.SyncData)
 	return nil
 }
 

@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"bytes"
 	"path"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -44,5 +46,35 @@ func TestMarkerIsDurableBeforeTheLastIsRemoved(t *testing.T) {
 	})
 	if _, _, err := start(t, disk); err != nil || removed == 0 {
 		t.Fatalf("the start removed %d markers, and gave %v", removed, err)
+	}
+}
+
+func TestRebuildReadsNoFileThatWasCutShortByTheStop(t *testing.T) {
+	for _, kind := range []string{".sst", ".blob"} {
+		disk := newTestDisk(vfs.NewCrashableMem())
+		s := openTestStore(disk)
+		db, value := s.current(), bytes.Repeat([]byte("v"), 64<<10)
+		disk.beforeChange(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, kind) {
+				db.latch.trip(ErrDamaged)
+			}
+			return nil
+		})
+		check(db.pebble.Set([]byte{recordPrefix, 'k'}, value, pebble.NoSync))
+		check(db.pebble.Flush())
+		if db.err() == nil {
+			t.Fatalf("the flush wrote no %s file", kind)
+		}
+		err := s.Rebuild(Position{Index: 1}, func(stored func(string) ([]byte, error), _ func(Record) error) error {
+			got, err := stored("k")
+			if err == nil && !bytes.Equal(got, value) {
+				t.Errorf("%s: it read another value", kind)
+			}
+			return err
+		}, func(*View) error { return nil })
+		if err != nil {
+			t.Errorf("%s: %v", kind, err)
+		}
+		_ = s.Close() // it has stopped
 	}
 }

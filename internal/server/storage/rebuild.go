@@ -2,8 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // An Exporter passes every record of a state to add. It may ask stored for those that only the old Store has.
@@ -13,12 +16,15 @@ type Exporter func(stored func(key string) ([]byte, error), add func(Record) err
 // than its last Save. They take its place atomically, and only once they are durable and check has accepted them.
 // Nothing else may use the Store meanwhile. Afterwards it can only be closed, and the next OpenStore removes the old records.
 func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) error {
-	old := s.current()
-	old.latch.trip(ErrClosed)
+	old, err := s.current().stopForRebuild()
+	if err != nil {
+		return err
+	}
+	stored := func(key string) ([]byte, error) { return valueAt(old, key) }
 	staged, err := s.stage(func(add func([]Record) error) (Position, error) {
 		var batch []Record
 		size := 0
-		err := export(old.salvage, func(r Record) (err error) {
+		err := export(stored, func(r Record) (err error) {
 			batch = append(batch, r)
 			if size += len(r.Key) + len(r.Value); size >= chunkTarget {
 				err = add(batch)
@@ -40,13 +46,10 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 
 // Recopy is Rebuild with the records that the Store can still read. Damage to a manifest, or to a block that is cached, costs none.
 func (s *Store) Recopy(check func(*View) error) error {
-	old := s.current()
-	old.latch.trip(ErrClosed)
-	iter, err := old.pebble.NewIter(nil)
+	iter, err := s.current().stopForRebuild()
 	if err != nil {
 		return err
 	}
-	defer func() { _ = iter.Close() }() // repeats the error that a read has reported
 	view := View{iter: iter}
 	if err := view.readPosition(); err != nil {
 		return err
@@ -68,13 +71,41 @@ func (s *Store) Recopy(check func(*View) error) error {
 	}, check)
 }
 
-// salvage is get for a database that has stopped.
-func (db *database) salvage(key string) ([]byte, error) {
-	value, closer, err := db.pebble.Get(append([]byte{recordPrefix}, key...))
+// pinSoundFiles keeps a reader of the records as they are now. Once the latch has tripped, a flush or compaction
+// that is under way seems to finish, and Pebble goes over to files that were never written whole.
+func (db *database) pinSoundFiles() {
+	if db.users.Load() > 0 { // or else Pebble is opening or closing
+		db.pinning.Do(func() { db.pinned, _ = db.pebble.NewIter(nil) }) // stopForRebuild reports a failure
+	}
+}
+
+func (db *database) unpin() {
+	db.pinning.Do(func() {}) // so that none is pinned later
+	if db.pinned != nil {
+		_ = db.pinned.Close() // repeats the error that a read has reported
+	}
+}
+
+// stopForRebuild stops the database, and returns its one reader of every record that was saved. The caller must not close that.
+func (db *database) stopForRebuild() (*pebble.Iterator, error) {
+	db.latch.trip(ErrClosed)
+	db.pinSoundFiles()
+	if db.pinned == nil {
+		return nil, db.err()
+	}
+	return db.pinned, nil
+}
+
+func valueAt(iter *pebble.Iterator, key string) ([]byte, error) {
+	stored := append([]byte{recordPrefix}, key...)
+	if !iter.SeekGE(stored) || !bytes.Equal(iter.Key(), stored) {
+		return nil, fmt.Errorf("record %q: %w", key, cmp.Or(iter.Error(), pebble.ErrNotFound))
+	}
+	value, err := iter.ValueAndErr()
 	if err != nil {
 		return nil, fmt.Errorf("record %q: %w", key, err)
 	}
-	return bytes.Clone(value), closer.Close()
+	return bytes.Clone(value), nil
 }
 
 func (st *Staged) check(check func(*View) error) error {

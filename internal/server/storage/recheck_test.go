@@ -30,7 +30,7 @@ func TestCheckFindsRotInEachKindOfFileAndKeepsWhatIsCached(t *testing.T) {
 		if err := view.CheckFiles(t.Context()); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with rot in %s the check gave %v", kind, err)
 		}
-		if got, err := s.current().salvage("k"); !bytes.Equal(got, value) {
+		if got, err := valueAt(must(s.current().stopForRebuild()), "k"); !bytes.Equal(got, value) {
 			t.Errorf("with rot in %s the check lost a cached value: %v", kind, err)
 		}
 		check(view.Close())
