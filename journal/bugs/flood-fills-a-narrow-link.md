@@ -56,6 +56,7 @@ A relay in user space made the limits and delays, so TCP's own slow start is not
 
 An independent test of this form found that it starved others' large changes, if one of the flood's filled the window alone. The queue resumed first the flow that it had paused first, which was the flood's.
 Principals that find the window full now wait in a line, and each sends 128 KiB in its turn. The table is from before that.
+The line then had [a bug of its own](shed-change-costs-its-place-in-line.md).
 
 ## Test
 

@@ -3,10 +3,12 @@ package relay
 // Whatever is on the link is ahead of the next turn, and a narrow link takes many seconds over a full window of large batches.
 // So no more of large changes is out than the master has taken in about the last second, and a little more.
 // As in TCP, that doubles with each round trip for as long as the link keeps up.
+//
+// A queue forgets whose turn it was when its flows pause. So the principals that find the window full get places in a line,
+// and room goes to the first of them that has a change to send. A turn lasts for largeWindowBytes, or until it has no more.
+// One whose turn has not begun keeps its place even with nothing queued: its changes may be shed, or lose their clients, before there is room.
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -15,6 +17,8 @@ import (
 const (
 	largeWindowTime  = time.Second
 	largeWindowBytes = 128 << 10 // on top of that; at most one change over
+
+	placeKeptFor = time.Minute // after its principal last had a large change waiting
 )
 
 // A largeWindow counts the bytes of large changes.
@@ -23,10 +27,16 @@ type largeWindow struct {
 	taken   int              // lately, as of takenAt
 	takenAt clock.Instant
 
-	// A queue forgets whose turn it was when its flows pause. So the principals that have found the window full wait in a line.
-	line      []string
-	isWaiting map[string]bool // has the same principals; false only during a sweep
-	firstSent int             // the first goes until this reaches largeWindowBytes
+	line   map[string]*placeInLine // by principal
+	joined uint64                  // how many places have been given
+	first  *placeInLine            // the only one that may send; if nil, any principal may
+}
+
+type placeInLine struct {
+	number uint64        // the lowest is first
+	sent   int           // its turn is over when this reaches largeWindowBytes
+	seenAt clock.Instant // when it last had a large change queued
+	isSeen bool          // by the findFirst that is running
 }
 
 func (w *largeWindow) latelyTaken(now clock.Instant) int {
@@ -60,45 +70,56 @@ func (w *largeWindow) isFull(now clock.Instant) bool {
 	return room <= 0
 }
 
-// mustWait reports whether a principal's next large change must, and if need be gives it a place in the line.
-func (w *largeWindow) mustWait(now clock.Instant, principal string) bool {
+// findFirst brings the line up to date with the queue. It passes over those that are held back for another reason than room.
+func (w *largeWindow) findFirst(now clock.Instant, q *callQueue, isHeld func(principal string) bool) {
+	w.first = nil
 	isFull := w.isFull(now)
-	_, hasPlace := w.isWaiting[principal]
-	if isFull && !hasPlace {
-		w.line = append(w.line, principal)
+	if !isFull && len(w.line) == 0 {
+		return
 	}
-	if isFull || hasPlace {
-		if w.isWaiting == nil {
-			w.isWaiting = map[string]bool{}
+	q.turns.EachFlow(func(principal string, of kind) {
+		place := w.line[principal]
+		if of != kindLargeChange || place == nil && !isFull {
+			return
 		}
-		w.isWaiting[principal] = true
+		if place == nil {
+			place = w.join(principal)
+		}
+		place.seenAt = now
+		place.isSeen = true
+		if !isHeld(principal) && (w.first == nil || place.number < w.first.number) {
+			w.first = place
+		}
+	})
+	for principal, place := range w.line {
+		if !place.isSeen && (place.sent > 0 || now.Sub(place.seenAt) > placeKeptFor) {
+			delete(w.line, principal)
+		}
+		place.isSeen = false
 	}
-	return isFull || len(w.line) > 0 && w.line[0] != principal
+}
+
+func (w *largeWindow) join(principal string) *placeInLine {
+	if w.line == nil {
+		w.line = map[string]*placeInLine{}
+	}
+	w.joined++
+	w.line[principal] = &placeInLine{number: w.joined}
+	return w.line[principal]
+}
+
+// mustWait reports whether a principal's next large change must.
+func (w *largeWindow) mustWait(now clock.Instant, principal string) bool {
+	return w.isFull(now) || w.first != nil && w.first != w.line[principal]
 }
 
 // noteSent counts a change in the given one of the batches that are out.
-func (w *largeWindow) noteSent(batch, bytes int) {
+func (w *largeWindow) noteSent(principal string, batch, bytes int) {
 	w.out[batch] += bytes
-	if len(w.line) == 0 {
-		return
+	if place := w.line[principal]; place != nil {
+		place.sent += bytes
+		if place.sent >= largeWindowBytes {
+			delete(w.line, principal)
+		}
 	}
-	if w.firstSent += bytes; w.firstSent >= largeWindowBytes {
-		delete(w.isWaiting, w.line[0])
-		w.line = w.line[1:]
-		w.firstSent = 0
-	}
-}
-
-// sweep drops from the line those about which mustWait is not asked by ask. It reports whether the first was one.
-func (w *largeWindow) sweep(ask func()) (hasMoved bool) {
-	for _, principal := range w.line {
-		w.isWaiting[principal] = false
-	}
-	ask()
-	if hasMoved = len(w.line) > 0 && !w.isWaiting[w.line[0]]; hasMoved {
-		w.firstSent = 0
-	}
-	w.line = slices.DeleteFunc(w.line, func(principal string) bool { return !w.isWaiting[principal] })
-	maps.DeleteFunc(w.isWaiting, func(_ string, isWaiting bool) bool { return !isWaiting })
-	return hasMoved
 }

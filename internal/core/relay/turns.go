@@ -205,10 +205,16 @@ func (u *uplink) pause(now clock.Instant, holdsReads func(principal string) bool
 }
 
 func (u *uplink) pausePriority(now clock.Instant) {
-	pause := func() { u.priority.turns.Pause(func(t turn) bool { return u.mustWait(now, t) }) }
-	if u.large.sweep(pause) {
-		pause()
-	}
+	u.large.findFirst(now, &u.priority, func(principal string) bool { return u.isThrottled(now, principal) || u.isOverPace(now, principal) })
+	u.priority.turns.Pause(func(t turn) bool { return u.mustWait(now, t) })
+}
+
+func (u *uplink) isThrottled(now clock.Instant, principal string) bool {
+	return now < u.throttledUntil && slices.Contains(u.throttled, principal)
+}
+
+func (u *uplink) isOverPace(now clock.Instant, principal string) bool {
+	return u.largeChanges.Debt(now, principal) > largeBurst
 }
 
 // mustWait reports whether a call other than a read is over its principal's pace.
@@ -219,10 +225,10 @@ func (u *uplink) mustWait(now clock.Instant, t turn) bool {
 		return false
 	case k.Change == nil && k.Open == nil:
 		return false
-	case now < u.throttledUntil && slices.Contains(u.throttled, principal):
+	case u.isThrottled(now, principal):
 		return true
 	}
-	return t.class == classLargeChange && (u.largeChanges.Debt(now, principal) > largeBurst || u.large.mustWait(now, principal))
+	return t.class == classLargeChange && (u.isOverPace(now, principal) || u.large.mustWait(now, principal))
 }
 
 // canSendPriority reports whether calls other than reads are waiting, and the window has room for them.
@@ -269,8 +275,9 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 	most := q.size.calls(proxies)
 	limit := q.limit(now, shared, q.turns.Principals(), u.pingDelay)
 	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
-		isLarge, hadLine := false, len(u.large.line) > 0
+		isLarge, first := false, u.large.first
 		q.turns.Pop(func(t turn) (cost int) {
+			isLarge = t.class == classLargeChange
 			c, k := t.client, t.call()
 			if k == nil {
 				return 0
@@ -290,15 +297,15 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 			k.sent, q.queuedAt = true, k.queuedAt
 			calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked()})
 			size += k.size
-			if isLarge = t.class == classLargeChange; isLarge {
-				u.large.noteSent(q.inflight, k.size)
+			if isLarge {
+				u.large.noteSent(c.principal.GetName(), q.inflight, k.size)
 			}
 			return k.size
 		})
-		if isLarge && (hadLine || u.large.isFull(now)) {
+		if isLarge && (first != nil || u.large.isFull(now)) {
 			u.pausePriority(now)
 		}
-		if isLarge && hadLine && u.large.firstSent == 0 {
+		if first != nil && u.large.first != first {
 			break // its turn is over, and the master would take none of it until the next one's had come too
 		}
 	}

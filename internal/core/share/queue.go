@@ -47,6 +47,18 @@ func (q *Queue[F, T]) Principals() int { return len(q.turns) }
 // IsEmpty reports whether it has no items at all, paused or not.
 func (q *Queue[F, T]) IsEmpty() bool { return len(q.flows) == 0 }
 
+// EachFlow visits the flows that have items, paused or not, in an order that the same calls always repeat.
+func (q *Queue[F, T]) EachFlow(visit func(principal string, name F)) {
+	for _, f := range q.paused {
+		visit(f.key.principal, f.key.name)
+	}
+	for _, t := range q.turns {
+		for _, f := range t.holder.turns {
+			visit(f.holder.key.principal, f.holder.key.name)
+		}
+	}
+}
+
 // Push adds an item behind the others of its flow.
 func (q *Queue[F, T]) Push(principal string, name F, item T) {
 	key := flowKey[F]{principal, name}
