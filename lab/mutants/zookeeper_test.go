@@ -22,7 +22,7 @@ var zkModelMutants = []mutant{
 	{"reaping", "a node is reaped though it has changed", catcher{"state", "TestANodeIsReapedOnlyIfItIsStillDue"}, edit("reaping-reap", " && reaps(c, n, s.time)", "")},
 	{"P14", "events pass over what the record has dropped", zkRun, never("P14-zk-floor")},
 	{"P14", "a loaded state claims to have every event", zkRun, skip("P14-zk-restore")},
-	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "ac.allows(sess, list)", "(true || ac.allows(sess, list))")},
+	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "!rd.state", "false && !rd.state")},
 	{"A1", "events name what may not be read", catcher{"state", "TestOnePagePassesAllOfAnotherTenantsMultis"}, never("A1-zkEvents")},
 	{"A1", "a watch tells of a node that ZooKeeper's ACL hides", catcher{"zk", "TestAWatchTellsNothingOfANodeThatMayNotBeRead"}, edit("A1-fireThrough", " && h.mayRead", "")},
 	{"B3", "several of the largest multis are applied in one step", catcher{"master", "TestOnlyOneOfTheLargestMultisIsInTheLogAtATime"}, edit("B3-depth", "/max(p.size, 1)", "")},

@@ -101,7 +101,7 @@ func (a zkACL) withoutDigests() []*pb.ZKGrant {
 // allowsZK reports whether a call has one of ZooKeeper's rights over a node, and its session the like right of the cell's.
 func (ac *AccessControl) allowsZK(sess *Session, call *pb.ZKCall, n *node, rights int32) bool {
 	list := n.listFor(rights)
-	return ac.allows(sess, list) && n.zk.acl.allows(call.Identities, rights) // mutant:A1-allowsZK
+	return ac.allows(sess, list) && n.zk.acl.allows(call.Identities, rights)
 }
 
 // listFor returns the name in the cell's ACL of the node that goes with ZooKeeper's rights.

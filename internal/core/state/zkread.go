@@ -112,7 +112,7 @@ func (rd *zkReader) refuse(op *pb.ZKOp, n *node) pb.ZKCode {
 		return pb.ZKCode_ZK_BAD_ARGUMENTS
 	case !n.isZK():
 		return pb.ZKCode_ZK_NO_NODE
-	case !rd.state.Access.allows(rd.session, n.acl.GetRead()): // so ZooKeeper's ACL takes no work to judge
+	case !rd.state.Access.allows(rd.session, n.acl.GetRead()): // so ZooKeeper's ACL takes no work to judge // mutant:A1-allowsZK
 	case op.Kind == pb.ZKOp_EXISTS, hasPassedACL(op, n):
 		isAllowed = true
 	case len(op.Data) > 0 && bytes.Equal(op.Data, n.zkACLTag()): // it refused an earlier call of the same request
