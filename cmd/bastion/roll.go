@@ -27,6 +27,7 @@ A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
 'bastion status' lists during the roll, and those that it once listed, if they answer but are cut off).
+The command runs twice for a proxy that is cut off, since only its second restart can be seen.
 The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
 		Example: `  bastion roll --timeout 10m -- sh -c 'ssh root@$BASTION_SERVER_HOST systemctl restart bastion-$BASTION_SERVER_ROLE'`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -63,7 +64,7 @@ func (g *globals) rollThrough(targets, command []string) error {
 		server := roll.Servers[i]
 		err := g.conn.operate(claim.Take)
 		if err == nil {
-			err = g.restart(roll, server, command)
+			err = roll.Restart(server, func() error { return g.restart(roll, server, command) })
 		}
 		if err != nil {
 			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(roll.Servers), err)

@@ -38,6 +38,7 @@ type gateway struct {
 	api.BastionClient
 	addr string
 	stop func()
+	fail func(error)
 }
 
 func startCell(t *testing.T, replicas int, cfg replica.Config) *cell {
@@ -83,7 +84,7 @@ func (c *cell) startGateway(r *replica.Replica, cfg web.Config) *gateway {
 	if cfg.Dial == nil {
 		cfg.Dial = r.Dialer()
 	}
-	ctx, cancel := context.WithCancel(c.ctx)
+	ctx, cancel := context.WithCancelCause(c.ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { web.Serve(ctx, ln, cfg) })
 
@@ -93,9 +94,10 @@ func (c *cell) startGateway(r *replica.Replica, cfg web.Config) *gateway {
 	g := &gateway{
 		BastionClient: api.NewBastionClient(&http.Client{Transport: transport}, "http://"+addr, connect.WithGRPC()),
 		addr:          addr,
+		fail:          cancel,
 		stop: func() {
 			transport.CloseIdleConnections()
-			cancel()
+			cancel(nil)
 			serving.Wait()
 		},
 	}

@@ -43,7 +43,7 @@ type Config struct {
 // pageRequests is how many ordinary requests a page counts as, since it gathers hundreds of figures.
 const pageRequests = 32
 
-// Serve answers on ln until ctx ends, and then returns nil.
+// Serve answers on ln until ctx ends, and then returns nil. A cause of that end means that the server has failed.
 func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	sessions := caller.NewSessionPool(cfg.Cell, cfg.Dial)
 	defer sessions.Close()
@@ -72,7 +72,11 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	case err = <-failed:
 	case <-ctx.Done():
 	}
-	return errors.Join(err, changes.drain(srv, cfg.Timeout))
+	var timeForChanges time.Duration // none after a failure, since nobody is left to answer them
+	if errors.Is(context.Cause(ctx), context.Canceled) {
+		timeForChanges = cfg.Timeout
+	}
+	return errors.Join(err, changes.drain(srv, timeForChanges))
 }
 
 // protocols includes HTTP/2 in the clear, as gRPC needs.

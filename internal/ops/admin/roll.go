@@ -113,6 +113,17 @@ func (roll *Roll) IncludeLateProxies() {
 	}
 }
 
+// Restart calls a function that runs the command for a server, and then AwaitReturn. It does so twice for a proxy
+// that no status has listed: its first return may be only that of its network, but shows which process has to go.
+func (roll Roll) Restart(s Server, restart func() error) error {
+	if roll.processes[s.Name] == (process{}) {
+		if err := restart(); err != nil {
+			return err
+		}
+	}
+	return restart()
+}
+
 // AwaitReturn returns once a server has been restarted and serves again, and the cell is whole.
 func (c Cell) AwaitReturn(ctx context.Context, roll Roll, s Server) error {
 	lastAway := time.Now()

@@ -178,3 +178,21 @@ func TestARollTakesInAProxyThatIsListedLate(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestARollDoesNotTakeACutOffProxysReturnForARestart(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		status := statusWith("master", 0)
+		s := Server{RoleProxy, "p:1", "p:1"}
+		roll := Roll{processes: processesOf(status)}
+		roll.processes[s.Name] = process{}
+		err := roll.Restart(s, func() error {
+			if restarts {
+				status.Proxies[0].Run++
+			}
+			return roll.advance(status, s)
+		})
+		if restarts != (err == nil) {
+			t.Errorf("the command restarts it: %v; got %v", restarts, err)
+		}
+	}
+}

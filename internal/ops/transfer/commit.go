@@ -31,6 +31,7 @@ type Batch struct {
 
 	newNodes, newBytes int  // what it adds to the tree
 	goesAlone          bool // see NextRound
+	makesNote          bool
 	onlyTidies         bool // the import is whole without it
 
 	revision  uint64             // once it is committed
@@ -59,7 +60,8 @@ func (b *Batch) guardDirectory(path string, aclGeneration *uint64) {
 }
 
 // NextRound returns how many of the first batches may be committed together, in any order. One that changes a directory
-// or a list of principals goes alone, since later nodes take their ACLs from it. So does one with items of a queue, which must come in order.
+// or a list of principals goes alone, since later nodes take their ACLs from it. So does one with items of a queue, which must come in order,
+// and one that shrinks another's file for which the quota has no room: any sooner, it would take the room of others.
 func NextRound(batches []*Batch) int {
 	bytes := 0
 	for i, b := range batches {
@@ -79,7 +81,12 @@ func CommitRound(round []*Batch, commit func([]*pb.Op) (revision uint64, _ error
 		for op, generation := range b.aclGuards {
 			op.IfAclGeneration = pb.GuardUnlessZero(*generation)
 		}
-		commits.Go(func() { b.revision, errs[i] = commit(b.Ops) })
+		commits.Go(func() {
+			revision, err := commit(b.Ops)
+			if errs[i] = err; err == nil {
+				b.revision = revision
+			}
+		})
 	}
 	commits.Wait()
 	for i, failure := range errs {
@@ -119,10 +126,16 @@ func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, err
 
 // Import puts the export at a root, and returns how many nodes it has written. It reports each answer of the cell's as progress.
 func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress func(format string, args ...any)) (written int, err error) {
+	var note uint64 // the instance that this run has found or made. Without it, a new plan would bring finished items back.
 	for range maxPlans {
 		var to *Destination
 		var batches []*Batch
 		if to, err = Survey(ctx, c, root, func(nodes int) { progress("read %d nodes", nodes) }); err == nil {
+			_, found := to.findNote()
+			if note != 0 && found.Instance != note {
+				return 0, pb.Errorf(pb.Code_CONFLICT, "the note of this import has gone, as when another run has finished it; to import again would bring back items that have been served")
+			}
+			note = found.Instance
 			batches, err = e.Plan(to, o)
 		}
 		if err != nil {
@@ -136,6 +149,11 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 		}, progress)
 		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
 			break
+		}
+		for _, b := range batches {
+			if b.makesNote {
+				note = b.revision
+			}
 		}
 	}
 	return written, err

@@ -374,3 +374,24 @@ func TestShrunkenFilesOfAnothersTakeTheRoomOfLaterOnes(t *testing.T) {
 		t.Errorf("it wrote %d nodes, and gave %v", written, err)
 	}
 }
+
+func TestShrunkenFilesOfAnothersDoNotTakeTheRoomOfEarlierOnes(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/team"), bastion.OpSetACL("/team", bastion.ACL{Read: "*", Write: "team"}))
+	contents := strings.Repeat("x", bastion.MaxFileSize)
+	for i := range 6 {
+		s.do(write(fmt.Sprint("/from/a", i), contents), write(fmt.Sprint("/from/z", i), contents[1:]), write(fmt.Sprint("/team/z", i), contents))
+	}
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: 6}))
+	to := must(Survey(s.ctx, s.alice, "/team", func(int) {}))
+	batches := must(s.export("/from").Plan(to, Options{Overwrite: true, IgnoreACLs: true}))
+	for len(batches) > 0 {
+		round := batches[:NextRound(batches)]
+		for _, b := range slices.Backward(round) {
+			if _, err := Commit(s.ctx, s.alice, b.Ops); err != nil {
+				t.Fatal(err)
+			}
+		}
+		batches = batches[len(round):]
+	}
+}

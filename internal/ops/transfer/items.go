@@ -47,17 +47,26 @@ func (t *tally) note() string {
 	return fmt.Sprintf("An unfinished 'bastion import' has made %d sequential files (%x).\n", t.count, t.paths.Sum(nil))
 }
 
-// resume finds how far any earlier run has come.
-func (p *planner) resume(nodes []line) (*itemPlanner, error) {
-	ip := &itemPlanner{planner: p, passed: tally{paths: sha256.New()}}
-	ip.noteName = fmt.Sprintf("~import-%.4x", sha256.Sum256([]byte(p.Root)))
-	var note bastion.File
-	for at, f := range p.Tree.All() {
-		if path.Base(at) == ip.noteName {
-			ip.note = at
+func noteName(root string) string { return fmt.Sprintf("~import-%.4x", sha256.Sum256([]byte(root))) }
+
+// findNote returns zeros if there is none.
+func (d *Destination) findNote() (notePath string, note bastion.File) {
+	wanted := noteName(d.Root)
+	for at, f := range d.Tree.All() {
+		if path.Base(at) == wanted {
+			notePath = at
 			note = f
 		}
 	}
+	return notePath, note
+}
+
+// resume finds how far any earlier run has come.
+func (p *planner) resume(nodes []line) (*itemPlanner, error) {
+	ip := &itemPlanner{planner: p, passed: tally{paths: sha256.New()}}
+	ip.noteName = noteName(p.Root)
+	var note bastion.File
+	ip.note, note = p.findNote()
 	if ip.note == "" {
 		return ip, p.checkNoneFinished(nodes)
 	}
@@ -146,7 +155,7 @@ func (p *itemPlanner) makeNote(dir string) error {
 		return err
 	}
 	op := &pb.Op{Kind: pb.Op_WRITE, Path: p.note, Contents: []byte(firstNote), IfGeneration: new(uint64)}
-	b := &Batch{Ops: []*pb.Op{op}, newNodes: 1, newBytes: len(firstNote), goesAlone: true}
+	b := &Batch{Ops: []*pb.Op{op}, newNodes: 1, newBytes: len(firstNote), goesAlone: true, makesNote: true}
 	p.noteGeneration = &b.revision
 	p.batches = append(p.batches, b, &Batch{})
 	return nil

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tallowmere/bastion"
@@ -134,5 +135,31 @@ func TestALateTransactionOfAStoppedImportRevivesNoItem(t *testing.T) {
 		consume(0)
 		must(e.Import(s.ctx, s.admin, root, Options{}, quiet)) // a new import is not misled by what that has left
 		consume(1)
+	}
+}
+
+func TestAnImportThatAnotherHasOvertakenDoesNotBeginAgain(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/from"), bastion.OpCreateSequential("/from/job-", nil), bastion.OpMkdir("/new"), bastion.OpMkdir("/resumed"))
+	e := s.export("/from")
+	commits := 0
+	_, _ = s.stepThrough(s.admin, e, "/resumed", Options{}, func() bool { commits++; return commits == 1 })
+	for _, root := range []string{"/new", "/resumed"} {
+		overtake := sync.OnceFunc(func() {
+			must(e.Import(s.ctx, s.admin, root, Options{}, quiet))
+			for name := range s.read(root) {
+				if name != "" {
+					s.do(bastion.OpDelete(root + name))
+				}
+			}
+		})
+		written, err := e.Import(s.ctx, s.admin, root, Options{}, func(format string, _ ...any) {
+			if hasNote := len(s.read(root)) > 1; hasNote && strings.HasPrefix(format, "wrote") {
+				overtake()
+			}
+		})
+		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
+			t.Errorf("%s: it wrote %d nodes, and gave %v", root, written, err)
+		}
 	}
 }

@@ -171,6 +171,7 @@ func (p *planner) charge(b *Batch, old *planned, size int) {
 	if size < len(old.contents) && p.checkQuota(p.batches) != nil {
 		b.newNodes--
 		b.newBytes -= size
+		b.goesAlone = true
 	}
 }
 
