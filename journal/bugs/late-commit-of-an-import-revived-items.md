@@ -11,4 +11,4 @@ A run's first transaction has only the root's own guard. An ordinary `import` ha
 
 **Test.** `TestARunThatAnotherHasOvertakenMakesNoNode`.
 
-**Still open.** A test of the fix found that a later run from a wider or narrower root stops nobody. Each transaction could check every parent to which it adds, and each run write those. That is not built.
+A test of the fix found that a later run from a wider or narrower root stopped nobody. That has [its own fix](import-from-another-root-revived-items.md).

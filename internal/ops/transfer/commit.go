@@ -61,7 +61,7 @@ func (b *Batch) guardDirectory(path string, aclGeneration *uint64) {
 
 // NextRound returns how many of the first batches may be committed together, in any order. One that changes a directory
 // or a list of principals goes alone, since later nodes take their ACLs from it. So does one with items of a queue, which must come in order,
-// and one that shrinks another's file for which the quota has no room: any sooner, it would take the room of others.
+// one that makes room in the importer's quota, and one that shrinks another's file for which the quota has no room: any sooner, it would take the room of others.
 func NextRound(batches []*Batch) int {
 	bytes := 0
 	for i, b := range batches {

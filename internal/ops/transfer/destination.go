@@ -24,8 +24,9 @@ type Destination struct {
 	mounts   map[string]bool // ZooKeeper's nodes that have children
 	tenant   *bastion.Usage  // the importer's, or nil for an administrator
 	rehearse func([]*pb.Op) error
-	admitted map[string]bool // whether an ACL name admits the importer, if that is known
-	hasLeft  map[string]bool // the lists from which the steps so far will have dropped the importer
+	exists   func(path string) (bool, error) // for a node outside the Tree; false if the importer may not know
+	admitted map[string]bool                 // whether an ACL name admits the importer, if that is known
+	hasLeft  map[string]bool                 // the lists from which the steps so far will have dropped the importer
 }
 
 // Survey reads a Destination. The context bounds the planning too.
@@ -41,6 +42,14 @@ func Survey(ctx context.Context, c *bastion.Client, root string, progress func(n
 	d.rehearse = func(ops []*pb.Op) error {
 		progress(tree.Len())
 		return Rehearse(ctx, c, ops)
+	}
+	d.exists = func(path string) (bool, error) {
+		progress(tree.Len())
+		_, err := c.Fetch(ctx, path)
+		if errors.Is(err, bastion.ErrNotFound) || errors.Is(err, bastion.ErrPermission) {
+			return false, nil
+		}
+		return err == nil, err
 	}
 	if _, err = c.Usage(ctx, bastion.Everyone); errors.Is(err, bastion.ErrPermission) {
 		var own []bastion.Usage
@@ -153,22 +162,25 @@ func (d *Destination) isAnothers(n *planned) bool {
 	return d.tenant != nil && n.writer != "" && n.writer != d.tenant.Principal
 }
 
-// checkQuota refuses a plan for which the importer surely has no room.
+// checkQuota refuses a plan with any batch for which the importer surely has no room.
 func (d *Destination) checkQuota(batches []*Batch) error {
-	var nodes, bytes int
+	u := d.tenant
+	if u == nil {
+		return nil
+	}
+	exceeds := func(total, added int, limit uint64) bool {
+		return limit != 0 && added > 0 && uint64(max(total, 0)) > limit
+	}
+	nodes, bytes := int(u.Files), int(u.Bytes)
 	for _, b := range batches {
 		nodes += b.newNodes
 		bytes += b.newBytes
-	}
-	exceeds := func(used uint64, more int, limit uint64) bool {
-		return limit != 0 && more > 0 && used+uint64(more) > limit
-	}
-	switch u := d.tenant; {
-	case u == nil:
-	case exceeds(u.Files, nodes, u.Quota.Files):
-		return state.OverQuota(u.Principal, u.Quota.Files, "files")
-	case exceeds(u.Bytes, bytes, u.Quota.Bytes):
-		return state.OverQuota(u.Principal, u.Quota.Bytes, "bytes")
+		switch {
+		case exceeds(nodes, b.newNodes, u.Quota.Files):
+			return state.OverQuota(u.Principal, u.Quota.Files, "files")
+		case exceeds(bytes, b.newBytes, u.Quota.Bytes):
+			return state.OverQuota(u.Principal, u.Quota.Bytes, "bytes")
+		}
 	}
 	return nil
 }

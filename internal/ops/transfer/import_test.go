@@ -395,3 +395,22 @@ func TestShrunkenFilesOfAnothersDoNotTakeTheRoomOfEarlierOnes(t *testing.T) {
 		batches = batches[len(round):]
 	}
 }
+
+func TestAnImportWhoseFilesGrowAndShrinkDoesNotStopHalfwayAtItsQuota(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/team"), bastion.OpSetACL("/team", bastion.ACL{Read: "*", Write: "team"}), write("/from/0/first", ""))
+	contents := strings.Repeat("x", bastion.MaxFileSize)
+	for i := range 6 {
+		s.do(write(fmt.Sprint("/from/a/", i), contents), write(fmt.Sprint("/from/z/", i), ""))
+		must(s.alice.Commit(s.ctx, write(fmt.Sprint("/team/z/", i), contents)))
+	}
+	e, o := s.export("/from"), Options{Overwrite: true, IgnoreACLs: true}
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Bytes: 5 * bastion.MaxFileSize}))
+	if refusal, failure := s.stepThrough(s.alice, e, "/team", o, func() bool { return true }); !errors.Is(refusal, bastion.ErrLimit) {
+		t.Errorf("with no room its plan gave %v, and its writes %v", refusal, failure)
+	}
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Bytes: 6 * bastion.MaxFileSize}))
+	if _, err := e.Import(s.ctx, s.alice, "/team", o, quiet); err != nil {
+		t.Errorf("with room for the result it gave %v", err)
+	}
+}

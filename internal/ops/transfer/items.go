@@ -6,6 +6,7 @@ package transfer
 //
 // The note is made before any item, so that each transaction with items is guarded by one of its generations.
 // Its absence would be no guard against a late one, since that holds again once another run has finished.
+// A run with another root has another note, so it may make no item within the root of one that is unfinished.
 
 import (
 	"crypto/sha256"
@@ -13,8 +14,10 @@ import (
 	"fmt"
 	"hash"
 	"path"
+	"strings"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -27,6 +30,8 @@ type itemPlanner struct {
 	noteWrite      *pb.Op // the latest
 	imported       int    // by earlier runs
 	passed         tally
+	notRivals      map[string]bool // paths at which no other run has its note
+	checkedDir     string          // by checkNoRival, the last time
 }
 
 // A tally stands for the first items of an export.
@@ -47,7 +52,9 @@ func (t *tally) note() string {
 	return fmt.Sprintf("An unfinished 'bastion import' has made %d sequential files (%x).\n", t.count, t.paths.Sum(nil))
 }
 
-func noteName(root string) string { return fmt.Sprintf("~import-%.4x", sha256.Sum256([]byte(root))) }
+const notePrefix = "~import-"
+
+func noteName(root string) string { return fmt.Sprintf(notePrefix+"%.4x", sha256.Sum256([]byte(root))) }
 
 // findNote returns zeros if there is none.
 func (d *Destination) findNote() (notePath string, note bastion.File) {
@@ -65,6 +72,12 @@ func (d *Destination) findNote() (notePath string, note bastion.File) {
 func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 	ip := &itemPlanner{planner: p, passed: tally{paths: sha256.New()}}
 	ip.noteName = noteName(p.Root)
+	ip.notRivals = map[string]bool{}
+	for _, l := range nodes {
+		if strings.HasPrefix(path.Base(l.Path), notePrefix) { // another cell's
+			ip.notRivals[l.Path] = true
+		}
+	}
 	var note bastion.File
 	ip.note, note = p.findNote()
 	if ip.note == "" {
@@ -129,6 +142,9 @@ func (p *itemPlanner) put(l line) error {
 	if p.passed.count <= p.imported {
 		return nil
 	}
+	if err := p.checkNoRival(path.Dir(l.Path)); err != nil {
+		return err
+	}
 	if p.note == "" {
 		if err := p.makeNote(path.Dir(l.Path)); err != nil {
 			return err
@@ -144,6 +160,45 @@ func (p *itemPlanner) put(l line) error {
 	}
 	p.noteWrite.Contents = []byte(p.passed.note())
 	return nil
+}
+
+// checkNoRival refuses a directory for new items if it is within the root of another unfinished import, and below its note.
+// A run that has made items has passed this check before, and goes on, or two that began together would each wait for the other.
+func (p *itemPlanner) checkNoRival(dir string) error {
+	if p.imported > 0 || dir == p.checkedDir {
+		return nil
+	}
+	p.checkedDir = dir
+	dirs := []string{dir}
+	for dir != name.Root {
+		dir = path.Dir(dir)
+		dirs = append(dirs, dir)
+	}
+	for i, root := range dirs {
+		for _, place := range dirs[:i+1] {
+			note := path.Join(place, noteName(root))
+			if root == p.Root || p.notRivals[note] || name.Check(note) != nil {
+				continue
+			}
+			switch exists, err := p.hasNode(note); {
+			case err != nil:
+				return err
+			case exists:
+				return pb.Errorf(pb.Code_CONFLICT, "%s shows that an import to %s has not finished, and it may have the same sequential files; let that finish first. "+
+					"If a run of it has said that every node is imported, delete that file", note, root)
+			}
+			p.notRivals[note] = true
+		}
+	}
+	return nil
+}
+
+func (d *Destination) hasNode(path string) (bool, error) {
+	if d.exists != nil && !name.IsWithin(path, d.Root) {
+		return d.exists(path)
+	}
+	_, exists := d.Tree.Get(path)
+	return exists, nil
 }
 
 // makeNote does so in a transaction of its own, and begins the next.

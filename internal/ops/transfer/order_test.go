@@ -163,3 +163,26 @@ func TestAnImportThatAnotherHasOvertakenDoesNotBeginAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestNoImportMakesTheItemsOfAnUnfinishedOneWithAnotherRoot(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/from"), bastion.OpMkdir("/from/q"), bastion.OpCreateSequential("/from/q/job-", nil), write("/plain/file", ""))
+	for to, each := range map[string]struct{ held, other string }{"/narrower": {"", "/q"}, "/wider": {"/q", ""}} {
+		s.do(bastion.OpMkdir(to), bastion.OpMkdir(to+"/q"))
+		other := s.export("/from" + each.other)
+		commits := 0
+		refusal, failure := s.stepThrough(s.admin, s.export("/from"+each.held), to+each.held, Options{}, func() bool {
+			if commits++; commits == 2 { // it has made its note
+				if _, err := other.Import(s.ctx, s.admin, to+each.other, Options{}, quiet); !errors.Is(err, bastion.ErrConflict) {
+					t.Errorf("%s: the other import gave %v", to, err)
+				}
+				must(s.export("/plain").Import(s.ctx, s.admin, to+each.other, Options{}, quiet))
+			}
+			return true
+		})
+		if refusal != nil || failure != nil {
+			t.Errorf("%s: the first gave %v and %v", to, refusal, failure)
+		}
+		must(other.Import(s.ctx, s.admin, to+each.other, Options{}, quiet))
+	}
+}

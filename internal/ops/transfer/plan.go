@@ -38,7 +38,7 @@ type planned struct {
 type planner struct {
 	*Destination
 	Options
-	nodes   map[string]*planned // the directories and lists that have been looked at
+	nodes   map[string]*planned // the directories and lists that have been looked at, and the files that are put early
 	batches []*Batch
 }
 
@@ -74,16 +74,46 @@ func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
 		}
 	}
 	// A list loses members before any other change and gains them after, so nobody is let in by half of each tree.
-	for _, l := range slices.Concat(p.narrowed(lists), nodes) {
-		if err := items.put(l); err != nil {
-			return nil, err
-		}
+	if err := putEach(p.narrowed(lists), items.put); err != nil {
+		return nil, err
+	}
+	if err := putEach(nodes, p.putIfItMakesRoom); err != nil {
+		return nil, err
+	}
+	if err := putEach(nodes, items.put); err != nil {
+		return nil, err
 	}
 	if err := p.putLists(lists, items.put); err != nil {
 		return nil, err
 	}
 	items.finish()
 	return p.batches, p.checkQuota(p.batches)
+}
+
+func putEach(lines []line, put func(line) error) error {
+	for _, l := range lines {
+		if err := put(l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putIfItMakesRoom shrinks a file of the importer's own before any other needs that part of its quota.
+func (p *planner) putIfItMakesRoom(l line) error {
+	if p.tenant == nil || p.tenant.Quota.Bytes == 0 || path.Base(l.Path) == noteName(p.Root) {
+		return nil
+	}
+	old := p.at(l.Path)
+	if old == nil || p.isAnothers(old) || len(l.contents()) >= len(old.contents) {
+		return nil
+	}
+	if err := p.put(l); err != nil {
+		return err
+	}
+	p.batches[len(p.batches)-1].goesAlone = true
+	p.nodes[l.Path] = &planned{contents: l.contents(), acl: l.ACL} // so that it is not put again
+	return nil
 }
 
 func (l *line) isList() bool { return !l.Dir && name.IsWithin(l.Path, bastion.ListDir) }

@@ -16,7 +16,7 @@ import (
 type Destination struct {
 	mount, root string
 	nodes       map[string]*existing
-	rehearse    func(*pb.Op) error
+	rehearse    func(...*pb.Op) error
 }
 
 type existing struct {
@@ -30,7 +30,7 @@ func Survey(ctx context.Context, c *bastion.Client, mount, root string, progress
 		return nil, pb.Errorf(pb.Code_PERMISSION, "you may not import a ZooKeeper's nodes: only administrators may")
 	}
 	d := &Destination{mount: mount, root: root, nodes: map[string]*existing{}}
-	d.rehearse = func(op *pb.Op) error { return transfer.Rehearse(ctx, c, []*pb.Op{op}) }
+	d.rehearse = func(ops ...*pb.Op) error { return transfer.Rehearse(ctx, c, ops) }
 	if root != mount {
 		page, err := readPage(ctx, c, path.Dir(root), path.Dir(root))
 		if err == nil && len(page.Nodes) > 0 {

@@ -2,8 +2,6 @@ package zkimport
 
 import (
 	"errors"
-	"fmt"
-	"path"
 	"testing"
 
 	"github.com/go-zookeeper/zk"
@@ -36,30 +34,26 @@ func TestKnownIssueNewItemIsTakenForFinishedAfterAChildIsMadeHere(t *testing.T) 
 	knownbug.Expect(t, func() error { return err })
 }
 
-func TestKnownIssueRunFromAnotherRootDoesNotStopAnEarlierOne(t *testing.T) {
+// The queue is outside the second run's subtree.
+func TestKnownIssueRunThatCannotWriteAParentDoesNotStopAnother(t *testing.T) {
 	c := bastiontest.Start(t, bastiontest.Leases(pb.DefaultSessionLease, pb.DefaultGrace)).Dial()
-	const items = 2 * pb.MaxOps
-	queueAt := func(dir string) []*node {
-		nodes := []*node{{path: dir, acl: open, stat: &zk.Stat{Cversion: items, NumChildren: items}}}
-		for i := range items {
-			nodes = append(nodes, &node{path: path.Join(dir, fmt.Sprintf("item-%010d", i)), acl: open, stat: &zk.Stat{}})
-		}
-		return nodes
+	plan := func(root string, source *Tree) []*pb.Txn {
+		return must(source.Plan(must(Survey(t.Context(), c, "/zk", root, func(int) {})), transfer.Options{}))
 	}
-	plan := func(root string, nodes []*node) []*pb.Txn {
-		return must((&Tree{nodes: nodes}).Plan(must(Survey(t.Context(), c, "/zk", root, func(int) {})), transfer.Options{}))
-	}
-	top := &node{path: "/", acl: open, stat: &zk.Stat{Cversion: 1, NumChildren: 1}}
-	commits := 0
-	_, err := Commit(plan("/zk/app", append([]*node{top}, queueAt("/q")...)), func(ops []*pb.Op) (uint64, error) {
-		if commits++; commits == 2 {
-			must(transfer.Commit(t.Context(), c, plan("/zk/app/q", queueAt("/"))[0].Ops[:1]))
+	queue := queueTree("/", pb.MaxOps, nil)
+	last := "/zk/q" + queue.nodes[pb.MaxOps].path
+	_, err := Commit(plan("/zk/q", queue), func(ops []*pb.Op) (uint64, error) {
+		for _, op := range ops {
+			if op.Path == last {
+				must(transfer.Commit(t.Context(), c, plan(last, queueTree("/", 0, nil))[0].Ops))
+				op.IfGeneration = nil // that guard holds again once a consumer has deleted the item
+			}
 		}
 		return transfer.Commit(t.Context(), c, ops)
 	}, t.Logf)
 	knownbug.Expect(t, func() error {
 		if err == nil {
-			return errors.New("the first run went on making items")
+			return errors.New("the first run made the other's root again")
 		}
 		return nil
 	})

@@ -22,12 +22,14 @@ import (
 type planner struct {
 	*Destination
 	transfer.Options
-	source  map[string]*node  // by the cell's paths
-	awaited map[string]uint32 // how many children each node is to gain
-	acls    map[string][]byte // what each node that is planned will have, encoded
-	marks   []uint32          // see marksOf
+	source  map[string]*node        // by the cell's paths
+	awaited map[string]uint32       // how many children each node is to gain
+	acls    map[string][]byte       // what each node that is planned will have, encoded
+	parents map[string]*pb.ZKImport // what each node that is to gain a child will be
+	marks   []uint32                // see marksOf
 
 	mayReplaceReapable bool // the cell has shown that it can
+	mayRewrite         bool // parents: see guardParents
 	isRootRight        bool // it is written only to stop earlier runs: see Commit
 }
 
@@ -35,6 +37,7 @@ type planner struct {
 // They delete nothing, and leave out what is right already, so an import that stopped can be run again.
 func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 	p := &planner{Destination: to, Options: o, source: map[string]*node{}, awaited: map[string]uint32{}, acls: map[string][]byte{}}
+	p.parents = map[string]*pb.ZKImport{}
 	if parent := to.nodes[path.Dir(to.root)]; parent != nil {
 		p.acls[path.Dir(to.root)] = parent.zk.Acl
 	}
@@ -62,6 +65,10 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 	if len(ops) == 1 && p.isRootRight {
 		return nil, nil
 	}
+	var err error
+	if p.mayRewrite, err = to.guardsACLs(); err != nil {
+		return nil, err
+	}
 	return p.split(ops), nil
 }
 
@@ -69,18 +76,13 @@ func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
 // has reached, so names that end in the same one stay together if they fit.
 func (p *planner) split(ops []*pb.Op) (txns []*pb.Txn) {
 	for len(ops) > 0 {
-		fitting := 1
-		for size := ops[0].SizeVT(); fitting < min(len(ops), pb.MaxOps-1); fitting++ { // Commit adds one
-			if size += ops[fitting].SizeVT(); size > pb.MaxFile {
-				break
-			}
-		}
+		fitting := p.fitting(ops)
 		end := fitting
 		for 0 < end && end < len(ops) && p.haveSameNumber(ops[end-1].Path, ops[end].Path) {
 			end--
 		}
 		end = cmp.Or(end, fitting)
-		txns = append(txns, &pb.Txn{Ops: ops[:end:end]})
+		txns = append(txns, &pb.Txn{Ops: slices.Concat(ops[:end], p.guardParents(ops[:end]))})
 		ops = ops[end:]
 	}
 	return txns
@@ -104,6 +106,9 @@ func (p *planner) operation(at string, n *node, origin uint32) (*pb.Op, error) {
 	imported := &pb.ZKImport{Mount: p.mount, Data: n.data, Acl: state.ZKGrants(acl), Awaited: p.awaited[at], Origin: origin, Stat: &pb.ZKStat{
 		Ctime: n.stat.Ctime, Mtime: n.stat.Mtime, Version: n.stat.Version, Aversion: n.stat.Aversion, Cversion: n.stat.Cversion, NumChildren: n.stat.NumChildren,
 	}}
+	if imported.Awaited > 0 {
+		p.parents[at] = imported
+	}
 	op := &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: at, IfGeneration: new(uint64)}
 	old := p.nodes[at]
 	if old == nil && at == p.mount+systemTree {
