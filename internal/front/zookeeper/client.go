@@ -82,11 +82,15 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	defer c.memory.Release()
 	defer c.end()
 	defer context.AfterFunc(ctx, c.end)()
+	if secured, ok := nc.(*trust.Conn); ok {
+		secured.Trim()
+		secured.OnWait(c.conn.ChargeTLS)
+	}
 
 	p.inbox.postInTurn(input{client: c, first: &first})
 	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group, timeout: first.Timeout}
 	defer turn.end()
-	for in := bufio.NewReaderSize(boundedReader{nc}, readAhead); ; {
+	for in := bufio.NewReaderSize(boundedReader{nc, c.conn}, readAhead); ; {
 		q, err := c.readRequest(ctx, in, turn)
 		if err != nil {
 			break
@@ -154,11 +158,10 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 	if in.Buffered() == 0 {
 		turn.pause()
 	}
-	heldByTLS := 0
 	if secured, ok := c.nc.(*trust.Conn); ok && in.Buffered() == 0 {
-		heldByTLS = secured.Trim()
+		secured.Trim()
 	}
-	c.account(q.Cost, heldByTLS)
+	c.account(q.Cost)
 	return q, nil
 }
 
@@ -196,12 +199,12 @@ func (c *client) resizePlace() {
 	}
 }
 
-// account adds to the cost of the unfinished requests, and says what is held for the next.
-func (c *client) account(cost, incoming int) {
+// account adds to the cost of the unfinished requests, once a packet has been read.
+func (c *client) account(cost int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unfinished += cost
-	c.incoming = incoming
+	c.incoming = 0
 	c.charge()
 }
 
@@ -295,12 +298,16 @@ func (c *client) isUnread() bool {
 	return (isStopped || c.awaitsTurn.Load()) && !c.conn.Unreachable()
 }
 
-// A boundedReader keeps TLS from gathering bytes that yield no data.
-type boundedReader struct{ nc net.Conn }
+// A boundedReader keeps TLS from gathering bytes that yield no data, and charges for what each read leaves there.
+type boundedReader struct {
+	nc   net.Conn
+	conn *wire.Conn
+}
 
 func (r boundedReader) Read(p []byte) (int, error) {
 	if secured, ok := r.nc.(*trust.Conn); ok {
 		fair.ConnOf(secured).Allow(wire.MaxBytesWithoutData)
+		defer r.conn.ChargeTLS()
 	}
 	return r.nc.Read(p)
 }
