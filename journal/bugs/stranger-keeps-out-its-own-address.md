@@ -17,7 +17,7 @@ address cut off its own handshakes. A stranger that keeps connecting five times 
 
 ## Test
 
-`TestAStalledStrangerGivesWayToOthersAtItsAddress` in `internal/net/fair`. `TestAStrangerThatKeepsConnectingKeepsNobodyOut` is expected to fail.
+`TestAStalledStrangerGivesWayToOthersAtItsAddress` in `internal/net/fair`. The faster flood was [dealt with later](silent-flood-kept-out-its-address.md).
 
 ## Cost
 

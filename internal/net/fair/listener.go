@@ -48,7 +48,7 @@ func (l listener) Accept() (net.Conn, error) {
 		c.ctx, c.cancel = context.WithCancel(context.Background())
 		from := Address(nc.RemoteAddr().String())
 		from.Group += " to " + l.name
-		if c.move(l.strangers, from, time.AfterFunc(stalledAfter, c.stall)) {
+		if c.move(l.strangers.TakeInLine(from, c.drop), time.AfterFunc(stalledAfter, c.stall)) {
 			return c, nil
 		}
 		c.drop()
@@ -90,16 +90,15 @@ func (c *Conn) Context() context.Context { return c.ctx }
 // Admit gives the connection a place in another pool, in its owner's name, and lifts a
 // stranger's limits. If it gets no place it stays a stranger, and Admit reports false.
 func (c *Conn) Admit(pool *EvictingPool, owner Owner) bool {
-	admitted := c.move(pool, owner, nil)
+	admitted := c.move(pool.Take(owner, 1, c.drop), nil)
 	if admitted {
 		c.Allow(math.MaxInt64)
 	}
 	return admitted
 }
 
-// move takes over expiry, whether or not it succeeds.
-func (c *Conn) move(pool *EvictingPool, owner Owner, expiry *time.Timer) bool {
-	slot := pool.Take(owner, 1, c.drop)
+// move takes over slot and expiry, whether or not it succeeds. Either may be nil.
+func (c *Conn) move(slot *Allocation, expiry *time.Timer) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	moved := slot != nil && c.ctx.Err() == nil
@@ -112,6 +111,13 @@ func (c *Conn) move(pool *EvictingPool, owner Owner, expiry *time.Timer) bool {
 		expiry.Stop()
 	}
 	return moved
+}
+
+// KeepPlace is for a stranger whose handshake has begun to cost work. It gives way to no newer one of its address until it has stalled.
+func (c *Conn) KeepPlace() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slot.LeaveLine()
 }
 
 // TakeSecondPlace is for a stranger that holds more memory than one place stands for. That makes it the first of its address to be evicted.

@@ -1,8 +1,10 @@
 package fair
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
+	"slices"
 	"sync"
 )
 
@@ -33,6 +35,9 @@ type share struct {
 	name  string
 	named map[string]*share // the children, unless they are allocations
 	evict func()            // only for an allocation
+
+	line   []*share // of a member: its allocations from TakeInLine, oldest first
+	number uint64   // by which that is sorted; zero unless it is in a line
 }
 
 // An Allocation is an amount that is held of an EvictingPool. A nil Allocation counts nothing.
@@ -57,11 +62,32 @@ func Fixed(capacity int) func() int { return func() int { return capacity } }
 // evicted later, evict is called once, from the Take or Add that needed the room.
 // It must make the holder let go, and must not wait for that.
 func (p *EvictingPool) Take(owner Owner, size int, evict func()) *Allocation {
+	return p.take(owner, size, evict, false)
+}
+
+// One in revolvingPart of an owner's places in line passes on to newcomers.
+const revolvingPart = 8
+
+// TakeInLine is Take for one place that is needed only briefly, by an owner that may stand for many callers.
+// Were the newest refused, one caller that kept the pool full would keep out the rest. Were the oldest evicted,
+// none of a crowd would have time to finish. So most of the places are kept, and only the newest
+// eighth revolve: the oldest of those gives way. A newcomer then lasts until that many more have come.
+func (p *EvictingPool) TakeInLine(owner Owner, evict func()) *Allocation {
+	return p.take(owner, 1, evict, true)
+}
+
+func (p *EvictingPool) take(owner Owner, size int, evict func(), isInLine bool) *Allocation {
 	c := &Allocation{pool: p}
 	c.evict = evict
 	capacity := p.capacity()
 	p.mu.Lock()
-	p.root.child(owner.Group).child(owner.Member).adopt(&c.share)
+	member := p.root.child(owner.Group).child(owner.Member)
+	member.adopt(&c.share)
+	if isInLine {
+		p.changes++
+		c.number = p.changes
+		member.line = append(member.line, &c.share)
+	}
 	victims := p.grow(&c.share, size, capacity)
 	p.mu.Unlock()
 	for _, victim := range victims {
@@ -91,6 +117,19 @@ func (c *Allocation) Add(size int) {
 	}
 }
 
+// LeaveLine makes an allocation from TakeInLine like one from Take.
+func (c *Allocation) LeaveLine() {
+	if c == nil {
+		return
+	}
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	c.leaveLine()
+}
+
+// demoted is the grewAt of an allocation after Demote.
+const demoted = math.MaxUint64
+
 // Demote makes the allocation the first of its owner's of its size to be evicted, ahead of the newest.
 func (c *Allocation) Demote() {
 	if c == nil {
@@ -99,7 +138,7 @@ func (c *Allocation) Demote() {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
 	if c.parent != nil {
-		c.grewAt = math.MaxUint64
+		c.grewAt = demoted
 		heap.Fix(&c.parent.children, c.index)
 	}
 }
@@ -136,15 +175,24 @@ func (p *EvictingPool) grow(allocation *share, size, capacity int) (victims []*s
 	p.changes++
 	allocation.add(size, p.changes)
 	for size >= 0 && p.root.held > capacity && allocation.parent != nil {
-		victim := &p.root
-		for len(victim.children) > 0 {
-			victim = victim.children[0]
-		}
+		victim := p.nextVictim()
 		victim.remove()
 		victims = append(victims, victim)
 		p.evicted++
 	}
 	return victims
+}
+
+func (p *EvictingPool) nextVictim() *share {
+	victim := &p.root
+	for len(victim.children) > 0 {
+		victim = victim.children[0]
+	}
+	if victim.number == 0 || victim.held > 1 || victim.grewAt == demoted {
+		return victim
+	}
+	line := victim.parent.line
+	return line[len(line)-1-len(line)/revolvingPart]
 }
 
 func (s *share) child(name string) *share {
@@ -175,9 +223,20 @@ func (s *share) add(size int, now uint64) {
 	}
 }
 
+func (s *share) leaveLine() {
+	member := s.parent
+	if member == nil || s.number == 0 {
+		return
+	}
+	i, _ := slices.BinarySearchFunc(member.line, s, func(a, b *share) int { return cmp.Compare(a.number, b.number) })
+	member.line = slices.Delete(member.line, i, i+1)
+	s.number = 0
+}
+
 // remove takes an allocation out of the tree, with the member and group that it leaves empty.
 func (s *share) remove() {
 	s.add(-s.held, 0)
+	s.leaveLine()
 	for s.parent != nil && len(s.children) == 0 {
 		parent := s.parent
 		heap.Remove(&parent.children, s.index)

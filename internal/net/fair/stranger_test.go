@@ -1,13 +1,11 @@
 package fair
 
 import (
-	"errors"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A oneCaller is a listener that has a connection waiting whenever its test says so. All come from one address.
@@ -60,11 +58,38 @@ func TestAStrangerThatKeepsConnectingKeepsNobodyOut(t *testing.T) {
 		for range 100 {
 			connect()
 		}
-		knownbug.Expect(t, func() error {
-			if !connect() {
-				return errors.New("a caller at the same address was refused")
-			}
-			return nil
-		})
+		if !connect() {
+			t.Error("a caller at the same address was refused")
+		}
 	})
+}
+
+func TestOnlyTheNewestPlacesInLineRevolve(t *testing.T) {
+	const places, revolving = 64, 64 / revolvingPart
+	pool := NewEvictingPool(Fixed(places))
+	var taken []*Allocation
+	var evicted []int
+	take := func() {
+		i := len(taken)
+		taken = append(taken, pool.TakeInLine(Owner{}, func() { evicted = append(evicted, i) }))
+	}
+	expectVictim := func(want int) {
+		t.Helper()
+		evicted = nil
+		take()
+		if !slices.Equal(evicted, []int{want}) {
+			t.Fatalf("number %d evicted %v, want %d", len(taken)-1, evicted, want)
+		}
+	}
+	for range places {
+		take()
+	}
+	for range 100 {
+		expectVictim(len(taken) - revolving)
+	}
+	taken[0].Release()
+	take() // the oldest that revolved now keeps its place
+	expectVictim(len(taken) - revolving)
+	taken[1].Demote()
+	expectVictim(1)
 }

@@ -169,8 +169,11 @@ func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		first = &l.servers
 	}
 	records := hello.Conn.(*recordConn)
-	if c := fair.ConnOf(records); c != nil && records.received > largeHello {
-		c.TakeSecondPlace()
+	if c := fair.ConnOf(records); c != nil {
+		c.KeepPlace()
+		if records.received > largeHello {
+			c.TakeSecondPlace()
+		}
 	}
 	if err := records.Conn.(*pacedConn).begin(first); err != nil {
 		return nil, err
