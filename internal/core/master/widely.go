@@ -169,10 +169,21 @@ type heldUplink struct {
 func (m *Master) admitOrHold(from LinkID, up *pb.Uplink) bool {
 	admitted, roster := m.invalidator.wide.Admit(m.now, up)
 	m.batcher.addRoster(roster)
+	if !admitted && up.IsBulk() {
+		m.dropHeldCallsOfClosedLinks()
+	}
 	if !admitted && (up.IsBulk() || len(m.held) < maxHeldUplinks) {
 		m.held = append(m.held, heldUplink{from, up, m.now})
 	}
 	return admitted
+}
+
+// dropHeldCallsOfClosedLinks frees batches that would never be served, and that no proxy's window counts any more (P11).
+// It keeps the oldest batch of calls, which dates the wait (L5).
+func (m *Master) dropHeldCallsOfClosedLinks() {
+	after := 1 + slices.IndexFunc(m.held, func(h heldUplink) bool { return h.batch.IsBulk() })
+	later := slices.DeleteFunc(m.held[after:], func(h heldUplink) bool { return h.batch.IsBulk() && m.links.Find(h.from) == nil })
+	m.held = m.held[:after+len(later)]
 }
 
 // hearHeldKeepAlives takes those that wait for a roster on a link that is about to close. No renewal

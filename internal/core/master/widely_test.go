@@ -2,9 +2,11 @@ package master_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -163,5 +165,41 @@ func TestPopularWriteDoesNotWaitForACacherThatClosedAtAnotherProxy(t *testing.T)
 	}
 	if revision := c.write("/f"); *revision == 0 {
 		t.Error("the write waits")
+	}
+}
+
+// A proxy starts each link with empty windows, and sends its calls again.
+func TestCallsThatWaitForARosterAreNotKeptForEveryClosedLink(t *testing.T) {
+	c := newPopularCell(t)
+	c.script("hold-log")
+	const client, first, last = 77, master.LinkID(100), master.LinkID(150)
+	replies := 0
+	c.overhear = func(d *pb.Downlink) {
+		for _, r := range d.Replies {
+			if slices.Contains(r.Clients, client) {
+				replies++
+			}
+		}
+	}
+	token := pb.Token(c.clients[0].session.Secret(), administrator)
+	var batches []weak.Pointer[pb.Uplink]
+	for id := first; id <= last; id++ {
+		call := &pb.Call{Client: client, Session: token, Request: &pb.Request{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1}}}
+		up := &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, Reads: true, Calls: []*pb.Call{call}}
+		batches = append(batches, weak.Make(up))
+		c.master.LinkUp(c.now, id)
+		c.master.Receive(c.now, id, up)
+		if id < last {
+			c.master.LinkDown(id)
+		}
+	}
+	runtime.GC()
+	if kept := slices.DeleteFunc(batches, func(p weak.Pointer[pb.Uplink]) bool { return p.Value() == nil }); len(kept) > 2 {
+		t.Errorf("the master keeps %d batches for one open link", len(kept))
+	}
+	early := replies
+	c.script("resume-log")
+	if early != 0 || replies != 1 {
+		t.Errorf("the open link had %d replies before the roster was committed, and %d after", early, replies)
 	}
 }
