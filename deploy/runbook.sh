@@ -26,7 +26,8 @@ send_text() { on $1 "cat >$2.new && sync $2.new && mv $2.new $2 && sync ${2%/*}"
 send_unit() { # MACHINE UNIT; keeps the environment that was added to it there
   local had own
   had=$(on $1 "test ! -e /etc/systemd/system/$2 || cat /etc/systemd/system/$2") || return
-  own=$(sed ':a; /\\$/ { N; s/\\\n/ /; ba }' <<<$had | grep ^Environment | grep -vxFf deploy/$2) || true
+  had=$(sed -E 's/^\s+|\r$//g; /^[#;]/d' <<<$had) # systemd does this before it joins lines
+  own=$(sed -E ':a; /(^|[^\\])(\\\\)*\\$/ { $s/\\$//; N; s/\\\n/ /; ba }' <<<$had | grep ^Environment | grep -vxFf deploy/$2) || true
   { cat deploy/$2; [[ -z $own ]] || printf '\n[Service]\n%s\n' "$own"; } | send_text $1 /etc/systemd/system/$2
 }
 send_program() { # where the package's program runs, it replaces that: any other would hide the next package's

@@ -65,6 +65,24 @@ func TestUpgradeKeepsAContinuedLineOfAUnit(t *testing.T) {
 	wantDone(t, done, map[string]bool{"Environment=A=1 B=2\n": true})
 }
 
+func TestUpgradeReadsAUnitAsSystemdDoes(t *testing.T) {
+	t.Parallel()
+	for had, want := range map[string]string{
+		`Environment=A=1\\\n#  A=2\\\n  B=2\n`: `A=1 B=2`,
+		`# old \\\nEnvironment=A=1\n`:          `A=1`,
+		`\t Environment=A=1\n`:                 `A=1`,
+		`Environment=A=1\\\r\nB=2\r\n`:         `A=1 B=2`,
+		`Environment=A=1\\\\\nNice=1\n`:        `A=1\\`,
+		`Environment=A=1\\\n`:                  `A=1`,
+	} {
+		done := typeIn(t, `send_program r1; unit=machines/r1/etc/systemd/system/bastion-replica.service
+			printf '`+had+`' >>$unit; send_program r1; cp $unit $DONE`)
+		if kept := strings.TrimPrefix(done, readText(t, "deploy/bastion-replica.service")); kept != "\n[Service]\nEnvironment="+want+"\n" {
+			t.Errorf("%s has become %q", had, kept)
+		}
+	}
+}
+
 func TestRestoreLeadsTheProxiesToTheNewCell(t *testing.T) {
 	t.Parallel()
 	for had, want := range map[string]string{
