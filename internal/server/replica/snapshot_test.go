@@ -80,6 +80,20 @@ func TestSnapshotOnNarrowLinksDoesNotStartAgainForEver(t *testing.T) {
 	}
 }
 
+func TestSilentSenderOfASnapshotGivesWayAsSoonAfterRestarts(t *testing.T) {
+	for restarts := range maxSnapshotRestarts + 1 {
+		gate := snapshotGate{restarts: restarts}
+		conn, _ := net.Pipe()
+		hung, now := &incomingSnapshot{Conn: conn}, clock.Now()
+		gate.admit(now, hung)
+		hung.beginRead(now)
+		gate.admit(now.Add(slowSnapshotAfter+1), &incomingSnapshot{})
+		if conn.SetDeadline(time.Time{}) == nil {
+			t.Errorf("it was kept after %d restarts", restarts)
+		}
+	}
+}
+
 func TestFailuresToSendASnapshotAreLoggedOnceAMinute(t *testing.T) {
 	var failures snapshotFailures
 	start := clock.Now()

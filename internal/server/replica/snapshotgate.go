@@ -66,7 +66,8 @@ func (s *incomingSnapshot) judge(now clock.Instant) (isSlow, isMoving bool) {
 		wait = now.Sub(s.waitingSince)
 	}
 	limit := slowSnapshotAfter << s.restarts
-	return s.lag+wait > limit, wait < limit/2
+	isSilent := wait > slowSnapshotAfter // a narrow link is no excuse for that
+	return isSilent || s.lag+wait > limit, !isSilent && wait < limit/2
 }
 
 // maxSnapshotRestarts leaves 32 KiB a second, which is less than a replica's other messages need.
