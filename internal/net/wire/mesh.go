@@ -53,6 +53,8 @@ type Caller struct {
 	RefuseOld func(replica string) *pb.Error
 	// Refused, unless nil, is given each refusal that comes from a replica, of whatever cell or name.
 	Refused func(addr string, refusal *pb.Welcome)
+	// Untrusted, unless nil, is given each address at which Dial failed, but not for the network: it rejected a certificate.
+	Untrusted func(addr string)
 }
 
 // Call connects to a replica in the given role, and checks who has answered.
@@ -70,6 +72,8 @@ func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.
 		nc, err := c.Dial(ctx, addr)
 		if err == nil {
 			certified = trust.PeerOf(nc)
+		} else if _, isNetwork := errors.AsType[net.Error](err); !isNetwork && ctx.Err() == nil && c.Untrusted != nil {
+			c.Untrusted(addr)
 		}
 		return nc, err
 	}

@@ -59,6 +59,37 @@ func TestOldCellHaltsBesideARestorationAtOtherAddresses(t *testing.T) {
 	}
 }
 
+func TestOldCellHaltsAtAnAddressThatItsRestorationKept(t *testing.T) {
+	t.Parallel()
+	ctx, backup, ports := withLongTimeout(t), filepath.Join(t.TempDir(), "backup"), testcell.PortsFor(t)
+	old, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, old.Close()) })
+	_, err = Cell{Addrs: old.Addrs()}.Backup(ctx, ctx, backup)
+	must(t, errors.Join(err, old.Replicas[0].Close()))
+	members := []replica.Member{{Name: "a", Addr: ports.Addr(0)}, {Name: "b", Addr: ports.Addr(1)}, {Name: "c", Addr: old.Replicas[0].Addr()}}
+	var restored []*replica.Replica
+	for _, m := range members {
+		cfg := replica.Config{Cell: "restored", Name: m.Name, Members: members, Dir: t.TempDir(), Logger: old.Configs[0].Logger}
+		_, err = Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+		must(t, err)
+		r, err := replica.Start(cfg)
+		must(t, err)
+		t.Cleanup(func() { must(t, r.Close()) })
+		restored = append(restored, r)
+	}
+	for _, r := range restored {
+		for r.Ready() != nil && clock.Sleep(ctx, 10*time.Millisecond) {
+		}
+	}
+	must(t, errors.Join(ctx.Err(), restored[2].Close(), old.Restart(0)))
+	for err := error(nil); err == nil || !strings.Contains(err.Error(), `restored as "restored"`); err = old.Replicas[0].Ready() {
+		if !clock.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatalf("the old cell has not halted: %v", err)
+		}
+	}
+}
+
 func TestOldCellServesBesideARestoreElsewhereThatHasNotTakenItsPlace(t *testing.T) {
 	t.Parallel()
 	ports := testcell.PortsFor(t)

@@ -108,7 +108,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r.proxy.PublishedAt(cfg.self().Addr)
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.inputs, r.writer = newInputQueues(r.ctx.Done()), newDiskWriter(r.disk)
-	caller := wire.Caller{RefuseOld: func(string) *pb.Error { return r.refuseOld() }, Refused: r.haltIfSuperseded}
+	caller := wire.Caller{RefuseOld: func(string) *pb.Error { return r.refuseOld() }, Refused: r.compareLineages, Untrusted: r.tellOfRestore}
 	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies, caller)
 	r.watchDisk()
 	r.refresh(clock.Now())

@@ -2,7 +2,7 @@ package replica
 
 // A restore cannot see an old cell that is down. If that returns, both would grant the same locks (P2). But the new
 // cell usually keeps some of the old one's addresses, so the old replicas meet it there when they call their peers, and halt.
-// It calls them at the others: see former.go.
+// If it is they who answer there, it tells them when it calls its own peers. It calls them at the other addresses: see former.go.
 
 import (
 	"fmt"
@@ -20,6 +20,21 @@ func (r *Replica) addLineage(refusal *pb.Welcome) {
 	own := r.lineage.Load()
 	refusal.Ancestors = own.Ancestors
 	refusal.NoMaster = own.NoMaster
+}
+
+// compareLineages takes the refusal of a call to a member's address. Either cell may have taken the other's place.
+func (r *Replica) compareLineages(addr string, other *pb.Welcome) {
+	r.haltIfSuperseded(addr, other)
+	if address.Supersedes(r.lineage.Load(), other) {
+		r.tellOfRestore(addr)
+	}
+}
+
+// tellOfRestore lets whoever is at a member's address see that this cell is a restoration, if it is one and has a master.
+func (r *Replica) tellOfRestore(addr string) {
+	if own := r.lineage.Load(); len(own.Ancestors) > 0 && !own.NoMaster {
+		_, _ = r.showLineage(addr, own) // the next call to that member repeats it
+	}
 }
 
 // haltIfSuperseded takes the refusal of another cell's replica. A restored cell with no master
