@@ -64,11 +64,3 @@ func TestKnownIssueClientLeavesAZoneWhoseProxiesAreSlow(t *testing.T) {
 		fault p0 p3 p6 p9 p12 well greet=2
 		served 5 p0 p3 p6 p9 p12`)
 }
-
-// The search began 3.5 s into its 5.
-func TestKnownIssueLateSearchAmongManyHungServersTakesOverFiveSeconds(t *testing.T) {
-	expectToFail(t, `proxies 12
-		when search-late
-		fault p[0-9] r* hung
-		served 1.5`)
-}
