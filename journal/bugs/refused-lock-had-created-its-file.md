@@ -37,7 +37,7 @@ Tests then showed it for an evicted session, and for a lock that is still held a
 
 For an entry with a claim that may create its file, the master reads through the commands that are in flight. A deferred claim takes another round of the log, and others can pass it.
 It can be deferred again: while its session's claims in flight could take it to its limit, or, if it will not wait, while its name keeps being both claimed and deleted.
-[Independent testing](../runs/testing-creating-claims.md) saw waits of up to 8.5 s in a session with 16,380 locks and 64 other claims in flight. That is a known issue (`TestKnownIssueClaimNearTheLimitIsDeferredAgainAndAgain`).
+[Independent testing](../runs/testing-creating-claims.md) saw waits of up to 8.5 s in a session with 16,380 locks and 64 other claims in flight. That has [since been fixed](later-claims-kept-passing-a-deferred-one.md).
 The fix was kept, because a wrong answer is worse. The same testing noticed that tooz had come to report a lost right to write as a timeout, which it no longer does.
 
 A client cannot tell whether its claim made the file. So `bastion lock` exits 3, where it exited 4, whenever it loses the right to write as it waits.

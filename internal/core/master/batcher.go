@@ -100,6 +100,10 @@ type batcher struct {
 	expiryWork           int                  // likewise
 	removing             map[interestKey]bool // those that removeInterest has put in them
 
+	lastOrder uint64 // see change.order
+	// awaitingRoom has, by session, a deferred claim that later ones may not pass. It stays until it is next screened.
+	awaitingRoom map[uint64]*change
+
 	prefetcher state.WritePrefetcher
 	encoding   []byte // of the last
 }
@@ -111,7 +115,10 @@ type interestKey struct {
 }
 
 func newBatcher(epoch uint64, st *state.State) *batcher {
-	return &batcher{state: st, epoch: epoch, bornAt: clock.Never, version: st.VersionToPropose(), removing: map[interestKey]bool{}}
+	return &batcher{
+		state: st, epoch: epoch, bornAt: clock.Never, version: st.VersionToPropose(),
+		removing: map[interestKey]bool{}, awaitingRoom: map[uint64]*change{},
+	}
 }
 
 // reserve returns the proposal that takes the next item, of the given size.
@@ -126,6 +133,10 @@ func (b *batcher) reserve(size int) *proposal {
 
 func (b *batcher) add(changes []*change) {
 	for _, ch := range changes {
+		if ch.order == 0 {
+			b.lastOrder++
+			ch.order = b.lastOrder
+		}
 		work := 1 + b.state.Work(ch.command)
 		p := b.reserve(ch.command.SizeVT() + itemOverhead*work)
 		if ch.paced {

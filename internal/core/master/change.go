@@ -47,6 +47,8 @@ type change struct {
 
 	paced       bool // the stepPacer started it
 	wasDeferred bool // by the batcher: see claims.go
+
+	order uint64 // in which the batcher first had it, from 1
 }
 
 // change takes a client's change, unless it is one that we have seen (P8).

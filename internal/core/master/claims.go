@@ -9,6 +9,8 @@ package master
 //     That was true at a moment during the call, so it is linearizable.
 //   - If the commands ahead could make them refuse it, it is deferred until those have been applied.
 //     So it is, once, if it would be refused but follows a release by its own session, which may be what makes way for it.
+//   - If they could fill its session's limit of claims, that session's later claims are deferred with it, or
+//     some might always be ahead. A claim waits so only for older ones, and therefore not for ever.
 //
 // A claim for which no name was invalidated needs neither. If its node has gone by the
 // time it is applied it has no effect (C2), and comes this way again with its names.
@@ -28,29 +30,49 @@ func mayCreate(c *pb.Command) bool {
 // screenClaims leaves no claim in the next entry that could make its file and then be refused.
 func (b *batcher) screenClaims(p *proposal) {
 	defer p.noteRivals()
-	if !slices.ContainsFunc(p.batch.Commands, mayCreate) {
+	if len(b.awaitingRoom) == 0 && !slices.ContainsFunc(p.batch.Commands, mayCreate) {
 		return
 	}
 	ahead := newCommandsAhead(b.proposed)
 	changes := p.changes
 	p.changes, p.batch.Commands = p.changes[:0], p.batch.Commands[:0]
 	for _, ch := range changes {
-		c := ch.command
-		if sess := b.creator(c); sess != nil {
-			refusal := b.state.RefuseClaim(sess, c)
-			followsRelease := ahead.releases[sess.Token] && !ch.wasDeferred
-			if refusal != nil && followsRelease || refusal == nil && ahead.mayThwart(sess, c.Change.Acquire) {
-				ch.wasDeferred = true
-				p.deferred = append(p.deferred, ch)
-				continue
-			}
-			if refusal != nil {
-				replaceWithRefusal(c, refusal)
-			}
+		if isDeferred := b.screen(ch, ahead); isDeferred {
+			ch.wasDeferred = true
+			p.deferred = append(p.deferred, ch)
+			continue
 		}
-		ahead.add(c)
-		p.changes, p.batch.Commands = append(p.changes, ch), append(p.batch.Commands, c)
+		ahead.add(ch.command)
+		p.changes, p.batch.Commands = append(p.changes, ch), append(p.batch.Commands, ch.command)
 	}
+}
+
+// screen lets a change pass, replaces it with a refusal, or says that it must be deferred.
+func (b *batcher) screen(ch *change, ahead *commandsAhead) (isDeferred bool) {
+	c := ch.command
+	if c.Change.GetAcquire() == nil {
+		return false
+	}
+	oldest := b.awaitingRoom[c.Session]
+	if oldest == ch {
+		delete(b.awaitingRoom, c.Session)
+	}
+	mustYield := oldest != nil && oldest.order < ch.order
+	sess := b.creator(c)
+	if sess == nil {
+		return mustYield
+	}
+	if refusal := b.state.RefuseClaim(sess, c); refusal != nil {
+		followsRelease := ahead.releases[sess.Token] && !ch.wasDeferred
+		if !followsRelease {
+			replaceWithRefusal(c, refusal)
+		}
+		return followsRelease
+	}
+	if !mustYield && ahead.mayFill(sess) {
+		b.awaitingRoom[c.Session] = ch
+	}
+	return mustYield || ahead.mayThwart(sess, c.Change.Acquire)
 }
 
 // creator returns the session of a claim that could make its file, or else nil.
@@ -114,5 +136,10 @@ func (a *commandsAhead) add(c *pb.Command) {
 // claimed, so a rival matters only if the node is also deleted, which its lock outlives.
 func (a *commandsAhead) mayThwart(sess *state.Session, claim *pb.Acquire) bool {
 	mayLoseToRival := !claim.Wait && a.claimed[claim.Path] && a.deleted[claim.Path] // mutant:Q2-mayThwart
-	return mayLoseToRival || a.evicted[sess.ID] || !sess.HasRoomForClaims(a.claims[sess.Token]+1)
+	return mayLoseToRival || a.evicted[sess.ID] || a.mayFill(sess)
+}
+
+// mayFill reports whether these commands could leave a session with no room for another claim.
+func (a *commandsAhead) mayFill(sess *state.Session) bool {
+	return !sess.HasRoomForClaims(a.claims[sess.Token] + 1)
 }

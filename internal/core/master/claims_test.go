@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -69,7 +68,7 @@ func TestClaimPastTheLimitCreatesNothing(t *testing.T) {
 }
 
 // The session has room for one more claim, and always has another in the log, which will fail because its lock is busy.
-func TestKnownIssueClaimNearTheLimitIsDeferredAgainAndAgain(t *testing.T) {
+func TestClaimNearTheLimitIsNotDeferredAgainAndAgain(t *testing.T) {
 	r := newRig(t, version.Cell.Newest)
 	r.living = r.sessions("p", 1)
 	r.acquire(r.living, state.MaxClaims-1, &pb.Acquire{Path: "/", Shared: true})
@@ -97,10 +96,46 @@ func TestKnownIssueClaimNearTheLimitIsDeferredAgainAndAgain(t *testing.T) {
 	if r.finish(); r.replies[creating].Error != nil {
 		t.Fatalf("once the others had ended, it failed: %v", r.replies[creating].Error)
 	}
-	knownbug.Expect(t, func() error {
-		if waited {
-			return errors.New("the claim waited for as long as the others kept coming")
+	if waited {
+		t.Error("the claim waited for as long as the others kept coming")
+	}
+}
+
+// Claims that create their files keep coming too, and each is released once it is granted. No claim of either kind may starve.
+func TestEveryClaimNearTheLimitIsAnswered(t *testing.T) {
+	const callers, rounds, patience = 6, 200, 30
+	r := newRig(t, version.Cell.Newest)
+	r.living = r.sessions("p", 2)
+	r.acquire(r.living[:1], state.MaxClaims-2, &pb.Acquire{Path: "/", Shared: true})
+
+	var log [][]byte
+	var calls [callers]uint64
+	var sentAt [callers]int
+	for round := range rounds {
+		for i, id := range calls[:min(round+1, callers)] { // they begin out of step
+			if id != 0 && r.replies[id] == nil {
+				if round-sentAt[i] > patience {
+					t.Fatalf("%v has waited for %d entries", r.calls[id].Request, patience)
+				}
+				continue
+			}
+			next := &pb.Change{Acquire: &pb.Acquire{Path: "/"}}
+			if id != 0 && r.replies[id].Grant != nil {
+				next = &pb.Change{Release: id}
+			} else if i >= callers/2 {
+				next.Acquire = &pb.Acquire{Path: fmt.Sprintf("/new-%d-%d", round, i), Create: true}
+			}
+			calls[i] = r.send(r.living[0], &pb.Request{Change: next})
+			next.Lane = uint32(i)
+			sentAt[i] = round
 		}
-		return nil
-	})
+		r.send(r.living[1], &pb.Request{Change: txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/f"})}) // so that every round has an entry
+		r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+		r.unsent = nil
+		r.master.Propose(r.now, func(data []byte) bool { log = append(log, slices.Clone(data)); return true })
+		for ; len(log) > 1; log = log[1:] {
+			r.apply(log[0])
+		}
+		r.master.Flush(func(_ master.LinkID, d *pb.Downlink) { r.hear(d) })
+	}
 }
