@@ -60,3 +60,6 @@ Storms of Python clients, and storms in the clear, were not measured.
 - A client that names a zone, and is given every zone's proxies, makes a second handshake two times in three.
 - For up to 9 s a Go client with no other server still sends on its silent connection, so more changes that time out have an unknown outcome.
 - The Python client still hangs up on a silent proxy before it has another connection.
+- Several crowded servers keep a new client from one that is well. We tried sparing it the pause after its first five hang-ups, in the scenarios' simulation with 200 seeds.
+  Beside five crowded servers it was then always served within 5 s, where 109 had been. But with all servers crowded it made 6.1 handshakes in those 5 s, and not 3.4.
+  More handshakes are what lost sessions in the storms above, so it was dropped, without a run on real servers.
