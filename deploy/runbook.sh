@@ -121,6 +121,12 @@ has_usual_data() { # the jobs that found a cell look nowhere else
   on $1 "! grep -s ^data: /etc/bastion/replica.yaml | tr -d '\42\47' | grep -v ' /var/lib/bastion/' >&2" ||
     { echo "mount or link that directory at /var/lib/bastion/$CELL on $1, and say so in its replica.yaml" >&2; false; }
 }
+data_of() { # MACHINE; prints where in /var/lib/bastion its data is
+  local settings dir
+  has_usual_data $1 && settings=$(config_of $1) || return
+  dir=$(tr -d '\42\47' <<<$settings | sed -nE 's,^data:\s+\S*/var/lib/bastion/(\S*[^/[:space:]]).*,\1,p')
+  echo ${dir:-$CELL}
+}
 have_one_release() { # founders that differ in their cell versions would never agree
   local releases
   releases=$(for r in $REPLICAS; do echo "$r: $(on $r 'bastion --version' | grep -o 'cell versions [0-9-]*')"; done)
@@ -171,12 +177,13 @@ salvage_copy() { # MACHINE DIRECTORY FOLDER [EARLIER_FOLDER]; a copy that can ne
   rm -f $3/$copy
   grep -qE "; try (another replica's directory|the data that it set aside)" $3/$copy.txt || { echo "$copy was not saved" >&2; false; }
 }
-salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, and each copy that it or the runbook set aside
+salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, whatever its name, and each copy that it or the runbook set aside
   local dirs result=0
   mkdir $1 || return
   for r in $REPLICAS; do
     dirs=$(settings=$(config_of $r) && ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" && on $r "cd /var/lib/bastion &&
-      for dir in $CELL bad.*; do # but for those whose labels can be read, and name another cell
+      found=\$(find -L * \( -name BASTION -o -name quarantine \) -prune -printf '%h\n' 2>/dev/null || true) &&
+      for dir in \$(printf '%s\n' $CELL bad.* \$found | sort -u); do # but for those whose labels can be read, and name another cell
         test \$dir != $CELL && grep -saoE '\"cell\":\"[^\"]+\"' \$dir/BASTION | grep -qvxF '\"cell\":\"$CELL\"' && continue
         ls -d \$dir \$dir/quarantine/* 2>/dev/null || true
       done") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }
@@ -195,12 +202,13 @@ install_replica() {
   is_stopped $1 && send_program $1 && send_certs $1 && send_config $1 && on $1 "$AS_REPLICA init $PLAN" && enable_unit $1 bastion-replica
 }
 replace_disk() { # MACHINE; sets its data aside, on the disk that it is on, and starts it on an empty directory
-  on $1 "grep -qxF 'cell-name: $CELL' /etc/bastion/replica.yaml || { echo 'its cell is not $CELL' >&2; exit 1; }" && has_usual_data $1 &&
-    on $1 "cd /var/lib/bastion && dir=\$(realpath -e $CELL) && bad=bad.$(date +%s) || exit
+  local data
+  on $1 "grep -qxF 'cell-name: $CELL' /etc/bastion/replica.yaml || { echo 'its cell is not $CELL' >&2; exit 1; }" && data=$(data_of $1) &&
+    on $1 "cd /var/lib/bastion && dir=\$(realpath -e $data) && bad=bad.$(date +%s) || exit
       ! mountpoint -q \$dir || { echo \"\$dir is a whole disk: stop the replica, mount an empty one there for the user bastion, and start it\" >&2; exit 1; }
-      systemctl stop bastion-replica && if test -L $CELL
+      systemctl stop bastion-replica && if test -L $data
       then mv -T \$dir \$dir.\$bad && ln -s \$dir.\$bad \$bad && mkdir -m 700 \$dir && chown bastion: \$dir && sync \$dir/..
-      else mv -T $CELL \$bad
+      else mv -T $data \$bad
       fi && sync . && systemctl restart bastion-replica"
 }
 replace_member() { # OLD NEW [FLAG...]; it looks for itself whether that is done, since a cell below version 7 has no record of it

@@ -107,6 +107,23 @@ func TestReplacedDiskStaysWhereItsLinkLeads(t *testing.T) {
 	}
 }
 
+const ownDataName = `install
+	on r2 'mv /var/lib/bastion/{prod,data} && sed -i "s,^data:.*,data: /var/lib/bastion/data/ # ours," /etc/bastion/replica.yaml'
+	echo '{"cell":"prod"}' | on r2 'cat >/var/lib/bastion/data/BASTION'
+	`
+
+func TestSalvageFindsADirectoryThatIsNotNamedForTheCell(t *testing.T) {
+	t.Parallel()
+	wantDone(t, typeIn(t, ownDataName+`job Salvage`), map[string]bool{"r2 backup --data data ": true})
+}
+
+func TestReplacedDiskNeedNotBeNamedForTheCell(t *testing.T) {
+	t.Parallel()
+	if done := typeIn(t, ownDataName+`job Replace a disk && ls machines/r2/var/lib/bastion/bad.* >$DONE`); done != "BASTION\n" {
+		t.Errorf("got %s", done)
+	}
+}
+
 func TestReplacingAMountedDiskStopsNothing(t *testing.T) {
 	t.Parallel()
 	done := typeIn(t, `install; mountpoint() { :; }; export -f mountpoint; job Replace a disk 2>>$DONE`)

@@ -1,0 +1,13 @@
+# The runbook's salvage skipped a directory that was not named for the cell
+
+**Found by** an independent test of the runbook.
+
+**How it showed.** Two replicas kept their data in `/var/lib/bastion/data`, and a later one in `prod`. The salvage read only that one, which was behind, and succeeded. An acknowledged write was lost.
+
+**Cause.** The job's check allows any name in `/var/lib/bastion`, but it looked only for the cell's, and took its absence for a lost disk.
+
+**Fix.** It saves every data directory there whose label does not name another cell. "Replace a disk" had the same assumption, and now reads the machine's setting.
+
+**Tests.** `TestSalvageFindsADirectoryThatIsNotNamedForTheCell` and `TestReplacedDiskNeedNotBeNamedForTheCell`.
+
+**Cost.** A directory that has two names there, by a link, is saved twice.
