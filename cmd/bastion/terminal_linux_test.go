@@ -237,3 +237,21 @@ func TestControlZLeavesNothingStoppedUnderTheLock(t *testing.T) {
 		})
 	}
 }
+
+// The command is continued before the child is let go on, and so before it stops.
+func TestChildThatStopsAfterFgIsContinued(t *testing.T) {
+	t.Parallel()
+	for what, target := range map[string]string{"it stops itself": "$$", "it stops its group": "0"} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			c := startConsole(t, "cd '"+t.TempDir()+`'; set -m; mkfifo go continued
+				echo 'trap ": >told; read x <continued; kill -STOP `+target+`; kill \$!; exit 7" TSTP; sleep 300 & echo held >&2; wait' >child
+				bastion lock /l -- sh -c 'sh child & read x <go; echo >continued; wait $!' >/dev/null
+				until test -e told; do sleep 0.1; done
+				echo >go &
+				fg %1 >/dev/null; echo status $?`, "--session-lease=1m")
+			c.answer("held", controlZ)
+			c.screen.await(t, "status 7")
+		})
+	}
+}

@@ -37,6 +37,7 @@ func (t *tree) spare(int)               {}
 func (t *tree) freeze() (bool, int)     { return false, 0 }
 func (t *tree) thaw() bool              { return true }
 func (t *tree) groups() map[group][]int { return map[group][]int{t.group: {}} }
+func (t *tree) unstoppedIn(group) []int { return nil }
 func (t *tree) kill() []int             { return t.refusals(syscall.SIGKILL) }
 
 func (t *tree) signal(sig syscall.Signal, except group) {

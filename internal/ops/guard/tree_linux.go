@@ -362,6 +362,17 @@ func (t *tree) signal(sig syscall.Signal, except group) {
 	}
 }
 
+// unstoppedIn returns our descendants in a group, apart from its leader, that no signal has stopped.
+func (t *tree) unstoppedIn(g group) (pids []int) {
+	t.walkDescendants(quickReads, func(p, _ *process) bool {
+		if p.group == g && p.pid != int(g) && p.state != 'T' {
+			pids = append(pids, p.pid)
+		}
+		return true
+	})
+	return pids
+}
+
 // groups returns the job's own process groups, with the users whose processes are in each.
 // It leaves out any group that was made outside the job, and that it merely joined.
 func (t *tree) groups() map[group][]int {
