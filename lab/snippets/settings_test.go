@@ -135,9 +135,20 @@ func TestReplacementIsFinishedThoughTheCellHasNoRecordOfIt(t *testing.T) {
 	t.Parallel()
 	const start = `install; eval "plain_$(declare -f bastion)"
 		bastion() { [[ $1 != member ]] || { echo "cell prod has no member \"$3\"" >&2; return 1; }; plain_bastion "$@"; }
+		(ANSWERS=$'cell prod: master r1\nr5 b:1 follower 9\n'; job Replace a replica)
 		`
 	for members, isWanted := range map[string]bool{`r6 a:1 follower 9`: true, `r6 a:1 learner 9`: false, `r5 b:1 unreachable 0\nr6 a:1 follower 9`: false} {
 		done := typeIn(t, start+`ANSWERS=$'cell prod: master r1\n`+members+`\n'; job Replace a replica`)
 		wantDone(t, done, map[string]bool{"certs revoke r5": isWanted})
 	}
+}
+
+func TestReplacingANameThatWasNeverAMemberFails(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install; eval "plain_$(declare -f bastion)"
+		bastion() { [[ $1 != member ]] || { echo "cell prod has no member \"$3\"" >&2; return 1; }; plain_bastion "$@"; }
+		ANSWERS=$'cell prod: master r1\nr5 b:1 follower 9\n'; replace_member r5 r6
+		ANSWERS=$'cell prod: master r1\nr6 a:1 follower 9\n'
+		for old in r5 r55; do replace_member $old r6; echo "$old gives $?" >>$DONE; done`)
+	wantDone(t, done, map[string]bool{"r5 gives 0": true, "r55 gives 1": true})
 }
