@@ -55,11 +55,13 @@ groups:
 
       - alert: BastionReplicaOut
         # A process that cannot reach a replica which others can is no witness against it.
+        # Nor is one that is cut off from the master: it may list a replica that has been removed.
         expr: >
           max by (job, replica) (
             bastion_replica_state{state=~"unproven|behind|refused"}
             or (bastion_replica_state{state="unreachable"}
-              unless on (job, replica) (bastion_replica_state{state!="unreachable"} and on (job, instance) bastion_has_master == 1)))
+              unless on (job, replica) (bastion_replica_state{state!="unreachable"} and on (job, instance) bastion_has_master == 1)
+              unless on (job, instance) (bastion_has_master == 0 and on (job) bastion_has_master == 1)))
         for: 10m
         labels: {severity: ticket}
         annotations:

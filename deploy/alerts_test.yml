@@ -371,3 +371,23 @@ tests:
         exp_alerts:
           - exp_labels: {job: held, severity: ticket}
             exp_annotations: {summary: "held is held below cell version 4, where only audits find a wrong state. 'bastion status' says why."}
+
+  # A proxy that is cut off has not heard that r5 was removed. r2 is really out.
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_has_master{job="c", instance="r1"}', values: 1x60}
+      - {series: 'bastion_replica_state{job="c", instance="r1", replica="r2", state="unreachable"}', values: _x15 1x44}
+      - {series: 'bastion_has_master{job="c", instance="p"}', values: 1x14 0x44}
+      - {series: 'bastion_replica_state{job="c", instance="p", replica="r2", state="unreachable"}', values: _x15 1x44}
+      - {series: 'bastion_replica_state{job="c", instance="p", replica="r5", state="unreachable"}', values: _x15 1x44}
+      - {series: 'bastion_has_master{job="masterless", instance="p"}', values: 1x14 0x44}
+      - {series: 'bastion_replica_state{job="masterless", instance="p", replica="r5", state="unreachable"}', values: _x15 1x44}
+    alert_rule_test:
+      - {alertname: BastionReplicaOut, eval_time: 20m}
+      - alertname: BastionReplicaOut
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, replica: r2, severity: ticket}
+            exp_annotations: {summary: "Replica r2 is unreachable or has not caught up."}
+          - exp_labels: {job: masterless, replica: r5, severity: ticket}
+            exp_annotations: {summary: "Replica r5 is unreachable or has not caught up."}
