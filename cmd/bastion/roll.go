@@ -70,7 +70,7 @@ func (g *globals) rollThrough(targets, command []string) error {
 			return fmt.Errorf("stopped at %s %s, with %d of %d done: %w", server.Role, server.Name, i, len(roll.Servers), err)
 		}
 		if slices.Contains(targets, "proxies") {
-			roll.IncludeLateProxies()
+			roll.IncludeLateProxies(i + 1)
 		}
 		done := fmt.Sprintf("%s %s serves again (%d of %d)\n", server.Role, server.Name, i+1, len(roll.Servers))
 		if err := g.out.print(map[string]string{"restarted": server.Name, "role": server.Role}, done); err != nil {

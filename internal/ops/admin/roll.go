@@ -35,6 +35,7 @@ type Server struct{ Role, Name, Addr string }
 type Roll struct {
 	Servers   []Server           // in order
 	processes map[string]process // by name, as they were before the latest command
+	trailing  int                // how many of the servers were named after "proxies"
 }
 
 // PlanRoll waits until the cell is whole, and returns the servers that the targets name, in order. A target is a
@@ -66,10 +67,18 @@ func (c Cell) PlanRoll(ctx context.Context, targets []string) (roll Roll, err er
 				}
 			}
 		}
-		roll.Servers, err = planRoll(status, addrs, targets)
-		return err
+		return roll.plan(status, addrs, targets)
 	})
 	return roll, err
+}
+
+func (roll *Roll) plan(status bastion.Status, proxyAddrs, targets []string) (err error) {
+	if roll.Servers, err = planRoll(status, proxyAddrs, targets); err != nil {
+		return err
+	}
+	leading, err := planRoll(status, proxyAddrs, targets[:slices.Index(targets, "proxies")+1])
+	roll.trailing = len(roll.Servers) - len(leading)
+	return err
 }
 
 func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Server, err error) {
@@ -104,11 +113,12 @@ func planRoll(status bastion.Status, proxyAddrs, targets []string) (plan []Serve
 	return plan, nil
 }
 
-// IncludeLateProxies adds to the end of the roll each proxy that has been listed since it was planned.
-func (roll *Roll) IncludeLateProxies() {
+// IncludeLateProxies adds each proxy that has been listed since the roll was planned, given how many servers are done.
+// It follows the other proxies or, if their turn has passed, is next: a rollback must not leave it with older replicas.
+func (roll *Roll) IncludeLateProxies(done int) {
 	for _, name := range slices.Sorted(maps.Keys(roll.processes)) {
 		if s := (Server{RoleProxy, name, name}); roll.processes[name].isProxy && !slices.Contains(roll.Servers, s) {
-			roll.Servers = append(roll.Servers, s)
+			roll.Servers = slices.Insert(roll.Servers, max(done, len(roll.Servers)-roll.trailing), s)
 		}
 	}
 }

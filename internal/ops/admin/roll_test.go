@@ -172,10 +172,36 @@ func TestARollLetsTheLastFollowerSettleBeforeTheMaster(t *testing.T) {
 func TestARollTakesInAProxyThatIsListedLate(t *testing.T) {
 	status := statusWith("master", 0)
 	roll := Roll{Servers: []Server{{RoleProxy, "p:2", "p:2"}}, processes: processesOf(status)}
-	roll.IncludeLateProxies()
-	roll.IncludeLateProxies()
+	roll.IncludeLateProxies(1)
+	roll.IncludeLateProxies(1)
 	if got := fmt.Sprint(roll.Servers); got != "[{proxy p:2 p:2} {proxy p:1 p:1}]" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAProxyThatIsListedLateKeepsTheOrderOfTheTargets(t *testing.T) {
+	for _, test := range []struct {
+		targets string
+		done    int
+		want    string
+	}{
+		{"replicas proxies", 1, "r2 r3 r1 p:2 p:1"},
+		{"proxies replicas", 1, "p:2 p:1 r2 r3 r1"},
+		{"proxies replicas", 2, "p:2 r2 p:1 r3 r1"},
+		{"proxies replicas", 4, "p:2 r2 r3 r1 p:1"},
+		{"r3 proxies replicas", 1, "r3 p:2 p:1 r2 r1"},
+	} {
+		status := statusWith("master follower follower", 1)
+		roll := Roll{processes: processesOf(status)}
+		must(t, roll.plan(status, []string{"p:2"}, strings.Fields(test.targets)))
+		roll.IncludeLateProxies(test.done)
+		var names []string
+		for _, s := range roll.Servers {
+			names = append(names, s.Name)
+		}
+		if got := strings.Join(names, " "); got != test.want {
+			t.Errorf("%s, with %d done: got %s, want %s", test.targets, test.done, got, test.want)
+		}
 	}
 }
 
