@@ -149,6 +149,8 @@ func TestReplacingANameThatWasNeverAMemberFails(t *testing.T) {
 		bastion() { [[ $1 != member ]] || { echo "cell prod has no member \"$3\"" >&2; return 1; }; plain_bastion "$@"; }
 		ANSWERS=$'cell prod: master r1\nr5 b:1 follower 9\n'; replace_member r5 r6
 		ANSWERS=$'cell prod: master r1\nr6 a:1 follower 9\n'
-		for old in r5 r55; do replace_member $old r6; echo "$old gives $?" >>$DONE; done`)
-	wantDone(t, done, map[string]bool{"r5 gives 0": true, "r55 gives 1": true})
+		for old in r5 r55; do replace_member $old r6; echo "$old gives $?" >>$DONE; done
+		bastion() { plain_bastion "$@"; } # as with a master of an earlier release
+		ANSWERS+=$'cell version 6; running 10c139ec\n'; replace_member r56 r6; echo "r56 gives $?" >>$DONE`)
+	wantDone(t, done, map[string]bool{"r5 gives 0": true, "r55 gives 1": true, "r56 gives 1": true})
 }
