@@ -12,6 +12,7 @@
 To do this only for a suspended voter would not be safe. A voter helps only a candidate whose log is at least as long as its own, and the suspension may be in the part that it lacks.
 
 **What no fix can reach.** In a cell of five, the candidate, the suspended voter and the operator's command may all be of the earlier release. An upgraded voter then sees an ordinary failover.
+The same holds in a cell of three whose only upgraded replica is down. `TestKnownIssueVouchFromThePreviousReleaseLosesAWrite` loses a write so with the real programs, and is expected to fail.
 
 **Tests.** `TestEarlierReleaseIsNotToldOfAVouch` and `TestVouchedCandidateOfAnEarlierReleaseGetsNoVote`, each with a mutant.
 
