@@ -98,6 +98,9 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 		return nil, a.errPoolFull
 	}
 	k.charge = charge
+	if c.readWait > 0 && k.class() == classLargeChange {
+		k.readWait = c.readWait
+	}
 	return k, nil
 }
 
@@ -118,5 +121,5 @@ func wouldTimeOut(now clock.Instant, request *pb.Request, ahead []*call) bool {
 
 // tooLate reports whether a call should be shed now that its turn has come.
 func (k *call) tooLate(now clock.Instant) bool {
-	return k.Timeout > 0 && !k.sent && now.Sub(k.queuedAt) > time.Duration(k.Timeout/2)
+	return k.Timeout > 0 && !k.sent && k.readWait+now.Sub(k.queuedAt) > time.Duration(k.Timeout/2)
 }

@@ -45,6 +45,7 @@ type client struct {
 
 	calls     smallMap[*call] // unanswered, by id
 	callBytes int             // the sum of their sizes
+	readWait  time.Duration   // see SetReadWait
 
 	stamp      int64   // of its newest KeepAlive
 	unrenewed  bool    // which has not been answered
@@ -71,8 +72,9 @@ type call struct {
 	size     int
 	charge   share.Charge // for that size
 	queuedAt clock.Instant
-	sent     bool       // to any master
-	cached   *pb.Answer // what the master has been told that the contentCache has
+	readWait time.Duration // before that; only a large change has it
+	sent     bool          // to any master
+	cached   *pb.Answer    // what the master has been told that the contentCache has
 
 	arrivedAt event
 	shared    *sharedRead // nil unless other reads may wait for its answer

@@ -40,6 +40,30 @@ func TestLargeChangesThatWaitForTheirPaceAreShedInTime(t *testing.T) {
 	}
 }
 
+func TestALargeChangesWaitToBeReadCountsTowardItsShedding(t *testing.T) {
+	large := make([]byte, pb.MaxFile)
+	for name, c := range map[string]struct {
+		contents []byte
+		timeout  time.Duration
+		isShed   bool
+	}{
+		"late":             {large, time.Second, true},
+		"in time":          {large, 2 * time.Second, false},
+		"with no deadline": {large, 0, false},
+		"small":            {nil, time.Second, false},
+	} {
+		w, write := newTenants(1), writeOf(1, c.contents)
+		write.Timeout = int64(c.timeout)
+		w.SetReadWait(w.Handle(0), 600*time.Millisecond)
+		w.ask(0, write)
+		isSent := len(w.callers()) == 1
+		isShed := w.refused[0] == 1 && w.last.Replies[0].Error.Shed
+		if isShed != c.isShed || isSent == isShed {
+			t.Errorf("%s: it was sent: %v; it was shed: %v", name, isSent, isShed)
+		}
+	}
+}
+
 func TestKnownIssueChangeThatWaitedInItsConnectionIsNotShed(t *testing.T) {
 	w := newRecorder(1)
 	w.announce("r1", 1)

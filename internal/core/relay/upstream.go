@@ -5,6 +5,7 @@ package relay
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -56,6 +57,9 @@ type Handle = *client
 
 // Handle returns a client's, which is good until Disconnect.
 func (r *Relay) Handle(id ClientID) Handle { return r.clients.byID[id] }
+
+// SetReadWait says how long the client's connection waited to be read, for the frames that follow.
+func (r *Relay) SetReadWait(c Handle, wait time.Duration) { c.readWait = wait }
 
 // FromHandle is FromClient for a caller that has the client's Handle.
 func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {

@@ -58,8 +58,9 @@ type Conn struct {
 	in     bufio.Reader // made by the first Receive
 	socket *socket      // what nc is, or wraps; nil if writing to nc can block
 
-	onUnread func()       // may be nil
-	lane     atomic.Int32 // see SetLeases
+	onUnread func()        // may be nil
+	lane     atomic.Int32  // see SetLeases
+	turnWait time.Duration // it belongs to the reader
 
 	progress  progress
 	assembled atomic.Int64 // bytes so far of the frame that is coming in fragments

@@ -176,6 +176,7 @@ func (p *polled) holdsLargeFrame() bool {
 func (p *polled) readBacklog() {
 	defer p.conn.fallBehind()()
 	for more := true; more; {
+		readyAt := time.Now()
 		rest := func() {}
 		if p.loop.shared.Load() {
 			rest = p.loop.duty.EnterBy(p.ctx, p.conn.meter.owner.Group, int(p.conn.lane.Load()))
@@ -183,15 +184,15 @@ func (p *polled) readBacklog() {
 		if rest == nil {
 			return
 		}
-		more = p.readScheduled()
+		more = p.readScheduled(readyAt)
 		p.loop.afterBatch()
 		rest()
 	}
 	p.loop.rewatch(p, unix.EPOLLIN, 0)
 }
 
-// readScheduled reports whether the socket may have more.
-func (p *polled) readScheduled() bool {
+// readScheduled takes since when the socket has waited for this turn, and reports whether it may have more.
+func (p *polled) readScheduled(readyAt time.Time) bool {
 	leave := p.loop.scheduler.Enter(p.ctx, p.conn.laneOwner())
 	if leave == nil {
 		return false
@@ -201,6 +202,8 @@ func (p *polled) readScheduled() bool {
 	defer scratches.Put(scratch)
 	p.reading.Lock()
 	defer p.reading.Unlock()
+	p.conn.turnWait = time.Since(readyAt)
+	defer func() { p.conn.turnWait = 0 }()
 	return p.readFrames(scratch[:], visitBytes, math.MaxInt)
 }
 

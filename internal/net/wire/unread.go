@@ -21,6 +21,9 @@ const (
 // OnUnread has f called, on any goroutine, every second or so while a Poller is behind in reading the connection. Call it before Adopt.
 func (c *Conn) OnUnread(f func()) { c.onUnread = f }
 
+// TurnWait returns how long the connection waited for the turn in which a Poller is now reading it. Only the function that takes its frames may ask.
+func (c *Conn) TurnWait() time.Duration { return c.turnWait }
+
 // SetLeases says how long the client's session can go unread. Clients that can bear about the same wait share a lane.
 func (c *Conn) SetLeases(leases *pb.Leases) {
 	magnitude := func(d int64) int { return bits.Len64(uint64(time.Duration(d) / time.Second)) }

@@ -111,6 +111,7 @@ func (s *sender) receiveFrame(frame []byte) error {
 	now := clock.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.relay.SetReadWait(s.client, fragments.Conn.TurnWait())
 	p.relay.FromHandle(now, s.client, f)
 	return nil
 }
