@@ -15,7 +15,10 @@ Also, each reply or event that goes to an unread client now earns it a renewal, 
 
 **Cost.** One stalled connection may hold half of its principal's memory for requests. If it has died, its timeout counts from the reading of those, a quarter of a timeout later.
 
-**Still open.** A first ping behind more than that is not found (`TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong`). With no reply to send either, we have nothing that tells the client from a killed one.
+**A second fix.** A reader that has no memory to read on with now looks at the first 256 KiB in its socket, through one buffer that all share, and reports the pings there. It drops them when it comes to read them
+(`TestAReaderWithNoRoomReportsEachPingInItsSocketOnce`). That costs a copy whenever more has arrived. It cannot see through TLS, works only on Linux, and is not done while a reader waits for its principal's share of the time.
+
+**Still open.** Any other first ping is not found (`TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong`). With no reply to send either, we have nothing that tells the client from a killed one.
 These were reasoned about, and not built:
 
 | design | why not |

@@ -51,10 +51,13 @@ type conn struct {
 	isGivenUp      bool          // the client has closed its session, so no renewal will come
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
-	lastPacketAt clock.Instant // the earliest that it can have come
-	isInDoubt    bool          // that packet was read late, and its machine has not been found reachable since
-	pingsOften   bool          // so it is of a library that tells pongs from replies
-	isProbed     bool          // it has been sent a packet since it was last heard, or presumed to be
+	pingReadAt     clock.Instant // of the last; like the next two, it is kept only until pingsOften
+	earliestPingAt clock.Instant // at which that can have been sent, by a client that pings rarely
+	pongFollows    *request      // the last that came before that ping, until it is replied to
+	lastPacketAt   clock.Instant // the earliest that it can have come
+	isInDoubt      bool          // its last packet was read late, and its machine has not been found reachable since
+	pingsOften     bool          // so it is of a library that tells pongs from replies
+	isProbed       bool          // it has been sent a packet since it was last heard, or presumed to be
 
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results

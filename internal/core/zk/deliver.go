@@ -16,11 +16,7 @@ import (
 
 // deliver sends the client all that is ready for it.
 func (c *conn) deliver() {
-	if c.phase == serving && c.owesPong && c.mayAnswer(c.pingedAt) {
-		c.owesPong = false
-		c.blindReadAt = 0
-		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
-	}
+	c.sendPong()
 	for c.answered > 0 {
 		q := c.queue[0]
 		moment := q.moment()
@@ -45,6 +41,10 @@ func (c *conn) deliver() {
 		c.queue = c.queue[1:]
 		c.answered--
 		c.reply(q)
+		if q == c.pongFollows {
+			c.pongFollows = nil
+			c.sendPong()
+		}
 	}
 	if len(c.queue) == 0 {
 		c.queue = nil // it may have been long

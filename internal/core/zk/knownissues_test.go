@@ -124,3 +124,32 @@ func TestKnownIssueRequestThatTheNetworkDelaysMakesAPingSeemEarly(t *testing.T) 
 		return nil
 	})
 }
+
+func TestKnownIssuePongOvertakesASlowReplyThoughTheClientMayMatchByOrder(t *testing.T) {
+	c := pingBehindAWrite(t)
+	c.pass(4 * zk.TickEvery)
+	knownbug.Expect(t, func() error {
+		if slices.Contains(c.heard, "pong") {
+			return errors.New("it would take the pong for the write's reply")
+		}
+		return nil
+	})
+}
+
+// A frozen client's machine takes its replies, and a live one's pings would be behind the same requests.
+func TestKnownIssueFrozenClientIsRenewedWhileItsRequestsWaitUnread(t *testing.T) {
+	c := openAndPingAfter(t, timeout/3)
+	c.ask(set("/a"))
+	c.unread = true
+	for range 2 * timeout / zk.TickEvery {
+		if c.pass(zk.TickEvery); len(c.keepAlives) > 0 {
+			c.renew()
+		}
+	}
+	knownbug.Expect(t, func() error {
+		if !slices.Contains(c.heard, "hangup") {
+			return errors.New("it has its session after two timeouts")
+		}
+		return nil
+	})
+}

@@ -32,6 +32,8 @@ const (
 	goodFor = margin / 4
 	// lateAfter is for how long a packet may have lain unread, and still show by itself that its client is alive.
 	lateAfter = margin / 4
+	// pongPatience is for how long a pong may wait for earlier replies. The renewal that its ping brought is still good after that.
+	pongPatience = goodFor / 2
 
 	// minTimeout is ZooKeeper's default too. A third of it outlasts a failover.
 	minTimeout = 2 * slack
@@ -259,14 +261,47 @@ func (c *conn) settleDoubt() {
 	}
 }
 
-// noteHabit looks for a ping that Rust's library would not send: an early one, or one with a request out.
-// The silence before it is taken at its longest, or a packet that was read late would make the ping seem early.
+// noteHabit looks for pings that Rust's libraries, which match answers by their order, would not send: too frequent ones, or one with a request out.
+// No delay may make pings seem frequent, so each is dated by the earliest that such a client can have sent it: after the last pong, and a gap after the last ping.
+// One of those libraries can let requests pass a ping that it has decided on. So that is no proof until they have had a moment to be answered.
 func (c *conn) noteHabit(q *jute.Request, cameAt clock.Instant) {
-	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt))
+	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt)) // at its longest
 	c.lastPacketAt = cameAt
 	c.isProbed = false
-	if q.Opcode == jute.OpPing && (silence < c.lease.timeout/2 || len(c.queue) > 0) {
+	if q.Opcode != jute.OpPing || c.pingsOften {
+		return
+	}
+	now := c.front.now
+	dueAt := max(c.earliestPingAt, c.connectedAt).Add(c.lease.rarePingGap())
+	c.earliestPingAt = max(dueAt, c.pingReadAt)
+	c.pingReadAt = now
+	switch {
+	case now < dueAt, len(c.queue) > 0 && (c.isInDoubt || c.owesPong):
 		c.pingsOften = true
+	case c.lease.timeout/8 <= silence && silence < c.lease.timeout/2:
+		c.pingsOften = true // as after Java's silences. This one is a guess: see KNOWN_ISSUES.md
+	case len(c.queue) > 0:
+		c.pongFollows = c.queue[len(c.queue)-1]
+	}
+}
+
+// rarePingGap is a little less than the two thirds of a timeout that Rust's libraries leave between pings.
+func (l *lease) rarePingGap() time.Duration { return l.timeout * 3 / 5 }
+
+// sendPong sends any that is owed, once its lease allows that and it has waited enough for its turn.
+func (c *conn) sendPong() {
+	if c.pongFollows != nil && !c.pingsOften {
+		if c.front.now.Sub(c.pingReadAt) < pongPatience {
+			c.wakeAtTick()
+			return
+		}
+		c.pingsOften = true
+	}
+	c.pongFollows = nil
+	if c.phase == serving && c.owesPong && c.mayAnswer(c.pingedAt) {
+		c.owesPong = false
+		c.blindReadAt = 0
+		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
 	}
 }
 

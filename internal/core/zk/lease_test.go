@@ -268,6 +268,35 @@ func TestARequestThatWasReadLateMakesNoPingSeemEarly(t *testing.T) {
 	equal(t, pingAfterLateRequest(t, timeout/3).getsPongUnasked(), false)
 }
 
+func TestABusyClientThatPingsByATimerGetsPongsUnaskedOnlyIfThatIsFast(t *testing.T) {
+	for gap, isAllowed := range map[time.Duration]bool{timeout / 3: true, timeout * 2 / 3: false} {
+		c := newRig(t).open(named("a"))
+		c.pass(gap)
+		c.ask(set("/a"))
+		c.results(1, &pb.ZKResult{Zxid: 1})
+		c.ask(ping)
+		c.expect("#1 at 1", "pong")
+		c.ask(set("/a"))
+		equal(t, c.getsPongUnasked(), isAllowed)
+	}
+}
+
+// pingBehindAWrite returns a client that found itself idle, and whose ping a write has passed on its way out.
+func pingBehindAWrite(t *testing.T) *client {
+	c := newRig(t).open(named("a"))
+	c.pass(timeout * 2 / 3)
+	c.ask(set("/a"), ping, set("/a"))
+	return c
+}
+
+func TestAPongKeepsItsPlaceAmongPromptRepliesIfTheClientMayMatchByOrder(t *testing.T) {
+	c := pingBehindAWrite(t)
+	c.pass(zk.TickEvery)
+	c.results(2, &pb.ZKResult{Zxid: 1}, &pb.ZKResult{Zxid: 2})
+	c.expect("#1 at 1", "pong", "#3 at 2")
+	equal(t, c.getsPongUnasked(), false)
+}
+
 func TestAClientThatPingsWithARequestOutHasItsPingsPresumed(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.pass(timeout * 3 / 5)

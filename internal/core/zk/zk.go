@@ -57,7 +57,8 @@ type Outbox interface {
 	Unread(id ConnID) bool
 	// Unreachable reports whether the client's machine has ended the connection, or is overdue in acknowledging a packet.
 	Unreachable(id ConnID) bool
-	// Hurry has an unread client go before those that have more time. If it must, it is read on as far as its next ping, while there is memory to spare.
+	// Hurry has an unread client go before those that have more time. If it must, its next ping is sought:
+	// in its socket, or by reading on while there is memory to spare.
 	Hurry(id ConnID, needsPing bool)
 	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished, or whose principal has.
 	Finished(id ConnID, cost int)

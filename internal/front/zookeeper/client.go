@@ -44,7 +44,9 @@ type client struct {
 	room       *room
 	place      *place
 	awaitsTurn atomic.Bool
-	lag        readLag // it belongs to the reader
+	lag        readLag     // it belongs to the reader
+	pings      *pingFinder // likewise; nil in TLS
+	needsPing  atomic.Bool // the reader is to use that, if it is stopped
 
 	mu         sync.Mutex
 	ended      bool
@@ -90,15 +92,30 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	p.inbox.postInTurn(input{client: c, first: &first})
 	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group, timeout: first.Timeout}
 	defer turn.end()
-	for in := bufio.NewReaderSize(boundedReader{nc, c.conn}, readAhead); ; {
-		q, err := c.readRequest(ctx, in, turn)
-		if err != nil {
-			break
-		}
-		p.inbox.postInTurn(input{client: c, request: q, cameAt: c.lag.earliestArrival()})
-	}
+	p.readAll(ctx, c, turn)
 	p.inbox.postInTurn(input{client: c})
 	c.conn.CloseAfter(wire.Raw(nil))
+}
+
+// readAll posts a client's requests until its connection fails.
+func (p *port) readAll(ctx context.Context, c *client, turn *readTurn) {
+	in := bufio.NewReaderSize(boundedReader{c.nc, c.conn}, readAhead)
+	post := func(q *jute.Request) {
+		p.inbox.postInTurn(input{client: c, request: q, cameAt: c.lag.earliestArrival()})
+	}
+	if p.Credentials == nil {
+		c.pings = &pingFinder{buffer: &p.peeked, in: in, conn: c.conn, found: func() { post(&jute.Request{Opcode: jute.OpPing}) }}
+	}
+	for {
+		switch q, err := c.readRequest(ctx, in, turn); {
+		case err != nil:
+			return
+		case c.pings != nil && c.pings.wasFound(q):
+			c.finish(q.Cost)
+		default:
+			post(q)
+		}
+	}
 }
 
 // readFirst reports false if the caller is no client. It answers a four-letter command itself.
@@ -254,6 +271,9 @@ func (c *client) awaitRoom(size int) bool {
 		c.isStopped = true
 		c.mu.Unlock()
 		<-c.place.wake
+		if c.needsPing.Swap(false) && c.pings != nil {
+			c.pings.look()
+		}
 		c.mu.Lock()
 	}
 	if c.isStopped {
@@ -279,6 +299,7 @@ func (c *client) takeRoom(incoming int) bool {
 
 func (c *client) hurry(needsPing bool) {
 	c.room.hurry(c.place)
+	c.needsPing.Store(needsPing)
 	c.setSeeking(needsPing)
 }
 

@@ -46,6 +46,7 @@ type port struct {
 	Config
 	inbox     inbox
 	room      *room
+	peeked    peekBuffer
 	duty      *fair.DutyCycle
 	shared    atomic.Bool // several principals are calling
 	lastID    atomic.Uint64
