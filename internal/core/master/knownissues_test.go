@@ -77,7 +77,7 @@ func TestKnownIssueBusyNewMasterVoidsCaches(t *testing.T) {
 		c.open("a", administrator)
 		c.advance(2 * tick)
 		c.clients[0].session.Watch(c.now, "/", func(*session.Answer, error) {})
-		c.advance(5 * time.Second) // its first renewal is early
+		c.advance(5 * time.Second)                   // its first renewal is early
 		for c.stalled = true; len(c.uplinks) == 0; { // until it asks for a renewal
 			c.advance(tick)
 		}
