@@ -20,7 +20,6 @@ It checks the store too, whatever has stopped it, and rebuilds it if it is damag
 
 A cell of one reads its whole store before it exits.
 
-## Still open
+## Later
 
-A test of the fix found that a last check which cannot read the store, as for want of a descriptor, counts as passed. It could wait, as a rebuild does; that is untried.
-A stop for a failed write to the log also left a damaged store as it was. That cause is not confirmed.
+A last check that could not read [counted as passed](last-check-that-could-not-read-counted-as-passed.md).

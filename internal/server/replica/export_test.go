@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"net"
 	"time"
@@ -97,3 +98,10 @@ func (r *Replica) CheckStoreSoon() { r.checkStoreSoon() }
 
 // CheckStore makes one such check.
 func (r *Replica) CheckStore() error { return errors.Join(r.checkStore(), r.checkSoleLog()) }
+
+// FlushUntilStopped keeps making the store durable.
+func (r *Replica) FlushUntilStopped(ctx context.Context) {
+	for r.ctx.Err() == nil && clock.Sleep(ctx, tick) {
+		r.inputs.ask(func(clock.Instant) { r.disk.store.Flush() })
+	}
+}

@@ -34,7 +34,7 @@ func (r *Replica) rebuildStore(cause error) bool {
 			return err
 		}
 		r.cfg.Logger.Error("cannot write a store from memory, so it is copying the old one's records", "error", err)
-		if copyErr := r.recopyStore(); copyErr == nil || storage.IsFull(copyErr) {
+		if copyErr := r.disk.store.Recopy(checkAllRecords); copyErr == nil || storage.IsFull(copyErr) {
 			return copyErr
 		}
 		return err
@@ -50,7 +50,8 @@ func (r *Replica) rebuildLog() {
 	if !r.node.IsSoleVoter() {
 		return
 	}
-	if err := r.disk.checkLogAndLabels(context.Background()); errors.Is(err, storage.ErrDamaged) {
+	check := func() error { return r.disk.checkLogAndLabels(context.Background()) }
+	if err := r.keepChecking("its log and labels", check); errors.Is(err, storage.ErrDamaged) {
 		r.cfg.Logger.Error("this replica's log or a label is damaged, and no other can repair it, so it is writing a new one from its memory; look at its disk", "error", err)
 		r.keepWriting("a new label", isRefusedByDisk, r.disk.rewriteLabels)
 		r.keepWriting("a new log", isRefusedByDisk, r.writeNewLog)
@@ -100,13 +101,6 @@ func (r *Replica) keepWriting(what string, mustWait func(error) bool, write func
 		}
 		time.Sleep(pause)
 	}
-}
-
-func (r *Replica) recopyStore() error {
-	return r.disk.store.Recopy(func(view *storage.View) error {
-		_, err := checkRecords(context.Background(), view)
-		return err
-	})
 }
 
 // writeNewStore first frees the garbage, since the new store's buffers may lie outside Go's heap.

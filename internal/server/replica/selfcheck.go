@@ -14,6 +14,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -80,10 +81,40 @@ func (r *Replica) checkSoleStore(cause error) error {
 	if st, _ := r.node.SoleCopy(); st == nil || errors.Is(cause, storage.ErrDamaged) || !r.disk.dir.IsStillLocked() {
 		return cause
 	}
-	if err := r.disk.checkStore(context.Background()); errors.Is(err, storage.ErrDamaged) {
+	if err := r.keepChecking("its store", r.disk.checkStoreAtStop); errors.Is(err, storage.ErrDamaged) {
 		return fmt.Errorf("%w, and a last check of the store in %s failed: %w", cause, r.cfg.Dir, err)
 	}
 	return cause
+}
+
+// checkStoreAtStop also checks a store that a failed call has stopped, since that says nothing of damage elsewhere in it.
+func (d *disk) checkStoreAtStop() error {
+	if err := d.checkStore(context.Background()); errors.Is(err, storage.ErrDamaged) || d.store.Err() == nil {
+		return err
+	}
+	return d.store.CheckStopped(checkAllRecords)
+}
+
+func checkAllRecords(view *storage.View) error {
+	_, err := checkRecords(context.Background(), view)
+	return err
+}
+
+// keepChecking returns the result of a sole voter's last check. It waits out any shortage that keeps the check from reading.
+func (r *Replica) keepChecking(what string, check func() error) error {
+	for pause := probeEvery; ; pause = min(2*pause, maxRebuildPause) {
+		err := check()
+		if errors.Is(err, storage.ErrDamaged) || !isShortage(err) {
+			return err
+		}
+		r.cfg.Logger.Error("this replica must check "+what+" before it stops, and is short of descriptors or memory; "+
+			"mend that, and do not kill this process, whose memory may have the only sound copy", "error", err)
+		time.Sleep(pause)
+	}
+}
+
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 func (d *disk) checkStore(ctx context.Context) error {

@@ -37,7 +37,7 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 	if err != nil {
 		return err
 	}
-	if err := staged.check(check); err != nil {
+	if err := staged.db.checkView(check); err != nil {
 		staged.Discard()
 		return err
 	}
@@ -108,11 +108,11 @@ func valueAt(iter *pebble.Iterator, key string) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
-func (st *Staged) check(check func(*View) error) error {
-	if err := st.db.acquire(); err != nil {
+func (db *database) checkView(check func(*View) error) error {
+	if err := db.acquire(); err != nil {
 		return err
 	}
-	view, err := st.db.view()
+	view, err := db.view()
 	if err != nil {
 		return err
 	}

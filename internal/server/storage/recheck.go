@@ -22,6 +22,28 @@ func (v *View) CheckFiles(ctx context.Context) error {
 	return err // such as a want of descriptors, which is no reason to stop
 }
 
+// CheckStopped checks a Store that a failure has stopped, and that so gives no View. It reads the
+// files as the next start would, and passes check what they hold. It writes nothing.
+func (s *Store) CheckStopped(check func(*View) error) error {
+	stopped, opts := s.current(), s.opts
+	if err := stopped.catalog.check(stopped.dir); err != nil {
+		return err
+	}
+	opts.FS = unlockedFS{opts.FS}
+	opts.readOnly = true
+	db, err := openDatabase(stopped.dir, opts, false)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = db.close() }() // only read
+	return db.checkView(func(view *View) error {
+		if view.Index < s.Durable() {
+			return damaged("its records have gone back to entry %d", view.Index)
+		}
+		return inOrder(func() error { return db.checkTables(context.Background()) }, func() error { return check(view) })
+	})
+}
+
 func (db *database) checkTables(ctx context.Context) error {
 	levels, _ := db.pebble.SSTables() // with no options it cannot fail
 	soundBlobs := map[uint64]bool{}

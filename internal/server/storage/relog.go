@@ -137,9 +137,11 @@ func (d *Dir) RewriteLabels(s *Store, marks any) (err error) {
 		liveStoreName: s.label(),
 		marksName:     marks,
 	} {
-		if errors.Is(d.checkLabel(name), ErrDamaged) {
-			err = errors.Join(err, d.root.writeLabel(name, value))
+		labelErr := d.checkLabel(name)
+		if errors.Is(labelErr, ErrDamaged) {
+			labelErr = d.root.writeLabel(name, value)
 		}
+		err = errors.Join(err, labelErr)
 	}
 	return err
 }
