@@ -37,6 +37,7 @@ func (out *printer) printBeside(file string, v any, text string) error {
 func (g *globals) backup() *cobra.Command {
 	var dir string
 	var upTo uint64
+	var skipsDamage bool
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save everything that the cell has acknowledged, or what one stopped replica holds",
@@ -58,14 +59,19 @@ this on every replica, and restore the backup with the highest term, and of thos
 				return errors.New("a backup is not text; name a file, or redirect standard output")
 			case limited && (!fromDisk || upTo == 0):
 				return errors.New("--up-to needs --data, and an index above 0")
+			case skipsDamage && (!fromDisk || limited):
+				return errors.New("--without-damaged-files needs --data, and cannot go with --up-to")
 			case fromDisk:
-				return g.backUpDirectory(dir, upTo, args[0])
+				return g.backUpDirectory(dir, upTo, skipsDamage, args[0])
 			}
 			return g.backUpCell(args[0])
 		},
 	}
 	cmd.Flags().StringVar(&dir, "data", "", "read this stopped replica's data `directory`, and not the cell")
 	cmd.Flags().Uint64Var(&upTo, "up-to", 0, "with --data, apply no log entry after this `index`")
+	// This saves the other files of a store that has lost some contents. It is off because another replica's copy may be
+	// whole. Use it when none is. See journal/bugs/lost-contents-cost-a-cell-of-one-its-other-files.md.
+	cmd.Flags().BoolVar(&skipsDamage, "without-damaged-files", false, "with --data, leave out the files whose contents are damaged, and name them")
 	return cmd
 }
 
@@ -82,12 +88,17 @@ func (g *globals) backUpCell(file string) error {
 	})
 }
 
-func (g *globals) backUpDirectory(dir string, upTo uint64, file string) error {
+func (g *globals) backUpDirectory(dir string, upTo uint64, skipsDamage bool, file string) error {
 	s, err := withProgress(func(p admin.Progress) (admin.Salvaged, error) {
+		if skipsDamage {
+			return admin.SalvageSoundFiles(untilStopped(), dir, file, p)
+		}
 		return admin.Salvage(untilStopped(), dir, upTo, file, p)
 	})
 	if bad, ok := errors.AsType[*admin.EntryError](err); ok {
 		return fmt.Errorf("%w; to save what came before the fault, add --up-to %d", err, bad.UpTo)
+	} else if errors.Is(err, storage.ErrDamaged) && !skipsDamage {
+		return fmt.Errorf("%w; if no copy is whole, --without-damaged-files may save the other files", err)
 	} else if err != nil {
 		return err
 	}
@@ -101,6 +112,13 @@ func describeSalvage(s admin.Salvaged, upTo uint64) string {
 		lines = append(lines, fmt.Sprintf("The cell's id is %s. Compare it only with backups that have the same id.", s.CellID))
 	}
 	lines = append(lines, s.Warnings...)
+	for _, f := range s.LeftOut {
+		effect := "The backup does not have it"
+		if f.IsEmptied {
+			effect = "The backup keeps this ZooKeeper node, with no data"
+		}
+		lines = append(lines, fmt.Sprintf("LEFT OUT: %q has lost its contents. %s.", f.Path, effect))
+	}
 	if s.LogIndex > s.Index {
 		why := "do not certainly follow from it, since part of the log is lost"
 		if s.Index == upTo {

@@ -28,5 +28,4 @@ A cell of one whose data is damaged, and whose disk refuses writes, now waits fo
 
 ## Still open
 
-If the damage is to contents that are not in memory, neither source is whole, and the files that memory did have are lost too: `TestKnownIssueLostContentsCostACellOfOneItsOtherFiles`.
-To go on without the one file would give wrong answers. It takes a salvage that leaves files out and names them, which has not been tried.
+If the damage is to contents that are not in memory, neither source is whole. The other files then [need a salvage](lost-contents-cost-a-cell-of-one-its-other-files.md).

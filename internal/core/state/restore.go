@@ -54,13 +54,19 @@ func (s *State) Restore(key, value []byte) error {
 // file had its contents among the records, and there were no others. It fails with ErrCorrupt
 // unless the rest add up to the sum that was saved with them.
 func (s *State) Restored() error {
-	if part := s.loading; part != nil {
-		s.loading = nil
-		if err := s.Assemble([]*LoadPart{part}, inTurn); err != nil {
-			return err
-		}
+	if err := s.assembleRestores(); err != nil {
+		return err
 	}
 	return s.verifyLoaded(s.Sum(), s.tree.nodes.len() == 1 && s.Sessions.Len() == 0)
+}
+
+func (s *State) assembleRestores() error {
+	part := s.loading
+	if part == nil {
+		return nil
+	}
+	s.loading = nil
+	return s.Assemble([]*LoadPart{part}, inTurn)
 }
 
 // Assemble gives a new state all its records, and uses up the parts. Those of contents may be left for AddContents.

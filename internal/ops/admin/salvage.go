@@ -39,6 +39,8 @@ type Salvaged struct {
 	Warnings []string `json:"warnings"`
 	// SetAside lists the earlier copies of this replica's data that its directory holds.
 	SetAside []string `json:"set_aside"`
+	// LeftOut lists the files that SalvageSoundFiles could not save.
+	LeftOut []LostFile `json:"left_out,omitempty"`
 }
 
 // An EntryError says that a log entry could not be applied.
@@ -59,11 +61,19 @@ func (e *EntryError) Unwrap() error { return e.Cause }
 // that one set aside, and changes nothing there. It applies the log to the store as far
 // as the log can be read, but to no entry after upTo unless that is 0.
 func Salvage(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
+	return salvager{}.run(ctx, dir, upTo, file, progress)
+}
+
+type salvager struct {
+	skipsDamage bool // see SalvageSoundFiles
+}
+
+func (s salvager) run(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
 	copies, err := storage.QuarantinedCopies(dir, storage.Options{})
 	if err != nil {
 		return Salvaged{}, err
 	}
-	result, err := salvage(ctx, dir, upTo, file, progress)
+	result, err := s.salvage(ctx, dir, upTo, file, progress)
 	if unusable := errors.Is(err, storage.ErrDamaged) || errors.Is(err, errNeverJoined); unusable && len(copies) > 0 {
 		err = fmt.Errorf("%w; try the data that it set aside, in %q", err, copies)
 	} else if unusable {
@@ -73,14 +83,21 @@ func Salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 	return result, err
 }
 
-func salvage(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
+func (s salvager) open(dir string) (*storage.Salvage, error) {
+	if s.skipsDamage {
+		return storage.OpenDamagedSalvage(dir, storage.Options{})
+	}
+	return storage.OpenSalvage(dir, storage.Options{})
+}
+
+func (s salvager) salvage(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
 	progress.report("reading %s", dir)
-	source, err := storage.OpenSalvage(dir, storage.Options{})
+	source, err := s.open(dir)
 	if err != nil {
 		return Salvaged{}, err
 	}
 	defer source.Close()
-	r, err := loadStore(ctx, source)
+	r, err := s.loadStore(ctx, source)
 	if err != nil {
 		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
 	}
@@ -112,6 +129,9 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 	result.Term, result.Index, result.LogIndex = r.at.Term, r.at.Index, last.GetIndex()
 	if last.GetTerm() > result.Term && result.Index != upTo {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(laterTermWarning, last.GetTerm(), last.GetIndex()))
+	}
+	if result.LeftOut, err = r.leaveOutDamage(ctx, source); err != nil {
+		return Salvaged{}, err
 	}
 	result.Summary, err = r.save(ctx, source, file, progress)
 	if err == nil && r.isContradictedBy(leftOut) {
@@ -163,6 +183,7 @@ var errNeverJoined = errors.New("the replica holds no data, since it has not cau
 
 // A replay is a stopped replica's state, as it is brought forward through its log.
 type replay struct {
+	salvager
 	at    consensus.Position
 	state *state.State
 	early bool // see storage.Salvage.IsEarly
@@ -175,7 +196,7 @@ type replay struct {
 	hasWrongSum    bool            // the store did not add up, so no sum in the log can match
 }
 
-func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
+func (s salvager) loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
 	store := source.Store
 	if store.Index == 0 {
 		return nil, errNeverJoined
@@ -188,8 +209,15 @@ func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{at: at, storedIndex: at.Index, state: state.New(), early: source.IsEarly()}
-	err = store.Scan(func(key, value []byte) error {
+	r := &replay{salvager: s, at: at, storedIndex: at.Index, state: state.New(), early: source.IsEarly()}
+	scan, restored := store.Scan, r.state.Restored
+	if s.skipsDamage {
+		scan = func(visit func(key, value []byte) error) error {
+			return source.ScanBefore(state.FirstContentsKey, visit)
+		}
+		restored = r.state.RestoredWithoutContents
+	}
+	err = scan(func(key, value []byte) error {
 		if state.IsLockKey(key) {
 			r.omitted = append(r.omitted, bytes.Clone(key))
 		}
@@ -198,8 +226,8 @@ func loadStore(ctx context.Context, source *storage.Salvage) (*replay, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = r.state.Restored()
-	r.hasWrongSum = errors.Is(err, state.ErrWrongSum)
+	err = restored()
+	r.hasWrongSum = errors.Is(err, state.ErrWrongSum) && !s.skipsDamage // which could not name a file whose node is lost
 	if err != nil && !r.hasWrongSum {
 		return nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 	}
@@ -270,7 +298,7 @@ func (r *replay) save(ctx context.Context, source *storage.Salvage, file string,
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		w.CloseWithError(source.WriteSnapshot(ctx, w, storage.Position{Index: r.at.Index, Data: r.at.Marshal()}, r.changes()))
+		w.CloseWithError(r.writeSnapshot(ctx, w, source))
 	}()
 	summary, err := save(file, source.Cell, progress.count("writing", snapshot, 0), progress)
 	snapshot.CloseWithError(err)

@@ -5,6 +5,7 @@ package replica
 // It does the same for its log and its labels.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,34 @@ func (r *Replica) rebuildStore(cause error) bool {
 			return copyErr
 		}
 		return err
+	})
+}
+
+// writeStoreForSalvage follows a rebuild that has failed, since the damage may have taken records that only memory still has.
+// Its store has nothing in place of the contents that are lost, so no start accepts it. The caller sets it aside with the old one.
+func (r *Replica) writeStoreForSalvage() {
+	st, at := r.node.SoleCopy()
+	if st == nil {
+		return
+	}
+	export := func(stored func(string) ([]byte, error), add func(storage.Record) error) error {
+		return st.Export(func(key string) ([]byte, error) {
+			value, err := stored(key)
+			if isRefusedByDisk(err) {
+				return nil, err
+			}
+			return value, nil
+		}, add)
+	}
+	sum := st.Sum()
+	check := func(view *storage.View) error {
+		if written, err := checkRecords(context.Background(), view); written != sum {
+			return cmp.Or(err, state.ErrWrongSum)
+		}
+		return nil
+	}
+	r.keepWriting("a store for a salvage", isRefusedByDisk, func() error {
+		return r.disk.store.Rebuild(storage.Position{Index: at.Index, Data: at.Marshal()}, export, check)
 	})
 }
 

@@ -239,6 +239,9 @@ func (r *Replica) shutDown() {
 		}
 	case errors.Is(cause, storage.ErrDamaged) && errors.Is(cause, state.ErrWrongSum): // the data is set aside only if a load agrees
 		r.err = fmt.Errorf("%w; start it again, and it will repair itself from the others", cause)
+	case errors.Is(cause, storage.ErrDamaged) && r.node.IsSoleVoter():
+		r.writeStoreForSalvage()
+		r.err = errors.Join(fmt.Errorf(`%w; no other replica can repair it, so see "Salvage" in docs/runbook.md`, cause), r.disk.quarantine(cause))
 	case errors.Is(cause, storage.ErrDamaged):
 		r.err = errors.Join(fmt.Errorf("%w; start it again, and it will repair itself from the others", cause), r.disk.quarantine(cause))
 	case errors.Is(r.disk.store.Err(), syscall.EIO) && r.rebuildStore(cause): // the next start would take a bad sector for damage

@@ -164,6 +164,27 @@ func TestKnownIssueLostContentsCostACellOfOneItsOtherFiles(t *testing.T) {
 	must(t, cell.Restart(0))
 }
 
+func TestCellOfOneThatHasLostContentsLeavesItsOtherFilesToASalvage(t *testing.T) {
+	ctx, cell, c := startWithFiles(t, 1)
+	must(t, cell.Replicas[0].Close())
+	must(t, cell.Restart(0)) // with no contents in memory
+	_, err := c.Fetch(ctx, "/small")
+	must(t, errors.Join(err, c.Close()))
+	must(t, cell.Replicas[0].Forge(dropSmall)) // so that only memory has it
+	must(t, cell.Replicas[0].Forge(storage.Record{Key: contentsKey, Delete: true}))
+	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
+	must(t, cell.Restart(0))
+
+	file := filepath.Join(t.TempDir(), "backup")
+	salvaged, err := admin.SalvageSoundFiles(ctx, filepath.Join(cell.Configs[0].Dir, "quarantine", "1"), file, nil)
+	must(t, err)
+	backup, err := os.ReadFile(file)
+	must(t, err)
+	if !slices.Equal(salvaged.LeftOut, []admin.LostFile{{Path: "/f"}}) || !bytes.Contains(backup, []byte(smallContents)) {
+		t.Errorf("the salvage left out %v, or lacks /small", salvaged.LeftOut)
+	}
+}
+
 func TestChecksFindNothingInAStoreThatIsBeingWritten(t *testing.T) {
 	ctx, cell, c := startWith(t, 1, replica.Config{LogBytes: 64 << 10})
 	written := make(chan error, 1)

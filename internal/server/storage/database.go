@@ -70,9 +70,12 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
 	var err error
-	if create {
+	switch {
+	case create:
 		err = dir.create()
-	} else {
+	case opts.mayBeDamaged:
+		_, err = readManifest(dir, o)
+	default:
 		_, err = checkManifest(dir, o)
 	}
 	if err != nil {

@@ -64,8 +64,9 @@ type Options struct {
 	// then wait for that work. Turn it on only in tests. journal/storage.md says why that work is done beside the log.
 	InlineMaintenance bool
 
-	readOnly bool // for a Salvage
-	fullDisk *fullDisk
+	readOnly     bool // for a Salvage
+	mayBeDamaged bool // see OpenDamagedSalvage
+	fullDisk     *fullDisk
 
 	tunePebble func(*pebble.Options) // lets a test give a small store the shape of a large one
 }

@@ -32,9 +32,8 @@ func settleManifests(dir folder) error {
 	return dir.settleNames()
 }
 
-// checkManifest looks for the damage that Pebble would not notice, or not
-// survive. It opens the database read-only, so that no compaction starts, and returns its tables.
-func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) {
+// readManifest returns a database's tables. It opens it read-only, so that no compaction starts.
+func readManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) {
 	o = o.Clone()
 	o.ReadOnly = true
 	o.EnsureDefaults()
@@ -55,6 +54,17 @@ func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) 
 	if slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.LargestSeqNum >= next }) {
 		return nil, damaged("the manifest has lost its end")
 	}
+	return tables, nil
+}
+
+// checkManifest is readManifest, and looks in the tables for the damage that Pebble would not notice, or not survive.
+func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) {
+	tables, err := readManifest(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	o = o.Clone()
+	o.EnsureDefaults()
 	var checks sync.WaitGroup
 	errs, cores := make([]error, len(tables)), make(chan struct{}, runtime.GOMAXPROCS(0))
 	for i, table := range tables {

@@ -184,12 +184,10 @@ func (s *Salvage) LastEntry() *raftpb.Entry { return s.log.last() }
 // WriteSnapshot streams a snapshot of the Store as it would be after a Save of
 // changes, which must be in key order.
 func (s *Salvage) WriteSnapshot(ctx context.Context, w io.Writer, at Position, changes []Record) error {
-	return writeSnapshot(ctx, w, 0, at, func(visit func(key, value []byte) error) error {
-		return scanWithChanges(s.Store, changes, visit)
-	})
+	return WriteSnapshotOf(ctx, w, at, s.Store.Scan, changes)
 }
 
-func scanWithChanges(v *View, changes []Record, visit func(key, value []byte) error) error {
+func scanWithChanges(scan func(visit func(key, value []byte) error) error, changes []Record, visit func(key, value []byte) error) error {
 	visitChange := func() error {
 		change := changes[0]
 		changes = changes[1:]
@@ -198,7 +196,7 @@ func scanWithChanges(v *View, changes []Record, visit func(key, value []byte) er
 		}
 		return visit(change.Key, change.Value)
 	}
-	err := v.Scan(func(key, value []byte) error {
+	err := scan(func(key, value []byte) error {
 		for len(changes) > 0 && bytes.Compare(changes[0].Key, key) < 0 {
 			if err := visitChange(); err != nil {
 				return err
