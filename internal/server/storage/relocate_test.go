@@ -59,18 +59,24 @@ func (s *smallStore) rewrite(t *testing.T) *smallStore {
 }
 
 // overwrite returns an error if old values come to take over 15% of the disk, of which the files take the given percentage.
+// It runs two Reclaims for every four overwrites. A save that waits for one brings it forward, and gets none extra.
 func (s *smallStore) overwrite(files int, percent int64) error {
+	reclaimsLeft := 0
 	for i := range files {
-		for round := 0; s.live.reclaimer.blockSaves.Load(); round++ { // in a replica Reclaim goes on while a save waits
-			if s.maintain(); round == 10 {
+		if i%4 == 0 {
+			reclaimsLeft = 2
+		}
+		for ; s.live.reclaimer.blockSaves.Load(); reclaimsLeft-- {
+			if reclaimsLeft == 0 {
 				return errors.New("saves go on waiting")
 			}
+			s.maintain()
 		}
 		s.write(s.rng.IntN(files), false)
 		if i%4 != 3 {
 			continue
 		}
-		for range 2 {
+		for range reclaimsLeft {
 			s.maintain()
 		}
 		if used := s.capacity - s.space().Free; used*100 > s.capacity*(percent+15) {
