@@ -13,3 +13,8 @@ The tester also saw this after a failed write to the log. That alone does not do
 **Test.** `TestCellOfOneRepairsDamageWhateverElseFailsAsItStops`. Five of its cases fail without the fix. The two in which only the log fails passed already.
 
 **Cost.** A cell of one that is out of descriptors does not exit until it has a few, even if its data is sound. It has closed its clients' connections by then, and its log says why it waits. A second signal ends it.
+
+## Two leads that we left as they are
+
+- **A rebuild that the disk keeps refusing does not end at SIGTERM.** The real program did that under a limit on the size of files, and a second SIGTERM ended it. To exit at the first would lose the only sound copy.
+- **A replica that fails just after a signal still waits for its HTTP callers' changes.** That is from reading. The wait has the bound of any stop, and the process is exiting anyway. Its checks and its rebuild do not wait for it.

@@ -14,6 +14,9 @@ It takes a flag, which the plain command's error names. Otherwise the runbook, o
 
 **Test.** `TestCellOfOneThatHasLostContentsLeavesItsOtherFilesToASalvage`, `TestSalvageLeavesOutOnlyTheFilesThatAreLostAndNamesThem`, `TestSalvageOfSoundFilesIsRightWhereverABitFlips` and `TestLeavingOutFilesOfEveryKindLeavesASoundState`.
 
+Our first version passed those, but on the real program it left out 484 of 621 files for 14 flipped bits. After a value that it cannot read, Pebble's iterator finds no later key until it has been moved back.
+`TestRebuildReadsTheValuesAfterOneThatIsDamaged` shows that.
+
 **Cost.** What such a replica sets aside is up to twice as large. This salvage reads the contents twice.
 
 ## Still open

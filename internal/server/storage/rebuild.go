@@ -103,6 +103,7 @@ func valueAt(iter *pebble.Iterator, key string) ([]byte, error) {
 	}
 	value, err := iter.ValueAndErr()
 	if err != nil {
+		iter.First() // or Pebble would take the iterator for exhausted, and find no later key
 		return nil, fmt.Errorf("record %q: %w", key, err)
 	}
 	return bytes.Clone(value), nil
