@@ -9,6 +9,7 @@ Imports of exports had the same mistake: each root has its own note.
 
 **Fix.** No guard can ask about a node's children, and the log's entries are fixed. So each transaction of an import from a ZooKeeper now writes the parents that it adds to, unchanged, and guarded by their generations.
 An export's import refuses to make an item below the note of an unfinished import with another root, unless it is going on with its own.
+Another independent test found that such a run was not stopped if it had made other nodes, but no item and so no note. The note now follows the root, if the importer may write there (`TestAnImportThatIsOvertakenBeforeItsFirstItemStops`).
 
 | also considered | why not |
 |---|---|
@@ -26,3 +27,4 @@ An export's unfinished import holds up those of other queues within its root.
 - A run does not write the parent of its root, so it leaves no trace once that root is deleted.
 - A parent is only checked if it does not fit in a request with its child, or below cell version 7, where to write it could undo a client's `setACL`.
 - An export's import does not see a note that is made after it has read the tree, or a tenant's that is not above the items.
+- Until it has made its note, it counts as a new import.

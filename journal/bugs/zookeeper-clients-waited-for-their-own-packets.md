@@ -16,3 +16,6 @@ An independent test of that fix found that a dead client, with a thousand writes
 **Tests.** `TestAClientThatOnlyAwaitsItsRepliesGetsThem`, `TestAClientThatMovesIsGreetedThoughARenewalIsLostOrLate`, `TestAPongWaitsForAnOutageAndNoLonger` and `TestAClientIsNotSilentWhileTheServerDoesNotReadIt`.
 
 **Cost.** If a client freezes with a call that takes over a third of its timeout, or with requests that have yet to be read, its timeout counts from the end of that.
+
+**Still open.** An independent test found that a live C client, which took 1,300 slow replies as they came, was starved after 336 of them. It has no backlog to take, so its answers get only the one renewal
+(`TestKnownIssueClientThatOnlyTakesALongRunOfRepliesIsStarved`). No fix has been tried.

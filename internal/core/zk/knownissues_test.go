@@ -153,3 +153,21 @@ func TestKnownIssueFrozenClientIsRenewedWhileItsRequestsWaitUnread(t *testing.T)
 		return nil
 	})
 }
+
+// The C library sends no ping while it awaits replies.
+func TestKnownIssueClientThatOnlyTakesALongRunOfRepliesIsStarved(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(set("/a"), get("/a", false))
+	c.pass(timeout * 13 / 20)
+	c.results(1, &pb.ZKResult{Zxid: 1})
+	c.renew()
+	c.expect("#1 at 1")
+	c.pass(timeout * 13 / 20) // it waits for two thirds
+	c.results(1, &pb.ZKResult{Zxid: 1})
+	knownbug.Expect(t, func() error {
+		if len(c.heard)+len(c.keepAlives)+len(c.calls) == 0 {
+			return errors.New("the second reply is neither sent nor asked for")
+		}
+		return nil
+	})
+}

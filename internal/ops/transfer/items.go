@@ -31,6 +31,7 @@ type itemPlanner struct {
 	imported       int    // by earlier runs
 	passed         tally
 	notRivals      map[string]bool // paths at which no other run has its note
+	needsNote      bool            // it has an item to make, and makeNoteBefore has yet to try
 	checkedDir     string          // by checkNoRival, the last time
 }
 
@@ -76,6 +77,9 @@ func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 	for _, l := range nodes {
 		if strings.HasPrefix(path.Base(l.Path), notePrefix) { // another cell's
 			ip.notRivals[l.Path] = true
+		}
+		if _, exists := p.Tree.Get(l.Path); l.isItem && !exists {
+			ip.needsNote = true
 		}
 	}
 	var note bastion.File
@@ -132,6 +136,9 @@ func (p *itemPlanner) put(l line) error {
 	if !l.isItem {
 		if path.Base(l.Path) == p.noteName { // another cell's
 			return nil
+		}
+		if err := p.makeNoteBefore(l); err != nil {
+			return err
 		}
 		return p.planner.put(l)
 	}
@@ -199,6 +206,19 @@ func (d *Destination) hasNode(path string) (bool, error) {
 	}
 	_, exists := d.Tree.Get(path)
 	return exists, nil
+}
+
+// makeNoteBefore makes the note before the first node below the root, if the importer may write there. Until then no other run stops this one.
+func (p *itemPlanner) makeNoteBefore(l line) error {
+	isFirst := p.needsNote && p.note == ""
+	if !isFirst || l.Path == p.Root || l.isList() {
+		return nil
+	}
+	p.needsNote = false
+	if err := p.makeNote(p.Root); !errors.Is(err, bastion.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 // makeNote does so in a transaction of its own, and begins the next.

@@ -186,3 +186,24 @@ func TestNoImportMakesTheItemsOfAnUnfinishedOneWithAnotherRoot(t *testing.T) {
 		must(other.Import(s.ctx, s.admin, to+each.other, Options{}, quiet))
 	}
 }
+
+func TestAnImportThatIsOvertakenBeforeItsFirstItemStops(t *testing.T) {
+	s := newSite(t)
+	s.do(write("/from/a", ""), bastion.OpCreateSequential("/from/job-", nil), bastion.OpMkdir("/to"))
+	e := s.export("/from")
+	commits := 0
+	refusal, failure := s.stepThrough(s.admin, e, "/to", Options{}, func() bool {
+		if commits++; commits == 2 {
+			must(e.Import(s.ctx, s.admin, "/to", Options{}, quiet))
+			for name := range s.read("/to") {
+				if strings.HasPrefix(name, "/job-") {
+					s.do(bastion.OpDelete("/to" + name))
+				}
+			}
+		}
+		return true
+	})
+	if refusal != nil || !errors.Is(failure, bastion.ErrConflict) {
+		t.Errorf("it gave %v and %v", refusal, failure)
+	}
+}
