@@ -117,15 +117,14 @@ unused() { # CELL_NAME [FOLDER...]; fails if an earlier job has used any of thes
   [[ $'\n'$had != *$'\n'"$1 "* ]] && (( last == 0 || $(incarnation $1) > last )) ||
     { printf '%s\n' "$had" "there has been a cell called $1, or a later one; only a restore with a number above $last may follow it" >&2; false; }
 }
-has_usual_data() { # the jobs that found a cell look nowhere else
-  on $1 "! grep -s ^data: /etc/bastion/replica.yaml | tr -d '\42\47' | grep -v ' /var/lib/bastion/' >&2" ||
-    { echo "mount or link that directory at /var/lib/bastion/$CELL on $1, and say so in its replica.yaml" >&2; false; }
-}
-data_of() { # MACHINE; prints where in /var/lib/bastion its data is
+data_of() { # MACHINE; prints where in /var/lib/bastion its data is, since the jobs that found a cell look nowhere else
   local settings dir
-  has_usual_data $1 && settings=$(config_of $1) || return
-  dir=$(tr -d '\42\47' <<<$settings | sed -nE 's,^data:\s+\S*/var/lib/bastion/(\S*[^/[:space:]]).*,\1,p')
-  echo ${dir:-$CELL}
+  settings=$(config_of $1) || return
+  dir=$(sed -nE '/^data *:/ { s/^data *:|\s#.*|["\x27]//g; s/^\s+|\s+$//g; s/^$/?/; p }' <<<$settings)
+  [[ -n $dir ]] || { echo $CELL; return; }
+  dir=$(on $1 'realpath -sm --relative-base=/var/lib/bastion -- "$(cat)"' <<<$dir) || return
+  [[ $dir == "$CELL" || $dir != /* && $dir != . && $dir == "$(printf %q "$dir")" ]] && echo $dir ||
+    { echo "mount or link $dir at /var/lib/bastion/$CELL on $1, and put 'data: /var/lib/bastion/$CELL' in its replica.yaml" >&2; false; }
 }
 have_one_release() { # founders that differ in their cell versions would never agree
   local releases
@@ -139,7 +138,7 @@ may_restore() { # CELL_NAME [FOLDER...]
   signed=$(certified) || { echo "certs/admin has no certificate" >&2; return 1; }
   [[ $base. == "$signed".* ]] || base=$signed # the number may be part of the name that the certificates are for
   [[ $1 == "$base.$(incarnation $1)" ]] || { echo "the new cell's name must be $base, a dot and a number from 1 to 32767" >&2; return 1; }
-  unused "$@" && each has_usual_data $REPLICAS && have_one_release
+  unused "$@" && each data_of $REPLICAS >/dev/null && have_one_release
 }
 record_cell() { echo $CELL >>founded && sync founded .; }
 restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
@@ -178,12 +177,12 @@ salvage_copy() { # MACHINE DIRECTORY FOLDER [EARLIER_FOLDER]; a copy that can ne
   grep -qE "; try (another replica's directory|the data that it set aside)" $3/$copy.txt || { echo "$copy was not saved" >&2; false; }
 }
 salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, whatever its name, and each copy that it or the runbook set aside
-  local dirs result=0
+  local data dirs result=0
   mkdir $1 || return
   for r in $REPLICAS; do
-    dirs=$(settings=$(config_of $r) && ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" && on $r "cd /var/lib/bastion &&
+    dirs=$(settings=$(config_of $r) && ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" && data=$(data_of $r) && on $r "cd /var/lib/bastion &&
       found=\$(find -L * \( -name BASTION -o -name quarantine \) -prune -printf '%h\n' 2>/dev/null || true) &&
-      for dir in \$(printf '%s\n' $CELL bad.* \$found | sort -u); do # but for those whose labels can be read, and name another cell
+      for dir in \$(printf '%s\n' $CELL $data bad.* \$found | sort -u); do # but for those whose labels can be read, and name another cell
         test \$dir != $CELL && grep -saoE '\"cell\":\"[^\"]+\"' \$dir/BASTION | grep -qvxF '\"cell\":\"$CELL\"' && continue
         ls -d \$dir \$dir/quarantine/* 2>/dev/null || true
       done") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }
@@ -206,7 +205,7 @@ replace_disk() { # MACHINE; sets its data aside, on the disk that it is on, and 
   on $1 "grep -qxF 'cell-name: $CELL' /etc/bastion/replica.yaml || { echo 'its cell is not $CELL' >&2; exit 1; }" && data=$(data_of $1) &&
     on $1 "cd /var/lib/bastion && dir=\$(realpath -e $data) && bad=bad.$(date +%s) || exit
       ! mountpoint -q \$dir || { echo \"\$dir is a whole disk: stop the replica, mount an empty one there for the user bastion, and start it\" >&2; exit 1; }
-      systemctl stop bastion-replica && if test -L $data
+      systemctl stop bastion-replica && if test -L $data -o $data != ${data%%/*}
       then mv -T \$dir \$dir.\$bad && ln -s \$dir.\$bad \$bad && mkdir -m 700 \$dir && chown bastion: \$dir && sync \$dir/..
       else mv -T $data \$bad
       fi && sync . && systemctl restart bastion-replica"

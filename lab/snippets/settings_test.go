@@ -117,6 +117,28 @@ func TestSalvageFindsADirectoryThatIsNotNamedForTheCell(t *testing.T) {
 	wantDone(t, typeIn(t, ownDataName+`job Salvage`), map[string]bool{"r2 backup --data data ": true})
 }
 
+func TestSalvageTriesTheConfiguredDirectoryThoughItHasLostItsLabel(t *testing.T) {
+	t.Parallel()
+	wantDone(t, typeIn(t, ownDataName+`on r2 'rm /var/lib/bastion/data/BASTION'; job Salvage`), map[string]bool{"r2 backup --data data ": true})
+}
+
+func TestSalvageRefusesDataThatItWouldNotFind(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{`data: /mnt/prod # was /var/lib/bastion/prod`, `\x22data\x22: /mnt/prod`, `data: /var/lib/bastion/a b`, `data:\n  /mnt/prod`} {
+		done := typeIn(t, `install; on r2 'sed -i "s,^data:.*,`+setting+`," /etc/bastion/replica.yaml'; job Salvage 2>>$DONE`)
+		wantDone(t, done, map[string]bool{"mount or link": true, "systemctl stop": false, "backup --data": false})
+	}
+}
+
+func TestReplacedDiskStaysInItsOwnFolder(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install; on r2 'cd /var/lib/bastion && mkdir ssd && touch prod/log && mv prod ssd && sed -i "/^data:/s,/prod,/ssd/prod," /etc/bastion/replica.yaml'
+		job Replace a disk && cd machines/r2/var/lib/bastion && echo $(ls ssd/prod), $(ls ssd/prod.bad.*), $(ls bad.*/) >$DONE`)
+	if done != ", log, log\n" {
+		t.Errorf("got %s", done)
+	}
+}
+
 func TestReplacedDiskNeedNotBeNamedForTheCell(t *testing.T) {
 	t.Parallel()
 	if done := typeIn(t, ownDataName+`job Replace a disk && ls machines/r2/var/lib/bastion/bad.* >$DONE`); done != "BASTION\n" {
