@@ -3,6 +3,7 @@
 Credentials must be read as internal/net/trust reads them. Both are tested with the cases in its testdata.
 """
 
+import calendar
 import copy
 import os
 import re
@@ -24,6 +25,7 @@ from ._steps import Steps, when_ready
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
 _CERTIFICATE = re.compile("^-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL | re.MULTILINE)
 _IDENTITY = re.compile(r"([\w-]+(?:\.[\w-]+)*)/(client|admin|proxy|replica)/(\w[\w.@-]{0,63})", re.ASCII)
+_NUMBER = re.compile("[0-9]+")
 REVIEW_INTERVAL = 1.0  # seconds
 
 
@@ -63,7 +65,7 @@ class Credentials:
         if time.monotonic() - self._reviewed_at >= REVIEW_INTERVAL:
             self._reviewed_at = time.monotonic()
             certificate = sock.getpeercert()
-            if certificate and time.time() > ssl.cert_time_to_seconds(str(certificate["notAfter"])):
+            if certificate and time.time() > _parse_time(str(certificate["notAfter"])):
                 raise ConnectionError("its certificate has expired")
         if not self._bundle.made(sock):
             raise ConnectionError("the credentials have changed, so the server must be verified again")
@@ -79,6 +81,13 @@ class Credentials:
                 self._bundle = self._bundle.also_revoking(_read_text(self._directory / "revoked"))
             except OSError:
                 pass
+
+
+def _parse_time(text: str) -> int:
+    """ssl.cert_time_to_seconds would import modules, and take strptime's mutex, while a renewal waits."""
+    month = "JanFebMarAprMayJunJulAugSepOctNovDec".index(text[:3]) // 3 + 1
+    day, hour, minute, second, *_, year = map(int, _NUMBER.findall(text))
+    return calendar.timegm((year, month, day, hour, minute, second))
 
 
 def _directory_advice(directory: Path) -> str:

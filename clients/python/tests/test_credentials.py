@@ -4,6 +4,7 @@ import json
 import shutil
 import ssl
 import subprocess
+import sys
 import tempfile
 import threading
 import unittest
@@ -13,9 +14,22 @@ from unittest import mock
 import bastion
 from bastion import _tls
 
-from .cell import PROGRAM, Cell, eventually, needs_cell
+from .cell import PATIENCE, PROGRAM, Cell, eventually, needs_cell
 
 CASES = Path(__file__).parent / "../../../internal/net/trust/testdata/directories.json"
+
+# It needs a new interpreter, in which no test has imported anything.
+PRINT_IMPORTS = """
+import os, sys, threading, time
+import bastion
+bastion._tls.REVIEW_INTERVAL = 3600
+client = bastion.connect(os.environ["BASTION_CELL"], certs=os.environ["BASTION_CERTS"])
+sys.addaudithook(lambda event, args: event == "import" and threading.current_thread().name == "bastion" and print(args[0]))
+bastion._tls.REVIEW_INTERVAL = 0.01
+client._driver.post(lambda: client._driver.link.hang_up("for the test"))
+time.sleep(0.02)
+client.write("/f", "")
+"""
 
 
 @needs_cell
@@ -38,6 +52,15 @@ class CredentialsTest(unittest.TestCase):
             client._driver.post(lambda: client._driver.link.hang_up("for the test"))
             eventually(lambda: readers and client.stats.reconnects)
         self.assertNotIn("bastion", readers)
+
+    def test_the_thread_that_renews_imports_nothing(self) -> None:
+        cell = Cell(self.addCleanup, "--replicas=1", "--tls")
+        program = subprocess.run([sys.executable, "-c", PRINT_IMPORTS], env=cell.env, capture_output=True, check=False, timeout=PATIENCE)
+        self.assertEqual((program.returncode, program.stdout), (0, b""), program.stderr)
+
+    def test_the_end_of_a_certificate_is_read_as_ssl_reads_it(self) -> None:
+        for text in "Jan  5 09:34:43 2018 GMT", "Feb 29 00:00:00 2028 GMT", "Jul 10 01:02:03 2050 GMT", "Dec 31 23:59:59 9999 GMT":
+            self.assertEqual(_tls._parse_time(text), ssl.cert_time_to_seconds(text))
 
     def test_directories_are_read_as_every_client_reads_them(self):
         issued, other = self.issue(), self.issue()
