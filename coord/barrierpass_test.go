@@ -71,3 +71,17 @@ func TestAPartyWhosePassWasInDoubtCountsOnce(t *testing.T) {
 	expectHeld(t, a, "a")
 	expectHeld(t, b, "b")
 }
+
+func TestAGateThatOpensAfterItsWriterGaveUpLetsTheOthersGo(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, a := cell.Context(), cell.Dial()
+	expect.That(a.Write(ctx, dir+"/gate", nil, bastion.Parents())).OK(t) // from now on, a write of it changes no listing
+	expect.That(a.Commit(ctx, bastion.OpCreateSequential(dir+"/a+", nil, bastion.Ephemeral()))).OK(t)
+	other := startWaiting(ctx, barrierOf(2, cell.Dial()), "b")
+	awaitChildren(t, cell, 4)          // with b's ticket and confirmation
+	time.Sleep(200 * time.Millisecond) // for b to fall asleep
+	last := strings.TrimPrefix(expect.That(a.List(ctx, dir)).OK(t).Names()[1], "b+")
+	expect.That(a.Write(ctx, dir+"/gate", []byte(last))).OK(t)
+	expect.Is(t, <-other, nil)
+}

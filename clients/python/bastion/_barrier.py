@@ -17,6 +17,8 @@ from .values import Entry
 _TICKET = "+"
 _CONFIRMATION = "confirmed."
 _RETRY_GAP = 0.25  # seconds for which a call that has failed leaves its ticket for the next to take over
+# A write of the gate changes no listing. So if its writer then gives up or dies, the others learn of it only by looking, this often.
+_GATE_INTERVAL = 2 * SECOND
 _PASS_TIMEOUT = 5 * SECOND  # for how long past its deadline a party may take to record that it passes. It covers a failover.
 
 
@@ -116,7 +118,9 @@ class Waiter:
         try:
             if not self._take_over_ticket(deadline):
                 retry_over_quota(lambda: self._take_ticket(deadline), deadline)
-            state = await_children(self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline))
+            state = await_children(
+                self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline), _GATE_INTERVAL
+            )
             self._start_record(state, recorded)
         except BaseException as e:
             if state:  # it was interrupted just as it passed

@@ -173,6 +173,23 @@ class CoordTest(unittest.TestCase):
         self.assertRaises(TIMED_OUT, a.wait, "a", timeout=0.2)
         self.assertRaises(TIMED_OUT, b.wait, "b", timeout=0.2)
 
+    def test_a_gate_that_opens_after_its_writer_gave_up_lets_the_others_go(self) -> None:
+        a, b = self.cell.connect(), self.cell.connect()
+        generation = a.write("/late/gate", "", parents=True)  # from now on, a write of it changes no listing
+        ticket = a.create_sequential("/late/a+", ephemeral=True).rpartition("+")[2]
+        get, asleep = bastion.Watcher.get, []
+
+        def open_gate_once_asleep(watcher: bastion.Watcher, timeout: float | None) -> bastion.Event | None:
+            asleep.append(watcher)
+            if len(asleep) == 2:  # the first event is only the present state
+                last = a.list("/late").names[1].rpartition("+")[2]
+                a.write("/late/gate", last, if_generation=generation)
+            return get(watcher, timeout)
+
+        with mock.patch.object(bastion.Watcher, "get", open_gate_once_asleep):
+            coord.Barrier(b, "/late", 2).wait("b", timeout=PATIENCE)
+        eventually(lambda: a.list("/late").names == [f"a+{ticket}", "gate"])
+
     def test_a_party_that_calls_again_at_once_changes_nothing(self) -> None:
         client = self.cell.connect()
         barrier, files = coord.Barrier(client, "/again", 2), []
