@@ -6,6 +6,7 @@ import unittest
 from bastion import State, errors
 from bastion._core import checksums, codec
 from bastion._core import messages as m
+from bastion._core.calls import Call
 from bastion._core.protocol import MILLISECOND, SECOND, Code
 from bastion._core.session import Session
 
@@ -88,6 +89,44 @@ class SessionTest(unittest.TestCase):
     def assertResults(self, *want):
         """Each is a version, or the type of an error or a reply."""
         self.assertEqual([getattr(result, "version", type(result)) for result in self.results], list(want))
+
+
+class WaitingFeeds(SessionTest):
+    def ask(self, path: str = "/", since: int = 5, *, stat_only: bool = False) -> Call:
+        return self.step(self.session.poll, m.Request(feed=m.Feed(path, since, wait=True, stat_only=stat_only)), self.results.append)
+
+    def give_page(self, request: m.Request) -> None:
+        page = m.FeedPage(5, 6)
+        page.checksum = checksums.of_page(request.feed, page)
+        self.reply(request, feed=m.FeedPages([page]))
+
+    def test_those_at_one_place_share_a_call_that_outlasts_the_first(self) -> None:
+        first, _, _ = self.ask(), self.ask(), self.ask()
+        self.step(self.session.cancel, first, errors.Unavailable("given up"))
+        self.give_page(self.sent())
+        self.assertResults(errors.Unavailable, m.Reply, m.Reply)
+
+    def test_a_call_ends_with_its_last_feed_or_its_session(self) -> None:
+        self.step(self.session.cancel, self.ask(), errors.Unavailable("given up"))
+        self.sent()
+        self.step(self.session.connected)
+        self.assertEqual(self.requests(), [])
+        self.ask()
+        self.ask()
+        self.step(self.session.abandon)
+        self.ask()
+        self.assertResults(errors.Unavailable, errors.Closed, errors.Closed, errors.Closed)
+
+    def test_those_at_different_places_share_nothing(self) -> None:
+        calls = [self.ask(), self.ask("/d"), self.ask(since=6), self.ask(stat_only=True)]
+        self.assertEqual(len(self.requests()), len(calls))
+
+    def test_none_is_given_anothers_refusal(self) -> None:
+        self.ask()
+        self.ask()
+        self.reply(self.sent(), error=m.Error(Code.PERMISSION, "not just now"))
+        self.give_page(self.sent())
+        self.assertResults(errors.PermissionDenied, m.Reply)
 
 
 class Leases(SessionTest):

@@ -26,14 +26,27 @@ type Feed struct {
 
 // NextChanges asks for the changes after a feed's revision, and moves that on. They are whole revisions, in order.
 // There may be none, even if it waits. A call that fails leaves the feed as it was. In jeopardy it waits.
+// Other feeds may be given the same Page, so it must not be changed.
 func (s *Session) NextChanges(now clock.Instant, f *Feed, wait bool, done func(Page, error)) *Call {
-	return s.AskFeed(now, &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait, Net: f.IsNet && !wait}, func(r *pb.Reply, err error) {
+	if wait {
+		s.advance(now)
+		return s.awaitChanges(f, done)
+	}
+	return s.AskFeed(now, f.request(false), f.takeReply(done))
+}
+
+func (f *Feed) request(wait bool) *pb.Feed {
+	return &pb.Feed{Path: f.Path, Since: f.Revision, StatOnly: f.StatOnly, Wait: wait, Net: f.IsNet && !wait}
+}
+
+func (f *Feed) takeReply(done func(Page, error)) func(*pb.Reply, error) {
+	return func(r *pb.Reply, err error) {
 		if err != nil {
 			done(Page{}, err)
 			return
 		}
 		done(f.Take(r.Feed.GetPages()))
-	})
+	}
 }
 
 // AskFeed sends one as it is. In jeopardy it waits.

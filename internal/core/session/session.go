@@ -83,7 +83,8 @@ type Session struct {
 	fragments fragmenter // made afresh for each connection
 	replies   replyAssembler
 	calls     callTable
-	out       *pb.ClientFrame // all but requests, for the next Flush
+	feedWaits map[Feed]*feedWait // by the place that each waits at
+	out       *pb.ClientFrame    // all but requests, for the next Flush
 }
 
 // New starts to open a session.

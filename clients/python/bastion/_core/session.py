@@ -13,6 +13,7 @@ from .. import errors
 from . import checksums, codec, messages
 from .cache import interpret
 from .calls import Call, CallTable, Phase, Result, jitter
+from .feedwaits import FeedWaits
 from .fragments import MIN_FRAGMENT, Fragmenter, ReplyAssembler
 from .lease import Leases, State, state_error
 from .listing import Progress
@@ -56,6 +57,7 @@ class Session:
         self.leases = Leases(now)
         self.monitor = Monitor(has_spare_socket)
         self._calls = CallTable(self.leases, rand)
+        self._feed_waits = FeedWaits(self._calls)
         self.reader = Reader(self.leases, self._calls, cache_bytes, rand)
         self._rand, self._notify = rand, notify
         self._first_connected = NEVER
@@ -280,7 +282,7 @@ class Session:
     def poll(self, request: messages.Request, done: Callable[[Result], None]) -> Call:
         """Send a Feed, or the Read of a file that a page lacked. In jeopardy it waits."""
         if request.feed and request.feed.wait:  # any number may be held, and must not delay the others
-            return self._calls.submit(Call(request, done, may_block=True))
+            return self._feed_waits.join(request.feed, done)
         return self._calls.submit(Call(request, done, self._calls.polls))
 
     def fetch(self, read: messages.Read, done: OnAnswer, progress: Progress | None = None) -> Call:
