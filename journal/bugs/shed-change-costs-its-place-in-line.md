@@ -28,6 +28,9 @@ It bounds what each principal sends ahead of another's backlog, and checks that 
 Until a principal has met a full window, the test counts only while both have something queued, because the queue keeps no account of an empty flow.
 Counting across the waiting one's gaps too failed 8 of 2,000 seeds. In the five that were traced the line was empty, and all of its changes, with timeouts of 300 ms, were shed before its turn came.
 
+That test caught 6 of 12 mutants of the line. `largeline_test.go` catches five more: a place that never expires, expires at once, or is kept by small changes; a turn of only one change; and a principal over its pace that stays first.
+Neither notices a batch that goes on after the end of a turn.
+
 With the real programs, 20 writes that began in the ten seconds with the slow spell were shed, and all 166 that were answered from then on succeeded.
 
 ## Cost
