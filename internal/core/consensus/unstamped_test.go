@@ -352,6 +352,15 @@ func TestKnownIssuePowerCutBeforeTheRaiseNeedsAVouch(t *testing.T) {
 	knownbug.Expect(t, c.checkServes)
 }
 
+// The empty disks look just like former members', beside three that are old.
+func TestKnownIssuePowerCutWithTwoEmptyDisksNeedsAVouch(t *testing.T) {
+	c, _, rest := servingCell(t, 5, leavingEmptyDisks)
+	c.cutPower(c.replicas...)
+	rest[0].restartWith(image{})
+	rest[1].restartWith(image{})
+	knownbug.Expect(t, c.checkServes)
+}
+
 // Its image sees just what a cell of one does that is upgraded after a reboot, which must need no person.
 func TestKnownIssueSoleVotersImageFromBeforeTheRaiseElectsItself(t *testing.T) {
 	c, first, _ := servingCell(t, 1, atVersionThree)
