@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -413,4 +414,76 @@ func TestAnImportWhoseFilesGrowAndShrinkDoesNotStopHalfwayAtItsQuota(t *testing.
 	if _, err := e.Import(s.ctx, s.alice, "/team", o, quiet); err != nil {
 		t.Errorf("with room for the result it gave %v", err)
 	}
+}
+
+func TestAShrunkenFileOfAnothersDoesNotTakeTheRoomThatAnImportMade(t *testing.T) {
+	s := newSite(t)
+	filler := func(n int) string { return strings.Repeat("x", n) }
+	s.do(bastion.OpMkdir("/team"), bastion.OpSetACL("/team", bastion.ACL{Read: "*", Write: "team"}), write("/team/a", filler(700)))
+	s.do(write("/from/a", filler(600)), write("/from/b", ""), write("/from/c", filler(600)))
+	must(s.alice.Commit(s.ctx, write("/team/b", filler(1000))))
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Bytes: 1000}))
+	before := s.read("/team")
+	o := Options{Overwrite: true, IgnoreACLs: true}
+	if _, err := s.export("/from").Import(s.ctx, s.alice, "/team", o, quiet); err != nil {
+		t.Fatal(err)
+	}
+	s.checkNodes("/team", s.read("/from"), before, o, true)
+}
+
+// stopAfterNote leaves an import to /app that has made its note and the team's /app/q, and not its item.
+func (s site) stopAfterNote() (note string) {
+	for _, queue := range []string{"/from/q", "/app/q"} {
+		s.do(bastion.OpMkdir(path.Dir(queue)), bastion.OpMkdir(queue), bastion.OpSetACL(queue, bastion.ACL{Read: "team", Write: "team"}))
+	}
+	s.do(bastion.OpCreateSequential("/from/q/item-", nil))
+	left := 1
+	refusal, failure := s.stepThrough(s.admin, s.export("/from"), "/app", Options{}, func() bool { left--; return left >= 0 })
+	if !errors.Is(failure, errKilled) {
+		s.Fatal(refusal, failure)
+	}
+	note = "/app/" + noteName("/app")
+	must(s.admin.Fetch(s.ctx, note))
+	return note
+}
+
+func TestAnImportWithNoItemsLeavesAnothersNote(t *testing.T) {
+	s := newSite(t)
+	note := s.stopAfterNote()
+	s.do(write("/other/z", "z"))
+	must(s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet))
+	if _, err := s.admin.Fetch(s.ctx, note); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueImportOfOtherItemsDeletesANoteThatCountsNone(t *testing.T) {
+	s := newSite(t)
+	note := s.stopAfterNote()
+	s.do(bastion.OpCreateSequential("/other/job-", nil, bastion.Parents()))
+	_, err := s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet)
+	t.Log("the other import gave", err)
+	_, err = s.admin.Fetch(s.ctx, note)
+	knownbug.Expect(t, func() error { return err })
+}
+
+func TestKnownIssueTenantsImportPassesANoteThatItMayNotRead(t *testing.T) {
+	s := newSite(t)
+	s.stopAfterNote()
+	_, err := s.export("/from/q").Import(s.ctx, s.alice, "/app/q", Options{}, quiet)
+	t.Log("the tenant's import gave", err)
+	finished := s.read("/app/q")
+	delete(finished, "")
+	for item := range finished {
+		s.do(bastion.OpDelete("/app/q" + item))
+	}
+	_, err = s.export("/from").Import(s.ctx, s.admin, "/app", Options{}, quiet)
+	t.Log("the repeat gave", err)
+	isBack := len(finished) > 0 && len(s.read("/app/q")) > 1
+	knownbug.Expect(t, func() error {
+		if isBack {
+			return errors.New("the finished item is back")
+		}
+		return nil
+	})
 }

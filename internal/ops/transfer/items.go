@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion"
@@ -89,6 +90,9 @@ func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 	}
 	ip.noteGeneration = &note.Generation
 	if note.Data == firstNote {
+		if !slices.ContainsFunc(nodes, func(l line) bool { return l.isItem }) {
+			ip.note = "" // it is another export's, so finish must leave it
+		}
 		return ip, p.checkNoneFinished(nodes)
 	}
 	earlier := tally{paths: sha256.New()}

@@ -38,7 +38,7 @@ type planned struct {
 type planner struct {
 	*Destination
 	Options
-	nodes   map[string]*planned // the directories and lists that have been looked at, and the files that are put early
+	nodes   map[string]*planned // the directories and lists that have been looked at, and the files that are put early or late
 	batches []*Batch
 }
 
@@ -80,7 +80,11 @@ func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
 	if err := putEach(nodes, p.putIfItMakesRoom); err != nil {
 		return nil, err
 	}
+	postponed := p.postponeOthersShrinking(nodes)
 	if err := putEach(nodes, items.put); err != nil {
+		return nil, err
+	}
+	if err := putEach(postponed, p.putPostponed); err != nil {
 		return nil, err
 	}
 	if err := p.putLists(lists, items.put); err != nil {
@@ -101,11 +105,7 @@ func putEach(lines []line, put func(line) error) error {
 
 // putIfItMakesRoom shrinks a file of the importer's own before any other needs that part of its quota.
 func (p *planner) putIfItMakesRoom(l line) error {
-	if p.tenant == nil || p.tenant.Quota.Bytes == 0 || path.Base(l.Path) == noteName(p.Root) {
-		return nil
-	}
-	old := p.at(l.Path)
-	if old == nil || p.isAnothers(old) || len(l.contents()) >= len(old.contents) {
+	if !p.shrinksUnderQuota(l) || p.isAnothers(p.at(l.Path)) {
 		return nil
 	}
 	if err := p.put(l); err != nil {
@@ -114,6 +114,32 @@ func (p *planner) putIfItMakesRoom(l line) error {
 	p.batches[len(p.batches)-1].goesAlone = true
 	p.nodes[l.Path] = &planned{contents: l.contents(), acl: l.ACL} // so that it is not put again
 	return nil
+}
+
+// shrinksUnderQuota reports whether an importer that has a quota of bytes is to shrink the file.
+func (p *planner) shrinksUnderQuota(l line) bool {
+	if p.tenant == nil || p.tenant.Quota.Bytes == 0 || path.Base(l.Path) == noteName(p.Root) {
+		return false
+	}
+	old := p.at(l.Path)
+	return old != nil && len(l.contents()) < len(old.contents)
+}
+
+// postponeOthersShrinking returns the files of others that shrink, and makes put pass over them.
+// Such a file needs no room, but takes any that there is: see charge.
+func (p *planner) postponeOthersShrinking(nodes []line) (postponed []line) {
+	for _, l := range nodes {
+		if p.shrinksUnderQuota(l) && p.isAnothers(p.at(l.Path)) {
+			p.nodes[l.Path] = &planned{contents: l.contents(), acl: l.ACL}
+			postponed = append(postponed, l)
+		}
+	}
+	return postponed
+}
+
+func (p *planner) putPostponed(l line) error {
+	delete(p.nodes, l.Path)
+	return p.put(l)
 }
 
 func (l *line) isList() bool { return !l.Dir && name.IsWithin(l.Path, bastion.ListDir) }

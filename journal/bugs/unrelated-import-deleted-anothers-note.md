@@ -1,0 +1,15 @@
+# An unrelated import deleted the note of an unfinished one
+
+**Found by** an independent test of [the fix for runs from another root](import-from-another-root-revived-items.md).
+
+**How it showed.** An import to `/app` was killed between its note and its first item. An export with no items was imported there, and the note went. An import to `/app/q` then passed, and the repeat of the first brought back its finished items.
+
+**Cause.** A note that counts no items is the same for every export, so any run with that root took it for its own.
+
+**Fix.** An export with no items leaves it.
+
+**Test.** `TestAnImportWithNoItemsLeavesAnothersNote`.
+
+**Cost.** If every item is taken out of an export before its repeat, the note must be deleted by hand.
+
+**Still open** (`TestKnownIssueImportOfOtherItemsDeletesANoteThatCountsNone`). An export with other items still takes such a note. The note would have to name its export, which is not built.
