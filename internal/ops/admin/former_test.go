@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"strings"
@@ -61,6 +62,23 @@ func TestOldCellHaltsBesideARestorationAtOtherAddresses(t *testing.T) {
 
 func TestOldCellHaltsAtAnAddressThatItsRestorationKept(t *testing.T) {
 	t.Parallel()
+	wantHaltAtAKeptAddress(t, func(context.Context, []replica.Member) {})
+}
+
+func TestOldCellHaltsAtAnAddressThatItsRestorationKeptAndThenLeft(t *testing.T) {
+	t.Parallel()
+	wantHaltAtAKeptAddress(t, func(ctx context.Context, members []replica.Member) {
+		d := replica.Member{Name: "d", Addr: testcell.PortsFor(t).Addr(0)}
+		cfg := replica.Config{Cell: "restored", Name: d.Name, Members: append(members[:2:2], d), Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+		r, err := replica.Start(cfg)
+		must(t, err)
+		t.Cleanup(func() { must(t, r.Close()) })
+		must(t, Cell{Addrs: members[0].Addr + "," + members[1].Addr}.ReplaceMember(ctx, "c", d.Name, d.Addr))
+	})
+}
+
+// wantHaltAtAKeptAddress restores a cell of one as three, stops the member that has its address, and starts it again there.
+func wantHaltAtAKeptAddress(t *testing.T, meanwhile func(context.Context, []replica.Member)) {
 	ctx, backup, ports := withLongTimeout(t), filepath.Join(t.TempDir(), "backup"), testcell.PortsFor(t)
 	old, err := testcell.Start(1, replica.Config{})
 	must(t, err)
@@ -82,7 +100,9 @@ func TestOldCellHaltsAtAnAddressThatItsRestorationKept(t *testing.T) {
 		for r.Ready() != nil && clock.Sleep(ctx, 10*time.Millisecond) {
 		}
 	}
-	must(t, errors.Join(ctx.Err(), restored[2].Close(), old.Restart(0)))
+	must(t, errors.Join(ctx.Err(), restored[2].Close()))
+	meanwhile(ctx, members)
+	must(t, old.Restart(0))
 	for err := error(nil); err == nil || !strings.Contains(err.Error(), `restored as "restored"`); err = old.Replicas[0].Ready() {
 		if !clock.Sleep(ctx, 10*time.Millisecond) {
 			t.Fatalf("the old cell has not halted: %v", err)
@@ -195,7 +215,7 @@ func TestSecondRestoreKeepsTheFirstCellsAddresses(t *testing.T) {
 		must(t, err)
 		cfg.FormerAddrs = nil
 	}
-	if addrs, err := storage.ReadFormerAddrs(cfg.Dir, storage.Options{}); strings.Join(addrs, ",") != "127.0.0.1:1" {
+	if addrs, err := storage.ReadFormerAddrs(cfg.Dir, storage.Options{}); strings.Join(addrs, ",") != "127.0.0.1:1,"+cell.Replicas[0].Addr() {
 		t.Errorf("it calls %v (%v)", addrs, err)
 	}
 }

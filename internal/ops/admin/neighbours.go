@@ -51,8 +51,8 @@ func checkNeighbours(cells map[string]string, incarnation uint64) error {
 }
 
 // formerAddrs returns where the backup's members were, and those of the cells
-// that its neighbours replaced, but for the addresses that newCell keeps.
-func formerAddrs(backup Summary, neighbours map[string]string, newCell replica.Config) (addrs []string) {
+// that its neighbours replaced. Those that the new cell keeps are among them, since it may yet leave them.
+func formerAddrs(backup Summary, neighbours map[string]string) (addrs []string) {
 	for _, m := range backup.members() {
 		addrs = append(addrs, m.Addr)
 	}
@@ -61,7 +61,7 @@ func formerAddrs(backup Summary, neighbours map[string]string, newCell replica.C
 		addrs = append(addrs, earlier...)
 	}
 	slices.Sort(addrs)
-	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return hasMemberAt(newCell, addr) })
+	return slices.Compact(addrs)
 }
 
 // stem returns what the names prod, prod2 and prod.3 have in common.

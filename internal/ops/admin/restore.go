@@ -63,7 +63,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 			return summary, err
 		}
 		cfg.Ancestors = address.WithIncarnation(summary.Lineage(), how.Incarnation)
-		cfg.FormerAddrs = formerAddrs(summary, earlier, cfg)
+		cfg.FormerAddrs = formerAddrs(summary, earlier)
 	}
 	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)

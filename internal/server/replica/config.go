@@ -35,7 +35,7 @@ type Config struct {
 	RequireProof bool
 	// Ancestors is used only by FoundWith: the lineage of the backup that is being restored.
 	Ancestors []uint64
-	// FormerAddrs, likewise, is where that backup's members were, unless a member of this cell is there.
+	// FormerAddrs, likewise, is where that backup's members were.
 	FormerAddrs []string
 	Dir         string
 	Listen      string // by default, this member's address

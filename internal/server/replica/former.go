@@ -1,6 +1,6 @@
 package replica
 
-// A restored cell calls those addresses of the old cell that it has not kept, so that an old replica
+// A restored cell calls those addresses of the old cell at which it has no member running, so that an old replica
 // which returns there meets it, and halts: see superseded.go.
 
 import (
@@ -30,7 +30,9 @@ func (r *Replica) callFormerAddrs() {
 		r.cfg.Logger.Error("cannot read the addresses of the cell that this one was restored from", "error", err)
 	}
 	for _, addr := range addrs {
-		r.running.Go(func() { r.keepCalling(addr, restoredAt) })
+		if addr != r.cfg.self().Addr {
+			r.running.Go(func() { r.keepCalling(addr, restoredAt) })
+		}
 	}
 }
 
@@ -42,13 +44,16 @@ func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
 		if own.NoMaster { // the restore may yet be given up
 			continue
 		}
+		if r.peers.control.IsConnectedTo(addr) {
+			continue
+		}
 		other, err := r.showLineage(addr, own)
 		isOldCell := other.GetCellId() != 0 && address.Supersedes(own, other)
 		if isOldCell && !wasOldCell { // one of an earlier release does not halt
 			r.cfg.Logger.Error("the cell that this one was restored from is running: stop it for good", "addr", addr)
 		}
 		wasOldCell = isOldCell
-		isOtherCell := other.GetCellId() != 0 && !isOldCell
+		isOtherCell := other.GetCellId() != 0 && other.GetCellId() != own.CellId && !isOldCell
 		refusal, _ := errors.AsType[*pb.Error](err)
 		isStranger := isOtherCell || refusal.GetCode() == pb.Code_PERMISSION || errors.Is(err, wire.ErrMalformed)
 		if isStranger || time.Since(restoredAt) > oldCellLifetime {
