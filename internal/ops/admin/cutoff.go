@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -33,6 +34,31 @@ func (c Cell) cutOffProxies(ctx context.Context, status bastion.Status) (cutOff 
 		}
 	}
 	return cutOff
+}
+
+// moveUpCutOffProxies puts them before the last replica, in a roll of every replica. Only the replicas'
+// memories have them, so a roll that stopped at one after that would succeed without it when repeated.
+func (roll *Roll) moveUpCutOffProxies(status bastion.Status) {
+	if len(status.Replicas) == 1 && status.Version < node.HistoryVersion {
+		return // a new proxy would not serve until the replica had been upgraded
+	}
+	last := 0
+	for _, r := range status.Replicas {
+		turn := slices.Index(roll.Servers, Server{RoleReplica, r.Name, r.Addr})
+		if turn < 0 {
+			return
+		}
+		last = max(last, turn)
+	}
+	var cutOff, rest []Server
+	for _, s := range roll.Servers[last:] {
+		if seen, isKnown := roll.processes[s.Name]; s.Role == RoleProxy && isKnown && seen == (process{}) {
+			cutOff = append(cutOff, s)
+		} else {
+			rest = append(rest, s)
+		}
+	}
+	roll.Servers = slices.Concat(roll.Servers[:last], cutOff, rest)
 }
 
 // greet returns the answer at each address, or nil if that is not from a server of the cell.

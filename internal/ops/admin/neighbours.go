@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
@@ -43,7 +45,7 @@ func neighbours(cfg replica.Config, backupsCell string) (map[string]string, erro
 // It passes over a directory that is damaged or in use.
 func checkNeighbours(cells map[string]string, incarnation uint64) error {
 	for _, dir := range slices.Sorted(maps.Keys(cells)) {
-		if used := incarnationOf(dir); used >= incarnation {
+		if used := readStoredCell(dir).incarnation; used >= incarnation {
 			return fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, cells[dir], used)
 		}
 	}
@@ -67,14 +69,26 @@ func formerAddrs(backup Summary, neighbours map[string]string) (addrs []string) 
 // stem returns what the names prod, prod2 and prod.3 have in common.
 func stem(cell string) string { return strings.TrimRight(cell, ".-_0123456789") }
 
-// incarnationOf returns that of a stopped replica's directory, or zero if it cannot be read.
-func incarnationOf(dir string) uint64 {
+// A storedCell is what a stopped replica's directory says of its cell.
+type storedCell struct {
+	id          uint64 // zero if its founders never met
+	incarnation uint64
+	position    *pb.PeerPosition // not nil if there is an id
+}
+
+// readStoredCell leaves zero whatever cannot be read.
+func readStoredCell(dir string) (cell storedCell) {
 	source, err := storage.OpenSalvage(dir, storage.Options{})
 	if err != nil {
-		return 0
+		return cell
 	}
 	defer source.Close()
 	st, enough := state.New(), errors.New("the first record has the revision")
 	_ = source.Store.Scan(func(key, value []byte) error { return errors.Join(st.Restore(key, value), enough) })
-	return state.Incarnation(st.Revision())
+	cell.incarnation = state.Incarnation(st.Revision())
+	cell.position = &pb.PeerPosition{}
+	if at, err := consensus.ParsePosition(source.Store.Data); err == nil && cell.position.UnmarshalVT(source.Store.Data) == nil {
+		cell.id = at.Cell()
+	}
+	return cell
 }

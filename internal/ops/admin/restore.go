@@ -62,19 +62,36 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 		if err := checkStopped(summary, cfg, how); err != nil { // mutant:R1-stopped
 			return summary, err
 		}
-		cfg.Ancestors = address.WithIncarnation(summary.Lineage(), how.Incarnation)
+		lineage := summary.Lineage()
+		if cells := withoutAncestors(earlier, summary, st.Version()); len(cells) > 0 {
+			ids, err := restoredFrom(io.NewSectionReader(f, 0, size), cells)
+			if err != nil {
+				return summary, err
+			}
+			lineage = append(lineage, ids...)
+			// The state is loaded again, so that two are never held at once.
+			if _, st, err = loadAs(io.NewSectionReader(f, 0, size), how.Incarnation); err != nil {
+				return summary, err
+			}
+		}
+		cfg.Ancestors = address.WithIncarnation(lineage, how.Incarnation)
 		cfg.FormerAddrs = formerAddrs(summary, earlier)
 	}
 	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
-	return summary, replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {
+	return summary, found(cfg, st, progress.count("writing", io.NewSectionReader(f, 0, size), size))
+}
+
+// found writes a state to cfg.Dir, with the contents from its backup.
+func found(cfg replica.Config, st *state.State, backup io.Reader) error {
+	return replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {
 		for r := range st.TakeChanges().Records() {
 			if err := add(r); err != nil {
 				return err
 			}
 		}
 		// Contents were only checked the first time, and need never all be in memory.
-		_, err := read(progress.count("writing", io.NewSectionReader(f, 0, size), size), func(key, value []byte) error {
+		_, err := read(backup, func(key, value []byte) error {
 			if !st.Contents.HasRecord(key) {
 				return nil
 			}

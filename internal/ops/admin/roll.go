@@ -78,6 +78,7 @@ func (roll *Roll) plan(status bastion.Status, proxyAddrs, targets []string) (err
 	}
 	leading, err := planRoll(status, proxyAddrs, targets[:slices.Index(targets, "proxies")+1])
 	roll.trailing = len(roll.Servers) - len(leading)
+	roll.moveUpCutOffProxies(status)
 	return err
 }
 
@@ -146,19 +147,21 @@ func (c Cell) AwaitReturn(ctx context.Context, roll Roll, s Server) error {
 			lastAway = time.Now()
 			return err
 		}
-		if s.Role == RoleReplica && roll.after(s).Name == status.Master && time.Since(lastAway) < settleTime {
+		if roll.isBeforeMaster(status, s) && time.Since(lastAway) < settleTime {
 			return notYet("%s has only just returned", s.Name)
 		}
 		return roll.advance(status, s)
 	})
 }
 
-// after returns the server whose turn is next, if any.
-func (roll Roll) after(s Server) Server {
-	if next := slices.Index(roll.Servers, s) + 1; next < len(roll.Servers) {
-		return roll.Servers[next]
+// isBeforeMaster reports whether a server is a replica, and the next replica to have its turn is the master.
+func (roll Roll) isBeforeMaster(status bastion.Status, s Server) bool {
+	for _, next := range roll.Servers[slices.Index(roll.Servers, s)+1:] {
+		if next.Role == RoleReplica {
+			return s.Role == RoleReplica && next.Name == status.Master
+		}
 	}
-	return Server{}
+	return false
 }
 
 // advance fails unless the roll may go on from a server whose command has ended.

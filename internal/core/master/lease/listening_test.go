@@ -125,3 +125,14 @@ func TestKeepAliveDuringABreakDoesNotEndIt(t *testing.T) {
 		t.Error("a lease that the client may never hear of would earn no grace period")
 	}
 }
+
+// What was sent during a pause waits in sockets, where nothing times it.
+func TestSessionWithNoGraceIsKeptWhileTheBacklogOfAPauseIsRead(t *testing.T) {
+	s := newSweeper()
+	sess := s.open(6*time.Second, NoGrace)
+	s.run(3 * time.Second)
+	s.pause(20 * time.Second)
+	if s.run(5 * time.Second); s.expired[sess.Token] {
+		t.Error("it ended with only 5 s in which to read what was sent in 20 s")
+	}
+}

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/replica"
+)
+
+func TestRestoreSupersedesOnlyAnUnrecordedRestorationOfItsBackup(t *testing.T) {
+	backup := filepath.Join("testdata", "b30bd03c.backup")
+	// The fixture has the first state of b30bd03c's own restoration of the backup.
+	refound := func(cfg replica.Config) {
+		saved, err := os.ReadFile(filepath.Join("testdata", "b30bd03c-restored.backup"))
+		must(t, err)
+		var original pb.PeerPosition
+		must(t, replica.FoundWith(cfg, lastUnrecordedVersion, func(add func(state.Record) error) error {
+			from, err := read(bytes.NewReader(saved), func(key, value []byte) error {
+				return add(state.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			})
+			return errors.Join(err, original.UnmarshalVT(from.position))
+		}))
+		if readStoredCell(cfg.Dir).position.Founding.ConfigHash != original.Founding.ConfigHash {
+			t.Fatal("the cell is not founded as b30bd03c founded it")
+		}
+	}
+	for name, prepare := range map[string]func(replica.Config){
+		"restoration": refound,
+		"rehearsal": func(cfg replica.Config) {
+			_, err := Restore(backup, Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+			must(t, err)
+		},
+		"stranger": func(cfg replica.Config) {
+			other, err := os.ReadFile(filepath.Join("testdata", "ea71ce9.backup"))
+			must(t, err)
+			_, st, err := loadAs(bytes.NewReader(other), 1)
+			must(t, err)
+			must(t, found(cfg, st, bytes.NewReader(other)))
+		},
+	} {
+		root := t.TempDir()
+		config := func(cell string) replica.Config {
+			members := []replica.Member{{Name: "r1", Addr: "127.0.0.1:1"}}
+			return replica.Config{Cell: cell, Name: "r1", Members: members, Dir: filepath.Join(root, cell), Logger: slog.New(slog.DiscardHandler)}
+		}
+		prepare(config("old.1"))
+		_, err := Restore(backup, Restoration{Incarnation: 2}, config("old.2"), nil)
+		must(t, err)
+		earlier, later := readStoredCell(config("old.1").Dir), readStoredCell(config("old.2").Dir)
+		if got := slices.Contains(later.position.Ancestors, earlier.id); got != (name == "restoration") {
+			t.Errorf("the %s is among the ancestors: %v", name, got)
+		}
+	}
+}
