@@ -134,7 +134,10 @@ func QuarantinedCopies(path string, opts Options) ([]string, error) {
 func anyName(string) bool { return true }
 
 // size returns the bytes in those of the folder's files and folders that count. Files may vanish meanwhile.
-func (f folder) size(counts func(name string) bool) (total int64, err error) {
+func (f folder) size(counts func(name string) bool) (int64, error) { return f.roundedSize(1, counts) }
+
+// roundedSize is size, with each file rounded up to a multiple of unit.
+func (f folder) roundedSize(unit int64, counts func(name string) bool) (total int64, err error) {
 	names, err := f.list()
 	if err != nil {
 		return 0, err
@@ -149,9 +152,9 @@ func (f folder) size(counts func(name string) bool) (total int64, err error) {
 		} else if err != nil {
 			return 0, err
 		}
-		size := info.Size()
+		size := (info.Size() + unit - 1) / unit * unit
 		if info.IsDir() {
-			if size, err = f.sub(name).size(anyName); err != nil {
+			if size, err = f.sub(name).roundedSize(unit, anyName); err != nil {
 				return 0, err
 			}
 		}

@@ -42,6 +42,9 @@ func (s Space) reserve() int64 { return s.Capacity / 4 }
 // unlimited stands for a disk whose size cannot be known.
 const unlimited = math.MaxInt64 / 4
 
+// diskBlock is the unit in which file systems usually give room. The rest of a file's last block is not free, so it counts as ours.
+const diskBlock = 4 << 10
+
 // A SpaceMeter measures a data directory's disk. It may be used beside the Dir, by one goroutine at a time.
 type SpaceMeter struct {
 	root folder
@@ -56,7 +59,7 @@ func (d *Dir) NewSpaceMeter() *SpaceMeter { return &SpaceMeter{root: d.root} }
 
 // Measure looks at the size of every file in the Log and the Store.
 func (m *SpaceMeter) Measure() (Space, error) {
-	own, err := m.root.size(isReplicaData)
+	own, err := m.root.roundedSize(diskBlock, isReplicaData)
 	if err != nil {
 		return Space{}, err
 	}

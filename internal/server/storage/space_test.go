@@ -309,6 +309,22 @@ func TestCapacityLeavesOutWhatIsSetAside(t *testing.T) {
 	}
 }
 
+func TestSmallFilesDoNotLowerTheCapacity(t *testing.T) {
+	const total, files = 8 << 20, 100
+	mem := vfs.NewMem()
+	d := openFormatted(testOptions(mem))
+	defer d.Close()
+	mem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: total / 2, TotalBytes: total})
+	before := must(d.NewSpaceMeter().Measure())
+	for i := range files {
+		check(d.root.sub(logName).write(fmt.Sprint("small", i), []byte("x")))
+	}
+	mem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: total/2 - files*4096, TotalBytes: total})
+	if after := must(d.NewSpaceMeter().Measure()); after.Capacity != before.Capacity {
+		t.Errorf("it went from %+v to %+v", before, after)
+	}
+}
+
 func (s *smallStore) reopen() {
 	check(errors.Join(s.Sync(), s.Close()))
 	s.Store = must(s.dir.OpenStore(0))
