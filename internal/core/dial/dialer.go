@@ -135,7 +135,6 @@ type effort struct {
 	stalls     int           // handshakes that have been silent for a turn
 	givenUp    int           // attempts that were closed for the sake of their sockets
 	hasProbed  bool
-	isHurried  bool          // no connection has been begun since a Hurry
 	useless    int           // handshakes that have ended, and come to nothing
 	pauseUntil clock.Instant // no connection is begun before then
 	awaited    string        // the name whose look-up ends that pause, if any

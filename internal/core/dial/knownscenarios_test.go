@@ -64,3 +64,29 @@ func TestKnownIssueClientLeavesAZoneWhoseProxiesAreSlow(t *testing.T) {
 		fault p0 p3 p6 p9 p12 well greet=2
 		served 5 p0 p3 p6 p9 p12`)
 }
+
+// The search began 3.5 s into its 5.
+func TestKnownIssueLateSearchAmongManyHungServersTakesOverFiveSeconds(t *testing.T) {
+	expectToFail(t, `proxies 12
+		when search-late
+		fault p[0-9] r* hung
+		served 1.5`)
+}
+
+// The only server that runs cannot be reached for the first 2.5 s of the search.
+func TestKnownIssueSearchIsSlowToFindAServerThatReturnsAmongManyHungOnes(t *testing.T) {
+	s := parseScenario(`proxies 10
+		pinned
+		when search-late
+		fault p9 well outage=drops
+		fault * hung outage=drops
+		served 5`)
+	knownbug.Expect(t, func() error {
+		for seed := range uint64(50) {
+			if err := s.check(play(t, s, seconds("2.5"), seed)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -209,9 +209,6 @@ func (d *Dialer) tryBest(now clock.Instant) {
 	case a != nil:
 		d.greet(now, a)
 	case !e.isDue(now, e.nextConnectAt()):
-	case e.isHurried && !best.isAwake:
-		d.probeFurther(now)
-		d.tryBest(now)
 	case d.mayConnect():
 		d.lookUpOrConnect(now, best)
 	case d.hasWaitedEnough(now) && !best.hasHadTurn:
@@ -264,7 +261,6 @@ func (d *Dialer) connect(now clock.Instant, p *endpoint) {
 	p.dueAt = now.Add(redialAfter)
 	p.isWanted = false
 	p.isAwake = false
-	e.isHurried = false
 	d.ask(Action{Verb: Connect, Attempt: d.lastID, Addr: p.addrToDial()})
 }
 

@@ -20,7 +20,7 @@ func (d *Dialer) probeOthers(now clock.Instant, latest *attempt) {
 		return
 	}
 	e.hasProbed = true
-	others := d.untriedMembersFirst()
+	others := slices.Concat(d.untried(func(p *endpoint) bool { return p.isMember }), d.untried(func(p *endpoint) bool { return !p.isMember }))
 	if greeted+len(others) > quickHandshakes+1 { // or else all will soon have been greeted
 		d.probe(now, others[:min(len(others), maxProbes)], turn+latest.distance())
 	}
@@ -35,25 +35,7 @@ func (d *Dialer) Hurry(now clock.Instant) {
 	if len(others) > 1 {
 		d.probe(now, others[:min(len(others), quickHandshakes)], turn)
 		d.effort.pauseUntil = max(d.effort.pauseUntil, now.Add(stagger))
-		d.effort.isHurried = true
 	}
-}
-
-// probeFurther follows a Hurry whose probes have found no server. It does now what probeOthers would have done two turns later.
-func (d *Dialer) probeFurther(now clock.Instant) {
-	e := d.effort
-	e.isHurried = false
-	others := d.untriedMembersFirst()
-	if e.hasProbed || len(others) == 0 || !d.mayProbe() {
-		return
-	}
-	e.hasProbed = true
-	d.probe(now, others[:min(len(others), maxProbes)], 2*turn) // as for the farthest server, since no distance is known yet
-	e.pauseUntil = now.Add(stagger)
-}
-
-func (d *Dialer) untriedMembersFirst() []*endpoint {
-	return slices.Concat(d.untried(func(p *endpoint) bool { return p.isMember }), d.untried(func(p *endpoint) bool { return !p.isMember }))
 }
 
 // untried returns those of some servers of which nothing is known, the best first.
@@ -70,11 +52,9 @@ func (d *Dialer) untried(suits func(*endpoint) bool) (found []*endpoint) {
 	return found
 }
 
-// mayProbe reports whether the process has sockets to spare. If it is using many, handshakes need them more.
-func (d *Dialer) mayProbe() bool { return d.caller.MayHaveMore == nil || d.caller.MayHaveMore(1) }
-
+// probe takes no socket from a process that is using many, since handshakes need them more.
 func (d *Dialer) probe(now clock.Instant, servers []*endpoint, timeout time.Duration) {
-	if !d.mayProbe() {
+	if d.caller.MayHaveMore != nil && !d.caller.MayHaveMore(1) {
 		return
 	}
 	for _, p := range servers {

@@ -99,7 +99,6 @@ class Effort:
         self.quick_wait = TURN  # between the first handshakes. It is less for a session with a short lease.
         self.crowd_wait = 0  # between handshakes, once servers have shown that they have too many
         self._has_probed = False
-        self._is_hurried = False  # no connection has been begun since a call of hurry
         self._stalls = 0  # handshakes that have been silent for a turn
 
     def is_due(self, now: int, at: int) -> bool:
@@ -173,11 +172,7 @@ class Effort:
         if queued := self.in_stage(Stage.QUEUED, best.server):
             self.greet(now, queued[0])
         elif self.is_due(now, max([self.pause_until, *(a.since + STAGGER for a in self.in_stage(Stage.CONNECTING))])):
-            if self._is_hurried and not best.is_awake:
-                self._probe_further(now)
-                self.try_best(now)
-            else:
-                self._look_up_or_connect(now, best)
+            self._look_up_or_connect(now, best)
 
     def _look_up_or_connect(self, now: int, p: Endpoint) -> None:
         if self.looks_up and has_name(p.address):
@@ -208,7 +203,6 @@ class Effort:
         a = Attempt(p.server, p.address_to_dial(), now, now + timeout)
         self.attempts.append(a)
         self.is_fresh = False
-        self._is_hurried = False
         p.tried_at = now
         p.due_at = now + REDIAL_AFTER
         p.is_wanted = p.is_awake = False
@@ -252,16 +246,6 @@ class Effort:
         if len(others := self._untried()) > 1:
             self._probe(now, others[:QUICK_HANDSHAKES], TURN)
             self.pause_until = max(self.pause_until, now + STAGGER)
-            self._is_hurried = True
-
-    def _probe_further(self, now: int) -> None:
-        """Do now what _probe_others would have done two turns later, since the best few have not answered."""
-        self._is_hurried = False
-        others = sorted(self._untried(), key=lambda p: not p.is_member)
-        if others and not self._has_probed:
-            self._has_probed = True
-            self._probe(now, others[:MAX_PROBES], 2 * TURN)  # as for the farthest server, since no distance is known yet
-            self.pause_until = now + STAGGER
 
     def _untried(self) -> list[Endpoint]:
         being_tried = {server for a in self.attempts for server in (a.server, a.remote)}
