@@ -15,7 +15,7 @@ The slowest write waited another 14.5 s in Go and 11.5 s in Python, against 0.6 
 Keeping the later probes as well as the early ones may mend both. There was no time to try that.
 
 **An older case, also open.** The same test cut the clients off for 6.6 s instead. With or without the fix, writes then waited up to 19 s more.
-In a run after the fix was undone, two of twenty writes failed, with a timeout of 35 s.
+In a run after the fix was undone, two of twenty Python clients lost their sessions, and their writes ended in `UnknownOutcome`.
 In the scenario runner, 24 of 50 seeds take over 5 s after a cut of 2.5 s, as do 12 of 50 if the good proxy hangs for that long. After the cut, the slow seeds that were examined had made only their first four probes.
 
 **Tests**, expected to fail: `TestKnownIssueLateSearchAmongManyHungServersTakesOverFiveSeconds` and `TestKnownIssueSearchIsSlowToFindAServerThatReturnsAmongManyHungOnes`.
