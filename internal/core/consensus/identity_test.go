@@ -300,8 +300,12 @@ func TestHalvesOfDifferentCellsDoNotStart(t *testing.T) {
 
 // The cell grew under a release that had no limit, so only --members tells of its size.
 func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
+	withEachUnstampedLog(t, testDisksRolledBackToASmallerCellDoNotTakeOver)
+}
+
+func testDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T, founding func(*cell)) {
 	for _, size := range []int{1, 2, 3} {
-		c, master, _ := servingCell(t, size, neverStamping)
+		c, master, _ := servingCell(t, size, founding)
 		early := slices.Clone(c.replicas)
 		var old []image
 		for _, r := range early {
@@ -330,7 +334,11 @@ func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 }
 
 func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
-	c, master, rest := servingCell(t, 5, neverStamping)
+	withEachUnstampedLog(t, testShrunkenCellRestartsOnceItIsVouchedFor)
+}
+
+func testShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T, founding func(*cell)) {
+	c, master, rest := servingCell(t, 5, founding)
 	c.remove(master, rest[0], rest[1])
 	c.settle()
 	c.crash(c.replicas...)
@@ -346,7 +354,11 @@ func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
 // A promotion is committed, and then a write. A replica holds the promotion but
 // has not heard that it is committed, and two others go back to before it.
 func TestElectionNeedsBothMemberships(t *testing.T) {
-	c, a, rest := servingCell(t, 5, neverStamping)
+	withEachUnstampedLog(t, testElectionNeedsBothMemberships)
+}
+
+func testElectionNeedsBothMemberships(t *testing.T, founding func(*cell)) {
+	c, a, rest := servingCell(t, 5, founding)
 	b, holder, behind, fifth := rest[0], rest[1], rest[2], rest[3]
 	fifth.crash()
 	c.removeAsOfOld(a, fifth)
@@ -373,6 +385,7 @@ func TestElectionNeedsBothMemberships(t *testing.T) {
 	c.start(holder, behind)
 	c.never("the four of the old membership elected a master without the write", leads(c.replicas...))
 	fifth.start()
+	c.vouchIfUndated(holder, behind, fifth)
 	c.settle()
 }
 
@@ -424,7 +437,11 @@ func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
 // The master of a cell of three is paused while the others grow it to five, under a release that had no limit. They
 // go back to their old disks, and are all the voters that it knows of when it wakes.
 func TestSleepingMasterOfASmallerCellCommitsNothing(t *testing.T) {
-	c, sleeper, rest := servingCell(t, 3, neverStamping)
+	withEachUnstampedLog(t, testSleepingMasterOfASmallerCellCommitsNothing)
+}
+
+func testSleepingMasterOfASmallerCellCommitsNothing(t *testing.T, founding func(*cell)) {
+	c, sleeper, rest := servingCell(t, 3, founding)
 	old := []image{rest[0].disk, rest[1].disk}
 	sleeper.tickAt += time.Hour // paused
 	c.split(sleeper)

@@ -45,6 +45,16 @@ func TestRandomFaultsOnUndatedLogs(t *testing.T) {
 	}
 }
 
+// These are the seeds that TestRandomFaults runs with no stamps.
+func TestRandomFaultsOnUndatedLogsWithoutWitnesses(t *testing.T) {
+	for seed := uint64(0); seed < *seeds; seed += 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runStormWith(t, seed, 0, atVersionThree)
+		})
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		if first, second := runStorm(t, seed), runStorm(t, seed); !slices.Equal(first.journal, second.journal) {

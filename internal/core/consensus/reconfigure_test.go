@@ -215,7 +215,11 @@ func TestRestartRecallsThatAnEarlierChangeCommitted(t *testing.T) {
 // One of three replicas is being removed when all lose power, and the master loses its disk. The one that is
 // leaving has the longest log. But that log has the removal too, and the two that remain are no longer a majority.
 func TestStatusWhenADiskIsLostDuringARemoval(t *testing.T) {
-	c, leaving, staying := cellThatLostADiskDuringARemoval(t, func(*cell, *replica) {})
+	withEachUnstampedLog(t, testStatusWhenADiskIsLostDuringARemoval)
+}
+
+func testStatusWhenADiskIsLostDuringARemoval(t *testing.T, founding func(*cell)) {
+	c, leaving, staying := cellThatLostADiskDuringARemoval(t, founding, func(*cell, *replica) {})
 	advised := func() bool { return strings.Contains(staying.status().Detail, "too many disks have lost data") }
 	if !c.within(5*timeout, advised) {
 		c.fail("%s does not advise a salvage, though %s cannot be elected either", staying.name, leaving.name)
@@ -231,7 +235,11 @@ func (c *cell) checkServes() error {
 
 // The longer log is from a later term, and lacks the removal. Its replica is only slow to campaign.
 func TestStatusAdvisesNoSalvageForARemovalThatWillBeOverwritten(t *testing.T) {
-	c, other, staying := cellThatLostADiskDuringARemoval(t, func(c *cell, r *replica) {
+	withEachUnstampedLog(t, testStatusAdvisesNoSalvageForARemovalThatWillBeOverwritten)
+}
+
+func testStatusAdvisesNoSalvageForARemovalThatWillBeOverwritten(t *testing.T, founding func(*cell)) {
+	c, other, staying := cellThatLostADiskDuringARemoval(t, founding, func(c *cell, r *replica) {
 		log := &r.disk.log
 		at := slices.IndexFunc(log.Entries, changesMembers)
 		term := log.HardState.GetTerm() + 1
@@ -247,8 +255,8 @@ func TestStatusAdvisesNoSalvageForARemovalThatWillBeOverwritten(t *testing.T) {
 	}
 }
 
-func cellThatLostADiskDuringARemoval(t *testing.T, whileDown func(c *cell, leaving *replica)) (c *cell, leaving, staying *replica) {
-	c, master, rest := servingCell(t, 3, neverStamping)
+func cellThatLostADiskDuringARemoval(t *testing.T, founding func(*cell), whileDown func(c *cell, leaving *replica)) (c *cell, leaving, staying *replica) {
+	c, master, rest := servingCell(t, 3, founding)
 	leaving, staying = rest[0], rest[1]
 	c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY }
 	c.proposeAsOfOld(master, master.store.at.members.without(leaving.name))
@@ -261,5 +269,6 @@ func cellThatLostADiskDuringARemoval(t *testing.T, whileDown func(c *cell, leavi
 	whileDown(c, leaving)
 	master.restartWith(image{})
 	c.start(leaving, staying)
+	c.vouchIfUndated(leaving, staying)
 	return c, leaving, staying
 }

@@ -242,7 +242,7 @@ func forgetAcknowledgementsInTurn(t *testing.T, emptied int) {
 		c.await(r.name+" acknowledges", func() bool {
 			deposed.input(deposed.node.raft.Tick) // a heartbeat
 			f := deposed.node.leader.tracker.followers[r.name]
-			return f.match == deposed.node.leader.last || f.state == lost
+			return f.match == deposed.node.leader.last || f.state == lost && slices.Contains(others[len(others)-emptied:], r)
 		})
 		c.run(10 * time.Millisecond)
 		c.split(deposed)

@@ -20,6 +20,24 @@ func atVersionThree(c *cell) {
 // neverStamping keeps a cell as this release's are until their first stamp: its logs have only the date of its founding.
 func neverStamping(c *cell) { c.atVersionThree = true }
 
+// withEachUnstampedLog runs a test on a cell that this release founded, and on one that an earlier release did.
+func withEachUnstampedLog(t *testing.T, test func(t *testing.T, founding func(*cell))) {
+	t.Run("dated", func(t *testing.T) { test(t, neverStamping) })
+	t.Run("undated", func(t *testing.T) { test(t, atVersionThree) })
+}
+
+// vouchIfUndated gives the word that sound disks need if their logs bear no date.
+func (c *cell) vouchIfUndated(sound ...*replica) {
+	c.t.Helper()
+	if !c.options.Date.IsZero() {
+		return
+	}
+	c.run(2 * timeout) // so that each has heard of its earlier runs
+	for _, r := range sound {
+		c.check(r.vouchThoughBehind())
+	}
+}
+
 func requiringProof(c *cell) { c.options.RequireProof = true }
 
 func (c *cell) raiseVersion() {
@@ -166,12 +184,17 @@ func TestOldDisksOfASmallerCellElectNobodyWhateverTheyAreTold(t *testing.T) {
 }
 
 func TestOldDisksOfACellThatShrankAndGrewAgainElectNobody(t *testing.T) {
-	c, master, rest := shrunkenCell(t, neverStamping)
+	withEachUnstampedLog(t, testOldDisksOfACellThatShrankAndGrewAgainElectNobody)
+}
+
+func testOldDisksOfACellThatShrankAndGrewAgainElectNobody(t *testing.T, founding func(*cell)) {
+	c, master, rest := shrunkenCell(t, founding)
 	early, old := c.growUnheard(master, rest[:2], c.add)
 	if c.electsInThePast(old, early...) {
 		c.fail("the three elected a master of their own")
 	}
 	c.heal()
+	c.vouchIfUndated(early[len(old):]...)
 	c.settle()
 }
 
@@ -194,7 +217,11 @@ func TestShrunkenCellRestartsUnattended(t *testing.T) {
 }
 
 func TestOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter(t *testing.T) {
-	c, master, rest := shrunkenCell(t, neverStamping)
+	withEachUnstampedLog(t, testOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter)
+}
+
+func testOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter(t *testing.T, founding func(*cell)) {
+	c, master, rest := shrunkenCell(t, founding)
 	three, old := []*replica{master, rest[0], rest[1]}, disksOf(master, rest[0])
 	c.addReplica()
 	c.addReplica()
@@ -284,7 +311,11 @@ func TestFormerMembersOnOldDisksCannotHarmACellThatRequiresProof(t *testing.T) {
 }
 
 func TestCellThatRequiresProofStillDoesOnceItsVersionIsRaised(t *testing.T) {
-	c, _, _ := servingCell(t, 3, neverStamping, requiringProof)
+	withEachUnstampedLog(t, testCellThatRequiresProofStillDoesOnceItsVersionIsRaised)
+}
+
+func testCellThatRequiresProofStillDoesOnceItsVersionIsRaised(t *testing.T, founding func(*cell)) {
+	c, _, _ := servingCell(t, 3, founding, requiringProof)
 	c.raiseVersion()
 	c.cutPower(c.replicas...)
 	c.vouchAsAdvised(c.replicas...)
