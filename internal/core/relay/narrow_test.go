@@ -45,26 +45,35 @@ func timeToLeaveANarrowLink(proxy Registration) time.Duration {
 	return w.until(func() bool { return w.drive(s, 1) || s.TakeSearch() > session.StopSearch })
 }
 
-// For 14 s the network holds back all that follows a call, so fragments do not help. There is no other proxy, so a search finds nothing.
 func TestKnownIssueSlowCallIsSentAgainBehindItself(t *testing.T) {
+	knownbug.Expect(t, func() error { return checkSlowCallIsSentOnce(100 << 10) })
+}
+
+// Its copy waits at the proxy, though the call ends no sooner for that.
+func TestLargestCallIsNotSentAgainBehindItself(t *testing.T) {
+	if err := checkSlowCallIsSentOnce(pb.MaxFile); err != nil {
+		t.Error(err)
+	}
+}
+
+// For 14 s the network holds back all that follows a call, so fragments do not help. There is no other proxy, so a search finds nothing.
+func checkSlowCallIsSentOnce(size int) error {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
-	s, id, began := w.startCrawlingCall(100<<10), ClientID(1), w.now // the copy of a larger one waits at the proxy, which is no sooner
-	knownbug.Expect(t, func() error {
-		for w.now.Sub(began) < 14*time.Second {
-			w.run(time.Millisecond)
-			if w.drive(s, id) {
-				w.relay.Disconnect(id)
-				id++
-				w.relay.Connect(id, nil, 100)
-				s.Connected(w.now)
-			}
-			if w.relay.uplink.priority.inflight > 1 {
-				return fmt.Errorf("after %v the call was on the link twice", w.now.Sub(began))
-			}
+	s, id, began := w.startCrawlingCall(size), ClientID(1), w.now
+	for w.now.Sub(began) < 14*time.Second {
+		w.run(time.Millisecond)
+		if w.drive(s, id) {
+			w.relay.Disconnect(id)
+			id++
+			w.relay.Connect(id, nil, 100)
+			s.Connected(w.now)
 		}
-		return nil
-	})
+		if w.relay.uplink.priority.inflight > 1 {
+			return fmt.Errorf("after %v the call was on the link twice", w.now.Sub(began))
+		}
+	}
+	return nil
 }
 
 func TestClientsLeaveAProxyOnANarrowLink(t *testing.T) {
