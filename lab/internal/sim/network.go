@@ -96,6 +96,7 @@ type end struct {
 	stuck            [][]byte      // on their way to it, behind a partition; nil is the close
 
 	getsNoPongs bool // see TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong
+	isIgnored   bool // its peer has stopped reading
 }
 
 // dial calls on another process. It tells done, in neither process, of both

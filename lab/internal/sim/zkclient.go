@@ -180,6 +180,7 @@ func (c *zkClient) write() {
 
 func (c *zkClient) receive(now clock.Instant, packet []byte) {
 	c.heardAt = now
+	c.conn.getsNoPongs = c.conn.getsNoPongs && c.conn.isIgnored // once it is read and answered again, it must stay
 	r := zkpacket.Reader(packet)
 	decidedAt := time.Duration(r.Long())
 	if !c.accepted {

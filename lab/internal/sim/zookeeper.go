@@ -171,6 +171,7 @@ func (p *zkPort) receive(id zk.ConnID, packet []byte, cameAt clock.Instant) {
 		p.read(id, packet, cameAt)
 	case p.phase != calm && p.chance(0.002):
 		c.peer.getsNoPongs = c.peer.getsNoPongs || !c.hasPinged
+		c.peer.isIgnored = true
 		c.unread = [][]byte{packet}
 		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id, cameAt) }) })
 	default:
@@ -185,6 +186,7 @@ func (p *zkPort) resume(id zk.ConnID, stoppedAt clock.Instant) {
 	}
 	packets := c.unread
 	c.unread = nil
+	c.peer.isIgnored = false
 	for _, packet := range packets {
 		p.receive(id, packet, stoppedAt)
 	}
