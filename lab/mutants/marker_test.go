@@ -133,6 +133,13 @@ func edit(marker, old, instead string) mutation {
 	}}
 }
 
+// editInFileOf is edit for a line that has no marker of its own, in a file that has one.
+func editInFileOf(marker, old, instead string) mutation {
+	return mutation{marker, func(s site) (overlay.Patch, error) {
+		return overlay.Patch{File: s.file, Old: old, New: instead}, nil
+	}}
+}
+
 // overlayFlag returns the flag with which the go command makes the mutations. It is good until the test ends.
 func overlayFlag(t *testing.T, mutations ...mutation) string {
 	t.Helper()

@@ -23,6 +23,8 @@ var zkModelMutants = []mutant{
 	{"P14", "events pass over what the record has dropped", zkRun, never("P14-zk-floor")},
 	{"P14", "a loaded state claims to have every event", zkRun, skip("P14-zk-restore")},
 	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "!rd.state", "false && !rd.state")},
+	{"A1", "the cell's ACLs do not hold for writes in a mount", zkCellRule, editInFileOf("mount-mounted", "!d.state.Access.allows(d.session, n.listFor(right)) || ", "")},
+	{"A1", "the cell's ACLs do not hold for deletions in a mount", zkCellRule, editInFileOf("mount-mounted", "d.state.Access.allows(d.session, n.acl.GetWrite())", "true")},
 	{"A1", "events name what may not be read", catcher{"state", "TestOnePagePassesAllOfAnotherTenantsMultis"}, never("A1-zkEvents")},
 	{"A1", "a watch tells of a node that ZooKeeper's ACL hides", catcher{"zk", "TestAWatchTellsNothingOfANodeThatMayNotBeRead"}, edit("A1-fireThrough", " && h.mayRead", "")},
 	{"B3", "several of the largest multis are applied in one step", catcher{"master", "TestOnlyOneOfTheLargestMultisIsInTheLogAtATime"}, edit("B3-depth", "/max(p.size, 1)", "")},
