@@ -164,6 +164,12 @@ class ConnectorTest(unittest.TestCase):
         _, took = self.first_cell_in_time([(1, 3600)] * 6 + [(1, 0)] * 3, "cell@")
         self.assertLess(took, 5)
 
+    def test_it_finds_them_in_a_bare_list_too(self):
+        given = [f"s{i}:1" for i in range(9)]  # the cell lists them, since three answers are no majority
+        servers = dict.fromkeys(given, m.Welcome(cell="cell", cell_id=1, live_proxies=given))
+        self.assertEqual(self.first_cell(given, servers, refuses=False, delays=dict.fromkeys(given[:6], 3600)), 1)
+        self.assertLess(self.now / SECOND - 1, 5)
+
     def test_each_server_behind_a_name_is_counted(self):
         ours, stray = m.Welcome(cell="cell", cell_id=1), m.Welcome(cell="cell", cell_id=2)
         fleet = m.Welcome(cell="cell", cell_id=1, live_proxies=[f"1.0.0.{i}:1" for i in range(200)])
