@@ -4,6 +4,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -45,7 +46,10 @@ func TestKnownIssueVouchFromThePreviousReleaseLosesAWrite(t *testing.T) {
 		})
 	})
 	c.command("put", "/committed", "after the suspension").exits(t, 0)
-	reboot(upgraded)
+	// The bug needs the suspension in this replica's store, which a crash so soon after it could forestall.
+	c.awaitApplied(candidate, upgraded)
+	upgraded.terminate()
+	loseWitnesses(upgraded)
 	suspended.start()
 	c.awaitAdvice("bastion vouch")
 	eventually(t, "it is vouched for", func() bool {
@@ -64,5 +68,20 @@ func TestKnownIssueVouchFromThePreviousReleaseLosesAWrite(t *testing.T) {
 		}
 		t.Logf("%+v\n%s", read, c.command("status").stdout)
 		return nil
+	})
+}
+
+// awaitApplied waits until the given replicas, among which is the master, have applied all that it has by now.
+func (c *cell) awaitApplied(ps ...*process) {
+	c.t.Helper()
+	var mark uint64
+	eventually(c.t, "the master's entries are applied", func() bool {
+		applied := map[string]uint64{}
+		s := status(ps...)
+		for _, r := range s.Replicas {
+			applied[r.Name] = r.Applied
+		}
+		mark = cmp.Or(mark, applied[s.Master])
+		return mark > 0 && !slices.ContainsFunc(ps, func(p *process) bool { return applied[p.name] < mark })
 	})
 }

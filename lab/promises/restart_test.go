@@ -18,6 +18,11 @@ import (
 // reboot is kill for the processes' machines: what starts next finds no witness.
 func reboot(ps ...*process) {
 	kill(ps...)
+	loseWitnesses(ps...)
+}
+
+// loseWitnesses does to stopped processes what a reboot of their machines would.
+func loseWitnesses(ps ...*process) {
 	for _, p := range ps {
 		dir := got(os.MkdirTemp("/dev/shm", "bastion-test-")).ok(p.t)
 		p.t.Cleanup(func() { must(p.t, os.RemoveAll(dir)) })
