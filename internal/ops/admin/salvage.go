@@ -66,6 +66,7 @@ func Salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 
 type salvager struct {
 	skipsDamage bool // see SalvageSoundFiles
+	opts        storage.Options
 }
 
 func (s salvager) run(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
@@ -85,9 +86,9 @@ func (s salvager) run(ctx context.Context, dir string, upTo uint64, file string,
 
 func (s salvager) open(dir string) (*storage.Salvage, error) {
 	if s.skipsDamage {
-		return storage.OpenDamagedSalvage(dir, storage.Options{})
+		return storage.OpenDamagedSalvage(dir, s.opts)
 	}
-	return storage.OpenSalvage(dir, storage.Options{})
+	return storage.OpenSalvage(dir, s.opts)
 }
 
 func (s salvager) salvage(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {

@@ -29,18 +29,20 @@ func (r *replay) leaveOutDamage(ctx context.Context, source *storage.Salvage) (l
 	if !r.skipsDamage {
 		return nil, nil
 	}
-	for _, path := range r.state.Contents.Spilled() {
+	paths, err := storage.ReadEach(r.state.Contents.Spilled(), func(path string) error {
 		if err := ctx.Err(); err != nil {
-			return nil, err
+			return err
 		}
 		_, err := r.fetch(source, path)
-		if errors.Is(err, storage.ErrDamaged) || errors.Is(err, state.ErrBadContents) {
-			lost = append(lost, LostFile{Path: path, IsEmptied: !r.state.LeaveOut(path)})
-		} else if err != nil {
-			return nil, err
+		if errors.Is(err, state.ErrBadContents) {
+			return errors.Join(storage.ErrDamaged, err)
 		}
+		return err
+	})
+	for _, path := range paths {
+		lost = append(lost, LostFile{Path: path, IsEmptied: !r.state.LeaveOut(path)})
 	}
-	return lost, nil
+	return lost, err
 }
 
 // fetch reads a file's contents, and holds them to its node's checksum.
@@ -67,7 +69,11 @@ func (r *replay) soundRecords(source *storage.Salvage) state.Scan {
 			return err
 		}
 		for _, path := range r.state.Contents.Spilled() {
-			f, err := r.fetch(source, path)
+			var f *state.Fetch
+			err := storage.RetryBadReads(func() (err error) {
+				f, err = r.fetch(source, path)
+				return err
+			})
 			if err == nil {
 				err = visit([]byte(f.Key()), f.Found)
 			}

@@ -87,8 +87,8 @@ func (f folder) write(name string, data []byte) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// isBadRead reports whether the disk has failed to read.
-func isBadRead(err error) bool {
+// IsBadRead reports whether the disk has failed to read.
+func IsBadRead(err error) bool {
 	failed, ok := errors.AsType[*os.PathError](err)
 	return ok && failed.Op == "read" && errors.Is(failed.Err, syscall.EIO)
 }
@@ -108,13 +108,41 @@ var BadReadPause = 500 * time.Millisecond
 func RetryBadReads(read func() error) error {
 	for attempt, began := 1, time.Now(); ; attempt++ {
 		switch err := read(); {
-		case !isBadRead(err) || errors.Is(err, ErrDamaged):
+		case !IsBadRead(err) || errors.Is(err, ErrDamaged):
 			return err
 		case attempt == maxBadReads || attempt >= minBadReads && time.Since(began) >= badReadTime:
 			return damaged("%w", err)
 		}
 		time.Sleep(BadReadPause)
 	}
+}
+
+// ReadEach calls read for each key, and returns the keys for which it has failed with ErrDamaged, or the disk keeps failing it.
+// It retries those together, since one bad block may hold thousands. Any other error ends it.
+func ReadEach(keys []string, read func(key string) error) (lost []string, err error) {
+	readRest := func() (badRead error) {
+		var unread []string
+		for _, key := range keys {
+			switch err := read(key); {
+			case errors.Is(err, ErrDamaged):
+				lost = append(lost, key)
+			case IsBadRead(err):
+				unread = append(unread, key)
+				badRead = err
+			case err != nil:
+				return err
+			}
+		}
+		keys = unread
+		return badRead
+	}
+	if err = readRest(); IsBadRead(err) { // the time for retries begins after this pass, which may be long
+		err = RetryBadReads(readRest)
+	}
+	if err != nil && !IsBadRead(err) {
+		return nil, err
+	}
+	return slices.Sorted(slices.Values(append(lost, keys...))), nil
 }
 
 // read returns the contents of a file that must exist.
@@ -143,11 +171,11 @@ func (f folder) readOnce(name string) ([]byte, error) {
 	return data, err
 }
 
-// readIntactBlocks is read for a failing disk. Each block that the disk refuses is left as zeros.
+// readIntactBlocks is read for a failing disk. With an error it returns the blocks that it could read, and zeros for the rest.
 func (f folder) readIntactBlocks(name string) ([]byte, error) {
-	data, err := f.readOnce(name)
-	if err == nil || len(data) == 0 {
-		return data, err
+	data, failure := f.read(name)
+	if failure == nil || len(data) == 0 {
+		return data, failure
 	}
 	file, err := f.fs.Open(f.join(name))
 	if err != nil {
@@ -157,7 +185,7 @@ func (f folder) readIntactBlocks(name string) ([]byte, error) {
 	for at := 0; at < len(data); at += blockSize {
 		_, _ = file.ReadAt(data[at:min(at+blockSize, len(data))], int64(at))
 	}
-	return data, file.Close()
+	return data, errors.Join(failure, file.Close())
 }
 
 // A label is a small file that people can read: a line of JSON and a line with

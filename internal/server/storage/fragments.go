@@ -26,6 +26,8 @@ type logFragments struct {
 
 	lostEnd   bool // they are: a later frame has been read
 	continues bool // the last frame that was read says that the Log goes on in the next segment
+
+	readErr error // the first, if a segment could not be read whole
 }
 
 func (f *logFragments) read(dir folder) error {
@@ -43,6 +45,7 @@ func (f *logFragments) read(dir folder) error {
 		if errors.Is(err, os.ErrPermission) {
 			return err
 		}
+		f.readErr = cmp.Or(f.readErr, err)
 		segments = append(segments, segmentImage{id: id, data: data})
 	}
 	secret, ok := f.findSecret(segments)

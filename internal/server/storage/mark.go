@@ -52,7 +52,7 @@ func (d *Dir) VacateWitness(path string) error {
 
 // peekMark is readMark for a caller that can do without the mark, and so does not wait for a failing disk.
 func (d *Dir) peekMark() (mark witnessMark, marked bool, err error) {
-	if _, err := d.root.readOnce(markName); isBadRead(err) {
+	if _, err := d.root.readOnce(markName); IsBadRead(err) {
 		return mark, true, err
 	}
 	return d.readMark()

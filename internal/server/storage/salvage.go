@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,16 +157,17 @@ func (s *Salvage) readLog() error {
 	s.log.format = formatOfLog(holder)
 	r := recovery{dir: holder.sub(logName), format: s.log.format}
 	err := inOrder(r.list, r.readSecret, r.replay, r.trim)
-	switch {
-	case errors.Is(err, os.ErrPermission):
+	if errors.Is(err, os.ErrPermission) {
 		return err
+	}
+	if err := s.log.read(r.dir); err != nil {
+		return err
+	}
+	switch err = cmp.Or(err, s.log.readErr); {
 	case err != nil:
 		s.warn("The log cannot be read whole: %v.", err)
 	case r.torn:
 		s.warn("The log's last write is broken. Either a crash cut it short before it was acknowledged, or it has been damaged since.")
-	}
-	if err := s.log.read(r.dir); err != nil {
-		return err
 	}
 	if s.log.lostEnd || s.log.continues {
 		s.warn("MISSING: the log shows that more was written after the last entry that can be read. That may hold acknowledged writes.")

@@ -29,7 +29,8 @@ func (s *Salvage) ScanBefore(end string, visit func(key, value []byte) error) er
 	return classifyError(iter.Error())
 }
 
-// Get returns a record's value. It fails with ErrDamaged if that is missing, corrupt or on a bad block.
+// Get returns a record's value. It fails with ErrDamaged if that is missing or corrupt.
+// A read that the disk fails may succeed later: see ReadEach.
 func (s *Salvage) Get(key string) ([]byte, error) {
 	iter, err := s.db.pebble.NewIter(nil) // a new one, since one that has failed may keep part of what it read
 	if err != nil {
@@ -44,9 +45,6 @@ func (s *Salvage) Get(key string) ([]byte, error) {
 		}
 	}
 	value, err := valueAt(iter, key)
-	if isBadRead(err) {
-		return nil, damaged("%w", err)
-	}
 	return value, classifyError(err)
 }
 

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+func init() { storage.BadReadPause = time.Millisecond }
+
+// withBadReads returns a salvager whose disk fails those reads whose numbers isBad accepts, and their count.
+// Only files whose paths contain part count.
+func withBadReads(part string, isBad func(n int32) bool) (salvager, *atomic.Int32) {
+	var reads atomic.Int32
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+		if isRead && strings.Contains(op.Path, part) && isBad(reads.Add(1)) {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	return salvager{skipsDamage: true, opts: storage.Options{FS: disk}}, &reads
+}
+
+func TestSalvageLosesNothingToAPassingFailureOfReads(t *testing.T) {
+	t.Parallel()
+	const failures = 20
+	disk, backup := crash(withLongTimeout(t), t), filepath.Join(t.TempDir(), "backup")
+	for _, part := range []string{".blob", "raft-log"} {
+		sound, reads := withBadReads(part, func(int32) bool { return false })
+		whole, err := sound.run(t.Context(), disk.cfg.Dir, 0, backup, nil)
+		if must(t, err); reads.Load() == 0 {
+			t.Fatalf("no %s file was read", part)
+		}
+		for before := range reads.Load() {
+			s, _ := withBadReads(part, func(n int32) bool { return n > before && n <= before+failures })
+			got, err := s.run(t.Context(), disk.cfg.Dir, 0, backup, nil)
+			if err != nil || got.Index != whole.Index || got.Nodes != whole.Nodes {
+				t.Errorf("after %d good reads of %s files: entry %d of %d, without %v (%v)", before, part, got.Index, whole.Index, got.LeftOut, err)
+			}
+		}
+	}
+}
+
+func TestSalvageLeavesOutContentsThatTheDiskKeepsFailingToRead(t *testing.T) {
+	t.Parallel()
+	disk := crash(withLongTimeout(t), t)
+	s, _ := withBadReads(".blob", func(int32) bool { return true })
+	got, err := s.run(t.Context(), disk.cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+	if must(t, err); !slices.Equal(got.LeftOut, []LostFile{{Path: "/kept"}}) {
+		t.Errorf("it left out %v", got.LeftOut)
+	}
+}
