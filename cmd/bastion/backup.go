@@ -115,7 +115,7 @@ func describeSalvage(s admin.Salvaged, upTo uint64) string {
 	for _, f := range s.LeftOut {
 		effect := "The backup does not have it"
 		if f.IsEmptied {
-			effect = "The backup keeps this ZooKeeper node, with no data"
+			effect = "The backup keeps it and its ACL, with no data"
 		}
 		lines = append(lines, fmt.Sprintf("LEFT OUT: %q has lost its contents. %s.", f.Path, effect))
 	}

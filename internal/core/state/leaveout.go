@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // RestoredWithoutContents is Restored for a caller that has passed no record from FirstContentsKey on.
@@ -30,22 +31,36 @@ func (cs *ContentStore) Spilled() (paths []string) {
 	return paths
 }
 
-// LeaveOut deletes a file, outside the log. A ZooKeeper node that has
-// children, or is a mount's root, must stay: it is given no data, at its next version.
+// LeaveOut deletes a file, outside the log. One that must stay is given no data, at its next version.
 func (s *State) LeaveOut(path string) (isDeleted bool) {
 	s.meta.verify()
 	defer s.meta.reseal()
 	d := s.newDraft(&Session{account: s.tree.get(path).writer})
 	parent, _ := name.Split(path)
 	n := d.at(path)
-	isDeleted = !n.isZK() || n.childCount() == 0 && d.at(parent).isZK()
-	if isDeleted {
+	isDeleted = !mustStay(n, d.at(parent))
+	switch {
+	case isDeleted:
 		d.unlink(path)
-	} else {
+	case n.isZK():
 		n = d.changeZnode(path)
 		d.setZKData(path, n, nil)
 		n.zk.version++
+	default:
+		_ = d.overwrite(&pb.Op{Path: path}, n) // which refuses only a directory or an ephemeral file
 	}
 	s.commit(d)
 	return isDeleted
+}
+
+// mustStay is true of a ZooKeeper node that has children, or is a mount's root. It is also true of a lasting file with an ACL
+// of its own: whoever may create in its directory could take its name, and contents that were put back would get the directory's ACL.
+func mustStay(n, parent *node) bool {
+	switch {
+	case n.isZK() && (n.childCount() > 0 || !parent.isZK()):
+		return true
+	case n.owner != 0:
+		return false
+	}
+	return !sameACL(n.acl, parent.acl) || n.isZK() && n.zk.acl != parent.zk.acl
 }

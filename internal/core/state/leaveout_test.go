@@ -37,3 +37,34 @@ func TestLeavingOutFilesOfEveryKindLeavesASoundState(t *testing.T) {
 		}
 	})
 }
+
+func TestFileThatIsLeftOutKeepsAnACLOfItsOwn(t *testing.T) {
+	underEachRuleOfReaping(t, func(t *testing.T, c *zkConn) {
+		large := bytes.Repeat([]byte("x"), 1000)
+		own := &pb.ACL{Read: "*", Write: "owners"}
+		guarded := zkMake("/guarded", 0)
+		guarded.Data = large
+		guarded.OpenAcl = false
+		guarded.Acl = []*pb.ZKGrant{grantAnyone(pb.ZKPermRead)}
+		c.write(guarded)
+		if err := c.native(&pb.Op{Kind: pb.Op_WRITE, Path: "/plain", Contents: large}, &pb.Op{Kind: pb.Op_SET_ACL, Path: "/plain", Acl: own}); err != nil {
+			t.Fatal(err)
+		}
+		c.State = c.reload(t)
+
+		for _, path := range []string{"/plain", "/zk/guarded"} {
+			old := *c.tree.get(path)
+			if c.LeaveOut(path) {
+				t.Fatalf("%s was deleted, so whoever may create it chooses its contents", path)
+			}
+			c.reloadZK(t)
+			n := c.tree.get(path)
+			if n.size() != 0 || n.generation <= old.generation {
+				t.Errorf("%s has %d bytes, at generation %d after %d", path, n.size(), n.generation, old.generation)
+			}
+			if !sameACL(n.acl, old.acl) || n.isZK() && n.zk.acl != old.zk.acl {
+				t.Errorf("%s has another ACL", path)
+			}
+		}
+	})
+}

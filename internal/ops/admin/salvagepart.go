@@ -15,7 +15,7 @@ import (
 // A LostFile is one whose contents a salvage has left out.
 type LostFile struct {
 	Path string `json:"path"`
-	// IsEmptied says that the backup has the node, with no data: it is ZooKeeper's, and has children or is a mount's root.
+	// IsEmptied says that the backup has the node, with no data: it has an ACL of its own, or is ZooKeeper's and has children or is a mount's root.
 	IsEmptied bool `json:"emptied"`
 }
 
