@@ -176,11 +176,18 @@ salvage_copy() { # MACHINE DIRECTORY FOLDER [EARLIER_FOLDER]; a copy that can ne
   rm -f $3/$copy
   grep -qE "; try (another replica's directory|the data that it set aside)" $3/$copy.txt || { echo "$copy was not saved" >&2; false; }
 }
+data_to_salvage() { # MACHINE; is data_of, for a machine that has no other cell
+  local settings
+  settings=$(config_of $1) || return
+  ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" || { echo "the cell of $1 is not $CELL" >&2; return 1; }
+  data_of $1
+}
+may_salvage() { each data_to_salvage $REPLICAS >/dev/null; } # fails if salvage_all would skip a machine
 salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, whatever its name, and each copy that it or the runbook set aside
   local data dirs result=0
   mkdir $1 || return
   for r in $REPLICAS; do
-    dirs=$(settings=$(config_of $r) && ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" && data=$(data_of $r) && on $r "cd /var/lib/bastion &&
+    dirs=$(data=$(data_to_salvage $r) && on $r "cd /var/lib/bastion &&
       found=\$(find -L * \( -name BASTION -o -name quarantine \) -prune -printf '%h\n' 2>/dev/null || true) &&
       for dir in \$(printf '%s\n' $CELL $data bad.* \$found | sort -u); do # but for those whose labels can be read, and name another cell
         test \$dir != $CELL && grep -saoE '\"cell\":\"[^\"]+\"' \$dir/BASTION | grep -qvxF '\"cell\":\"$CELL\"' && continue

@@ -176,3 +176,20 @@ func TestReplacingANameThatWasNeverAMemberFails(t *testing.T) {
 		ANSWERS+=$'cell version 6; running 10c139ec\n'; replace_member r56 r6; echo "r56 gives $?" >>$DONE`)
 	wantDone(t, done, map[string]bool{"r5 gives 0": true, "r55 gives 1": true, "r56 gives 1": true})
 }
+
+func TestNoSalvageStopsACellOfWhichItWouldSkipAMachine(t *testing.T) {
+	t.Parallel()
+	_, chooseACopy, _ := strings.Cut(readText(t, "docs/runbook.md"), "**To choose a copy:**")
+	_, chooseACopy, _ = strings.Cut(chooseACopy, "Run `")
+	chooseACopy, _, _ = strings.Cut(chooseACopy, "`")
+	const otherCell = "s,^cell-name:.*,cell-name: other,"
+	for _, test := range []struct{ job, edit string }{
+		{chooseACopy, ""},
+		{chooseACopy, "s,^data:.*,data: /mnt/prod,"},
+		{"job Salvage", otherCell},
+		{"job An entry that cannot be applied", otherCell},
+	} {
+		done := typeIn(t, `install; on r2 'sed -i "`+test.edit+`" /etc/bastion/replica.yaml'; `+test.job)
+		wantDone(t, done, map[string]bool{"systemctl stop": test.edit == "", "r2 backup --data": test.edit == ""})
+	}
+}
