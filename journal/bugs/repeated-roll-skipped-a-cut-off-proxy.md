@@ -6,10 +6,10 @@
 
 **Cause.** Only the replicas' memories have former proxies.
 
-**Fix.** Such a proxy has its turn before the last replica, which then still remembers it. It does not go first, since a new proxy needs one replica that is newer than `b30bd03c`.
+**Fix.** Such a proxy has its turn before the last replica, which then still remembers it.
 
 **Tests.** `TestARollThatStoppedAtACutOffProxyIncludesItWhenRepeated` and `TestARollTakesACutOffProxyJustBeforeTheMaster`.
 
 **Cost.** A roll that stops there leaves the master for the next.
 
-**What is left.** Every replica can still restart without it: by `roll replicas`, in a roll that was planned before the cut showed, or in a cell of one below version 4. The cell would have to store its proxies' addresses.
+**What is left.** Every replica can still restart without it: by `roll replicas`, in a roll that was planned before the cut showed, or [below version 4](roll-upgraded-a-proxy-before-a-master-that-it-refuses.md). The cell would have to store its proxies' addresses.

@@ -39,8 +39,8 @@ func (c Cell) cutOffProxies(ctx context.Context, status bastion.Status) (cutOff 
 // moveUpCutOffProxies puts them before the last replica, in a roll of every replica. Only the replicas'
 // memories have them, so a roll that stopped at one after that would succeed without it when repeated.
 func (roll *Roll) moveUpCutOffProxies(status bastion.Status) {
-	if len(status.Replicas) == 1 && status.Version < node.HistoryVersion {
-		return // a new proxy would not serve until the replica had been upgraded
+	if status.Version < node.HistoryVersion {
+		return // a new proxy might not serve until the master had been upgraded
 	}
 	last := 0
 	for _, r := range status.Replicas {

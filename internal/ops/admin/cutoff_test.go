@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
@@ -99,19 +100,29 @@ func TestARollThatStoppedAtACutOffProxyIncludesItWhenRepeated(t *testing.T) {
 }
 
 func TestARollTakesACutOffProxyJustBeforeTheMaster(t *testing.T) {
-	status := bastion.Status{Master: "r1", Replicas: []bastion.ReplicaStatus{{Name: "r1"}, {Name: "r2"}, {Name: "r3"}}}
+	if names := turnsBesideACutOffProxy(t, node.HistoryVersion); !slices.Equal(names, []string{"r2", "r3", "cut", "r1", "listed"}) {
+		t.Errorf("the plan is %v", names)
+	}
+}
+
+func TestARollTakesACutOffProxyAfterAMasterThatItWouldRefuse(t *testing.T) {
+	if names := turnsBesideACutOffProxy(t, node.HistoryVersion-1); !slices.Equal(names, []string{"r2", "r3", "r1", "listed", "cut"}) {
+		t.Errorf("the plan is %v", names)
+	}
+}
+
+func turnsBesideACutOffProxy(t *testing.T, version int) (names []string) {
+	t.Helper()
+	status := bastion.Status{Master: "r1", Version: version, Replicas: []bastion.ReplicaStatus{{Name: "r1"}, {Name: "r2"}, {Name: "r3"}}}
 	roll := Roll{processes: map[string]process{"listed": {isProxy: true}, "cut": {}}}
 	must(t, roll.plan(status, []string{"listed", "cut"}, []string{"replicas", "proxies"}))
-	var names []string
 	for _, s := range roll.Servers {
 		names = append(names, s.Name)
 		if roll.isBeforeMaster(status, s) != (s.Name == "r3") {
 			t.Errorf("only r3 must settle, and it is wrong about %s", s.Name)
 		}
 	}
-	if !slices.Equal(names, []string{"r2", "r3", "cut", "r1", "listed"}) {
-		t.Errorf("the plan is %v", names)
-	}
+	return names
 }
 
 func TestKnownIssueRollLeavesOutACutOffProxyThatEveryReplicaHasForgotten(t *testing.T) {
