@@ -33,6 +33,7 @@ type proxy struct {
 	id         uint64
 	relay      *relay.Relay
 	router     *relay.Router
+	linked     []*pb.Address // the members that the router was last given, which can be older than the relay's
 	links      []*proxyLink
 	conns      map[relay.ClientID]*end
 	lastClient relay.ClientID
@@ -64,6 +65,7 @@ func (p *proxy) start() {
 	if p.settings.alwaysWideFrom > 0 && p.settings.clients%2 == 0 {
 		p.relay.LimitInterests(2 * p.settings.clients) // so that sessions keep becoming untracked
 	}
+	p.linked = nil
 	p.id = p.rand.Uint64() | 1
 	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
 	if p.settings.zkClients > 0 {
@@ -76,7 +78,7 @@ func (p *proxy) start() {
 		return
 	}
 	p.serves = p.world
-	p.router.Connect(p.host.node.Replicas())
+	p.linkTo(p.host.node.Replicas())
 }
 
 // discover learns which cell this is from the first replica that is in touch with a master.
@@ -109,7 +111,7 @@ func (p *proxy) rediscover(attempt int) {
 		replicas := r.node.Replicas()
 		p.post(func(clock.Instant) {
 			sameName := func(a, b *pb.Address) bool { return a.Name == b.Name }
-			if p.relay.Master() == "" && !slices.EqualFunc(p.relay.Replicas(), replicas, sameName) {
+			if p.relay.Master() == "" && !slices.EqualFunc(p.linked, replicas, sameName) {
 				p.belongTo(p.relay.Cell(), replicas)
 			}
 		})
@@ -130,6 +132,11 @@ func (r *replica) reachesMaster() bool {
 
 func (p *proxy) belongTo(cell uint64, replicas []*pb.Address) {
 	p.relay.BelongTo(cell)
+	p.linkTo(replicas)
+}
+
+func (p *proxy) linkTo(replicas []*pb.Address) {
+	p.linked = replicas
 	p.router.Connect(replicas)
 }
 

@@ -80,7 +80,7 @@ func (p proxyLinks) attach(l *proxyLink, near *end) {
 		p.router.Receive(l.id, d)
 		p.checkPast(0)
 		if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
-			p.router.Connect(members)
+			p.linkTo(members)
 		}
 	}
 }
