@@ -150,14 +150,10 @@ func (w *waiter) giveUp(ctx context.Context, cause error) error {
 	return fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, cause)
 }
 
-// withdraw deletes a ticket that may be confirmed, unless it has passed: then it stays for the party's next call.
-// It rewrites the gate in the same change, which stops whoever has seen the confirmation and is about to open it.
+// withdraw deletes a ticket. One that may be confirmed stays if it has passed, for the party's next call.
+// Otherwise the same change rewrites the gate, which stops whoever has seen the confirmation and is about to open it.
 func (w *waiter) withdraw() {
 	ctx := context.Background()
-	if !w.mayHaveConfirmed {
-		_ = w.hold.Release(ctx) // it fails only if the session has ended
-		return
-	}
 	err := await(ctx, w.Client, w.Dir, func(bastion.Listing) (bool, error) {
 		err := recipe.RetryOverQuota(ctx, func() error { return w.deleteUnlessPassed(ctx) })
 		return err == nil, err
@@ -170,8 +166,14 @@ func (w *waiter) withdraw() {
 func (w *waiter) deleteUnlessPassed(ctx context.Context) error {
 	for {
 		s, err := w.read(ctx)
-		if err != nil || w.ticket <= s.passed {
+		if err != nil {
 			return err
+		}
+		if !w.mayHaveConfirmed && len(s.confirmations[w.ticket]) == 0 { // a later call of its party may have made one
+			return w.hold.Release(ctx)
+		}
+		if w.ticket <= s.passed {
+			return nil
 		}
 		_, err = w.Client.Commit(ctx, bastion.OpWrite(w.file(gateName), []byte(s.passed), bastion.IfGeneration(s.generation)), bastion.OpDelete(w.hold.path))
 		if err == nil {

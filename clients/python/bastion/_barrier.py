@@ -271,11 +271,15 @@ class Waiter:
 
     def _withdraw(self) -> None:
         """Delete a ticket that may be confirmed, unless it has passed: then it stays for the party's next call."""
-        if self._may_have_confirmed:
-            with contextlib.suppress(errors.Error):
+        with contextlib.suppress(errors.Error):
+            if self._may_have_confirmed or out_of_jeopardy(self._client, NEVER, self._is_confirmed):
                 out_of_jeopardy(self._client, NEVER, lambda: retry_over_quota(self._delete_unless_passed))
                 return
         self._place._start_release()
+
+    def _is_confirmed(self) -> bool:
+        """Report whether the ticket has a confirmation, which a later call of its party may have made."""
+        return self._ticket in self._read(NEVER).confirmations.values()
 
     def _delete_unless_passed(self) -> None:
         """Rewrite the gate in the same change, which stops whoever has seen the confirmation and is about to open it."""

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import bastion
-from bastion import coord, election, errors, op
+from bastion import _barrier, _clock, coord, election, errors, op
 
 from .cell import PATIENCE, Cell, eventually, needs_cell
 
@@ -202,6 +202,22 @@ class CoordTest(unittest.TestCase):
         self.assertEqual(files[0], files[1])
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(lambda party: barrier.wait(party, timeout=PATIENCE), ("a", "slow")))
+
+    def test_a_party_that_calls_again_on_another_client_counts_once(self) -> None:
+        first, second, others = (self.cell.connect() for _ in range(3))
+        waiter = _barrier.Waiter(first, "/moved", 2, "a")
+        waiter._take_ticket(_clock.deadline(PATIENCE))
+        last = others.create_sequential("/moved/b+", ephemeral=True).rpartition("+")[2]
+        others.create_sequential("/moved/c+", ephemeral=True)  # so the second call confirms the first one's ticket
+        barrier = coord.Barrier(second, "/moved", 2)
+        times_out = mock.patch.object(second, "watch_children", side_effect=bastion.Unavailable("the timeout passed"))
+        with times_out, mock.patch("bastion._barrier._RETRY_GAP", PATIENCE):
+            self.assertRaises(errors.ClaimInDoubt, barrier.wait, "a")
+            others.write("/moved/gate", last)
+            with mock.patch.object(waiter._place, "_start_release") as release:
+                waiter._withdraw()
+            release.assert_not_called()
+            barrier.wait("a")
 
     def queue_under(self, name: str, *quota: str) -> coord.Queue:
         """Return a queue of two items, whose principal then gets a quota."""
