@@ -43,3 +43,8 @@ Each is the [known issue of a slow handover](../bugs/brief-handover-gave-a-dead-
 | 1004201288 | 2 | 2.69 | 328 |
 
 The last comes after one lease, but the first handover started that lease again, 0.9 s after the death.
+
+## A further sweep
+
+1,500 new seeds with the simulator's fix had one violation, 255300128, which also fails without it. A cell of four lost power 0.26 s after r5 was added, with two disks rolled back, and then had no master.
+The four voters said that they waited for r5, which was running and said that it was not a member. Half of the voters were bad, so P10 promises nothing. Why r5 said so was not traced.
