@@ -16,6 +16,23 @@ Until a client has shown it, a pong waits 125 ms for the replies before it.
 
 **Still open.** A ping after a silence like Java's still earns pongs (`TestKnownIssueRequestThatTheNetworkDelaysMakesAPingSeemEarly`), and a pong still overtakes a slow reply (`TestKnownIssuePongOvertakesASlowReplyThoughTheClientMayMatchByOrder`).
 
-We built the rule without that guess. No delay then earned a pong, but 3 of the simulator's 800 seeds failed. We looked at 80000013, where a sound client was disconnected.
-To [look for its pings in the socket](first-ping-was-not-read.md) did not save it: it had pinged once, and then kept making requests, so it sent no more pings.
-Only a pong for no ping keeps such a client, and `zookeeper-async` can have sent the same bytes at the same times. So a server must choose between that disconnection and this wrong answer.
+## Why it stays
+
+We built the rule without that guess. No delay then earned a pong, but 3 of the simulator's 800 seeds failed. In each, the server had stopped reading a sound client, which then gave its connection up.
+In 80000013 and 80000194 the client had pinged two or three times and then kept making requests, so no ping [waited in its socket](first-ping-was-not-read.md). In 80000243 one did.
+
+We then looked for another way, with a mock server and the real clients of Java and C (3.8) and kazoo (2.8). Rust's library and later kazoo could not be installed, so what follows of those is from their source.
+
+| way | what we saw |
+|---|---|
+| Know the library by its handshake or its pings | Java, C and kazoo sent the same 45 bytes, as Rust's does. Java, kazoo and Rust all count xids from 1, and their pings are the same 8 bytes. Only C stands out, by xids that begin at the time of day. |
+| Know it by its requests | A Java or kazoo program may use only those that Rust's has. |
+| Send an event with an error in its header, in place of the pong | Rust's logs and drops it. One each second kept Java, C and kazoo 2.8 for 9 s, where with silence they left within 4 s. But later kazoo pings by the time of its last send, and leaves unless that ping gets a pong. |
+| Send the pong, and hold the replies until a ping with a request out proves the library, or else hang up | Not built. Java sends no ping while it keeps making requests, so it would lose its connection. |
+| Hang up in place of the pong | That is the rule without the guess. |
+
+So take three clients that have sent the same bytes at the same times, and whose next packets the server cannot read: a later kazoo, a busy Java client and `zookeeper-async`.
+The first stays only if it gets a pong. The second stays only if its replies then follow, and it need never say anything that the third would not. The third mistakes any reply that follows that pong.
+No rule serves all three, and the first two are far more common.
+
+A ping just behind slow writes is the same choice. Kazoo's arrives so if the network has delayed those writes, and it needs the pong before their replies. A longer wait would only move the line, and cost kazoo that much of its margin.
