@@ -26,7 +26,4 @@ An export's unfinished import holds up those of other queues within its root.
 
 - A run does not write the parent of its root, so it leaves no trace once that root is deleted.
 - A parent is only checked if it does not fit in a request with its child, or below cell version 7, where to write it could undo a client's `setACL`.
-- An export's import does not see a note that is made after it has read the tree, or a tenant's that is not above the items.
-- Until it has made its note, it counts as a new import.
-- A tenant's import passes a note that it may not read (`TestKnownIssueTenantsImportPassesANoteThatItMayNotRead`). In an independent test, the administrator's repeat then brought back 191 of 200 items.
-  To refuse would shut out tenants that may not read above their own directories. The repeat cannot tell either, since items that were made and finished leave no trace in the tree that it reads. No fix was built.
+- Some cases of an export's import remain after [a later fix](imports-did-not-see-each-others-notes.md).

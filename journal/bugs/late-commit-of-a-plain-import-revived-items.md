@@ -11,4 +11,4 @@
 **Test.** `TestALateTransactionOfAStoppedImportRevivesNoItem`.
 
 **Cost.** One or two more transactions. A late one can leave a note of no items, which the next import removes.
-A command that is itself paused before its first write, and goes on after another has finished, is still a new import.
+A command that was itself paused before its first write, and went on after another had finished, was still a new import, until [a later fix](imports-did-not-see-each-others-notes.md).

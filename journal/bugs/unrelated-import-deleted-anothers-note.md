@@ -12,4 +12,4 @@
 
 **Cost.** If every item is taken out of an export before its repeat, the note must be deleted by hand.
 
-**Still open** (`TestKnownIssueImportOfOtherItemsDeletesANoteThatCountsNone`). An export with other items still takes such a note. The note would have to name its export, which is not built.
+An export with other items still took such a note, until [the note named its export](imports-did-not-see-each-others-notes.md).

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +30,10 @@ type Batch struct {
 	Nodes int
 	bytes int
 
-	newNodes, newBytes int  // what it adds to the tree
-	goesAlone          bool // see NextRound
-	makesNote          bool
-	onlyTidies         bool // the import is whole without it
+	newNodes, newBytes int    // what it adds to the tree
+	goesAlone          bool   // see NextRound
+	claim              *claim // if it makes the note
+	onlyTidies         bool   // the import is whole without it
 
 	revision  uint64             // once it is committed
 	aclGuards map[*pb.Op]*uint64 // see planned
@@ -127,6 +128,7 @@ func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, err
 // Import puts the export at a root, and returns how many nodes it has written. It reports each answer of the cell's as progress.
 func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress func(format string, args ...any)) (written int, err error) {
 	var note uint64 // the instance that this run has found or made. Without it, a new plan would bring finished items back.
+	var firstRead uint64
 	for range maxPlans {
 		var to *Destination
 		var batches []*Batch
@@ -136,6 +138,8 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 				return 0, pb.Errorf(pb.Code_CONFLICT, "the note of this import has gone, as when another run has finished it; to import again would bring back items that have been served")
 			}
 			note = found.Instance
+			firstRead = cmp.Or(firstRead, to.firstRead)
+			to.firstRead = firstRead
 			batches, err = e.Plan(to, o)
 		}
 		if err != nil {
@@ -147,11 +151,11 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 			}
 			return Commit(ctx, c, ops)
 		}, progress)
-		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
+		if written > 0 || !errors.Is(err, bastion.ErrConflict) || errors.As(err, new(rivalError)) {
 			break
 		}
 		for _, b := range batches {
-			if b.makesNote {
+			if b.claim != nil {
 				note = b.revision
 			}
 		}
@@ -168,6 +172,9 @@ func (d *Destination) commitAll(batches []*Batch, commit func([]*pb.Op) (uint64,
 		}
 		nodes, err := CommitRound(round, commit)
 		written += nodes
+		if err == nil && round[0].claim != nil {
+			err = d.confirm(round[0])
+		}
 		if err != nil && round[0].onlyTidies {
 			return written, fmt.Errorf("every node is imported, so do not import again, but delete %s if it is still there: %w", round[0].Ops[0].Path, err)
 		}

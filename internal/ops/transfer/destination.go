@@ -19,14 +19,16 @@ type Destination struct {
 	Root string
 	Tree bastion.Tree
 
-	base     string // the nearest directory above the root
-	baseNode planned
-	mounts   map[string]bool // ZooKeeper's nodes that have children
-	tenant   *bastion.Usage  // the importer's, or nil for an administrator
-	rehearse func([]*pb.Op) error
-	exists   func(path string) (bool, error) // for a node outside the Tree; false if the importer may not know
-	admitted map[string]bool                 // whether an ACL name admits the importer, if that is known
-	hasLeft  map[string]bool                 // the lists from which the steps so far will have dropped the importer
+	base      string // the nearest directory above the root
+	baseNode  planned
+	mounts    map[string]bool // ZooKeeper's nodes that have children
+	tenant    *bastion.Usage  // the importer's, or nil for an administrator
+	rehearse  func([]*pb.Op) error
+	exists    func(path string) (bool, error) // asks the cell, which tells anybody
+	confirm   func(note *Batch) error         // see confirmClaim
+	firstRead uint64                          // the revision at which this run first read the tree
+	admitted  map[string]bool                 // whether an ACL name admits the importer, if that is known
+	hasLeft   map[string]bool                 // the lists from which the steps so far will have dropped the importer
 }
 
 // Survey reads a Destination. The context bounds the planning too.
@@ -35,7 +37,7 @@ func Survey(ctx context.Context, c *bastion.Client, root string, progress func(n
 	if err != nil {
 		return nil, err
 	}
-	d := &Destination{Root: root, Tree: tree, mounts: map[string]bool{}, admitted: map[string]bool{bastion.Everyone: true}}
+	d := &Destination{Root: root, Tree: tree, firstRead: tree.Revision, mounts: map[string]bool{}, admitted: map[string]bool{bastion.Everyone: true}}
 	for mount := range filesWithChildren(tree) {
 		d.mounts[mount] = true
 	}
@@ -46,11 +48,15 @@ func Survey(ctx context.Context, c *bastion.Client, root string, progress func(n
 	d.exists = func(path string) (bool, error) {
 		progress(tree.Len())
 		_, err := c.Fetch(ctx, path)
-		if errors.Is(err, bastion.ErrNotFound) || errors.Is(err, bastion.ErrPermission) {
+		switch {
+		case err == nil, errors.Is(err, bastion.ErrPermission):
+			return true, nil
+		case errors.Is(err, bastion.ErrNotFound):
 			return false, nil
 		}
-		return err == nil, err
+		return false, err
 	}
+	d.confirm = func(note *Batch) error { return d.confirmClaim(ctx, c, note, progress) }
 	if _, err = c.Usage(ctx, bastion.Everyone); errors.Is(err, bastion.ErrPermission) {
 		var own []bastion.Usage
 		if own, err = c.Usage(ctx, ""); len(own) == 1 {

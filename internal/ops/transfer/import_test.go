@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -434,7 +433,7 @@ func TestAShrunkenFileOfAnothersDoesNotTakeTheRoomThatAnImportMade(t *testing.T)
 // stopAfterNote leaves an import to /app that has made its note and the team's /app/q, and not its item.
 func (s site) stopAfterNote() (note string) {
 	for _, queue := range []string{"/from/q", "/app/q"} {
-		s.do(bastion.OpMkdir(path.Dir(queue)), bastion.OpMkdir(queue), bastion.OpSetACL(queue, bastion.ACL{Read: "team", Write: "team"}))
+		s.do(bastion.OpMkdir(queue, bastion.Parents()), bastion.OpSetACL(queue, bastion.ACL{Read: "team", Write: "team"}))
 	}
 	s.do(bastion.OpCreateSequential("/from/q/item-", nil))
 	left := 1
@@ -457,33 +456,67 @@ func TestAnImportWithNoItemsLeavesAnothersNote(t *testing.T) {
 	}
 }
 
-func TestKnownIssueImportOfOtherItemsDeletesANoteThatCountsNone(t *testing.T) {
+func TestAnImportOfOtherItemsLeavesANoteThatCountsNone(t *testing.T) {
 	s := newSite(t)
-	note := s.stopAfterNote()
 	s.do(bastion.OpCreateSequential("/other/job-", nil, bastion.Parents()))
-	_, err := s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet)
-	t.Log("the other import gave", err)
-	_, err = s.admin.Fetch(s.ctx, note)
-	knownbug.Expect(t, func() error { return err })
+	note := s.stopAfterNote()
+	if _, err := s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet); !errors.Is(err, bastion.ErrConflict) {
+		t.Errorf("the other import gave %v", err)
+	}
+	if _, err := s.admin.Fetch(s.ctx, note); err != nil {
+		t.Fatal(err)
+	}
+	must(s.export("/from").Import(s.ctx, s.admin, "/app", Options{}, quiet))
+	if _, err := s.admin.Fetch(s.ctx, note); !errors.Is(err, bastion.ErrNotFound) || len(s.read("/app/q")) != 2 {
+		t.Errorf("after the repeat the note gives %v, and the queue has %v", err, s.read("/app/q"))
+	}
 }
 
-func TestKnownIssueTenantsImportPassesANoteThatItMayNotRead(t *testing.T) {
+func TestAnImportWhoseItemsAreAllThereLeavesAnothersNote(t *testing.T) {
 	s := newSite(t)
-	s.stopAfterNote()
-	_, err := s.export("/from/q").Import(s.ctx, s.alice, "/app/q", Options{}, quiet)
-	t.Log("the tenant's import gave", err)
-	finished := s.read("/app/q")
-	delete(finished, "")
-	for item := range finished {
-		s.do(bastion.OpDelete("/app/q" + item))
+	s.do(bastion.OpCreateSequential("/other/job-", nil, bastion.Parents()))
+	must(s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet))
+	note := s.stopAfterNote()
+	must(s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet))
+	if _, err := s.admin.Fetch(s.ctx, note); err != nil {
+		t.Error(err)
 	}
-	_, err = s.export("/from").Import(s.ctx, s.admin, "/app", Options{}, quiet)
-	t.Log("the repeat gave", err)
-	isBack := len(finished) > 0 && len(s.read("/app/q")) > 1
-	knownbug.Expect(t, func() error {
-		if isBack {
-			return errors.New("the finished item is back")
+}
+
+func TestAnImportTakesTheNoteOfAnEarlierReleaseThatCountsNone(t *testing.T) {
+	s := newSite(t)
+	note := s.stopAfterNote()
+	s.do(write(note, "An unfinished 'bastion import' has made 0 sequential files (e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855).\n"))
+	must(s.export("/from").Import(s.ctx, s.admin, "/app", Options{}, quiet))
+	if got := s.read("/app"); len(got) != 3 {
+		t.Errorf("it left %v", got)
+	}
+}
+
+func TestATenantsImportStopsAtANoteThatItMayNotRead(t *testing.T) {
+	s := newSite(t)
+	note := s.stopAfterNote()
+	e := s.export("/from/q")
+	refuse := func(where string) {
+		if _, err := e.Import(s.ctx, s.alice, "/app/q", Options{}, quiet); !errors.Is(err, bastion.ErrConflict) {
+			t.Fatalf("with the note %s its root, it gave %v", where, err)
 		}
-		return nil
-	})
+	}
+	refuse("above")
+	within := "/app/q/" + path.Base(note)
+	s.do(bastion.OpDelete(note), write(within, ""), bastion.OpSetACL(within, bastion.ACL{}))
+	refuse("within")
+	s.do(bastion.OpDelete(within))
+	if written, err := e.Import(s.ctx, s.alice, "/app/q", Options{}, quiet); written != 1 || err != nil {
+		t.Errorf("with no note it wrote %d nodes, and gave %v", written, err)
+	}
+}
+
+func TestATenantImportsItemsThatItMayNotRead(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpMkdir("/team"), bastion.OpSetACL("/team", bastion.ACL{Read: "*", Write: "team", Change: "team"}))
+	s.do(bastion.OpMkdir("/from"), bastion.OpSetACL("/from", bastion.ACL{Write: "team", Change: "team"}), bastion.OpCreateSequential("/from/job-", nil))
+	if written, err := s.export("/from").Import(s.ctx, s.alice, "/team/box", Options{}, quiet); written != 2 || err != nil {
+		t.Errorf("it wrote %d nodes, and gave %v", written, err)
+	}
 }

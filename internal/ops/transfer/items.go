@@ -6,7 +6,7 @@ package transfer
 //
 // The note is made before any item, so that each transaction with items is guarded by one of its generations.
 // Its absence would be no guard against a late one, since that holds again once another run has finished.
-// A run with another root has another note, so it may make no item within the root of one that is unfinished.
+// A run with another root has another note: rivals.go keeps those apart.
 
 import (
 	"crypto/sha256"
@@ -14,11 +14,9 @@ import (
 	"fmt"
 	"hash"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -31,9 +29,11 @@ type itemPlanner struct {
 	noteWrite      *pb.Op // the latest
 	imported       int    // by earlier runs
 	passed         tally
-	notRivals      map[string]bool // paths at which no other run has its note
-	needsNote      bool            // it has an item to make, and makeNoteBefore has yet to try
-	checkedDir     string          // by checkNoRival, the last time
+	firstNote      string          // until it has made an item
+	copiedNotes    map[string]bool // the export's own, which are another cell's
+	claim          claim
+	needsNote      bool   // it has an item to make, and makeNoteBefore has yet to try
+	checkedDir     string // by checkNoRival, the last time
 }
 
 // A tally stands for the first items of an export.
@@ -42,8 +42,12 @@ type tally struct {
 	paths hash.Hash
 }
 
-// firstNote is that of an import which has made no item yet.
-var firstNote = (&tally{paths: sha256.New()}).note()
+// A note that counts no items has the hash of all of its export's, so that no other takes it for its own.
+// Earlier releases left the hash of none, which any export with items may take.
+var (
+	unnamedNote    = (&tally{paths: sha256.New()}).note()
+	noneMade, _, _ = strings.Cut(unnamedNote, "(")
+)
 
 func (t *tally) add(path string) {
 	t.count++
@@ -74,26 +78,32 @@ func (d *Destination) findNote() (notePath string, note bastion.File) {
 func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 	ip := &itemPlanner{planner: p, passed: tally{paths: sha256.New()}}
 	ip.noteName = noteName(p.Root)
-	ip.notRivals = map[string]bool{}
+	ip.copiedNotes = map[string]bool{}
+	ip.claim = claim{items: map[string]bool{}, rivalRoots: map[string]string{}}
+	all := tally{paths: sha256.New()}
 	for _, l := range nodes {
-		if strings.HasPrefix(path.Base(l.Path), notePrefix) { // another cell's
-			ip.notRivals[l.Path] = true
+		if strings.HasPrefix(path.Base(l.Path), notePrefix) {
+			ip.copiedNotes[l.Path] = true
 		}
-		if _, exists := p.Tree.Get(l.Path); l.isItem && !exists {
-			ip.needsNote = true
+		if l.isItem {
+			all.add(l.Path)
+			_, exists := p.Tree.Get(l.Path)
+			ip.needsNote = ip.needsNote || !exists
 		}
 	}
+	ip.firstNote = (&tally{paths: all.paths}).note()
 	var note bastion.File
 	ip.note, note = p.findNote()
 	if ip.note == "" {
 		return ip, p.checkNoneFinished(nodes)
 	}
 	ip.noteGeneration = &note.Generation
-	if note.Data == firstNote {
-		if !slices.ContainsFunc(nodes, func(l line) bool { return l.isItem }) {
-			ip.note = "" // it is another export's, so finish must leave it
-		}
+	switch {
+	case all.count > 0 && (note.Data == ip.firstNote || note.Data == unnamedNote):
 		return ip, p.checkNoneFinished(nodes)
+	case strings.HasPrefix(note.Data, noneMade) && !ip.needsNote:
+		ip.note = "" // it is another export's, so finish must leave it
+		return ip, nil
 	}
 	earlier := tally{paths: sha256.New()}
 	var removal error
@@ -153,6 +163,7 @@ func (p *itemPlanner) put(l line) error {
 	if p.passed.count <= p.imported {
 		return nil
 	}
+	p.claim.items[l.Path] = true
 	if err := p.checkNoRival(path.Dir(l.Path)); err != nil {
 		return err
 	}
@@ -171,45 +182,6 @@ func (p *itemPlanner) put(l line) error {
 	}
 	p.noteWrite.Contents = []byte(p.passed.note())
 	return nil
-}
-
-// checkNoRival refuses a directory for new items if it is within the root of another unfinished import, and below its note.
-// A run that has made items has passed this check before, and goes on, or two that began together would each wait for the other.
-func (p *itemPlanner) checkNoRival(dir string) error {
-	if p.imported > 0 || dir == p.checkedDir {
-		return nil
-	}
-	p.checkedDir = dir
-	dirs := []string{dir}
-	for dir != name.Root {
-		dir = path.Dir(dir)
-		dirs = append(dirs, dir)
-	}
-	for i, root := range dirs {
-		for _, place := range dirs[:i+1] {
-			note := path.Join(place, noteName(root))
-			if root == p.Root || p.notRivals[note] || name.Check(note) != nil {
-				continue
-			}
-			switch exists, err := p.hasNode(note); {
-			case err != nil:
-				return err
-			case exists:
-				return pb.Errorf(pb.Code_CONFLICT, "%s shows that an import to %s has not finished, and it may have the same sequential files; let that finish first. "+
-					"If a run of it has said that every node is imported, delete that file", note, root)
-			}
-			p.notRivals[note] = true
-		}
-	}
-	return nil
-}
-
-func (d *Destination) hasNode(path string) (bool, error) {
-	if d.exists != nil && !name.IsWithin(path, d.Root) {
-		return d.exists(path)
-	}
-	_, exists := d.Tree.Get(path)
-	return exists, nil
 }
 
 // makeNoteBefore makes the note before the first node below the root, if the importer may write there. Until then no other run stops this one.
@@ -233,8 +205,8 @@ func (p *itemPlanner) makeNote(dir string) error {
 	if err := p.placeNote(dir); err != nil {
 		return err
 	}
-	op := &pb.Op{Kind: pb.Op_WRITE, Path: p.note, Contents: []byte(firstNote), IfGeneration: new(uint64)}
-	b := &Batch{Ops: []*pb.Op{op}, newNodes: 1, newBytes: len(firstNote), goesAlone: true, makesNote: true}
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: p.note, Contents: []byte(p.firstNote), IfGeneration: new(uint64)}
+	b := &Batch{Ops: []*pb.Op{op}, newNodes: 1, newBytes: len(p.firstNote), goesAlone: true, claim: &p.claim}
 	p.noteGeneration = &b.revision
 	p.batches = append(p.batches, b, &Batch{})
 	return nil
