@@ -89,25 +89,6 @@ func TestConnectionsFitASmallProxy(t *testing.T) {
 	}
 }
 
-// zooKeeperConnectionBytes takes the place of ConnectionBytes at that port. It adds a reader's stack and buffer, and 16 KiB of requests that are not charged.
-const zooKeeperConnectionBytes = 56 * kib
-
-func TestZooKeepersConnectionsFitALargeServer(t *testing.T) {
-	for memory := 3 * gib; memory <= 256*gib; memory += 256 * mib {
-		if err := checkConnections(memory, zooKeeperConnectionBytes); err != nil {
-			t.Error(err)
-		}
-		s := Replica(memory)
-		if sum := s.forReplica() + s.forClients(zooKeeperConnectionBytes); memory >= 9*gib && sum > memory {
-			t.Errorf("a replica with %d MiB can be made to hold %d", memory/mib, sum/mib)
-		}
-	}
-}
-
-func TestKnownIssueZooKeepersConnectionsDoNotFitASmallProxy(t *testing.T) {
-	knownbug.Expect(t, func() error { return checkConnections(gib, zooKeeperConnectionBytes) })
-}
-
 func TestKnownIssueUntrimmedConnectionsDoNotFitASmallProxy(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkConnections(4*gib, untrimmedConnectionBytes) })
 }

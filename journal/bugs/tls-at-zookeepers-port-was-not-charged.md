@@ -1,10 +1,10 @@
 # What TLS held at ZooKeeper's port was not charged
 
-**Found by** calculation, when [the same was fixed at the port for frames](connections-outgrew-a-small-server.md). **Narrowed, and still open.**
+**Found by** calculation, when [the same was fixed at the port for frames](connections-outgrew-a-small-server.md). **Still open: the fix was undone.**
 
-**Cause.** Package tls makes room for a whole record once it has seen the header, and the port's reader then waits inside it. The port counted those buffers only after a whole request.
+**Cause.** Package tls makes room for a whole record once it has seen the header, and the port's reader then waits inside it. The port counts those buffers only after a whole request.
 
-**Fix.** `trust.Conn.OnWait` calls back before each such wait. The port charges the buffers then, and after each read, to the pool that evicts whoever holds most.
+**What we tried** (`c2263d7c`). A callback ran before each such wait. The port charged the buffers then, and after each read, to the pool that evicts whoever holds most.
 
 A real proxy had 2,000 sessions in TLS. Each sent a request of 15 KB, the length of another, and the header of a record. These are KiB of heap and stack for each connection, from one run.
 
@@ -13,11 +13,11 @@ A real proxy had 2,000 sessions in TLS. Each sent a request of 15 KB, the length
 | before | 83 | 9 | 74 |
 | after | 85 | 37 | 48 |
 
-We reckon 56 KiB at worst, where it was 128. So with every budget full, 20,000 such connections need a proxy of 3 GiB and not 6, or a replica of 9 and not 17. That sum was not run.
+We reckoned 56 KiB at worst, where it was 128. So with every budget full, 20,000 such connections would need a proxy of 3 GiB and not 6.
 
-**What remains.** An idle connection takes about 25 KiB, and may have 16 KiB of requests free of charge. To charge those too would close honest connections: a proxy of 1 GiB has 6.5 KiB of that pool for each of 20,000.
-The port for frames is unchanged outside Linux, where we could not run it.
+**Why it was undone.** An independent test gave a proxy of 1 GiB 16,000 honest clients in TLS, each with one write of 40 KB. It disconnected 6,554 of them, and none without the change.
+A reader that waits for room has a record in hand, and the room does not bound those. That takes only plain use, and the old bug takes 20,000 hostile connections.
 
-**Test.** `TestWhatTLSHoldsIsChargedWhileAReaderWaits` and `TestZooKeepersConnectionsFitALargeServer`. `TestKnownIssueZooKeepersConnectionsDoNotFitASmallProxy` is expected to fail.
+We tried a small test of that regression, with 1,000 clients. It told the two builds apart only with a pool of 24 MiB, and not with 16 or 32, so it was not kept.
 
-**Cost.** Each read in TLS takes the connection's lock twice more, and an idle connection took 25.5 KiB where it had taken 22.6. Clients that are not being read count for their records, so thousands that flood a small proxy are disconnected sooner.
+**Test.** `TestKnownIssueUntrimmedConnectionsDoNotFitASmallProxy` is expected to fail.

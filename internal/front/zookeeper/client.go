@@ -84,10 +84,6 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 	defer c.memory.Release()
 	defer c.end()
 	defer context.AfterFunc(ctx, c.end)()
-	if secured, ok := nc.(*trust.Conn); ok {
-		secured.Trim()
-		secured.OnWait(c.conn.ChargeTLS)
-	}
 
 	p.inbox.postInTurn(input{client: c, first: &first})
 	turn := &readTurn{port: p, group: wire.OwnerOf(nc, hello).Group, timeout: first.Timeout}
@@ -99,7 +95,7 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 
 // readAll posts a client's requests until its connection fails.
 func (p *port) readAll(ctx context.Context, c *client, turn *readTurn) {
-	in := bufio.NewReaderSize(boundedReader{c.nc, c.conn}, readAhead)
+	in := bufio.NewReaderSize(boundedReader{c.nc}, readAhead)
 	post := func(q *jute.Request) {
 		p.inbox.postInTurn(input{client: c, request: q, cameAt: c.lag.earliestArrival()})
 	}
@@ -175,10 +171,11 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 	if in.Buffered() == 0 {
 		turn.pause()
 	}
+	heldByTLS := 0
 	if secured, ok := c.nc.(*trust.Conn); ok && in.Buffered() == 0 {
-		secured.Trim()
+		heldByTLS = secured.Trim()
 	}
-	c.account(q.Cost)
+	c.account(q.Cost, heldByTLS)
 	return q, nil
 }
 
@@ -216,12 +213,12 @@ func (c *client) resizePlace() {
 	}
 }
 
-// account adds to the cost of the unfinished requests, once a packet has been read.
-func (c *client) account(cost int) {
+// account adds to the cost of the unfinished requests, and says what is held for the next.
+func (c *client) account(cost, incoming int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unfinished += cost
-	c.incoming = 0
+	c.incoming = incoming
 	c.charge()
 }
 
@@ -319,16 +316,12 @@ func (c *client) isUnread() bool {
 	return (isStopped || c.awaitsTurn.Load()) && !c.conn.Unreachable()
 }
 
-// A boundedReader keeps TLS from gathering bytes that yield no data, and charges for what each read leaves there.
-type boundedReader struct {
-	nc   net.Conn
-	conn *wire.Conn
-}
+// A boundedReader keeps TLS from gathering bytes that yield no data.
+type boundedReader struct{ nc net.Conn }
 
 func (r boundedReader) Read(p []byte) (int, error) {
 	if secured, ok := r.nc.(*trust.Conn); ok {
 		fair.ConnOf(secured).Allow(wire.MaxBytesWithoutData)
-		defer r.conn.ChargeTLS()
 	}
 	return r.nc.Read(p)
 }

@@ -52,10 +52,11 @@ func (c *Conn) Trim() (held int) {
 	if due {
 		c.trimmedAt = c.records.received
 	}
-	c.records.trim()
+	// Parts of the handshake are kept, such as the certificates' message, and the caller may have padded those.
+	held = c.handshakeBytes + c.records.trim()
 	b := c.buffers
 	if b == nil {
-		return c.Held()
+		return held
 	}
 	if b.data.Len() == 0 {
 		b.data.Reset(nil)
@@ -66,25 +67,8 @@ func (c *Conn) Trim() (held int) {
 	if b.handshake.Len() == 0 {
 		*b.handshake = bytes.Buffer{}
 	}
-	return c.Held()
+	return held + b.records.Cap() + b.handshake.Cap()
 }
-
-// Held is what Trim returns, but frees nothing. Only the goroutine that reads may call it.
-func (c *Conn) Held() int {
-	// Parts of the handshake are kept, such as the certificates' message, and the caller may have padded those.
-	held := c.handshakeBytes
-	if c.records.buffer != nil {
-		held += cap(*c.records.buffer)
-	}
-	if b := c.buffers; b != nil {
-		held += b.records.Cap() + b.handshake.Cap()
-	}
-	return held
-}
-
-// OnWait has f called inside Read, whenever that is about to wait for the caller. Package tls makes room for a
-// whole record when it has seen the header, so this is the only time to count that. f may call Held, but not Trim.
-func (c *Conn) OnWait(f func()) { c.records.onWait = f }
 
 func cutDown(b *bytes.Buffer) { *b = *bytes.NewBuffer(append([]byte(nil), b.Bytes()...)) }
 

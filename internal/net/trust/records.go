@@ -62,8 +62,7 @@ type recordConn struct {
 	filled  int // bytes of header
 	payload int // bytes of the current record that have yet to be returned
 
-	received int64  // bytes in all
-	onWait   func() // may be nil
+	received int64 // bytes in all
 
 	buffer    *[]byte // nil unless it has read ahead, so that an idle connection holds none
 	readAhead []byte  // in buffer
@@ -84,9 +83,6 @@ func (c *recordConn) Read(p []byte) (int, error) {
 	c.dataDue = false
 	if c.buffer != nil {
 		return c.takeReadAhead(p), nil
-	}
-	if c.onWait != nil {
-		c.onWait()
 	}
 	n, err := c.Conn.Read(p)
 	c.received += int64(n)
@@ -111,13 +107,17 @@ func (c *recordConn) takeReadAhead(p []byte) int {
 	return n
 }
 
-// trim exchanges the pool's buffer, which may be large, for one that fits what has been read ahead.
-func (c *recordConn) trim() {
-	if c.buffer != nil && cap(*c.buffer) > 2*len(c.readAhead) {
+// trim exchanges the pool's buffer, which may be large, for one that fits what has been read ahead. It returns the size of that.
+func (c *recordConn) trim() int {
+	if c.buffer == nil {
+		return 0
+	}
+	if cap(*c.buffer) > 2*len(c.readAhead) {
 		own := bytes.Clone(c.readAhead)
 		readAheadBuffers.Put(c.buffer)
 		c.buffer, c.readAhead = &own, own
 	}
+	return cap(*c.buffer)
 }
 
 // advance takes as much of data as belongs to the current record, and returns how much that is.

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/tallowmere/bastion/internal/net/fair"
-	"github.com/tallowmere/bastion/internal/net/trust"
 )
 
 const (
@@ -46,13 +45,6 @@ func (c *Conn) Charge(memory *fair.EvictingPool, owner fair.Owner) {
 	c.meter.allocation = memory.Take(owner, 0, func() {
 		go c.check(ErrEvicted) // whoever needs the room holds its own Conn's mu
 	})
-}
-
-// ChargeTLS charges for what TLS now holds. It is for the reader of a connection on which the Conn only writes.
-func (c *Conn) ChargeTLS() {
-	if secured, ok := c.nc.(*trust.Conn); ok {
-		c.chargeIncoming(secured.Held())
-	}
 }
 
 // chargeIncoming charges for so many bytes of frames that have yet to be taken.
