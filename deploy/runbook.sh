@@ -60,7 +60,10 @@ config_of() { # MACHINE; prints its settings, if it has any, as plain lines
 cells_of() { # MACHINE...; prints the cells that they have had, and those that were founded from here, each with where it was found
   local machine folders configured name
   for machine; do
-    folders=$(on $machine 'test ! -e /var/lib/bastion || ls /var/lib/bastion') &&
+    folders=$(on $machine 'test -e /var/lib/bastion || exit 0
+      cd /var/lib/bastion && names=$(ls) && for name in $names; do # a link to an empty directory is a place for the next
+        test -L "$name" && test -n "$(find "./$name/" -maxdepth 0 -empty)" || echo "$name"
+      done') &&
       configured=$(config_of $machine) && configured=$(sed -n 's/^cell-name: //p' <<<$configured) ||
       { echo "$machine does not answer, or its settings cannot be read" >&2; return 1; }
     for name in $(grep -xE "$(stem $CELL)(\.[0-9]+){0,2}" <<<$folders); do echo "$name in $machine:/var/lib/bastion"; done
@@ -126,6 +129,14 @@ data_of() { # MACHINE; prints where in /var/lib/bastion its data is, since the j
   [[ $dir == "$CELL" || $dir != /* && $dir != . && $dir == "$(printf %q "$dir")" ]] && echo $dir ||
     { echo "mount or link $dir at /var/lib/bastion/$CELL on $1, and put 'data: /var/lib/bastion/$CELL' in its replica.yaml" >&2; false; }
 }
+has_room() { # CELL_NAME MACHINE; fails if that cell would be on another disk than the old one, with no room for as much
+  local data
+  data=$(data_of $2) || return
+  on $2 "test -e /var/lib/bastion/$data || exit 0
+    cd /var/lib/bastion && test ! -L $1 && test \"\$(stat -Lc %d $data)\" != \"\$(stat -Lc %d .)\" || exit 0
+    test \"0\$(du -sk $data/ | cut -f1)\" -le \$(df -k --output=avail . | tail -1)" ||
+    { echo "$2 has too little room in /var/lib/bastion: link an empty directory of the user bastion, on a larger disk, at /var/lib/bastion/$1" >&2; false; }
+}
 have_one_release() { # founders that differ in their cell versions would never agree
   local releases
   releases=$(for r in $REPLICAS; do echo "$r: $(on $r 'bastion --version' | grep -o 'cell versions [0-9-]*')"; done)
@@ -138,7 +149,7 @@ may_restore() { # CELL_NAME [FOLDER...]
   signed=$(certified) || { echo "certs/admin has no certificate" >&2; return 1; }
   [[ $base. == "$signed".* ]] || base=$signed # the number may be part of the name that the certificates are for
   [[ $1 == "$base.$(incarnation $1)" ]] || { echo "the new cell's name must be $base, a dot and a number from 1 to 32767" >&2; return 1; }
-  unused "$@" && each data_of $REPLICAS >/dev/null && have_one_release
+  unused "$@" && each "has_room $1" $REPLICAS && have_one_release
 }
 record_cell() { echo $CELL >>founded && sync founded .; }
 restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
@@ -189,7 +200,7 @@ salvage_all() { # FOLDER [EARLIER_FOLDER]; backs up each replica's directory, wh
   for r in $REPLICAS; do
     dirs=$(data=$(data_to_salvage $r) && on $r "cd /var/lib/bastion &&
       found=\$(find -L * \( -name BASTION -o -name quarantine \) -prune -printf '%h\n' 2>/dev/null || true) &&
-      for dir in \$(printf '%s\n' $CELL $data bad.* \$found | sort -u); do # but for those whose labels can be read, and name another cell
+      for dir in \$(printf '%s\n' $([[ $data == "$CELL"/* ]] || echo $CELL) $data bad.* \$found | sort -u); do # but for those whose labels can be read, and name another cell
         test \$dir != $CELL && grep -saoE '\"cell\":\"[^\"]+\"' \$dir/BASTION | grep -qvxF '\"cell\":\"$CELL\"' && continue
         ls -d \$dir \$dir/quarantine/* 2>/dev/null || true
       done") || { echo "$r does not answer, or its cell is not $CELL" >&2; result=1; }

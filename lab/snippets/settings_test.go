@@ -193,3 +193,28 @@ func TestNoSalvageStopsACellOfWhichItWouldSkipAMachine(t *testing.T) {
 		wantDone(t, done, map[string]bool{"systemctl stop": test.edit == "", "r2 backup --data": test.edit == ""})
 	}
 }
+
+// smallRoot has r2's data on a disk of its own, and no room in /var/lib/bastion.
+const smallRoot = `install; echo >prod.backup
+	on r2 'cd /var/lib && mkdir ssd && mv bastion/prod ssd && ln -s /var/lib/ssd/prod bastion && seq 10000 >ssd/prod/log'
+	df() { printf 'Avail\n0\n'; }; stat() { [[ -L ${@: -1} ]] && echo 2 || echo 1; }; export -f df stat
+	`
+
+func TestRestoreOntoASmallerDiskStopsNothing(t *testing.T) {
+	t.Parallel()
+	wantDone(t, typeIn(t, smallRoot+`job Restore 2>>$DONE`), map[string]bool{"link an empty directory": true, "systemctl stop": false})
+}
+
+func TestRestoreUsesALinkOnlyToAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	for place, isUsed := range map[string]bool{"mkdir new": true, "mkdir new && touch new/.log": false, "true": false} {
+		done := typeIn(t, smallRoot+`on r2 'cd /var/lib/ssd && `+place+` && ln -s /var/lib/ssd/new ../bastion/prod.1'; job Restore`)
+		wantDone(t, done, map[string]bool{"systemctl stop": isUsed, "restore -": isUsed})
+	}
+}
+
+func TestSalvageLeavesOutTheFolderThatHoldsTheData(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `install; on r2 'mkdir /var/lib/bastion/prod/data && sed -i "/^data:/s,$,/data," /etc/bastion/replica.yaml'; job Salvage`)
+	wantDone(t, done, map[string]bool{"r2 backup --data prod/data ": true, "r2 backup --data prod ": false})
+}
