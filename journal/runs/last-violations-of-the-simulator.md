@@ -18,6 +18,7 @@ With the simulator patched to send r3's store, at index 21, the same seed recove
 
 This is not fixed. Two sound voters of four are no majority, so P10 promises nothing, and with a sound majority the save goes ahead. It also takes a master that has never flushed its store, which happens within 30 s of running.
 It is akin to the known issue of a wrong state beside an empty disk in a cell of three, but its cause differs, and the master's status says only that r4 is catching up.
+`TestEmptyDiskCatchesUpThoughNoStoreWasEverSaved` holds the case that is promised: in a cell of three, two stores are at index 1 and the third disk is empty, and it catches up.
 
 ## 204200675: a grace period was cut short
 
@@ -47,4 +48,5 @@ The last comes after one lease, but the first handover started that lease again,
 ## A further sweep
 
 1,500 new seeds with the simulator's fix had one violation, 255300128, which also fails without it. A cell of four lost power 0.26 s after r5 was added, with two disks rolled back, and then had no master.
-The four voters said that they waited for r5, which was running and said that it was not a member. Half of the voters were bad, so P10 promises nothing. Why r5 said so was not traced.
+The four voters said that they waited for r5, which was running and said that it was not a member. Half of the voters were bad, so P10 promises nothing there.
+But the same happens with sound disks, so it is [an open bug](../bugs/voters-could-not-call-a-learner-that-they-awaited.md): no store had r5's addition, so nobody dialled it.
