@@ -176,14 +176,12 @@ func TestKnownIssueWatchEndsUntoldWhileZooKeepersACLClosesItsNode(t *testing.T) 
 	c := newRig(t).watching(get("/a", true))
 	closed := event(11, changed, "/a")
 	closed.Acl = pb.Encode(&pb.ZKGrants{Grants: []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "b:c"}}})
+	c.ask(get("/a", false))
+	c.results(12, &pb.ZKResult{})
 	c.events(10, 12, closed, event(12, changed, "/a"))
-	c.pass(zk.TickEvery)
-	for len(c.keepAlives) > 0 {
-		c.renew()
-	}
 	knownbug.Expect(t, func() error {
-		if len(c.heard) == 0 {
-			return errors.New("the client hears of neither change, though it may read the second, and stays connected")
+		if slices.Equal(c.heard, []string{"#2 at 12"}) {
+			return errors.New("a reply shows two changes of which the watch has told neither")
 		}
 		return nil
 	})
