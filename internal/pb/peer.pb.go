@@ -306,6 +306,8 @@ type PeerMessage struct {
 	Silences []*PeerSilence `protobuf:"bytes,172,rep,name=silences,proto3" json:"silences,omitempty"`
 	// The sender's release has cell version 7, whatever the cell is at. So it counts silences, and heeds identified.
 	SupportsVersion7 bool `protobuf:"varint,173,opt,name=supports_version7,json=supportsVersion7,proto3" json:"supports_version7,omitempty"`
+	// Only on an otherwise empty message, from the replica that was called: once, and again when it has learned more.
+	Former *PeerFormer `protobuf:"bytes,190,opt,name=former,proto3" json:"former,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -720,6 +722,13 @@ func (x *PeerMessage) GetSupportsVersion7() bool {
 		return x.SupportsVersion7
 	}
 	return false
+}
+
+func (x *PeerMessage) GetFormer() *PeerFormer {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 func (x *PeerMessage) GetDigest() *PeerDigest {
@@ -1816,13 +1825,82 @@ func (x *PeerPosition) GetAncestors() []uint64 {
 	return nil
 }
 
+// PeerFormer is what a member of a restored cell knows of the cells that it has taken the place of.
+type PeerFormer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint64                 `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"` // the restored one
+	Addrs         []string               `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	Ids           []uint64               `protobuf:"fixed64,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	RestoredAt    int64                  `protobuf:"varint,4,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"` // in seconds since 1970
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerFormer) Reset() {
+	*x = PeerFormer{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerFormer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerFormer) ProtoMessage() {}
+
+func (x *PeerFormer) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerFormer.ProtoReflect.Descriptor instead.
+func (*PeerFormer) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PeerFormer) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *PeerFormer) GetAddrs() []string {
+	if x != nil {
+		return x.Addrs
+	}
+	return nil
+}
+
+func (x *PeerFormer) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *PeerFormer) GetRestoredAt() int64 {
+	if x != nil {
+		return x.RestoredAt
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xcd\x11\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xfe\x11\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1890,7 +1968,8 @@ const file_peer_proto_rawDesc = "" +
 	"\bsuspects\x18\xaa\x01 \x01(\bR\bsuspects\x12$\n" +
 	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x124\n" +
 	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12,\n" +
-	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12.\n" +
+	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12/\n" +
+	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
@@ -2021,7 +2100,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x06former\x18\a \x03(\tR\x06former\x12\x19\n" +
 	"\bgrown_to\x18\b \x01(\rR\agrownTo\x121\n" +
 	"\ahistory\x18\t \x01(\v2\x17.bastion.v1.PeerHistoryR\ahistory\x12\x1c\n" +
-	"\tancestors\x18< \x03(\x06R\tancestorsB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\tancestors\x18< \x03(\x06R\tancestors\"i\n" +
+	"\n" +
+	"PeerFormer\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x14\n" +
+	"\x05addrs\x18\x02 \x03(\tR\x05addrs\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\x06R\x03ids\x12\x1f\n" +
+	"\vrestored_at\x18\x04 \x01(\x03R\n" +
+	"restoredAtB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -2036,7 +2122,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),        // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_RejoinState)(0), // 1: bastion.v1.PeerMessage.RejoinState
@@ -2056,36 +2142,38 @@ var file_peer_proto_goTypes = []any{
 	(*PeerHistory)(nil),          // 15: bastion.v1.PeerHistory
 	(*PeerPast)(nil),             // 16: bastion.v1.PeerPast
 	(*PeerPosition)(nil),         // 17: bastion.v1.PeerPosition
-	(*StateSum)(nil),             // 18: bastion.v1.StateSum
-	(*Address)(nil),              // 19: bastion.v1.Address
-	(*Program)(nil),              // 20: bastion.v1.Program
+	(*PeerFormer)(nil),           // 18: bastion.v1.PeerFormer
+	(*StateSum)(nil),             // 19: bastion.v1.StateSum
+	(*Address)(nil),              // 20: bastion.v1.Address
+	(*Program)(nil),              // 21: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.rejoin_state:type_name -> bastion.v1.PeerMessage.RejoinState
 	7,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
 	9,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
-	18, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
+	19, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
 	3,  // 5: bastion.v1.PeerMessage.laggards:type_name -> bastion.v1.PeerLaggard
 	4,  // 6: bastion.v1.PeerMessage.silences:type_name -> bastion.v1.PeerSilence
-	5,  // 7: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	19, // 8: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	20, // 9: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	6,  // 10: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	9,  // 11: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	4,  // 12: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
-	8,  // 13: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	16, // 14: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
-	12, // 15: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	13, // 16: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	9,  // 17: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	10, // 18: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	15, // 19: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 7: bastion.v1.PeerMessage.former:type_name -> bastion.v1.PeerFormer
+	5,  // 8: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	20, // 9: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	21, // 10: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	6,  // 11: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	9,  // 12: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	4,  // 13: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
+	8,  // 14: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	16, // 15: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	12, // 16: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	13, // 17: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	9,  // 18: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	10, // 19: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	15, // 20: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2103,7 +2191,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

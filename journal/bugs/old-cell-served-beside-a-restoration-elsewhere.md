@@ -16,9 +16,9 @@ No model was made: a halt is a crash, which the models already allow at any mome
 **Tests.** `TestOldCellHaltsBesideARestorationAtOtherAddresses`, `TestRestoreIsRefusedWhileTheOldCellServesAtTheCallersAddress`, and a world of `TestWhichCellIsMeant`, in Go and Python.
 
 **Choices.**
-- The addresses are in a file, and not in the log's position, so no format changes. A replica that joins later has no such file, and calls nobody.
+- The addresses are in a file, and not in the log's position, so no format changes.
   A test of the fix found that a second restore forgot the first cell's addresses too. It now takes them from the directories beside its own (`TestSecondRestoreKeepsTheFirstCellsAddresses`).
-  They are still lost once every founder's disk has been replaced. To carry them in snapshots and backups would take a cell version.
+  They were lost once every founder's disk had been replaced, until [members passed them on](old-cell-was-forgotten-with-the-founders-disks.md).
 - A call verifies no certificate, and believes nothing that it hears. At first it did, and a test of the fix found that an old cell which had been revoked was never halted (`TestARevokedServerCanStillBeToldWhoWeAre`). Whoever has such an address learns the caller's certificate and the cell's ids.
 - Attempts overlap. Where packets had been dropped, a call waited for TCP, and the old cell took a write in 7 starts of 12 (`TestAMachineThatDroppedPacketsIsReachedWithinAHeartbeat`).
 - The halt is not saved. A restore may be given up in favour of the old cell, and a restart of that must then be enough.

@@ -11,6 +11,7 @@ On the real programs, copies by this release and by `10c139ec` went on serving, 
 
 **Test.** `TestRestoreSupersedesOnlyAnUnrecordedRestorationOfItsBackup`.
 
-**Cost.** Beside such a directory, a backup of `b30bd03c` is read three more times. Only the founders that had one know the id.
+**Cost.** Beside such a directory, a backup of `b30bd03c` is read three more times. The founders that had one [tell the others](old-cell-was-forgotten-with-the-founders-disks.md) the id.
 
 **What is left.** By reading: a cell from another backup, one whose directory is beside no founder's, and one whose founders' names are neither its members' nor the backup's.
+`TestKnownIssueUnrecordedRestorationServesBesideOneThatWasPreparedElsewhere` shows the second.

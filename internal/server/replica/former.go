@@ -1,7 +1,7 @@
 package replica
 
 // A restored cell calls those addresses of the old cell at which it has no member running, so that an old replica
-// which returns there meets it, and halts: see superseded.go.
+// which returns there meets it, and halts: see superseded.go. heard.go says how it knows them.
 
 import (
 	"context"
@@ -24,11 +24,7 @@ const (
 )
 
 // callFormerAddrs returns at once. The calls go on until the replica stops.
-func (r *Replica) callFormerAddrs() {
-	addrs, restoredAt, err := r.disk.dir.FormerAddrs()
-	if err != nil {
-		r.cfg.Logger.Error("cannot read the addresses of the cell that this one was restored from", "error", err)
-	}
+func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
 	for _, addr := range addrs {
 		if addr != r.cfg.self().Addr {
 			r.running.Go(func() { r.keepCalling(addr, restoredAt) })
@@ -44,7 +40,7 @@ func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
 		if own.NoMaster { // the restore may yet be given up
 			continue
 		}
-		if r.peers.control.IsConnectedTo(addr) {
+		if len(own.Ancestors) == 0 || r.peers.control.IsConnectedTo(addr) { // a new disk has none until its first snapshot
 			continue
 		}
 		other, err := r.showLineage(addr, own)

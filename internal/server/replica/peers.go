@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -25,8 +26,14 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 	defer beating.Wait()
 	defer stop()
 	beating.Go(func() {
+		var told *pb.PeerFormer
 		for clock.Sleep(ctx, pb.Heartbeat) {
-			conn.Send(&pb.PeerMessage{}, true)
+			beat := &pb.PeerMessage{}
+			if known := r.former.Load(); known != told {
+				beat.Former = known
+				told = known
+			}
+			conn.Send(beat, true)
 		}
 	})
 	conn.OnProgress(func() { r.inputs.postUrgent(func(now clock.Instant) { r.node.Receiving(now, name) }) })
@@ -80,10 +87,15 @@ func (r *Replica) fromPeer(name string, conn *wire.Conn, m *pb.PeerMessage) bool
 // readReplies takes what comes back on our own connection: empty messages,
 // pongs, and the answers of a peer that has no connection to us.
 func (r *Replica) readReplies(name string, conn *wire.Conn) {
+	var news *pb.PeerFormer // waits here until this replica has joined that cell
 	for {
 		m := &pb.PeerMessage{}
 		if conn.ReceiveWithin(wire.LinkIdleTimeout, m) != nil || m.From != "" && !r.fromPeer(name, conn, m) {
 			return
+		}
+		news = cmp.Or(m.Former, news)
+		if news != nil && r.offerFormer(news) {
+			news = nil
 		}
 	}
 }

@@ -65,6 +65,9 @@ type Replica struct {
 	silent   atomic.Pointer[[]string]   // see pb.Welcome.SilentReplicas
 	lineage  atomic.Pointer[pb.Welcome] // see superseded.go
 
+	former     atomic.Pointer[pb.PeerFormer] // see heard.go; never changed in place
+	formerNews chan *pb.PeerFormer
+
 	loggedVersion uint32 // versionOfLog at the start, if the store was then below sharedVersion
 
 	// Only the loop uses these.
@@ -92,6 +95,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r = &Replica{cfg: cfg, refusals: trust.NewRefusalLog(cfg.Logger), done: make(chan struct{}), links: map[master.LinkID]*wire.Conn{}}
 	r.shards = workers.New()
 	r.checkNow = make(chan struct{}, 1)
+	r.formerNews = make(chan *pb.PeerFormer, 1)
 	r.toProxies = newLinkWriters()
 	if r.disk, err = lockDisk(cfg); errors.Is(err, syscall.EIO) { // the kernel may go on showing what it could not write
 		return nil, errors.Join(err, eraseWitness(cfg))
@@ -112,7 +116,7 @@ func start(cfg Config) (r *Replica, err error) {
 	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies, caller)
 	r.watchDisk()
 	r.refresh(clock.Now())
-	r.callFormerAddrs()
+	r.running.Go(r.keepFormer)
 	r.running.Go(r.reclaim)
 	r.running.Go(r.keepCheckingStore)
 	r.running.Go(r.loop)

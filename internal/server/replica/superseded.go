@@ -13,7 +13,9 @@ import (
 )
 
 // publishLineage tells the other goroutines which cell this is, which it was restored from, and whether it has a master.
-func (r *Replica) publishLineage(now clock.Instant) { r.lineage.Store(r.node.Lineage(now)) }
+func (r *Replica) publishLineage(now clock.Instant) {
+	r.lineage.Store(r.withHeardAncestors(r.node.Lineage(now)))
+}
 
 // addLineage lets a peer that is being refused tell whether this cell has taken the place of its own.
 func (r *Replica) addLineage(refusal *pb.Welcome) {

@@ -191,7 +191,10 @@ func isReplicaData(name string) bool {
 
 // isForeign reports whether name shows that some other program uses the directory.
 func isForeign(name string) bool {
-	harmless := []string{identityName + tempSuffix, lockName, probeName, disputeName, formerName, foundingName, markName, markName + tempSuffix, quarantineName, "lost+found"}
+	harmless := []string{
+		identityName + tempSuffix, lockName, probeName, disputeName, formerName, heardName, heardName + tempSuffix,
+		foundingName, markName, markName + tempSuffix, quarantineName, "lost+found",
+	}
 	return !isReplicaData(name) && !slices.Contains(harmless, name)
 }
 

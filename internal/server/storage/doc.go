@@ -9,7 +9,8 @@
 //	BASTION      whose directory this is, and its cell version
 //	LOCK         held while a process uses the directory
 //	DISPUTED     present if an audit has left the state in dispute
-//	FORMER       after a restore, the old cell's addresses that this one has not kept
+//	FORMER       after a restore, the old cell's addresses
+//	HEARD        in a restored cell, the old cells' addresses and ids that any member has known
 //	raft-log/    the Log's segments
 //	STORE        names the live store-N
 //	store-N/     a Pebble database: the Store, or a snapshot being staged
