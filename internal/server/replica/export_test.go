@@ -105,3 +105,6 @@ func (r *Replica) FlushUntilStopped(ctx context.Context) {
 		r.inputs.ask(func(clock.Instant) { r.disk.store.Flush() })
 	}
 }
+
+// Damage stops a running replica as a check that found its store damaged would.
+func (r *Replica) Damage() { r.stop(storage.ErrDamaged) }

@@ -25,12 +25,14 @@ func (r *Replica) rebuildStore(cause error) bool {
 	}
 	r.cfg.Logger.Error("this replica's store is damaged, and no other can repair it, so it is writing a new one from its memory; look at its disk", "error", cause)
 	position := storage.Position{Index: at.Index, Data: at.Marshal()}
-	mustWait := isRefusedByDisk
+	export := givingUpOnBadSectors(st.Export)
+	mustWait := func(err error) bool { return isRefusedByDisk(err) && !errors.Is(err, errBadSector) }
 	if !errors.Is(cause, storage.ErrDamaged) { // the disk has failed, and the old store may well be sound
+		export = st.Export
 		mustWait = storage.IsFull
 	}
 	return r.keepWriting("a new store", mustWait, func() error {
-		err := r.writeNewStore(st, position)
+		err := r.writeNewStore(st, position, export)
 		if err == nil || storage.IsFull(err) {
 			return err
 		}
@@ -49,15 +51,7 @@ func (r *Replica) writeStoreForSalvage() {
 	if st == nil {
 		return
 	}
-	export := func(stored func(string) ([]byte, error), add func(storage.Record) error) error {
-		return st.Export(func(key string) ([]byte, error) {
-			value, err := stored(key)
-			if isRefusedByDisk(err) {
-				return nil, err
-			}
-			return value, nil
-		}, add)
-	}
+	export := withoutLostContents(st.Export)
 	sum := st.Sum()
 	check := func(view *storage.View) error {
 		if written, err := checkRecords(context.Background(), view); written != sum {
@@ -68,6 +62,60 @@ func (r *Replica) writeStoreForSalvage() {
 	r.keepWriting("a store for a salvage", isRefusedByDisk, func() error {
 		return r.disk.store.Rebuild(storage.Position{Index: at.Index, Data: at.Marshal()}, export, check)
 	})
+}
+
+var errBadSector = errors.New("the disk keeps failing to read the old store")
+
+// givingUpOnBadSectors fails with errBadSector once a read has failed for so long that a start would take it for damage.
+func givingUpOnBadSectors(export storage.Exporter) storage.Exporter {
+	return func(stored func(string) ([]byte, error), add func(storage.Record) error) error {
+		return export(func(key string) (value []byte, err error) {
+			err = storage.RetryBadReads(func() (err error) {
+				value, err = stored(key)
+				return err
+			})
+			if storage.IsBadRead(err) {
+				return nil, fmt.Errorf("%w: %w", errBadSector, err)
+			}
+			return value, err
+		}, add)
+	}
+}
+
+// withoutLostContents puts nothing in place of contents that are damaged. An export in which the disk fails
+// some reads is refused, but first finds which of them keep failing. The next does without those.
+func withoutLostContents(export storage.Exporter) storage.Exporter {
+	isLost := map[string]bool{}
+	return func(stored func(string) ([]byte, error), add func(storage.Record) error) error {
+		var unread []string
+		var badRead error
+		err := export(func(key string) ([]byte, error) {
+			if isLost[key] {
+				return nil, nil
+			}
+			value, err := stored(key)
+			if storage.IsBadRead(err) {
+				unread = append(unread, key)
+				badRead = err
+			} else if isRefusedByDisk(err) {
+				return nil, err
+			}
+			return value, nil
+		}, add)
+		if err != nil || badRead == nil {
+			return err
+		}
+		lost, _ := storage.ReadEach(unread, func(key string) error {
+			if _, err := stored(key); storage.IsBadRead(err) {
+				return err
+			}
+			return nil // the next export meets any other failure
+		})
+		for _, key := range lost {
+			isLost[key] = true
+		}
+		return badRead
+	}
 }
 
 // errLogDamaged stops a replica for rebuildLog.
@@ -133,13 +181,13 @@ func (r *Replica) keepWriting(what string, mustWait func(error) bool, write func
 }
 
 // writeNewStore first frees the garbage, since the new store's buffers may lie outside Go's heap.
-func (r *Replica) writeNewStore(st *state.State, at storage.Position) error {
+func (r *Replica) writeNewStore(st *state.State, at storage.Position, export storage.Exporter) error {
 	if err := r.disk.dir.RaiseVersion(st.Version()); err != nil {
 		return err
 	}
 	sum := st.Sum()
 	debug.FreeOSMemory()
-	return r.disk.store.Rebuild(at, st.Export, func(view *storage.View) error {
+	return r.disk.store.Rebuild(at, export, func(view *storage.View) error {
 		written, err := checkRecords(context.Background(), view)
 		if err == nil && written != sum {
 			return fmt.Errorf("in the new store %w", state.ErrWrongSum)

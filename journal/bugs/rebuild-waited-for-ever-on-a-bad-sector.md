@@ -1,0 +1,14 @@
+# A cell of one waited for ever on a bad sector
+
+**Found by** reading the code, in an independent test of the operator's tools.
+
+**How it showed.** A cell of one had a damaged manifest, and reads of some contents failed with EIO. It was told to stop, and kept saying that the disk refused a new store.
+Only SIGKILL would have ended that, and lost the only copy of what its memory had.
+
+**Cause.** A rebuild waits for any refusal by the system, so that an operator can mend it. A read from a bad sector of the old store counted as one. So it did for the store that is written for a salvage.
+
+**Fix.** Each follows [the rule of 15 s](bad-sector-is-never-repaired.md) for reads of the old store. The replica then sets aside all that it has, and exits. On the real program that took 36 s. Refused writes are still waited for without end.
+
+**Test.** `TestCellOfOneWithADamagedStoreGivesUpOnABadSector`.
+
+**Cost.** If a passing fault fails such reads for over 15 s, while the store is damaged too and writes succeed, the cell needs a salvage. After 30 s that leaves out those files, whose contents are then only in the old store that is set aside with it. It used to wait for the fault to pass.
