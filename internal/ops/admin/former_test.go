@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,6 +59,39 @@ func TestOldCellHaltsBesideARestorationAtOtherAddresses(t *testing.T) {
 			t.Fatalf("an address that lists both led to %q", status.Cell)
 		}
 	}
+}
+
+// A forwarder stands for another spelling of the member's address.
+func TestRestoredCellSeldomCallsAnOldAddressThatLeadsToAMember(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	old, restored, _ := restoreElsewhere(ctx, t, false)
+	l, err := net.Listen("tcp", old.Replicas[0].Addr())
+	must(t, err)
+	t.Cleanup(func() { must(t, l.Close()) })
+	var answered atomic.Int32
+	go func() {
+		for caller, err := l.Accept(); err == nil; caller, err = l.Accept() {
+			go forward(notedConn{caller, sync.OnceFunc(func() { answered.Add(1) })}, restored.Addr())
+		}
+	}()
+	for answered.Load() == 0 && clock.Sleep(ctx, 10*time.Millisecond) {
+	}
+	must(t, ctx.Err())
+	clock.Sleep(ctx, 20*pb.Heartbeat)
+	if n := answered.Load(); n > 3 { // a call that times out is repeated
+		t.Errorf("it called itself %d times", n)
+	}
+}
+
+type notedConn struct {
+	net.Conn
+	onWrite func()
+}
+
+func (c notedConn) Write(p []byte) (int, error) {
+	c.onWrite()
+	return c.Conn.Write(p)
 }
 
 func TestOldCellHaltsAtAnAddressThatItsRestorationKept(t *testing.T) {

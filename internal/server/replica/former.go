@@ -34,6 +34,8 @@ func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
 
 func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
 	wasOldCell := false
+	var member string // who last answered there, if it was a member whose address is spelled otherwise
+	var calledAt time.Time
 	for pause := pb.Heartbeat; clock.Sleep(r.ctx, pause); {
 		pause = pb.Heartbeat
 		own := r.lineage.Load()
@@ -43,7 +45,14 @@ func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
 		if len(own.Ancestors) == 0 || r.peers.control.IsConnectedTo(addr) { // a new disk has none until its first snapshot
 			continue
 		}
+		if time.Since(calledAt) < rareCallPause && (member == r.cfg.Name || r.peers.control.Conn(member) != nil) {
+			continue
+		}
 		other, err := r.showLineage(addr, own)
+		member, calledAt = "", time.Now()
+		if other.GetCellId() == own.CellId {
+			member = other.GetReplica()
+		}
 		isOldCell := other.GetCellId() != 0 && address.Supersedes(own, other)
 		if isOldCell && !wasOldCell { // one of an earlier release does not halt
 			r.cfg.Logger.Error("the cell that this one was restored from is running: stop it for good", "addr", addr)
