@@ -33,6 +33,8 @@ It also follows the subtree's changes from its first reading to its note, which 
 Two that begin together may both give way. If one is killed just then, its note must be deleted by hand. So must a note that counts none, before a different export is imported there.
 The command of an earlier release refuses to go on from such a note.
 
-**Still open.** A run that is killed before its note, or held up before it has read the tree, has left and learned nothing. It cannot be told from a new import.
+The check had gaps, which [a later fix](import-missed-a-rival-that-had-just-ended.md) closed.
+
+**Still open.** A run that is killed before its note, or held up before it has asked the cell anything, has left and learned nothing. It cannot be told from a new import.
 So it is too if the cell no longer has the changes since that reading, or its tenant may not read them.
 A tenant that may not write its root has its note above its first item, where a run for its other queues does not look (`TestKnownIssueImportPassesATenantsNoteThatIsBesideItsItems`).

@@ -128,7 +128,7 @@ func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, err
 // Import puts the export at a root, and returns how many nodes it has written. It reports each answer of the cell's as progress.
 func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress func(format string, args ...any)) (written int, err error) {
 	var note uint64 // the instance that this run has found or made. Without it, a new plan would bring finished items back.
-	var firstRead uint64
+	var began uint64
 	for range maxPlans {
 		var to *Destination
 		var batches []*Batch
@@ -138,8 +138,8 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 				return 0, pb.Errorf(pb.Code_CONFLICT, "the note of this import has gone, as when another run has finished it; to import again would bring back items that have been served")
 			}
 			note = found.Instance
-			firstRead = cmp.Or(firstRead, to.firstRead)
-			to.firstRead = firstRead
+			began = cmp.Or(began, to.began)
+			to.began = began
 			batches, err = e.Plan(to, o)
 		}
 		if err != nil {
@@ -156,7 +156,7 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 		}
 		for _, b := range batches {
 			if b.claim != nil {
-				note = b.revision
+				note = b.claim.madeAt
 			}
 		}
 	}
@@ -164,6 +164,11 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 }
 
 func (d *Destination) commitAll(batches []*Batch, commit func([]*pb.Op) (uint64, error), progress func(string, ...any)) (written int, _ error) {
+	if d.foundNote != nil {
+		if err := d.confirm(d.foundNote); err != nil {
+			return 0, Stopped(0, err)
+		}
+	}
 	for i := 0; i < len(batches); {
 		progress("wrote %d nodes, %d%%", written, 100*i/len(batches))
 		round := batches[i : i+NextRound(batches[i:])]

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,18 +27,24 @@ type Destination struct {
 	rehearse  func([]*pb.Op) error
 	exists    func(path string) (bool, error) // asks the cell, which tells anybody
 	confirm   func(note *Batch) error         // see confirmClaim
-	firstRead uint64                          // the revision at which this run first read the tree
+	began     uint64                          // a revision from before this run first read the tree
+	foundNote *Batch                          // stands for the making of an earlier run's note, if the plan has the first items under it
 	admitted  map[string]bool                 // whether an ACL name admits the importer, if that is known
 	hasLeft   map[string]bool                 // the lists from which the steps so far will have dropped the importer
 }
 
 // Survey reads a Destination. The context bounds the planning too.
 func Survey(ctx context.Context, c *bastion.Client, root string, progress func(nodes int)) (*Destination, error) {
+	// A tree has the revision at which its reading ends, and one of nothing ends at once.
+	start, err := c.ReadTree(ctx, absentPath())
+	if err != nil && !errors.Is(err, bastion.ErrPermission) {
+		return nil, err
+	}
 	tree, err := c.ReadTree(ctx, root, bastion.WithProgress(progress))
 	if err != nil {
 		return nil, err
 	}
-	d := &Destination{Root: root, Tree: tree, firstRead: tree.Revision, mounts: map[string]bool{}, admitted: map[string]bool{bastion.Everyone: true}}
+	d := &Destination{Root: root, Tree: tree, began: cmp.Or(start.Revision, tree.Revision), mounts: map[string]bool{}, admitted: map[string]bool{bastion.Everyone: true}}
 	for mount := range filesWithChildren(tree) {
 		d.mounts[mount] = true
 	}

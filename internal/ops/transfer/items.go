@@ -100,6 +100,11 @@ func (p *planner) resume(nodes []line) (*itemPlanner, error) {
 	ip.noteGeneration = &note.Generation
 	switch {
 	case all.count > 0 && (note.Data == ip.firstNote || note.Data == unnamedNote):
+		if ip.needsNote {
+			ip.claim.madeAt = note.Instance
+			p.foundNote = &Batch{Ops: []*pb.Op{{Path: ip.note, Contents: []byte(note.Data)}}, claim: &ip.claim, revision: note.Generation}
+			ip.noteGeneration = &p.foundNote.revision
+		}
 		return ip, p.checkNoneFinished(nodes)
 	case strings.HasPrefix(note.Data, noneMade) && !ip.needsNote:
 		ip.note = "" // it is another export's, so finish must leave it

@@ -4,12 +4,15 @@ package transfer
 // So of two that begin together, at least one sees the other. Each also looks as it plans, so that most refusals change nothing.
 //
 // A run that has finished leaves no note, and its finished items leave nothing in the tree.
-// Only the cell's record of changes shows one that came and went between this run's reading of the tree and its note.
+// Only the cell's record of changes shows one that came and went between this run's beginning and its second look.
+// A run that goes on from a note of no items cannot tell whether the earlier one came so far, so it checks too.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
+	"slices"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
@@ -20,6 +23,7 @@ import (
 type claim struct {
 	items      map[string]bool   // that it will make, and no other has
 	rivalRoots map[string]string // of the runs that could make them too, by the paths at which those have no note
+	madeAt     uint64            // the revision that made its note, once there is one
 }
 
 // A rivalError is a conflict that no new plan may get round.
@@ -71,8 +75,10 @@ func (d *Destination) checkNoNote(tree *bastion.Tree, note, root string) (err er
 		"If a run of it has said that every node is imported, delete that file", note, root)}
 }
 
-// confirmClaim follows the making of a note. If the claim fails it deletes that again, or each run would wait for the other.
+// confirmClaim follows the making of a note, or the finding of one that counts no items.
+// If the claim fails it deletes that again, or each run would wait for the other.
 func (d *Destination) confirmClaim(ctx context.Context, c *bastion.Client, note *Batch, progress func(nodes int)) error {
+	note.claim.madeAt = cmp.Or(note.claim.madeAt, note.revision)
 	err := d.checkClaim(ctx, c, note, progress)
 	if errors.As(err, new(rivalError)) {
 		_, failure := Commit(ctx, c, []*pb.Op{{Kind: pb.Op_DELETE, Path: note.Ops[0].Path, IfGeneration: &note.revision}})
@@ -101,14 +107,29 @@ func (d *Destination) checkClaim(ctx context.Context, c *bastion.Client, note *B
 	if _, isVisible := tree.Get(own); !isVisible { // so a feed would never come to it
 		return nil
 	}
-	feed := c.Follow(d.Root, d.firstRead, bastion.WithoutContents())
+	// To write the note again marks a place in the feed that is after every look. It also shows that no run has made items under this note.
+	revision, err := Commit(ctx, c, []*pb.Op{{Kind: pb.Op_WRITE, Path: own, Contents: note.Ops[0].Contents, IfGeneration: new(note.revision)}})
+	if err != nil {
+		return err
+	}
+	note.revision = revision
+	starts := []uint64{d.began, d.Tree.Revision, note.claim.madeAt}
+	slices.Sort(starts)
+	for _, after := range slices.Compact(starts) { // the earliest for which the cell has the changes
+		feed := c.Follow(d.Root, after, bastion.WithoutContents())
+		if err := checkNoneMade(ctx, feed, note, func() { progress(tree.Len()) }); !errors.Is(err, bastion.ErrMissed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNoneMade reads a feed up to the latest write of the note.
+func checkNoneMade(ctx context.Context, feed *bastion.Feed, note *Batch, progress func()) error {
 	for {
-		progress(tree.Len())
+		progress()
 		commit, err := feed.Next(ctx)
-		switch {
-		case errors.Is(err, bastion.ErrMissed), err == nil && commit.Revision >= note.revision:
-			return nil // either way, it is as if this run had begun with its note
-		case err != nil:
+		if err != nil || commit.Revision >= note.revision {
 			return err
 		}
 		for _, change := range commit.Changes {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
@@ -89,9 +90,8 @@ func TestAnImportGoesOnAfterOtherItemsHaveComeAndGone(t *testing.T) {
 	}
 }
 
-// The tenant may write /app/a and /app/b, and not /app. So its note is in /app/a.
-func TestKnownIssueImportPassesATenantsNoteThatIsBesideItsItems(t *testing.T) {
-	s := newSite(t)
+// makeTwoQueues lets the tenant write /app/a and /app/b, and not /app. So its note will be in /app/a.
+func (s site) makeTwoQueues() {
 	for _, root := range []string{"/from", "/app"} {
 		s.do(bastion.OpMkdir(root), bastion.OpSetACL(root, bastion.ACL{Read: "team"}))
 		for _, queue := range []string{root + "/a", root + "/b"} {
@@ -99,11 +99,32 @@ func TestKnownIssueImportPassesATenantsNoteThatIsBesideItsItems(t *testing.T) {
 		}
 	}
 	s.do(bastion.OpCreateSequential("/from/a/job-", nil), bastion.OpCreateSequential("/from/b/job-", nil))
+}
+
+func TestATenantsRepeatStopsForARivalThatPassedItsNote(t *testing.T) {
+	s := newSite(t)
+	s.makeTwoQueues()
 	s.stopAfter(1, s.alice, s.export("/from"), "/app")
-	_, err := s.export("/from/b").Import(s.ctx, s.admin, "/app/b", Options{}, quiet)
-	t.Log("the other import gave", err)
+	must(s.export("/from/b").Import(s.ctx, s.admin, "/app/b", Options{}, quiet))
 	served := s.serve("/app/b")
-	must(s.export("/from").Import(s.ctx, s.alice, "/app", Options{}, quiet))
+	_, err := s.export("/from").Import(s.ctx, s.alice, "/app", Options{}, quiet)
+	if served += s.serve("/app/b"); served != 1 || !errors.Is(err, bastion.ErrConflict) {
+		t.Errorf("it gave %v, and the item was served %d times", err, served)
+	}
+}
+
+func TestKnownIssueImportPassesATenantsNoteThatIsBesideItsItems(t *testing.T) {
+	s := newSite(t)
+	s.makeTwoQueues()
+	commits, served := 0, 0
+	must(0, errors.Join(s.stepThrough(s.alice, s.export("/from"), "/app", Options{}, func() bool {
+		if commits++; commits == 2 { // it has made its note, and found no rival
+			_, err := s.export("/from/b").Import(s.ctx, s.admin, "/app/b", Options{}, quiet)
+			t.Log("the other import gave", err)
+			served = s.serve("/app/b")
+		}
+		return true
+	})))
 	served += s.serve("/app/b")
 	knownbug.Expect(t, func() error {
 		if served > 1 {
@@ -111,4 +132,82 @@ func TestKnownIssueImportPassesATenantsNoteThatIsBesideItsItems(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A rival that has passed its check is let go once the first run's note is there, and ends before that run looks again, or is repeated.
+func TestAnImportStopsForARivalThatEndsAfterItsNote(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpCreateSequential("/from/q/job-", nil, bastion.Parents()))
+	for i, each := range []struct {
+		first, rival string
+		isKilled     bool
+	}{{"", "/q", false}, {"/q", "", false}, {"", "/q", true}, {"/q", "", true}} {
+		to := fmt.Sprint("/", i)
+		s.do(bastion.OpMkdir(to), bastion.OpMkdir(to+"/q"))
+		e := s.export("/from" + each.first)
+		first := must(Survey(s.ctx, s.admin, to+each.first, func(int) {}))
+		batches := must(e.Plan(first, Options{}))
+		hasNote, rivalHasEnded := make(chan struct{}), make(chan struct{})
+		confirm := first.confirm
+		first.confirm = func(note *Batch) error {
+			close(hasNote)
+			<-rivalHasEnded
+			if each.isKilled {
+				return errKilled
+			}
+			return confirm(note)
+		}
+		outcome := make(chan error, 1)
+		commits := 0
+		must(0, errors.Join(s.stepThrough(s.admin, s.export("/from"+each.rival), to+each.rival, Options{}, func() bool {
+			if commits++; commits == 2 {
+				go func() {
+					_, err := first.commitAll(batches, func(ops []*pb.Op) (uint64, error) { return Commit(s.ctx, s.admin, ops) }, quiet)
+					outcome <- err
+				}()
+				<-hasNote
+			}
+			return true
+		})))
+		served := s.serve(to)
+		close(rivalHasEnded)
+		err := <-outcome
+		if each.isKilled {
+			_, err = e.Import(s.ctx, s.admin, to+each.first, Options{}, quiet)
+		}
+		if served += s.serve(to); !errors.Is(err, bastion.ErrConflict) || served != 1 || len(s.read(to)) != 2 {
+			t.Errorf("%+v: it gave %v, the item was served %d times, and %d nodes are left", each, err, served, len(s.read(to)))
+		}
+	}
+}
+
+func TestAnImportStopsForARivalThatEndsWhileItReadsTheTree(t *testing.T) {
+	s := newSite(t)
+	team := bastion.ACL{Read: "team", Write: "team"}
+	s.do(bastion.OpMkdir("/from"), bastion.OpSetACL("/from", team), bastion.OpCreateSequential("/from/q/job-", nil, bastion.Parents()))
+	for to, c := range map[string]*bastion.Client{"/admin": s.admin, "/tenant": s.alice} {
+		s.do(bastion.OpMkdir(to), bastion.OpSetACL(to, team), bastion.OpMkdir(to+"/q"))
+		for i := range 12 { // more than a page
+			s.do(write(fmt.Sprint(to, "/", i), strings.Repeat("x", bastion.MaxFileSize)))
+		}
+		served := 0
+		_, err := s.export("/from").Import(s.ctx, c, to, Options{}, func(string, ...any) {
+			if served == 0 { // it has read one page
+				must(s.export("/from/q").Import(s.ctx, s.admin, to+"/q", Options{}, quiet))
+				served = s.serve(to + "/q")
+			}
+		})
+		if again := s.serve(to); !errors.Is(err, bastion.ErrConflict) || served != 1 || again != 0 {
+			t.Errorf("%s: it gave %v, and the item was served %d times, and then %d", to, err, served, again)
+		}
+	}
+}
+
+func TestAnImportIsPlannedAgainIfTheTreeChangesAfterItsNote(t *testing.T) {
+	s := newSite(t)
+	s.do(bastion.OpCreateSequential("/from/job-", nil, bastion.Parents()), write("/from/a", "new"), bastion.OpMkdir("/to"))
+	err := s.importAfter(func() { s.do(write("/to/a", "new")) }, s.export("/from"), "/to")
+	if served := s.serve("/to"); served != 1 || err != nil {
+		t.Errorf("it made %d items, and gave %v", served, err)
+	}
 }
