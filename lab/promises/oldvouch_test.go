@@ -4,12 +4,13 @@ package promises
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
@@ -46,9 +47,8 @@ func TestKnownIssueVouchFromThePreviousReleaseLosesAWrite(t *testing.T) {
 		})
 	})
 	c.command("put", "/committed", "after the suspension").exits(t, 0)
-	// The bug needs the suspension in this replica's store, which a crash so soon after it could forestall.
-	c.awaitApplied(candidate, upgraded)
-	upgraded.terminate()
+	// The bug needs the suspension in this replica's store, which trails its log.
+	stopOnceStored(upgraded, c.appliedByMaster(candidate, upgraded))
 	loseWitnesses(upgraded)
 	suspended.start()
 	c.awaitAdvice("bastion vouch")
@@ -71,17 +71,33 @@ func TestKnownIssueVouchFromThePreviousReleaseLosesAWrite(t *testing.T) {
 	})
 }
 
-// awaitApplied waits until the given replicas, among which is the master, have applied all that it has by now.
-func (c *cell) awaitApplied(ps ...*process) {
+// appliedByMaster asks the given replicas, among which is the master.
+func (c *cell) appliedByMaster(ps ...*process) (index uint64) {
 	c.t.Helper()
-	var mark uint64
-	eventually(c.t, "the master's entries are applied", func() bool {
-		applied := map[string]uint64{}
-		s := status(ps...)
-		for _, r := range s.Replicas {
-			applied[r.Name] = r.Applied
+	eventually(c.t, "the master answers", func() bool {
+		for _, r := range status(ps...).Replicas {
+			if r.State == "master" {
+				index = r.Applied
+			}
 		}
-		mark = cmp.Or(mark, applied[s.Master])
-		return mark > 0 && !slices.ContainsFunc(ps, func(p *process) bool { return applied[p.name] < mark })
+		return index > 0
+	})
+	return index
+}
+
+// stopOnceStored leaves a replica stopped, with a store that has reached an index. Only a stopped store can be read.
+func stopOnceStored(p *process, index uint64) {
+	p.t.Helper()
+	eventually(p.t, p.name+" has stored the master's entries", func() bool {
+		time.Sleep(2 * time.Second) // so that one stop is usually enough
+		p.terminate()
+		disk := got(storage.OpenSalvage(p.data, storage.Options{})).ok(p.t)
+		stored := disk.Store.Index
+		must(p.t, disk.Close())
+		if stored < index {
+			p.t.Logf("the store is at %d of %d", stored, index)
+			p.start()
+		}
+		return stored >= index
 	})
 }
