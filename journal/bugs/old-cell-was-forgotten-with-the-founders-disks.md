@@ -23,3 +23,6 @@ Against a wrong halt: `TestNewsOfFormerCellsIsTakenOnlyWithinOneCell`, `TestWhat
 
 **What is left.** A backup carries none of this, so a later restore finds the addresses only in a directory beside its own, and the added ids not at all.
 An address with an added id is still answered only by the founders that had it. A member that runs an earlier release passes nothing on.
+
+**A test of the fix** found that `10c139ec` takes `HEARD` for another program's file, once a replica has gone back to it and its label is damaged. So the file is not written in a cell that release restored
+(`TestRestorationOfThePreviousReleaseGetsNoFileThatItWouldNotKnow`). Such a cell has no record of the old addresses, and still calls nobody (`TestKnownIssueOldCellServesBesideARestorationOfThePreviousRelease`).

@@ -1,13 +1,18 @@
-# A restored cell kept calling its own members
+# A restored cell took a host name for one machine
 
-**Found by** an independent test of [the fix for kept addresses](old-cell-served-at-kept-addresses.md), which had caused it.
+**Found by** an independent test of [the fix for kept addresses](old-cell-served-at-kept-addresses.md), and then by one of our first fix here.
 
-**How it showed.** The backup had host names, and the new cell had the same machines by their IP addresses. Five idle replicas made over 100 handshakes in TLS a second.
+**How it showed.** The backup had host names.
 
-**Cause.** An old address was spared only while there was a connection to a member whose address had the same text.
+- The new cell had the same machines by their IP addresses. Five idle replicas made over 100 handshakes in TLS a second, with one another.
+- The new cell kept the names, on new machines. The names were then put back, or led to both machines. The old cell was started, and both took writes.
 
-**Fix.** A replica notes which member answers at an old address. While it is connected to that member, it calls there only once a minute.
+**Cause.** An old address was spared just while there was a connection to a member whose address had the same text.
 
-**Test.** `TestRestoredCellSeldomCallsAnOldAddressThatLeadsToAMember`.
+**A wrong fix.** We first also spared a name for a minute after a member had answered there. An old cell to which the name then passed took writes for 45 s.
 
-**Cost.** If such a name passes to an old replica while the member still runs, it is called up to a minute later.
+**Fix.** A replica looks up each name every second, and calls each machine that it leads to. It spares a machine where a member has answered, for a minute, and only while the same connection to that member lasts. Texts are no longer compared.
+
+**Tests.** `TestRestoredCellSeldomCallsAnOldAddressThatLeadsToAMember` and `TestEachMachineIsCalledForAsLongAsItsNameLeadsThere`.
+
+**Cost.** For eight days, each replica looks up each old name once a second. An old cell can serve for that second after its names have changed. The cell's own proxies, if they have the old addresses, are called ten times a second.

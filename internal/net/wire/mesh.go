@@ -151,18 +151,6 @@ func (m *Mesh) Conn(replica string) *Conn {
 	return nil
 }
 
-// IsConnectedTo reports whether there is a connection to the replica at an address.
-func (m *Mesh) IsConnectedTo(addr string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, l := range m.peers {
-		if l.to.Addr == addr && l.conn != nil {
-			return true
-		}
-	}
-	return false
-}
-
 // redial logs a refusal, which means a mistake, but not mere absence.
 func (m *Mesh) redial(ctx context.Context, l *meshPeer) {
 	var logged string

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -190,4 +191,42 @@ func TestEmptyListOfFormerAddressesEndsTheCalls(t *testing.T) {
 	must(t, old.Restart(0))
 	clock.Sleep(ctx, 10*pb.Heartbeat)
 	wantServing(ctx, t, old.Addrs())
+}
+
+// restoredAsByThePreviousRelease starts a restoration that has the old cell's id, and no record of its addresses.
+func restoredAsByThePreviousRelease(ctx context.Context, t *testing.T) (old *testcell.Cell, restored *replica.Replica, dir string) {
+	old, backup := stoppedCell(ctx, t)
+	configs := foundersOf(t, "restored")
+	for _, cfg := range configs {
+		_, err := Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+		must(t, errors.Join(err, os.Remove(filepath.Join(cfg.Dir, "FORMER"))))
+	}
+	restored = startAll(ctx, t, configs)[0]
+	clock.Sleep(ctx, 10*pb.Heartbeat)
+	return old, restored, configs[0].Dir
+}
+
+func TestRestorationOfThePreviousReleaseGetsNoFileThatItWouldNotKnow(t *testing.T) {
+	t.Parallel()
+	_, _, dir := restoredAsByThePreviousRelease(withLongTimeout(t), t)
+	if _, err := os.Stat(filepath.Join(dir, "HEARD")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("HEARD is there (%v)", err)
+	}
+}
+
+func TestKnownIssueOldCellServesBesideARestorationOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	old, restored, _ := restoredAsByThePreviousRelease(ctx, t)
+	must(t, old.Restart(0))
+	wantServing(ctx, t, restored.Addr())
+	knownbug.Expect(t, func() error {
+		for old.Replicas[0].Ready() != nil {
+			if !clock.Sleep(ctx, 10*time.Millisecond) {
+				return nil
+			}
+		}
+		wantServing(ctx, t, old.Addrs())
+		return errors.New("both cells took a write")
+	})
 }

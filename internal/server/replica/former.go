@@ -6,7 +6,10 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/address"
@@ -21,38 +24,73 @@ const (
 	oldCellLifetime = 8 * 24 * time.Hour
 	// rareCallPause is used after that, and at an address that has passed to somebody else.
 	rareCallPause = time.Minute
+	// lookUpPause is how long a host name is taken to lead where it did.
+	lookUpPause = time.Second
 )
 
 // callFormerAddrs returns at once. The calls go on until the replica stops.
 func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
+	pause := func() time.Duration {
+		if time.Since(restoredAt) > oldCellLifetime {
+			return rareCallPause
+		}
+		return lookUpPause
+	}
 	for _, addr := range addrs {
-		if addr != r.cfg.self().Addr {
-			r.running.Go(func() { r.keepCalling(addr, restoredAt) })
+		r.running.Go(func() {
+			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, machine string) {
+				r.keepCalling(ctx, addr, machine, restoredAt)
+			})
+		})
+	}
+}
+
+// atEachMachine runs call for each machine to which an address leads, for as long as it does. It returns when ctx has ended, and they have.
+// A name may pass from a member's machine to an old replica's, or lead to both. A look-up with no answer changes nothing.
+func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func() time.Duration, call func(ctx context.Context, machine string)) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	stops := map[string]context.CancelFunc{}
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = pause() {
+		machines := lookUp(ctx, addr)
+		if len(machines) == 0 {
+			continue
+		}
+		for _, machine := range without(slices.Collect(maps.Keys(stops)), machines) {
+			stops[machine]()
+			delete(stops, machine)
+		}
+		for _, machine := range machines {
+			if stops[machine] == nil {
+				var wanted context.Context
+				wanted, stops[machine] = context.WithCancel(ctx)
+				calls.Go(func() { call(wanted, machine) })
+			}
 		}
 	}
 }
 
-func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
+func (r *Replica) keepCalling(ctx context.Context, addr, machine string, restoredAt time.Time) {
 	wasOldCell := false
-	var member string // who last answered there, if it was a member whose address is spelled otherwise
+	var member string       // who last answered, if it was of this cell
+	var toMember *wire.Conn // our connection to it then: while that lasts, so does its process
 	var calledAt time.Time
-	for pause := pb.Heartbeat; clock.Sleep(r.ctx, pause); {
+	for pause := pb.Heartbeat; clock.Sleep(ctx, pause); {
 		pause = pb.Heartbeat
 		own := r.lineage.Load()
-		if own.NoMaster { // the restore may yet be given up
+		if own.NoMaster || len(own.Ancestors) == 0 { // the restore may yet be given up; a new disk awaits its first snapshot
 			continue
 		}
-		if len(own.Ancestors) == 0 || r.peers.control.IsConnectedTo(addr) { // a new disk has none until its first snapshot
+		isMemberThere := member == r.cfg.Name || toMember != nil && toMember == r.peers.control.Conn(member)
+		if isMemberThere && time.Since(calledAt) < rareCallPause {
 			continue
 		}
-		if time.Since(calledAt) < rareCallPause && (member == r.cfg.Name || r.peers.control.Conn(member) != nil) {
-			continue
-		}
-		other, err := r.showLineage(addr, own)
+		other, err := r.showLineage(addr, machine, own)
 		member, calledAt = "", time.Now()
 		if other.GetCellId() == own.CellId {
 			member = other.GetReplica()
 		}
+		toMember = r.peers.control.Conn(member)
 		isOldCell := other.GetCellId() != 0 && address.Supersedes(own, other)
 		if isOldCell && !wasOldCell { // one of an earlier release does not halt
 			r.cfg.Logger.Error("the cell that this one was restored from is running: stop it for good", "addr", addr)
@@ -67,13 +105,14 @@ func (r *Replica) keepCalling(addr string, restoredAt time.Time) {
 	}
 }
 
-// showLineage returns the answer of the server at addr, which is a refusal, or nil. Lost machines are
+// showLineage returns the answer of the server at machine, to which addr leads. That is a refusal, or nil. Lost machines are
 // often revoked, so it may be anybody: use the answer only for the log, and the time of the next call.
-func (r *Replica) showLineage(addr string, own *pb.Welcome) (*pb.Welcome, error) {
+func (r *Replica) showLineage(addr, machine string, own *pb.Welcome) (*pb.Welcome, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, wire.CallTimeout)
 	defer cancel()
 	hello := &pb.Hello{Role: pb.Hello_PEER, Cell: r.cfg.Cell, CellId: own.CellId, Replica: r.cfg.Name, Ancestors: own.Ancestors}
-	dial := r.cfg.Credentials.UnverifiedDialer(eagerly(wire.ConnectFrom(r.listener.Addr())))
+	connect := eagerly(wire.ConnectFrom(r.listener.Addr()))
+	dial := r.cfg.Credentials.UnverifiedDialer(func(ctx context.Context, _ string) (net.Conn, error) { return connect(ctx, machine) })
 	nc, welcome, err := wire.Dial(ctx, dial, addr, hello)
 	if err == nil {
 		_ = nc.Close() // nothing more is wanted of it

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -26,6 +28,43 @@ func TestAMachineThatDroppedPacketsIsReachedWithinAHeartbeat(t *testing.T) {
 		})(ctx, "old:1")
 		if late := time.Since(upAt); !errors.Is(err, syscall.ECONNREFUSED) || late > pb.Heartbeat {
 			t.Errorf("%v after its return, it gave %v", late, err)
+		}
+	})
+}
+
+func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		answers := make(chan []string)
+		lookUp := func(ctx context.Context, _ string) (machines []string) {
+			select {
+			case machines = <-answers:
+			case <-ctx.Done():
+			}
+			return machines
+		}
+		var called sync.Map
+		go atEachMachine(ctx, "old:7400", lookUp, func() time.Duration { return lookUpPause }, func(ctx context.Context, machine string) {
+			if _, isTwice := called.LoadOrStore(machine, true); isTwice {
+				t.Errorf("%s has two callers", machine)
+			}
+			<-ctx.Done()
+			called.Delete(machine)
+		})
+		for _, step := range []struct{ answer, want []string }{
+			{[]string{"a"}, []string{"a"}},
+			{[]string{"a", "b"}, []string{"a", "b"}},
+			{nil, []string{"a", "b"}},
+			{[]string{"c"}, []string{"c"}},
+		} {
+			answers <- step.answer
+			synctest.Wait()
+			for _, machine := range []string{"a", "b", "c"} {
+				if _, isCalled := called.Load(machine); isCalled != slices.Contains(step.want, machine) {
+					t.Errorf("after the answer %v, is %s called? %v", step.answer, machine, isCalled)
+				}
+			}
 		}
 	})
 }

@@ -74,7 +74,8 @@ func (r *Replica) keepFormer() {
 		r.former.Store(next)
 		r.callFormerAddrs(without(next.Addrs, known.GetAddrs()), time.Unix(next.RestoredAt, 0))
 		known = next
-		if !isSameFormer(known, saved) {
+		// With no addresses, an earlier release restored it, and the founders had the same ids. That release may return, and knows no such file.
+		if (len(known.Addrs) > 0 || isSilenced) && !isSameFormer(known, saved) {
 			r.saveFormer(known)
 		}
 	}

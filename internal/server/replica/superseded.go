@@ -35,7 +35,7 @@ func (r *Replica) compareLineages(addr string, other *pb.Welcome) {
 // tellOfRestore lets whoever is at a member's address see that this cell is a restoration, if it is one and has a master.
 func (r *Replica) tellOfRestore(addr string) {
 	if own := r.lineage.Load(); len(own.Ancestors) > 0 && !own.NoMaster {
-		_, _ = r.showLineage(addr, own) // the next call to that member repeats it
+		_, _ = r.showLineage(addr, addr, own) // the next call to that member repeats it
 	}
 }
 
