@@ -9,3 +9,5 @@ import (
 
 // lockFile fails, so that only Checked guards can be had here.
 func lockFile(*os.File) error { return errors.ErrUnsupported }
+
+func unlockFile(*os.File) error { return nil }

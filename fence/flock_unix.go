@@ -9,3 +9,6 @@ import (
 
 // lockFile claims f until it is closed or the process dies.
 func lockFile(f *os.File) error { return syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+
+// unlockFile is needed before a close, since a child that has yet to exec would keep the claim with its copy of f.
+func unlockFile(f *os.File) error { return syscall.Flock(int(f.Fd()), syscall.LOCK_UN) }

@@ -180,7 +180,7 @@ func overwrite(path, text string) error {
 	return errors.Join(f.Truncate(int64(len(text))), f.Sync(), f.Close())
 }
 
-func (s *markStore) close() error { return s.dir.Close() }
+func (s *markStore) close() error { return errors.Join(unlockFile(s.dir), s.dir.Close()) }
 
 func syncPath(path string) error {
 	f, err := os.Open(path)
