@@ -13,3 +13,5 @@ The salvage leaves out a folder that only holds the data. It still fails for an 
 **Tests.** `TestRestoreOntoASmallerDiskStopsNothing`, `TestRestoreUsesALinkOnlyToAnEmptyDirectory` and `TestSalvageLeavesOutTheFolderThatHoldsTheData`.
 
 **Cost.** The old directory may be larger than the new one would be, so a restore that would just fit can need a link.
+
+**What is left,** by a test of the fix. The job measures the old directory and not the backup, so with emptied disks it can still fill a small one. It does not check that the replica may write where a link leads. Either way the restore fails, and loses nothing.

@@ -61,3 +61,29 @@ func TestSalvageLeavesOutContentsThatTheDiskKeepsFailingToRead(t *testing.T) {
 		t.Errorf("it left out %v", got.LeftOut)
 	}
 }
+
+func TestSalvageLosesNothingToAPassingFailureToOpenTheLog(t *testing.T) {
+	t.Parallel()
+	disk, backup := crash(withLongTimeout(t), t), filepath.Join(t.TempDir(), "backup")
+	salvageFailing := func(nth int32) (Salvaged, int32) {
+		var opens atomic.Int32
+		fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "raft-log") && filepath.Ext(op.Path) == ".log" && opens.Add(1) == nth {
+				return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		got, err := salvager{opts: storage.Options{FS: fs}}.run(t.Context(), disk.cfg.Dir, 0, backup, nil)
+		must(t, err)
+		return got, opens.Load()
+	}
+	whole, opens := salvageFailing(0)
+	if opens == 0 {
+		t.Fatal("no segment was opened")
+	}
+	for before := range opens {
+		if got, _ := salvageFailing(before + 1); got.Index != whole.Index {
+			t.Errorf("after %d good opens: entry %d of %d", before, got.Index, whole.Index)
+		}
+	}
+}

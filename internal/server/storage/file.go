@@ -173,7 +173,14 @@ func (f folder) readOnce(name string) ([]byte, error) {
 
 // readIntactBlocks is read for a failing disk. With an error it returns the blocks that it could read, and zeros for the rest.
 func (f folder) readIntactBlocks(name string) ([]byte, error) {
-	data, failure := f.read(name)
+	var data []byte
+	failure := RetryBadReads(func() (err error) {
+		data, err = f.readOnce(name)
+		if errors.Is(err, syscall.EIO) { // a file that cannot be opened is left out just the same
+			return &os.PathError{Op: "read", Path: f.join(name), Err: syscall.EIO}
+		}
+		return err
+	})
 	if failure == nil || len(data) == 0 {
 		return data, failure
 	}
