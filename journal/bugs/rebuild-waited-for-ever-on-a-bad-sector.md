@@ -14,4 +14,4 @@ Only SIGKILL would have ended that, and lost the only copy of what its memory ha
 **Cost.** If a passing fault fails such reads for over 15 s, while the store is damaged too and writes succeed, the cell needs a salvage. After 30 s that leaves out those files, whose contents are then only in the old store that is set aside with it. It used to wait for the fault to pass.
 
 **A test of the fix** showed that cost on the real program: reads that failed for 45 s cost 116 files of 240, where the build before lost none. We kept the fix, since that build never ends on a sector that stays bad, and then loses every file.
-It also found that with reads that each take a second to fail, giving up took 98 s, so a unit's SIGKILL at 60 s came first. Neither was mended.
+It also found that with reads that each take a second to fail, giving up took 98 s, so a unit's SIGKILL at 60 s came first. And with corrupt contents, and one read in 20 failing, it had not ended after 120 s: each export is refused for any failed read. None of these was mended.
