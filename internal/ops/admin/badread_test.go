@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,5 +86,20 @@ func TestSalvageLosesNothingToAPassingFailureToOpenTheLog(t *testing.T) {
 		if got, _ := salvageFailing(before + 1); got.Index != whole.Index {
 			t.Errorf("after %d good opens: entry %d of %d", before, got.Index, whole.Index)
 		}
+	}
+}
+
+func TestSalvageFailsIfItLacksADescriptorForTheLog(t *testing.T) {
+	t.Parallel()
+	disk := crash(withLongTimeout(t), t)
+	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "raft-log") && filepath.Ext(op.Path) == ".log" {
+			return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EMFILE}
+		}
+		return nil
+	}))
+	got, err := salvager{opts: storage.Options{FS: fs}}.run(t.Context(), disk.cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+	if !errors.Is(err, syscall.EMFILE) {
+		t.Errorf("it ended at entry %d (%v)", got.Index, err)
 	}
 }

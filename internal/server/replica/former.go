@@ -30,12 +30,7 @@ const (
 
 // callFormerAddrs returns at once. The calls go on until the replica stops.
 func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
-	pause := func() time.Duration {
-		if time.Since(restoredAt) > oldCellLifetime {
-			return rareCallPause
-		}
-		return lookUpPause
-	}
+	pause := func(isAnswered bool) time.Duration { return pauseAfterLookUp(isAnswered, time.Since(restoredAt)) }
 	for _, addr := range addrs {
 		r.running.Go(func() {
 			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, machine string) {
@@ -45,14 +40,25 @@ func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
 	}
 }
 
+func pauseAfterLookUp(isAnswered bool, sinceRestore time.Duration) time.Duration {
+	switch {
+	case sinceRestore > oldCellLifetime:
+		return rareCallPause
+	case isAnswered:
+		return lookUpPause
+	}
+	return pb.Heartbeat // a container's name appears only as its replica starts
+}
+
 // atEachMachine runs call for each machine to which an address leads, for as long as it does. It returns when ctx has ended, and they have.
 // A name may pass from a member's machine to an old replica's, or lead to both. A look-up with no answer changes nothing.
-func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func() time.Duration, call func(ctx context.Context, machine string)) {
+func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func(isAnswered bool) time.Duration, call func(context.Context, string)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	stops := map[string]context.CancelFunc{}
-	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = pause() {
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
 		machines := lookUp(ctx, addr)
+		wait = pause(len(machines) > 0)
 		if len(machines) == 0 {
 			continue
 		}

@@ -45,7 +45,7 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 			return machines
 		}
 		var called sync.Map
-		go atEachMachine(ctx, "old:7400", lookUp, func() time.Duration { return lookUpPause }, func(ctx context.Context, machine string) {
+		go atEachMachine(ctx, "old:7400", lookUp, justRestored, func(ctx context.Context, machine string) {
 			if _, isTwice := called.LoadOrStore(machine, true); isTwice {
 				t.Errorf("%s has two callers", machine)
 			}
@@ -66,5 +66,27 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func justRestored(isAnswered bool) time.Duration { return pauseAfterLookUp(isAnswered, 0) }
+
+func TestANameThatAppearsIsCalledWithinAHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		appears := time.Now().Add(time.Minute + time.Millisecond)
+		lookUp := func(context.Context, string) []string {
+			if time.Now().Before(appears) {
+				return nil
+			}
+			return []string{"a"}
+		}
+		atEachMachine(ctx, "old:7400", lookUp, justRestored, func(context.Context, string) {
+			if late := time.Since(appears); late > pb.Heartbeat {
+				t.Errorf("it was called after %v", late)
+			}
+			stop()
+		})
 	})
 }

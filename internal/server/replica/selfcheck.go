@@ -14,7 +14,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -104,17 +103,13 @@ func checkAllRecords(view *storage.View) error {
 func (r *Replica) keepChecking(what string, check func() error) error {
 	for pause := probeEvery; ; pause = min(2*pause, maxRebuildPause) {
 		err := check()
-		if errors.Is(err, storage.ErrDamaged) || !isShortage(err) {
+		if errors.Is(err, storage.ErrDamaged) || !storage.IsShortage(err) {
 			return err
 		}
 		r.cfg.Logger.Error("this replica must check "+what+" before it stops, and is short of descriptors or memory; "+
 			"mend that, and do not kill this process, whose memory may have the only sound copy", "error", err)
 		time.Sleep(pause)
 	}
-}
-
-func isShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 func (d *disk) checkStore(ctx context.Context) error {

@@ -87,6 +87,11 @@ func (f folder) write(name string, data []byte) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// IsShortage reports whether the system lacked descriptors or memory, which says nothing of the disk.
+func IsShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 // IsBadRead reports whether the disk has failed to read.
 func IsBadRead(err error) bool {
 	failed, ok := errors.AsType[*os.PathError](err)

@@ -42,7 +42,7 @@ func (f *logFragments) read(dir folder) error {
 			continue
 		}
 		data, err := dir.readIntactBlocks(name)
-		if errors.Is(err, os.ErrPermission) {
+		if errors.Is(err, os.ErrPermission) || IsShortage(err) {
 			return err
 		}
 		f.readErr = cmp.Or(f.readErr, err)
