@@ -13,6 +13,8 @@
 
 **Fix.** A replica looks up each name every second, and calls each machine that it leads to. It spares a machine where a member has answered, for a minute, and only while the same connection to that member lasts. Texts are no longer compared.
 
-**Tests.** `TestRestoredCellSeldomCallsAnOldAddressThatLeadsToAMember` and `TestEachMachineIsCalledForAsLongAsItsNameLeadsThere`.
+A test of that found a regression: with names that appear only as their machines start, as containers' do, the old cell took writes for up to 1.6 s. A name with no answer is now looked up at each heartbeat.
 
-**Cost.** For eight days, each replica looks up each old name once a second. An old cell can serve for that second after its names have changed. The cell's own proxies, if they have the old addresses, are called ten times a second.
+**Tests.** `TestRestoredCellSeldomCallsAnOldAddressThatLeadsToAMember`, `TestANameThatAppearsIsCalledWithinAHeartbeat` and `TestEachMachineIsCalledForAsLongAsItsNameLeadsThere`.
+
+**Cost.** For eight days, each replica looks up each old name once a second, or ten times if it has no answer. An old cell can serve for that second, if it starts just as its names move from other machines. The cell's own proxies, if they have the old addresses, are called ten times a second.

@@ -12,6 +12,7 @@ And only an earlier reading of the log could give the warning that it was unread
 **Test.** `TestSalvageLosesNothingToAPassingFailureOfReads` begins the fault at each read in turn. `TestSalvageLeavesOutContentsThatTheDiskKeepsFailingToRead` is its control.
 
 A test of the fix found that one failed `open` of a segment still lost its entries, with a warning. That is retried too (`TestSalvageLosesNothingToAPassingFailureToOpenTheLog`).
+A second test found the same for want of descriptors or memory. The salvage now fails then (`TestSalvageFailsIfItLacksADescriptorForTheLog`).
 
 **Cost.** On a disk that is truly bad, 15 s more for each segment that has a bad block, and 15 s for all the contents.
 
