@@ -3,8 +3,11 @@ package snippets
 // The runbook's jobs on machines that were set up by docs/installing.md, with settings of their own.
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const ownSettings = `install
@@ -217,4 +220,16 @@ func TestSalvageLeavesOutTheFolderThatHoldsTheData(t *testing.T) {
 	t.Parallel()
 	done := typeIn(t, `install; on r2 'mkdir /var/lib/bastion/prod/data && sed -i "/^data:/s,$,/data," /etc/bastion/replica.yaml'; job Salvage`)
 	wantDone(t, done, map[string]bool{"r2 backup --data prod/data ": true, "r2 backup --data prod ": false})
+}
+
+func TestKnownIssueRestoreAfterEmptiedDisksDoesNotMeasureTheBackup(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, smallRoot+`rm machines/r2/var/lib/ssd/prod/log; seq 1000000 >prod.backup
+		df() { printf 'Avail\n1000\n'; }; job Restore`)
+	knownbug.Expect(t, func() error {
+		if strings.Contains(done, "restore -") {
+			return errors.New("it restores a backup of 6 MB where there is room for 1")
+		}
+		return nil
+	})
 }
