@@ -89,16 +89,25 @@ func TestSalvageLosesNothingToAPassingFailureToOpenTheLog(t *testing.T) {
 	}
 }
 
+var noDescriptorForTheLog = storage.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "raft-log") && filepath.Ext(op.Path) == ".log" {
+		return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EMFILE}
+	}
+	return nil
+}))}
+
+func TestRestoreDoesNotPassOverANeighbourForWantOfADescriptor(t *testing.T) {
+	t.Parallel()
+	disk := crash(withLongTimeout(t), t)
+	if _, err := checkNeighbours(map[string]string{disk.cfg.Dir: "prod"}, 1, noDescriptorForTheLog); !errors.Is(err, syscall.EMFILE) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 func TestSalvageFailsIfItLacksADescriptorForTheLog(t *testing.T) {
 	t.Parallel()
 	disk := crash(withLongTimeout(t), t)
-	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "raft-log") && filepath.Ext(op.Path) == ".log" {
-			return &os.PathError{Op: "open", Path: op.Path, Err: syscall.EMFILE}
-		}
-		return nil
-	}))
-	got, err := salvager{opts: storage.Options{FS: fs}}.run(t.Context(), disk.cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+	got, err := salvager{opts: noDescriptorForTheLog}.run(t.Context(), disk.cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
 	if !errors.Is(err, syscall.EMFILE) {
 		t.Errorf("it ended at entry %d (%v)", got.Index, err)
 	}

@@ -41,15 +41,20 @@ func neighbours(cfg replica.Config, backupsCell string) (map[string]string, erro
 	return cells, nil
 }
 
-// checkNeighbours fails if one holds an earlier restore whose incarnation is not below the given one.
+// checkNeighbours returns what they hold, and fails if one is an earlier restore whose incarnation is not below the given one.
 // It passes over a directory that is damaged or in use.
-func checkNeighbours(cells map[string]string, incarnation uint64) error {
+func checkNeighbours(cells map[string]string, incarnation uint64, opts storage.Options) (stored []storedCell, err error) {
 	for _, dir := range slices.Sorted(maps.Keys(cells)) {
-		if used := readStoredCell(dir).incarnation; used >= incarnation {
-			return fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, cells[dir], used)
+		cell, err := readStoredCell(dir, opts)
+		if storage.IsShortage(err) {
+			return nil, fmt.Errorf("cannot see which incarnation %s has: %w", dir, err)
 		}
+		if cell.incarnation >= incarnation {
+			return nil, fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, cells[dir], cell.incarnation)
+		}
+		stored = append(stored, cell)
 	}
-	return nil
+	return stored, nil
 }
 
 // formerAddrs returns where the backup's members were, and those of the cells
@@ -76,11 +81,11 @@ type storedCell struct {
 	position    *pb.PeerPosition // not nil if there is an id
 }
 
-// readStoredCell leaves zero whatever cannot be read.
-func readStoredCell(dir string) (cell storedCell) {
-	source, err := storage.OpenSalvage(dir, storage.Options{})
+// readStoredCell leaves zero whatever cannot be read. It fails only if the directory cannot be opened.
+func readStoredCell(dir string, opts storage.Options) (cell storedCell, err error) {
+	source, err := storage.OpenSalvage(dir, opts)
 	if err != nil {
-		return cell
+		return cell, err
 	}
 	defer source.Close()
 	st, enough := state.New(), errors.New("the first record has the revision")
@@ -90,5 +95,5 @@ func readStoredCell(dir string) (cell storedCell) {
 	if at, err := consensus.ParsePosition(source.Store.Data); err == nil && cell.position.UnmarshalVT(source.Store.Data) == nil {
 		cell.id = at.Cell()
 	}
-	return cell
+	return cell, nil
 }

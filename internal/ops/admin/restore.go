@@ -55,7 +55,8 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	if err != nil {
 		return summary, err
 	}
-	if err := checkNeighbours(earlier, how.Incarnation); err != nil {
+	stored, err := checkNeighbours(earlier, how.Incarnation, storage.Options{})
+	if err != nil {
 		return summary, err
 	}
 	if !how.AsCopy {
@@ -63,7 +64,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 			return summary, err
 		}
 		lineage := summary.Lineage()
-		if cells := withoutAncestors(earlier, summary, st.Version()); len(cells) > 0 {
+		if cells := withoutAncestors(stored, summary, st.Version()); len(cells) > 0 {
 			ids, err := restoredFrom(io.NewSectionReader(f, 0, size), cells)
 			if err != nil {
 				return summary, err

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,12 +22,11 @@ const lastUnrecordedVersion = 3
 
 // withoutAncestors returns those neighbours that were restored after the backup was taken, and do not say from what.
 // It returns none if b30bd03c could not have restored a backup of that version.
-func withoutAncestors(neighbours map[string]string, backup Summary, cellVersion uint32) (found []storedCell) {
+func withoutAncestors(neighbours []storedCell, backup Summary, cellVersion uint32) (found []storedCell) {
 	if cellVersion > lastUnrecordedVersion || len(backup.Lineage()) == 0 {
 		return nil
 	}
-	for _, dir := range slices.Sorted(maps.Keys(neighbours)) {
-		cell := readStoredCell(dir)
+	for _, cell := range neighbours {
 		isKnown := slices.ContainsFunc(found, func(other storedCell) bool { return other.id == cell.id })
 		if cell.id == 0 || isKnown {
 			continue

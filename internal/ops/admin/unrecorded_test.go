@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
@@ -27,7 +28,7 @@ func refound(t *testing.T, cfg replica.Config) {
 		})
 		return errors.Join(err, original.UnmarshalVT(from.position))
 	}))
-	if readStoredCell(cfg.Dir).position.Founding.ConfigHash != original.Founding.ConfigHash {
+	if storedIn(t, cfg.Dir).position.Founding.ConfigHash != original.Founding.ConfigHash {
 		t.Fatal("the cell is not founded as b30bd03c founded it")
 	}
 }
@@ -56,7 +57,7 @@ func TestRestoreSupersedesOnlyAnUnrecordedRestorationOfItsBackup(t *testing.T) {
 		prepare(config("old.1"))
 		_, err := Restore(backup, Restoration{Incarnation: 2}, config("old.2"), nil)
 		must(t, err)
-		earlier, later := readStoredCell(config("old.1").Dir), readStoredCell(config("old.2").Dir)
+		earlier, later := storedIn(t, config("old.1").Dir), storedIn(t, config("old.2").Dir)
 		if got := slices.Contains(later.position.Ancestors, earlier.id); got != (name == "restoration") {
 			t.Errorf("the %s is among the ancestors: %v", name, got)
 		}
@@ -87,4 +88,11 @@ func TestKnownIssueUnrecordedRestorationServesBesideOneThatWasPreparedElsewhere(
 		}
 		return errors.New("both cells took a write")
 	})
+}
+
+func storedIn(t *testing.T, dir string) storedCell {
+	t.Helper()
+	cell, err := readStoredCell(dir, storage.Options{})
+	must(t, err)
+	return cell
 }

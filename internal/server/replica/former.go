@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/address"
@@ -24,59 +25,68 @@ const (
 	oldCellLifetime = 8 * 24 * time.Hour
 	// rareCallPause is used after that, and at an address that has passed to somebody else.
 	rareCallPause = time.Minute
-	// lookUpPause is how long a host name is taken to lead where it did.
+	// lookUpPause is how long a host name is taken to lead where it did, while somebody answers there.
 	lookUpPause = time.Second
 )
 
 // callFormerAddrs returns at once. The calls go on until the replica stops.
 func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
-	pause := func(isAnswered bool) time.Duration { return pauseAfterLookUp(isAnswered, time.Since(restoredAt)) }
+	pause := func(isTaken bool) time.Duration { return pauseAfterLookUp(isTaken, time.Since(restoredAt)) }
 	for _, addr := range addrs {
 		r.running.Go(func() {
-			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, machine string) {
-				r.keepCalling(ctx, addr, machine, restoredAt)
-			})
+			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, m *formerMachine) { r.keepCalling(ctx, addr, m, restoredAt) })
 		})
 	}
 }
 
-func pauseAfterLookUp(isAnswered bool, sinceRestore time.Duration) time.Duration {
+// pauseAfterLookUp is given whether the name leads only to machines where somebody answers.
+func pauseAfterLookUp(isTaken bool, sinceRestore time.Duration) time.Duration {
 	switch {
 	case sinceRestore > oldCellLifetime:
 		return rareCallPause
-	case isAnswered:
+	case isTaken:
 		return lookUpPause
 	}
-	return pb.Heartbeat // a container's name appears only as its replica starts
+	return pb.Heartbeat // a container's name may appear, or move, only as its replica starts
+}
+
+// A formerMachine is a place to which an old address leads.
+type formerMachine struct {
+	addr    string
+	stop    context.CancelFunc
+	isTaken atomic.Bool // by a member or a stranger
 }
 
 // atEachMachine runs call for each machine to which an address leads, for as long as it does. It returns when ctx has ended, and they have.
-// A name may pass from a member's machine to an old replica's, or lead to both. A look-up with no answer changes nothing.
-func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func(isAnswered bool) time.Duration, call func(context.Context, string)) {
+// A name may pass from a member's machine to an old replica's, or lead to both. A look-up with no answer ends no call.
+func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func(isTaken bool) time.Duration, call func(context.Context, *formerMachine)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	stops := map[string]context.CancelFunc{}
-	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
-		machines := lookUp(ctx, addr)
-		wait = pause(len(machines) > 0)
-		if len(machines) == 0 {
+	machines := map[string]*formerMachine{}
+	isTaken := false
+	for isLive := true; isLive; isLive = clock.Sleep(ctx, pause(isTaken)) {
+		found := lookUp(ctx, addr)
+		isTaken = len(found) > 0
+		if len(found) == 0 {
 			continue
 		}
-		for _, machine := range without(slices.Collect(maps.Keys(stops)), machines) {
-			stops[machine]()
-			delete(stops, machine)
+		for _, left := range without(slices.Collect(maps.Keys(machines)), found) {
+			machines[left].stop()
+			delete(machines, left)
 		}
-		for _, machine := range machines {
-			if stops[machine] == nil {
-				var wanted context.Context
-				wanted, stops[machine] = context.WithCancel(ctx)
-				calls.Go(func() { call(wanted, machine) })
+		for _, place := range found {
+			if machines[place] == nil {
+				wanted, stop := context.WithCancel(ctx)
+				m := &formerMachine{addr: place, stop: stop}
+				machines[place] = m
+				calls.Go(func() { call(wanted, m) })
 			}
+			isTaken = isTaken && machines[place].isTaken.Load()
 		}
 	}
 }
 
-func (r *Replica) keepCalling(ctx context.Context, addr, machine string, restoredAt time.Time) {
+func (r *Replica) keepCalling(ctx context.Context, addr string, machine *formerMachine, restoredAt time.Time) {
 	wasOldCell := false
 	var member string       // who last answered, if it was of this cell
 	var toMember *wire.Conn // our connection to it then: while that lasts, so does its process
@@ -91,7 +101,8 @@ func (r *Replica) keepCalling(ctx context.Context, addr, machine string, restore
 		if isMemberThere && time.Since(calledAt) < rareCallPause {
 			continue
 		}
-		other, err := r.showLineage(addr, machine, own)
+		machine.isTaken.Store(false) // a call to a machine that is off is slow to fail
+		other, err := r.showLineage(addr, machine.addr, own)
 		member, calledAt = "", time.Now()
 		if other.GetCellId() == own.CellId {
 			member = other.GetReplica()
@@ -105,6 +116,7 @@ func (r *Replica) keepCalling(ctx context.Context, addr, machine string, restore
 		isOtherCell := other.GetCellId() != 0 && other.GetCellId() != own.CellId && !isOldCell
 		refusal, _ := errors.AsType[*pb.Error](err)
 		isStranger := isOtherCell || refusal.GetCode() == pb.Code_PERMISSION || errors.Is(err, wire.ErrMalformed)
+		machine.isTaken.Store(isStranger || member != "")
 		if isStranger || time.Since(restoredAt) > oldCellLifetime {
 			pause = rareCallPause
 		}

@@ -45,7 +45,8 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 			return machines
 		}
 		var called sync.Map
-		go atEachMachine(ctx, "old:7400", lookUp, justRestored, func(ctx context.Context, machine string) {
+		go atEachMachine(ctx, "old:7400", lookUp, justRestored, func(ctx context.Context, m *formerMachine) {
+			machine := m.addr
 			if _, isTwice := called.LoadOrStore(machine, true); isTwice {
 				t.Errorf("%s has two callers", machine)
 			}
@@ -69,24 +70,45 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 	})
 }
 
-func justRestored(isAnswered bool) time.Duration { return pauseAfterLookUp(isAnswered, 0) }
+func justRestored(isTaken bool) time.Duration { return pauseAfterLookUp(isTaken, 0) }
 
-func TestANameThatAppearsIsCalledWithinAHeartbeat(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		appears := time.Now().Add(time.Minute + time.Millisecond)
-		lookUp := func(context.Context, string) []string {
-			if time.Now().Before(appears) {
-				return nil
+func TestANameWhereNobodyAnswersIsFollowedWithinAHeartbeat(t *testing.T) {
+	for name, before := range map[string][]string{"it appears": nil, "it moves": {"off"}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			changes := time.Now().Add(time.Minute + time.Millisecond)
+			lookUp := func(context.Context, string) []string {
+				if time.Now().Before(changes) {
+					return before
+				}
+				return []string{"on"}
 			}
-			return []string{"a"}
-		}
-		atEachMachine(ctx, "old:7400", lookUp, justRestored, func(context.Context, string) {
-			if late := time.Since(appears); late > pb.Heartbeat {
-				t.Errorf("it was called after %v", late)
-			}
-			stop()
+			atEachMachine(ctx, "old:7400", lookUp, justRestored, func(_ context.Context, m *formerMachine) {
+				if m.addr != "on" {
+					return
+				}
+				if late := time.Since(changes); late > pb.Heartbeat {
+					t.Errorf("%s, and is called after %v", name, late)
+				}
+				stop()
+			})
 		})
+	}
+}
+
+func TestANameThatLeadsToAMemberIsLookedUpEachSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		lookUps := 0
+		lookUp := func(context.Context, string) []string {
+			lookUps++
+			return []string{"member"}
+		}
+		atEachMachine(ctx, "old:7400", lookUp, justRestored, func(_ context.Context, m *formerMachine) { m.isTaken.Store(true) })
+		if lookUps < 10 || lookUps > 11 {
+			t.Errorf("it was looked up %d times", lookUps)
+		}
 	})
 }
