@@ -14,8 +14,9 @@
 **Fix.** A replica looks up each name every second, and calls each machine that it leads to. It spares a machine where a member has answered, for a minute, and only while the same connection to that member lasts. Texts are no longer compared.
 
 A test of that found a regression: with names that appear only as their machines start, as containers' do, the old cell took writes for up to 1.6 s. We then looked up a name with no answer at each heartbeat. The next test found the same for a name that keeps its last IP address meanwhile.
-So a name is now looked up at each heartbeat unless a member or a stranger answers at all its machines.
+So a name is now looked up at each heartbeat unless members answer at all its machines. At first a stranger counted too, and one that had left let the old cell serve for a second.
+Only scripts on the real programs show that `keepCalling` reports this rightly; no test in CI does.
 
 **Tests.** `TestRestoredCellSeldomCallsAnOldAddressThatLeadsToAMember`, `TestANameWhereNobodyAnswersIsFollowedWithinAHeartbeat` and `TestEachMachineIsCalledForAsLongAsItsNameLeadsThere`.
 
-**Cost.** For eight days, each replica looks up each old name once a second, or ten times if nobody answers there: five absent names and three search domains made 1,150 queries a second in all. An old cell can serve for that second, if it starts just as its names move from running servers, and for up to 3.5 s if a name server is silent. The cell's own proxies, if they have the old addresses, are called ten times a second.
+**Cost.** For eight days, each replica looks up each old name once a second, or ten times if no member answers there: five absent names and three search domains made 1,150 queries a second in all. An old cell can serve for that second, if it starts just as its names move from running members, and for up to 3.5 s if a name server is silent. The cell's own proxies, if they have the old addresses, are called ten times a second.

@@ -14,6 +14,7 @@ And only an earlier reading of the log could give the warning that it was unread
 A test of the fix found that one failed `open` of a segment still lost its entries, with a warning. That is retried too (`TestSalvageLosesNothingToAPassingFailureToOpenTheLog`).
 A second test found the same for want of descriptors or memory. The salvage now fails then (`TestSalvageFailsIfItLacksADescriptorForTheLog`).
 That made `restore` pass over a neighbouring directory, and accept an incarnation that had been used, as a third test found. It now fails too (`TestRestoreDoesNotPassOverANeighbourForWantOfADescriptor`).
+A fourth found that it had always passed over such a directory's labels and old addresses in the same way (`TestRestoreDoesNotPassOverANeighboursLabelsForWantOfADescriptor`).
 
 **Cost.** On a disk that is truly bad, 15 s more for each segment that has a bad block, and 15 s for all the contents.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
@@ -101,6 +102,20 @@ func TestRestoreDoesNotPassOverANeighbourForWantOfADescriptor(t *testing.T) {
 	disk := crash(withLongTimeout(t), t)
 	if _, err := checkNeighbours(map[string]string{disk.cfg.Dir: "prod"}, 1, noDescriptorForTheLog); !errors.Is(err, syscall.EMFILE) {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestRestoreDoesNotPassOverANeighboursLabelsForWantOfADescriptor(t *testing.T) {
+	t.Parallel()
+	dir := crash(withLongTimeout(t), t).cfg.Dir
+	opts := storage.Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return &os.PathError{Op: "open", Path: op.Path, Err: syscall.ENFILE}
+	}))}
+	if _, err := neighbours(replica.Config{Cell: "prod.1", Dir: dir + ".1"}, "prod", opts); !errors.Is(err, syscall.ENFILE) {
+		t.Errorf("the search for neighbours ended with %v", err)
+	}
+	if _, err := formerAddrs(Summary{}, map[string]string{dir: "prod"}, opts); !errors.Is(err, syscall.ENFILE) {
+		t.Errorf("the search for addresses ended with %v", err)
 	}
 }
 

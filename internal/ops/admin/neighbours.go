@@ -21,16 +21,22 @@ import (
 
 // neighbours returns the directories beside cfg.Dir that hold earlier cells of its line, with those cells' names.
 // It goes by the names to tell which are related.
-func neighbours(cfg replica.Config, backupsCell string) (map[string]string, error) {
+func neighbours(cfg replica.Config, backupsCell string, opts storage.Options) (map[string]string, error) {
 	own, err := filepath.Abs(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
 	cells := map[string]string{}
-	entries, _ := os.ReadDir(filepath.Dir(own)) // it need not exist yet
+	entries, err := os.ReadDir(filepath.Dir(own)) // it need not exist yet
+	if storage.IsShortage(err) {
+		return nil, err
+	}
 	for _, entry := range entries {
 		dir := filepath.Join(filepath.Dir(own), entry.Name())
-		id, err := storage.ReadIdentity(dir, storage.Options{})
+		id, err := storage.ReadIdentity(dir, opts)
+		if storage.IsShortage(err) {
+			return nil, err
+		}
 		if err != nil || id.Cell == cfg.Cell { // a fellow founder may be about to start, and must not find its directory locked
 			continue
 		}
@@ -59,16 +65,19 @@ func checkNeighbours(cells map[string]string, incarnation uint64, opts storage.O
 
 // formerAddrs returns where the backup's members were, and those of the cells
 // that its neighbours replaced. Those that the new cell keeps are among them, since it may yet leave them.
-func formerAddrs(backup Summary, neighbours map[string]string) (addrs []string) {
+func formerAddrs(backup Summary, neighbours map[string]string, opts storage.Options) (addrs []string, err error) {
 	for _, m := range backup.members() {
 		addrs = append(addrs, m.Addr)
 	}
 	for dir := range neighbours {
-		earlier, _ := storage.ReadFormerAddrs(dir, storage.Options{}) // damage there must not stop a restore
+		earlier, err := storage.ReadFormerAddrs(dir, opts)
+		if storage.IsShortage(err) { // damage there must not stop a restore
+			return nil, err
+		}
 		addrs = append(addrs, earlier...)
 	}
 	slices.Sort(addrs)
-	return slices.Compact(addrs)
+	return slices.Compact(addrs), nil
 }
 
 // stem returns what the names prod, prod2 and prod.3 have in common.

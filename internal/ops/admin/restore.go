@@ -51,7 +51,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	if err := st.Reincarnate(how.Incarnation); err != nil {
 		return summary, err
 	}
-	earlier, err := neighbours(cfg, summary.Cell)
+	earlier, err := neighbours(cfg, summary.Cell, storage.Options{})
 	if err != nil {
 		return summary, err
 	}
@@ -76,7 +76,9 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 			}
 		}
 		cfg.Ancestors = address.WithIncarnation(lineage, how.Incarnation)
-		cfg.FormerAddrs = formerAddrs(summary, earlier)
+		if cfg.FormerAddrs, err = formerAddrs(summary, earlier, storage.Options{}); err != nil {
+			return summary, err
+		}
 	}
 	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)

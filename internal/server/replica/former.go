@@ -25,7 +25,7 @@ const (
 	oldCellLifetime = 8 * 24 * time.Hour
 	// rareCallPause is used after that, and at an address that has passed to somebody else.
 	rareCallPause = time.Minute
-	// lookUpPause is how long a host name is taken to lead where it did, while somebody answers there.
+	// lookUpPause is how long a host name is taken to lead where it did, while a member answers there.
 	lookUpPause = time.Second
 )
 
@@ -39,7 +39,7 @@ func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
 	}
 }
 
-// pauseAfterLookUp is given whether the name leads only to machines where somebody answers.
+// pauseAfterLookUp is given whether the name leads only to machines where members answer.
 func pauseAfterLookUp(isTaken bool, sinceRestore time.Duration) time.Duration {
 	switch {
 	case sinceRestore > oldCellLifetime:
@@ -54,7 +54,7 @@ func pauseAfterLookUp(isTaken bool, sinceRestore time.Duration) time.Duration {
 type formerMachine struct {
 	addr    string
 	stop    context.CancelFunc
-	isTaken atomic.Bool // by a member or a stranger
+	isTaken atomic.Bool // by a member; a stranger could leave unnoticed
 }
 
 // atEachMachine runs call for each machine to which an address leads, for as long as it does. It returns when ctx has ended, and they have.
@@ -108,6 +108,7 @@ func (r *Replica) keepCalling(ctx context.Context, addr string, machine *formerM
 			member = other.GetReplica()
 		}
 		toMember = r.peers.control.Conn(member)
+		machine.isTaken.Store(member != "")
 		isOldCell := other.GetCellId() != 0 && address.Supersedes(own, other)
 		if isOldCell && !wasOldCell { // one of an earlier release does not halt
 			r.cfg.Logger.Error("the cell that this one was restored from is running: stop it for good", "addr", addr)
@@ -116,7 +117,6 @@ func (r *Replica) keepCalling(ctx context.Context, addr string, machine *formerM
 		isOtherCell := other.GetCellId() != 0 && other.GetCellId() != own.CellId && !isOldCell
 		refusal, _ := errors.AsType[*pb.Error](err)
 		isStranger := isOtherCell || refusal.GetCode() == pb.Code_PERMISSION || errors.Is(err, wire.ErrMalformed)
-		machine.isTaken.Store(isStranger || member != "")
 		if isStranger || time.Since(restoredAt) > oldCellLifetime {
 			pause = rareCallPause
 		}
