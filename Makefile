@@ -1,4 +1,4 @@
-.PHONY: build dist dist-test quick-test test core-test timed-test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build dist dist-test quick-test test core-test timed-test known-bug-test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -27,10 +27,12 @@ quick-test:
 # -count=1, since Go's test cache cannot see that a test builds and runs the programs.
 # On two cores the slowest package takes about the 10 minutes that Go would allow it.
 GO_TEST = go test -count=1 -timeout=30m $(TESTFLAGS)
+KNOWN_BUGS = ^TestKnownIssue
 SPREAD = "$(CURDIR)/tools/spread.sh"
 test:
 	$(MAKE) core-test
 	$(MAKE) timed-test
+	$(MAKE) known-bug-test
 
 core-test:
 	$(GO_TEST) -exec '$(SPREAD) 6' ./internal/core/...
@@ -39,6 +41,7 @@ core-test:
 # by themselves, since each runs many cells with leases of 3 s in one process. Of the others the longest start first.
 # The hostile tenant goes alone, since it cannot tell a starved machine from a successful attack.
 # First comes sync, or the kernel may write gigabytes of compilers' output just as the replicas need the disk.
+timed-test: GO_TEST += -skip '$(KNOWN_BUGS)'
 timed-test:
 	sync
 	$(GO_TEST) -p 3 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
@@ -48,6 +51,13 @@ timed-test:
 	sync
 	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) $$(go list ./... | grep -v /hostile$$)
 	cd lab && $(GO_TEST) ./hostile
+
+# Outside the cores, timing can hide a known bug or upset the steps that lead to it. So those tests only report.
+known-bug-test:
+	@status=0; for module in . lab; do \
+		(cd $$module && $(GO_TEST) -run '$(KNOWN_BUGS)' $$(grep -rl --include='*_test.go' '^func TestKnownIssue' . | grep -vE '^./(lab|internal/core)/' | xargs dirname | sort -u)) || status=1; \
+	done; \
+	if [ $$status != 0 ]; then echo "A known bug did not show as KNOWN_ISSUES.md says. That fails nothing: see above whether it has been fixed."; fi
 
 # The commits of the last two releases. Their newest cell versions must be older than this one's.
 PREVIOUS_RELEASE = 10c139ecf7d57202ac9140291982c8da1df7b7ed

@@ -183,7 +183,7 @@ func TestMessagesOfItsOwnCodecPassThroughAnHTTPServer(t *testing.T) {
 	expect.Equal(t, w.Header().Get("Grpc-Status"), "0")
 }
 
-func TestFrozenPeerDoesNotKeepItsSuccessorOutWhileAMessageThatWasSetUpIsReceived(t *testing.T) {
+func TestKnownIssueFrozenPeerKeepsItsSuccessorOutWhileAMessageThatWasSetUpIsReceived(t *testing.T) {
 	err := overtakeFrozenPeer(t, func(s grpc.ServerStream) error {
 		return errors.Join(s.SendMsg(&text{}), s.RecvMsg(&text{into: new(string)}))
 	}, grpc.ForceServerCodec(textCodec{}))

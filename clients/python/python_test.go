@@ -46,11 +46,17 @@ func run(t *testing.T, dir string, env []string, argv ...string) string {
 	return string(out)
 }
 
-func TestPackage(t *testing.T) {
+func runUnittest(t *testing.T, env []string, args ...string) {
 	python := findPython(t, "ssl", "python3")
 	program := filepath.Join(t.TempDir(), "bastion")
 	run(t, "", nil, "go", "build", "-o", program, "../../cmd/bastion")
-	t.Log(run(t, "", []string{"BASTION_PROGRAM=" + program}, python, "-m", "unittest"))
+	t.Log(run(t, "", append(env, "BASTION_PROGRAM="+program), append([]string{python, "-m", "unittest"}, args...)...))
+}
+
+func TestPackage(t *testing.T) { runUnittest(t, nil) }
+
+func TestKnownIssuesOfThePackage(t *testing.T) {
+	runUnittest(t, []string{"BASTION_KNOWN_BUGS=1"}, "-k", "test_known_issue")
 }
 
 func TestMutants(t *testing.T) {

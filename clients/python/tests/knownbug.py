@@ -1,6 +1,9 @@
 """Marks a check as expected to fail, because the bug that it shows is still open. Each has a row in KNOWN_ISSUES.md."""
 
+import os
 import unittest
+
+timed = unittest.skipUnless(os.environ.get("BASTION_KNOWN_BUGS"), "it depends on timing, so 'make known-bug-test' runs it apart")
 
 
 def expect(test: unittest.TestCase):

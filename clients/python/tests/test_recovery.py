@@ -62,6 +62,7 @@ class RecoveryTest(unittest.TestCase):
         client.close()
         self.assertEqual([*files, *listings, *leaders], [])
 
+    @knownbug.timed
     def test_known_issue_hundreds_of_busy_threads_keep_the_gil_from_renewals(self) -> None:
         program = subprocess.run([sys.executable, "-c", BUSY_THREADS], env=self.cell.env, capture_output=True, check=False)
         self.assertIn(program.returncode, (0, 5), program.stderr)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
@@ -50,28 +48,6 @@ func TestKnownIssueRoundTripThatGrowsALittleIsTakenForABusyMaster(t *testing.T) 
 	knownbug.Expect(t, func() error {
 		if grown > steady*5/4 {
 			return fmt.Errorf("the calls took %v to send, and %v by a link that had always been as slow", grown, steady)
-		}
-		return nil
-	})
-}
-
-// The master answers a change in each 10 ms, and a fleet offers two. This shows that the excess queues, and not where a real master's limit is.
-func TestKnownIssueChangesQueueForAsLongAsTheMasterIsFull(t *testing.T) {
-	const clients = 100
-	f := newFleet(t, clients)
-	askedAt := map[uint64]clock.Instant{}
-	var longest time.Duration
-	for i := range ClientID(3000) {
-		f.ask(1+i%clients, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/g"}}}}})
-		askedAt[f.lastID] = f.time
-		if f.wait(5 * time.Millisecond); i%2 == 1 {
-			longest = max(longest, f.time.Sub(askedAt[f.calls[0].Request.Id]))
-			f.reply(&pb.Reply{})
-		}
-	}
-	knownbug.Expect(t, func() error {
-		if longest > servedWithin {
-			return fmt.Errorf("after 15 s of that, a change was neither made nor refused for %v", longest)
 		}
 		return nil
 	})

@@ -234,7 +234,7 @@ func TestATagThatIsOutOfReachDoesNotStarve(t *testing.T) {
 	expect.Equal(t, triesOnABusyFile(t, 99999999999999999), 2)
 }
 
-func TestATagThatAFileCouldSoonHaveDoesNotStarve(t *testing.T) {
+func TestKnownIssueTagThatAFileCouldSoonHaveStarves(t *testing.T) {
 	tries := triesOnABusyFile(t, 1_000_000)
 	knownbug.Expect(t, func() error {
 		if tries > 2 {

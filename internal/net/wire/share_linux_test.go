@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-func TestSmallFramesCountAgainstTheirPrincipalsTime(t *testing.T) {
+func TestKnownIssueSmallFramesDoNotCountAgainstTheirPrincipalsTime(t *testing.T) {
 	p := newTestPoller(t)
 	p.SetShared(true)
 	endTurn := p.loop.duty.Enter(t.Context(), "") // the principal has no time left until then

@@ -1,5 +1,6 @@
 // Package knownbug marks a test as expected to fail, because the bug that it shows is still open.
-// Each such test has a row in KNOWN_ISSUES.md.
+// Each such test has a row in KNOWN_ISSUES.md. If it depends on timing, begin its name with TestKnownIssue:
+// outside internal/core those are run apart, by 'make known-bug-test', and cannot fail CI.
 package knownbug
 
 import "testing"
