@@ -50,6 +50,9 @@ func (s *Session) CachedUnderLease(now clock.Instant, name string, statOnly bool
 // CacheUntil returns the end of the cache lease.
 func (s *Session) CacheUntil() clock.Instant { return s.lease.cacheUntil }
 
+// IsCacheValid reports whether every name in the cache has an answer that has not been invalidated. It is for the lab.
+func (s *Session) IsCacheValid() bool { return s.reader.cache.validEntries == len(s.reader.cache.all) }
+
 // Read asks the master for a name that Cached did not have, and keeps the
 // answer if it may. If the name is on its way already it waits for that, or a
 // slow cell would be asked for ever more copies, and grow slower.

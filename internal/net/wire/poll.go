@@ -8,6 +8,29 @@ import (
 	"time"
 )
 
+const (
+	// With up to fewPeers, a client is read as soon as it has spoken. With more, clients are read once in a turn, which
+	// lasts turnPerPeer for each, up to maxTurn. With under manyConns it is shorter in proportion.
+	fewPeers    = 8
+	turnPerPeer = time.Second / 16_000
+	maxTurn     = 40 * turnPerPeer
+	manyConns   = 5000
+
+	perGoroutine = 32 // of the connections in a turn, so many are worth another goroutine
+)
+
+// TurnLength returns the least time that a Poller's turn takes, if so many of the connections are ready in it.
+func TurnLength(conns, ready, peers int) time.Duration {
+	if ready > perGoroutine {
+		return 0 // that is batch enough
+	}
+	if peers <= fewPeers {
+		return 0
+	}
+	longest := min(time.Duration(peers)*turnPerPeer, maxTurn)
+	return longest * time.Duration(min(conns, manyConns)) / manyConns
+}
+
 // A Poller reads thousands of connections from one goroutine.
 //
 // A goroutine for each costs a thread's waking for every frame, which is

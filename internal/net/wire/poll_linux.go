@@ -17,22 +17,15 @@ import (
 )
 
 const (
-	// With up to fewPeers, a client is read as soon as it has spoken. With more, clients are read once in a turn, which
-	// lasts turnPerPeer for each, up to maxTurn. With under manyConns it is shorter in proportion.
-	fewPeers    = 8
-	turnPerPeer = time.Second / 16_000
-	maxTurn     = 40 * turnPerPeer
-	manyConns   = 5000
-	minSleep    = 50 * time.Microsecond
+	minSleep = 50 * time.Microsecond
 
 	// With lingerConns or more, the next frame is near. So the loop keeps its thread for up to linger, if Go has lingerThreads.
 	lingerConns   = manyConns / 5
 	linger        = 2 * time.Millisecond
 	lingerThreads = 4
 
-	maxReady     = 1024 // connections visited in one turn
-	perGoroutine = 32   // of those, so many are worth another goroutine
-	perShare     = perGoroutine / 2
+	maxReady = 1024 // connections visited in one turn
+	perShare = perGoroutine / 2
 
 	// restFactor leaves a principal a quarter of one thread, which reads large frames faster than they may go on to the master.
 	restFactor = 3
@@ -104,7 +97,7 @@ func (l *loop) run() {
 		ready, conns = l.find(ready[:0], events[:n])
 		visit(ready)
 		l.afterBatch()
-		l.finishTurn(began.Add(turnLength(conns, len(ready), int(l.peers.Load()))))
+		l.finishTurn(began.Add(TurnLength(conns, len(ready), int(l.peers.Load()))))
 		wait = lingerTime(conns, runtime.GOMAXPROCS(0))
 	}
 }
@@ -136,18 +129,6 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, int) 
 }
 
 func (l *loop) setPeers(n int) { l.peers.Store(int64(n)) }
-
-// turnLength returns the least time that a turn takes, if so many of the connections are ready in it.
-func turnLength(conns, ready, peers int) time.Duration {
-	if ready > perGoroutine {
-		return 0 // that is batch enough
-	}
-	if peers <= fewPeers {
-		return 0
-	}
-	longest := min(time.Duration(peers)*turnPerPeer, maxTurn)
-	return longest * time.Duration(min(conns, manyConns)) / manyConns
-}
 
 // lingerTime returns how long to wait for a frame in the kernel, before waiting in Go's poller. To wake from that takes several more system calls.
 func lingerTime(conns, threads int) time.Duration {

@@ -7,17 +7,17 @@ import (
 
 func TestTurnsAreLongOnlyInALargeCell(t *testing.T) {
 	for _, proxies := range []int{9, 15, 80} {
-		if perSecond := time.Duration(proxies) * time.Second / turnLength(12_500, 10, proxies); perSecond > 32_000 {
+		if perSecond := time.Duration(proxies) * time.Second / TurnLength(12_500, 10, proxies); perSecond > 32_000 {
 			t.Errorf("%d full proxies may write to the master %d times a second", proxies, perSecond)
 		}
 	}
-	if turn := turnLength(12_500, 1, 7); turn >= minSleep {
+	if turn := TurnLength(12_500, 1, 7); turn >= minSleep {
 		t.Errorf("one of a few proxies makes each call wait for up to %v", turn)
 	}
-	if turn := turnLength(50, 1, 80); turn >= minSleep {
+	if turn := TurnLength(50, 1, 80); turn >= minSleep {
 		t.Errorf("a proxy with few clients makes each call wait for up to %v", turn)
 	}
-	if turn := turnLength(12_500, maxReady, 80); turn >= minSleep {
+	if turn := TurnLength(12_500, maxReady, 80); turn >= minSleep {
 		t.Errorf("a proxy that is behind sleeps for up to %v", turn)
 	}
 }

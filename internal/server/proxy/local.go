@@ -3,10 +3,12 @@ package proxy
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -33,12 +35,26 @@ func (l Locals) Connect(hello *pb.Hello, from netip.AddrPort, deliver func(*pb.S
 	p.locals[id] = deliver
 	p.relay.Connect(id, hello.Principal, hello.Session)
 	p.relay.SetClientSeen(id, hello.Seen)
+	p.relay.SetClientZone(id, hello.Zone)
 	p.relay.SetClientAddr(id, from)
 	return id
 }
 
 // Send takes a client's frame.
 func (l Locals) Send(id relay.ClientID, f *pb.ClientFrame) { l.p.relay.FromClient(l.now, id, f) }
+
+// Handle returns a client's, which is good until Disconnect.
+func (l Locals) Handle(id relay.ClientID) relay.Handle { return l.p.relay.Handle(id) }
+
+// SendFrom is Send for a caller that has kept the client's Handle.
+func (l Locals) SendFrom(client relay.Handle, f *pb.ClientFrame) {
+	l.p.relay.FromHandle(l.now, client, f)
+}
+
+// TurnLength returns how long the proxy would now let frames gather, if these clients had sockets and so many had just spoken.
+func (l Locals) TurnLength(spoke int) time.Duration {
+	return wire.TurnLength(len(l.p.locals), spoke, l.p.relay.Proxies())
+}
 
 // Disconnect removes a client.
 func (l Locals) Disconnect(id relay.ClientID) {

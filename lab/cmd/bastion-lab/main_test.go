@@ -78,7 +78,7 @@ func readJSON[T any](t *testing.T, file string) (r T) {
 func TestEveryOperationAndEvent(t *testing.T)      { everyOperationAndEvent(t, "--tls=false") }
 func TestEveryOperationAndEventInTLS(t *testing.T) { everyOperationAndEvent(t, "--tls") }
 
-func everyOperationAndEvent(t *testing.T, tls string) {
+func everyOperationAndEvent(t *testing.T, flags ...string) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/everything.yaml")
 	if err != nil {
@@ -86,7 +86,7 @@ func everyOperationAndEvent(t *testing.T, tls string) {
 	}
 	data, result := t.TempDir(), filepath.Join(t.TempDir(), "result.json")
 	run := func() (string, int) {
-		return lab(t, "run", write(t, text), tls, "--shards", "2", "--bastion", filepath.Join(bin, "bastion"), "--dir", data, "--json", result)
+		return lab(t, append([]string{"run", write(t, text), "--shards", "2", "--bastion", filepath.Join(bin, "bastion"), "--dir", data, "--json", result}, flags...)...)
 	}
 	out, status := run()
 	if strings.Contains(out, cell.ErrNoNetwork.Error()) {
@@ -174,6 +174,7 @@ func TestRefusals(t *testing.T) {
 		"leave out --tls":        {"run", file, "--tls", "--system", "etcd"},
 		"field colour not found": {"run", write(t, []byte(brief+"colour: red\n"))},
 		"run make build":         {"run", file},
+		"give a factor above 0":  {"run", file, "--rate", "0"},
 		"give --clock-error":     {"merge", file, file},
 	} {
 		if out, status := lab(t, args...); status != trouble || !strings.Contains(out, want) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -45,22 +46,31 @@ func (f *runFlags) registerProcesses(cmd *cobra.Command) {
 func runCommand() *cobra.Command {
 	var f runFlags
 	var amendments, without []string
+	var rate float64
 	cmd := &cobra.Command{
 		Use:   "run FILE",
 		Short: "Start a cell on this machine, run a workload, and check every answer",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if cmd.Flags().Changed("rate") {
+				amendments = append(amendments, "rate: "+strconv.FormatFloat(rate, 'f', -1, 64))
+			}
 			if f.Workload, err = readWorkload(args[0], f.Scale, amendments...); err != nil {
 				return err
 			}
 			if f.Workload, err = workload.Without(f.Workload, without...); err != nil {
 				return err
 			}
+			f.CountTraffic = true
 			return f.run(cmd.Context())
 		},
 	}
 	f.register(cmd)
 	cmd.Flags().Float64Var(&f.Scale, "scale", 1, "multiply sessions, rates and counts by this")
+	cmd.Flags().Float64Var(&rate, "rate", 1, "multiply every rate by this, and no count")
+	// --packed lets 32 cores hold a million sessions, where they hold 250,000 with sockets. It is off because it leaves out what
+	// sockets cost clients and proxies. Turn it on to measure the replicas under a large fleet. See journal/packed.md.
+	cmd.Flags().BoolVar(&f.Packed, "packed", false, "run the proxies inside the drivers, so that sessions need no sockets")
 	cmd.Flags().StringArrayVar(&amendments, "set", nil, "replace a top-level key of the file, as in 'duration: 30m' or 'events: []'")
 	cmd.Flags().IntVar(&f.Replicas, "replicas", local.Replicas, "how many the cell has")
 	cmd.Flags().StringVar(&f.Profiles, "profiles", "", "save CPU profiles of the 10 s after the warm-up in this `directory`")

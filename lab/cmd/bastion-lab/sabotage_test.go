@@ -61,9 +61,11 @@ func TestSabotageIsCaught(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			program, result := sabotaged(t, c.file, c.line, c.instead), filepath.Join(t.TempDir(), "result.json")
-			out, status := lab(t, "run", write(t, []byte(contended)), "--bastion", program, "--json", result)
-			if status != broken || readResult(t, result).ViolationsByKind[c.want] == 0 {
-				t.Errorf("exit status %d, want %d and a %s:\n%s", status, broken, c.want, out)
+			for _, packed := range []string{"--packed=false", "--packed"} {
+				out, status := lab(t, "run", write(t, []byte(contended)), packed, "--bastion", program, "--json", result)
+				if status != broken || readResult(t, result).ViolationsByKind[c.want] == 0 {
+					t.Errorf("%s: exit status %d, want %d and a %s:\n%s", packed, status, broken, c.want, out)
+				}
 			}
 		})
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/server/tuning"
+	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/driver"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -36,6 +37,8 @@ type driverFlags struct {
 	cell, out string
 	certs     string
 	profile   string
+	// packedProxies are those that a shard is to run inside itself, each as NAME,ADDR,ZONE.
+	packedProxies []string
 }
 
 func (f *driverFlags) register(cmd *cobra.Command) {
@@ -115,6 +118,8 @@ func shardCommand() *cobra.Command {
 	flags.StringVar(&f.Board, "board", "", "the `address` at which shard 0 listens for the others")
 	flags.StringVar(&f.Zone, "zone", "", "the `name` of the zone that this machine is in, so that its sessions use that zone's proxies")
 	flags.StringVar(&f.profile, "profile", "", "save a CPU profile of the 10 s after the warm-up in this `file`")
+	flags.StringArrayVar(&f.packedProxies, "packed-proxy", nil, "run this proxy, given as `NAME,ADDR,ZONE`, and pack the sessions on such proxies")
+	_ = flags.MarkHidden("packed-proxy") // it is there; only run can strike such proxies
 	flags.StringVar(&start, "start", "", "the `time` at which the warm-up begins, in Unix seconds or RFC 3339; - reads it from stdin once the sessions are open")
 	return cmd
 }
@@ -126,7 +131,7 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 	if err != nil && !supervised {
 		return err
 	}
-	shard, err := driver.NewShard(f.Config)
+	shard, signal, err := f.newShard(ctx)
 	if err != nil {
 		return err
 	}
@@ -137,9 +142,11 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 	}
 	shard.Settle(ctx)
 	if supervised {
-		if start, err = askForStart(shard); err != nil {
+		orders := bufio.NewReader(os.Stdin)
+		if start, err = askForStart(shard, orders); err != nil {
 			return err
 		}
+		go passSignals(orders, signal)
 	}
 	var profiling errgroup.Group
 	if f.profile != "" {
@@ -183,15 +190,33 @@ func sendStatus(shard *driver.Shard, ready bool) error {
 	return json.NewEncoder(os.Stdout).Encode(local.ShardStatus{Ready: ready, Progress: shard.Progress()})
 }
 
-func askForStart(shard *driver.Shard) (history.Time, error) {
+func askForStart(shard *driver.Shard, orders *bufio.Reader) (history.Time, error) {
 	if err := sendStatus(shard, true); err != nil {
 		return 0, err
 	}
-	line, err := bufio.NewReader(os.Stdin).ReadString('\n')
+	line, err := orders.ReadString('\n')
 	if err != nil {
 		return 0, fmt.Errorf("reading the start from stdin: %w", err)
 	}
 	return parseTime(strings.TrimSpace(line))
+}
+
+// A signaller strikes one of a packed shard's proxies.
+type signaller func(proxy string, signal cell.Signal) error
+
+// passSignals does to the proxies what the supervisor says, a line at a time. It ends the program if it cannot.
+func passSignals(orders *bufio.Reader, signal signaller) {
+	for signal != nil {
+		var proxy string
+		var what cell.Signal
+		if _, err := fmt.Fscanln(orders, &proxy, &what); err != nil {
+			return // the supervisor has gone, and takes us with it
+		}
+		if err := signal(proxy, what); err != nil {
+			report("%v", err)
+			os.Exit(trouble)
+		}
+	}
 }
 
 func parseTime(text string) (history.Time, error) {

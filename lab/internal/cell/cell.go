@@ -60,6 +60,8 @@ type Config struct {
 	SlowLinks bool
 	// Cores, if there are any, are all that the servers may use.
 	Cores Cores
+	// HostedProxies leaves the proxies to be run by others, at the addresses that they are given here. See Server.HostIn.
+	HostedProxies bool
 	// ProxyPriority is that of the proxies. Replicas are always First.
 	ProxyPriority Priority
 }
@@ -67,6 +69,7 @@ type Config struct {
 // A Cell is a set of running servers.
 type Cell struct {
 	Replicas, Proxies []*Server
+	hosted            bool // see Config.HostedProxies
 	failed            chan error
 	claim             net.Listener // keeps other cells out of its subnet
 }
@@ -88,7 +91,7 @@ func Start(cfg Config) (*Cell, error) {
 		}
 		return list
 	}
-	c := &Cell{failed: make(chan error, 1), claim: claim}
+	c := &Cell{failed: make(chan error, 1), claim: claim, hosted: cfg.HostedProxies}
 	replicas := nodes("r", cfg.Replicas)
 	for _, node := range replicas {
 		found := cfg.Found(node, replicas)
@@ -130,7 +133,11 @@ func (c *Cell) start(cfg Config) (err error) {
 			return err
 		}
 	}
-	for _, s := range c.Servers() {
+	servers := c.Servers()
+	if cfg.HostedProxies {
+		servers = c.Replicas
+	}
+	for _, s := range servers {
 		s.ownAddress = cfg.OwnAddresses
 		if err := s.start(); err != nil {
 			return err
@@ -142,10 +149,10 @@ func (c *Cell) start(cfg Config) (err error) {
 // Servers returns the replicas and the proxies.
 func (c *Cell) Servers() []*Server { return slices.Concat(c.Replicas, c.Proxies) }
 
-// ClientAddrs returns where clients should connect: the proxies, if there are any.
+// ClientAddrs returns where clients should connect: the proxies, if it runs any.
 func (c *Cell) ClientAddrs() (addrs []string) {
 	servers := c.Proxies
-	if len(servers) == 0 {
+	if len(servers) == 0 || c.hosted {
 		servers = c.Replicas
 	}
 	for _, s := range servers {

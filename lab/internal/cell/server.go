@@ -28,7 +28,8 @@ type Server struct {
 	failed     chan<- error
 
 	mu                        sync.Mutex
-	process                   *process // nil while it is killed
+	process                   *process     // nil while it is killed, or if it is hosted
+	host                      func(Signal) // nil unless it is hosted
 	kills, pauses, isolations int
 	spent                     time.Duration // CPU time of the processes that are gone
 }
@@ -115,6 +116,7 @@ func (s *Server) Kill() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.kills++
+	s.signalHost(Kill)
 	if p := s.process; p != nil {
 		p.killed.Store(true)
 		s.signal(syscall.SIGKILL)
@@ -146,7 +148,14 @@ func (s *Server) Restart() error {
 	if s.kills--; s.kills > 0 {
 		return nil
 	}
-	return s.start()
+	if s.host == nil {
+		return s.start()
+	}
+	s.host(Restart)
+	if s.pauses > 0 {
+		s.host(Pause)
+	}
+	return nil
 }
 
 // Pause stops the process with SIGSTOP.
@@ -154,6 +163,7 @@ func (s *Server) Pause() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pauses++
+	s.signalHost(Pause)
 	s.signal(syscall.SIGSTOP)
 }
 
@@ -162,6 +172,7 @@ func (s *Server) Resume() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pauses--; s.pauses == 0 {
+		s.signalHost(Resume)
 		s.signal(syscall.SIGCONT)
 	}
 }

@@ -10,8 +10,13 @@ import (
 
 // Usage returns the CPU time that the servers have used so far, dead ones
 // included, and the bytes that are now resident, as the kernel counts them.
-func (c *Cell) Usage() (cpu time.Duration, resident int64) {
-	for _, s := range c.Servers() {
+func (c *Cell) Usage() (cpu time.Duration, resident int64) { return usage(c.Servers()) }
+
+// ReplicasUsage is Usage without the proxies.
+func (c *Cell) ReplicasUsage() (cpu time.Duration, resident int64) { return usage(c.Replicas) }
+
+func usage(servers []*Server) (cpu time.Duration, resident int64) {
+	for _, s := range servers {
 		used, held := s.Usage()
 		cpu, resident = cpu+used, resident+held
 	}

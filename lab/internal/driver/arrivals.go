@@ -55,9 +55,9 @@ type source struct {
 	stream *stream
 }
 
-// sources returns the streams that go through the cache, and the others.
-func (sh *Shard) sources() (reads, others []source) {
-	for _, g := range sh.groups {
+// sources returns the streams of some groups that go through the cache, and the others.
+func (sh *Shard) sources(groups []*group) (reads, others []source) {
+	for _, g := range groups {
 		for _, s := range g.streams {
 			from, until := sh.start, sh.end
 			if s.From != nil {

@@ -16,7 +16,11 @@ type cacheMeter struct {
 	gone system.Stats
 
 	recounted atomic.Uint64
+	deferred  atomic.Int64
 }
+
+// countDeferred adds hits that no session has counted, or takes away one that a session now has.
+func (m *cacheMeter) countDeferred(hits int) { m.deferred.Add(int64(hits)) }
 
 // recount turns a hit that a session has counted into a miss.
 func (m *cacheMeter) recount() { m.recounted.Add(1) }
@@ -57,5 +61,6 @@ func (m *cacheMeter) sum() system.Stats {
 		sum.Add(s.Stats())
 	}
 	sum.Hits, sum.Misses = sum.Hits-recounted, sum.Misses+recounted
+	sum.Hits += uint64(m.deferred.Load())
 	return sum
 }

@@ -52,6 +52,9 @@ type lane struct {
 	// gather is how long arrivals are left to gather between turns. Their waits include it.
 	gather    time.Duration
 	restUntil history.Time
+
+	noteDelay func(count int, wait time.Duration) // may be nil
+	wasFull   bool                                // so what is overdue is the cell's doing, until the lane has caught up
 }
 
 // handOn submits what is due, unless the sink is full. It returns when to come again, or Never.
@@ -68,6 +71,11 @@ func (l *lane) handOn() (next history.Time) {
 		}
 		next = min(next, src.next)
 	}
+	l.wasFull = l.wasFull || !room
+	if l.noteDelay != nil && len(l.batch) > 0 && !l.wasFull {
+		l.noteDelay(len(l.batch), now.Sub(l.batch[0].due))
+	}
+	l.wasFull = l.wasFull && next <= now
 	l.sink.submit(l.batch)
 	switch {
 	case room && next <= now:

@@ -42,6 +42,8 @@ type Config struct {
 	Board string
 	// Zone is where this machine is. If it is empty, the workload gives each session its zone.
 	Zone string
+	// Batched has Setup create many files in each change. The sessions must be system.BatchWriters.
+	Batched bool
 }
 
 // A driver is what the set-up and a shard have in common.
@@ -54,6 +56,7 @@ type driver struct {
 	meter    *meter
 	cache    cacheMeter
 	numbers  atomic.Uint64
+	width    int
 }
 
 func newDriver(cfg Config) (*driver, error) {
@@ -61,7 +64,7 @@ func newDriver(cfg Config) (*driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &driver{Config: cfg, w: w, layout: newLayout(w, cfg.Root), network: network{shard: cfg.Shard}, meter: newMeter()}, nil
+	return &driver{Config: cfg, w: w, layout: newLayout(w, cfg.Root), network: network{shard: cfg.Shard}, meter: newMeter(), width: width}, nil
 }
 
 // nextNumber returns a number for a session or a value that no process of the
@@ -79,6 +82,7 @@ func (d *driver) finish(start history.Time) *figures.Part {
 		p.Errors["dialing: a driver ran out of descriptors; give more --shards"] = int(n)
 	}
 	p.Allowances = d.System.Traits().Allowances
+	p.Packed = d.System.Traits().Packed
 	p.Shard, p.Shards, p.Start, p.History = d.Shard, d.Shards, start, d.recorder.History()
 	return p
 }
@@ -87,6 +91,11 @@ func (d *driver) finish(start history.Time) *figures.Part {
 // not done within callTimeout.
 func inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
 	return inParallelUpTo(ctx, width, n, do)
+}
+
+// inParallel is the function, at the driver's own width.
+func (d *driver) inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
+	return inParallelUpTo(ctx, d.width, n, do)
 }
 
 func inParallelUpTo(ctx context.Context, width, n int, do func(ctx context.Context, i int) error) error {

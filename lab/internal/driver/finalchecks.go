@@ -30,7 +30,7 @@ func (sh *Shard) finalChecks(ctx context.Context) error {
 	}
 	var stored atomic.Int64
 	quiet := history.Now()
-	if err := inParallel(ctx, len(sessions), func(one context.Context, i int) error {
+	if err := sh.inParallel(ctx, len(sessions), func(one context.Context, i int) error {
 		// One that has expired has no more to show; closing it will tell.
 		if err := sessions[i].readBack(one, quiet, latest, &stored); sessions[i].conn.Err() == nil {
 			return err
@@ -43,7 +43,7 @@ func (sh *Shard) finalChecks(ctx context.Context) error {
 		return while("reading the files back", err)
 	}
 	sh.meter.update(func(p *figures.Part) { p.StoredBytes = stored.Load() })
-	if err := inParallel(ctx, len(sessions), func(one context.Context, i int) error {
+	if err := sh.inParallel(ctx, len(sessions), func(one context.Context, i int) error {
 		sessions[i].retire(one)
 		return ctx.Err()
 	}); err != nil {
@@ -95,7 +95,7 @@ func (sh *Shard) readBackFiles(ctx context.Context, stored *atomic.Int64) error 
 	if err := sh.renewHelpers(ctx); err != nil {
 		return err
 	}
-	return inParallel(ctx, len(files), func(ctx context.Context, i int) error {
+	return sh.inParallel(ctx, len(files), func(ctx context.Context, i int) error {
 		f, err := sh.helpers.member(i).fetch(ctx, files[i].target)
 		if files[i].ours {
 			stored.Add(int64(len(f.Data)))
@@ -107,7 +107,7 @@ func (sh *Shard) readBackFiles(ctx context.Context, stored *atomic.Int64) error 
 // renewHelpers replaces the helper sessions, so that a run that lost them is still checked.
 func (sh *Shard) renewHelpers(ctx context.Context) (err error) {
 	if err = sh.helpers.close(ctx); err == nil {
-		sh.helpers, err = sh.newHelperSessions(ctx, helperCount)
+		sh.helpers, err = sh.newHelperSessions(ctx, len(sh.helpers))
 	}
 	return err
 }

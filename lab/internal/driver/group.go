@@ -62,8 +62,8 @@ func (d *driver) newGroups() (groups []*group) {
 		g.timeouts.Grace = cmp.Or(g.Grace.Duration, g.timeouts.Grace)
 		g.silentUntil = make([]time.Duration, g.Sessions)
 		hand := hands[name]
-		if d.System.Traits().PeerClients() {
-			// A peer's writers, all in one process, do not recover from a cold start.
+		if traits := d.System.Traits(); traits.PeerClients() || traits.Packed {
+			// A peer's writers, all in one process, do not recover from a cold start. Packed ones would all use a few proxies.
 			hand = workload.ShardRange{Count: d.Shards}
 		}
 		for slot := range g.Sessions {

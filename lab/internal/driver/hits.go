@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -19,18 +20,27 @@ type workingItem struct {
 	// hits belongs to the dispatcher of reads for as long as the session is busy.
 	hits history.Tally
 	item int
+	// deferred is the history.Time at which the last hit that was put off began, or zero.
+	deferred atomic.Int64
 }
 
 // A hitter does the reads that a cache can answer. It belongs to the dispatcher of reads.
 type hitter struct {
 	meter *meter
-	done  []timing // since the last flush
+	cache *cacheMeter
+
+	// Since the last flush.
+	done     []timing
+	deferred int
 }
 
 // perform does a read if it is a hit. For any other it does nothing, and returns false.
 func (h *hitter) perform(a arrival) bool {
 	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
-	if t.end = a.session.hit(a, t.began); t.end == history.Never {
+	if a.session.deferHit(a, t.began) {
+		t.end = t.began
+		h.deferred++
+	} else if t.end = a.session.hit(a, t.began); t.end == history.Never {
 		return false
 	}
 	h.done = append(h.done, t)
@@ -41,6 +51,10 @@ func (h *hitter) perform(a arrival) bool {
 func (h *hitter) flush() {
 	h.meter.recordEnded(h.done...)
 	h.done = h.done[:0]
+	if h.deferred > 0 {
+		h.cache.countDeferred(h.deferred)
+		h.deferred = 0
+	}
 }
 
 // hit reads from the cache alone. It returns when it had the answer, or Never.

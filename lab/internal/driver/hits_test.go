@@ -154,7 +154,7 @@ func TestHitsGoOnBehindManyMisses(t *testing.T) {
 	due := func(n float64, of *stream) source {
 		return source{newPoisson(sh.w.Rand(""), n, history.Now().Add(-time.Second), history.Now()), s.group, of}
 	}
-	reads := sh.readLane([]source{due(2*maxHeld, cold)}, newPool(sh.perform))
+	reads := sh.readLane([]source{due(2*maxHeld, cold)}, newPool(sh.perform), 1)
 	defer sh.giveUp()
 	for range maxHeld {
 		reads.handOn()

@@ -30,6 +30,7 @@ type meter struct {
 	opStats    map[workload.Op]*opStats
 	reads      []readSecond // by the second in which they were due
 	lag        *hdrhistogram.Histogram
+	delays     *hdrhistogram.Histogram
 	progress   Progress
 }
 
@@ -55,7 +56,7 @@ type timing struct {
 }
 
 func newMeter() *meter {
-	return &meter{opStats: map[workload.Op]*opStats{}, lag: figures.NewHistogram(), part: figures.Part{Errors: map[string]int{}}}
+	return &meter{opStats: map[workload.Op]*opStats{}, lag: figures.NewHistogram(), delays: figures.NewCoarseHistogram(), part: figures.Part{Errors: map[string]int{}}}
 }
 
 func isChange(op workload.Op) bool {
@@ -130,6 +131,16 @@ func (m *meter) recordRead(due, end history.Time) {
 	}
 }
 
+// delay notes a wait for the driver itself, which has just ended.
+func (m *meter) delay(count int, wait time.Duration) {
+	now := history.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now >= m.begin && now.Add(-wait) < m.end {
+		_ = m.delays.RecordValues(min(max(int64(wait), 0), m.delays.HighestTrackableValue()), int64(count)) // it is in range
+	}
+}
+
 // lapse notes that a live session's cache lease has run out.
 func (m *meter) lapse(at history.Time) {
 	m.update(func(p *figures.Part) {
@@ -169,6 +180,7 @@ func (m *meter) update(change func(*figures.Part)) {
 
 // finish returns the figures, once nothing records any more.
 func (m *meter) finish() *figures.Part {
+	m.update(func(p *figures.Part) { p.Delays = m.delays.Export() }) // a packed driver's proxies go on
 	m.part.Lag, m.part.Ops = m.lag.Export(), map[string]*figures.OpCounts{}
 	for op, t := range m.opStats {
 		t.Waits = t.waits.Export()

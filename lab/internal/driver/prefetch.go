@@ -25,12 +25,16 @@ func (s *stream) findWorkingItems(batch []arrival) {
 		a := &batch[i]
 		a.working = &a.session.working[s.firstWorking+a.item]
 		prefetch.Object(a.working)
-		a.session.prefetchClient()
+		if a.session.hitsUntil.Load() == 0 {
+			a.session.prefetchClient()
+		}
 	}
 	for i := range batch {
 		a := &batch[i]
 		a.item = a.working.item
-		prefetch.String(a.working.path)
+		if a.session.hitsUntil.Load() == 0 {
+			prefetch.String(a.working.path)
+		}
 		if c := a.session.prefetcher; c != nil {
 			c.Prefetch()
 		}

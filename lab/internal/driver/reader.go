@@ -26,6 +26,7 @@ type reader struct {
 	flush     func()             // follows some hits
 	recount   func()             // turns a hit into a miss
 	fillers   *pool
+	extra     int          // how many fills it may have beyond maxFills, for the other processes that it stands for
 	unlimited history.Time // from then on maxFills does not apply
 
 	missed []arrival
@@ -33,7 +34,7 @@ type reader struct {
 }
 
 func (r *reader) submit(arrivals []arrival) {
-	room := maxFills
+	room := maxFills + r.extra
 	if history.Now() >= r.unlimited {
 		room = maxWorkers
 	}

@@ -22,6 +22,8 @@ type sessionHead struct {
 	working []workingItem  // the working sets of all streams
 	busy    sync.WaitGroup // its operations, its locks and its campaign
 
+	hitsUntil atomic.Int64 // see system.PackedSession; zero for any other
+
 	prefetcher system.Prefetcher // conn, if it is one
 	connMemory prefetch.Region
 }
@@ -99,6 +101,9 @@ func (s *session) begin() {
 	if s.group.Elect != nil {
 		s.busy.Go(s.campaign)
 	}
+	if packed, ok := s.conn.(system.PackedSession); ok {
+		packed.DeferHits(&s.hitsUntil, s)
+	}
 	s.group.add(s)
 	s.shard.leases.add(s)
 }
@@ -161,6 +166,9 @@ func (s *session) silence(d time.Duration) figures.Silence {
 	s.noteLease()
 	s.woke.Store(int64(history.Never))
 	s.gate.shut()
+	if packed, ok := s.conn.(system.PackedSession); ok {
+		packed.Silence()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Timeouts: timeouts, Cached: slices.Collect(maps.Keys(s.cached))}
@@ -178,6 +186,9 @@ func (s *session) freeze(d time.Duration) {
 		s.noteLease() // one that it should no longer claim would show as two holders
 		silence.Until = history.Now()
 		s.woke.Store(int64(silence.Until))
+		if packed, ok := s.conn.(system.PackedSession); ok {
+			packed.Wake()
+		}
 		s.gate.open()
 		s.report(silence)
 		s.group.add(s)

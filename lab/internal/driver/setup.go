@@ -66,15 +66,8 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 		return nil, err
 	}
 	for _, name := range workload.Names(d.w.Locksets) {
-		locks := d.layout.locks[name]
-		report("creating %d locks of %s", locks.count, name)
-		err := inParallelUpTo(ctx, d.creationWidth(0), locks.count, func(ctx context.Context, i int) error {
-			return untilAdmitted(ctx, func() error {
-				_, err := helperSessions.member(i).conn.Write(ctx, locks.at(i), nil, system.Write{})
-				return err
-			})
-		})
-		if err != nil {
+		report("creating %d locks of %s", d.layout.locks[name].count, name)
+		if err := d.makeLocks(ctx, helperSessions, d.layout.locks[name]); err != nil {
 			return nil, while("creating locks", err)
 		}
 	}
@@ -105,8 +98,34 @@ func (d *driver) makeDirs(ctx context.Context, helperSessions helperSessions) er
 	}))
 }
 
+func (d *driver) makeLocks(ctx context.Context, helperSessions helperSessions, locks pathSet) error {
+	if d.Batched {
+		return inBatches(ctx, helperSessions, locks.count, 0, func(ctx context.Context, c *client, from, to int) error {
+			var paths []string
+			for i := from; i < to; i++ {
+				paths = append(paths, locks.at(i))
+			}
+			return untilAdmitted(ctx, func() error {
+				_, err := c.conn.(system.BatchWriter).WriteAll(ctx, paths, make([][]byte, len(paths)))
+				return err
+			})
+		})
+	}
+	return inParallelUpTo(ctx, d.creationWidth(0), locks.count, func(ctx context.Context, i int) error {
+		return untilAdmitted(ctx, func() error {
+			_, err := helperSessions.member(i).conn.Write(ctx, locks.at(i), nil, system.Write{})
+			return err
+		})
+	})
+}
+
 func (d *driver) makeFiles(ctx context.Context, helperSessions helperSessions, fileset string) error {
 	paths := d.layout.files[fileset]
+	if d.Batched {
+		return inBatches(ctx, helperSessions, paths.count, d.w.Filesets[fileset].Size.Median, func(ctx context.Context, c *client, from, to int) error {
+			return c.createAll(ctx, fileset, from, to)
+		})
+	}
 	return inParallelUpTo(ctx, d.creationWidth(d.w.Filesets[fileset].Size.Median), paths.count, func(ctx context.Context, i int) error {
 		size, exists := d.w.File(fileset, i)
 		if !exists {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +48,7 @@ func NewShard(cfg Config) (*Shard, error) {
 		return nil, errors.New("this workload's shards must hear of each other's locks: give all the same --board, an address of shard 0's machine")
 	}
 	sh := &Shard{driver: d, groups: d.newGroups(), grantBoard: newGrantBoard()}
+	d.width *= sh.standsFor(sh.groups)
 	sh.working, sh.giveUp = context.WithCancel(context.Background())
 	return sh, nil
 }
@@ -57,7 +60,7 @@ func (sh *Shard) Open(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if sh.helpers, err = sh.newHelperSessions(ctx, helperCount); err != nil {
+	if sh.helpers, err = sh.newHelperSessions(ctx, helperCount*sh.standsFor(sh.groups)); err != nil {
 		return err
 	}
 	if err := sh.issueFirstSequencers(ctx); err != nil {
@@ -77,7 +80,7 @@ func (sh *Shard) issueFirstSequencers(ctx context.Context) error {
 			}
 		}
 	}
-	return inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
+	return sh.inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
 		c, claim := sh.helpers.member(i), history.Claim{Grant: history.Grant{Lock: locks[i]}}
 		lock, err := c.acquire(ctx, &claim)
 		if claim.Outcome == history.Done {
@@ -121,25 +124,61 @@ func (sh *Shard) play(ctx context.Context) error {
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
 	}
-	fillers, workers := newPool(sh.perform), newPool(sh.perform)
-	reads, others := sh.sources()
-	pause := rawSleep
-	if len(reads) == 0 {
-		pause = shortSleep // with no hits to do, it has no use for a thread of its own
+	var lanes []*lane
+	var pools []*pool
+	pause := shortSleep // with no hits to do, it has no use for a thread of its own
+	for _, groups := range sh.programs() {
+		fillers, workers := newPool(sh.perform), newPool(sh.perform)
+		reads, others := sh.sources(groups)
+		if len(reads) > 0 {
+			pause = rawSleep
+		}
+		stands := sh.standsFor(groups)
+		lanes = append(lanes, &lane{sources: others, sink: workers, room: maxHeld}, sh.readLane(reads, fillers, stands))
+		pools = append(pools, fillers, workers)
 	}
-	dispatch(ctx, pause, &lane{sources: others, sink: workers, room: maxHeld}, sh.readLane(reads, fillers))
+	for _, l := range lanes {
+		l.noteDelay = sh.NoteDelay
+	}
+	dispatch(ctx, pause, lanes...)
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()
-	fillers.close()
-	workers.close()
+	for _, p := range pools {
+		p.close()
+	}
 	sh.background.Wait()
 	return ctx.Err()
 }
 
-func (sh *Shard) readLane(reads []source, fillers *pool) *lane {
-	hits := &hitter{meter: sh.meter}
+// programs returns the sets of groups whose operations may queue behind each other. Those of a
+// packed shard would have had shards of their own, and must not wait because another group is a herd.
+func (sh *Shard) programs() [][]*group {
+	if sh.System.Traits().Packed {
+		return slices.Collect(slices.Chunk(sh.groups, 1))
+	}
+	return [][]*group{sh.groups}
+}
+
+// standsFor returns how many ordinary shards would play this one's share of some groups. It may have as much under way as they.
+func (sh *Shard) standsFor(groups []*group) int {
+	if !sh.System.Traits().Packed {
+		return 1
+	}
+	shards := 0.0
+	for _, g := range groups {
+		shards += sh.w.Weight(g.Group) / float64(sh.Shards)
+	}
+	return int(math.Ceil(shards))
+}
+
+// NoteDelay records that some frames or operations have just waited so long for this process.
+func (sh *Shard) NoteDelay(count int, wait time.Duration) { sh.meter.delay(count, wait) }
+
+func (sh *Shard) readLane(reads []source, fillers *pool, standsFor int) *lane {
+	hits := &hitter{meter: sh.meter, cache: &sh.cache}
 	r := &reader{hit: hits.perform, flush: hits.flush, recount: sh.cache.recount, fillers: fillers, unlimited: history.Never}
+	r.extra = (standsFor - 1) * maxFills
 	if sh.System.Traits().PeerClients() {
 		// A peer's stall is long enough for the misses of one server to take every place.
 		r.unlimited = sh.begin
@@ -158,7 +197,7 @@ func (sh *Shard) readLane(reads []source, fillers *pool) *lane {
 // measure takes the figures that are read at the edges of the timed part.
 func (sh *Shard) measure(ctx context.Context) {
 	sleepUntil(ctx, sh.begin)
-	sessions, connections := len(liveSessions(sh.groups)), int(sh.network.open.Load())-len(sh.helpers)
+	sessions, connections := len(liveSessions(sh.groups)), max(int(sh.network.open.Load())-len(sh.helpers), 0)
 	before := sh.cache.sum()
 	sleepUntil(ctx, sh.end)
 	during := sh.cache.sum()

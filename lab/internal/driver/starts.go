@@ -18,7 +18,7 @@ func (sh *Shard) startFleet(ctx context.Context) error {
 	var opened []*session
 	for _, g := range sh.groups {
 		sessions := make([]*session, len(g.slots))
-		if err := inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
+		if err := sh.inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
 			sessions[i], err = sh.open(ctx, g, g.slots[i], 0)
 			return err
 		}); err != nil {
@@ -26,7 +26,7 @@ func (sh *Shard) startFleet(ctx context.Context) error {
 		}
 		opened = append(opened, sessions...)
 	}
-	if err := inParallel(ctx, len(opened), func(ctx context.Context, i int) error {
+	if err := sh.inParallel(ctx, len(opened), func(ctx context.Context, i int) error {
 		if err := opened[i].subscribe(ctx); err != nil {
 			return err
 		}

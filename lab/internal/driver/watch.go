@@ -57,8 +57,9 @@ func (s *session) plannedWatches() (planned []*watch) {
 		if !stream.Watch {
 			continue
 		}
-		for _, item := range s.workingSet(stream) {
-			w := &watch{target: stream.target(item.path), session: s}
+		items := s.workingSet(stream)
+		for i := range items {
+			w := &watch{target: stream.target(items[i].path), session: s}
 			if !slices.ContainsFunc(planned, func(other *watch) bool { return other.path == w.path }) {
 				planned = append(planned, w)
 			}

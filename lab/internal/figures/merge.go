@@ -40,7 +40,7 @@ func Merge(parts []*Part, servers *Servers, clockError time.Duration) (*Result, 
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Workload: r.Name, Scale: r.Scale, ClockErrorMs: ms(clockError), Servers: servers}
+	result := &Result{Workload: r.Name, Scale: r.Scale, Rate: *r.Rate, Packed: r.shards[0].Packed, ClockErrorMs: ms(clockError), Servers: servers}
 	var checking sync.WaitGroup
 	checking.Go(func() { r.check(result, clockError) })
 	r.servers = servers
@@ -51,6 +51,7 @@ func Merge(parts []*Part, servers *Servers, clockError time.Duration) (*Result, 
 	r.sumWatchers(result)
 	r.sumCounts(result)
 	r.sumOps(result)
+	r.sumDelays(result)
 	r.sumChanges(result)
 	r.sumReads(result)
 	r.sumEvents(result)
@@ -150,6 +151,20 @@ func (r *run) sumOps(result *Result) {
 		result.Ops[op] = o
 	}
 	result.DriverLagP99Ms = histogramQuantile(lag, 0, 0.99)
+}
+
+// maxDriverDelayMs is the most, at p99, by which drivers that keep up may delay their own work.
+const maxDriverDelayMs = 10
+
+func (r *run) sumDelays(result *Result) {
+	delays := NewCoarseHistogram()
+	for _, p := range r.shards {
+		if p.Delays != nil {
+			delays.Merge(hdrhistogram.Import(p.Delays))
+		}
+	}
+	result.DriverDelayP99Ms = histogramQuantile(delays, 0, 0.99)
+	result.DriversKeptUp = result.DriverDelayP99Ms <= maxDriverDelayMs
 }
 
 // sumReads follows sumChanges, and has the same seconds.

@@ -23,6 +23,7 @@ type Part struct {
 	Workload   []byte
 	Scale      float64
 	Allowances check.Allowances
+	Packed     bool
 
 	Shard, Shards int          // both 0 for the set-up
 	Start         history.Time // of the warm-up
@@ -31,7 +32,8 @@ type Part struct {
 	Ops          map[string]*OpCounts
 	ReadSeconds  []OpCounts // the Failed and Waits of reads, by the second in which they were due
 	Lag          *hdrhistogram.Snapshot
-	Errors       map[string]int // why operations failed
+	Delays       *hdrhistogram.Snapshot // the waits that were for the driver alone
+	Errors       map[string]int         // why operations failed
 	Changes      []Timing
 	Silences     []Silence
 	Publications []Timing

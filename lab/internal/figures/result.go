@@ -13,6 +13,8 @@ import (
 type Result struct {
 	Workload     string  `json:"workload"`
 	Scale        float64 `json:"scale"`
+	Rate         float64 `json:"rate"`
+	Packed       bool    `json:"packed"`
 	ClockErrorMs float64 `json:"clock_error_ms"`
 
 	WorstSecondP99Ms     float64              `json:"worst_second_p99_ms"`
@@ -48,6 +50,8 @@ type Result struct {
 	CachesLapsed      int     `json:"caches_lapsed"`
 	InvalidationsPerS float64 `json:"invalidations_per_s"`
 	DriverLagP99Ms    float64 `json:"driver_lag_p99_ms"`
+	DriverDelayP99Ms  float64 `json:"driver_delay_p99_ms"`
+	DriversKeptUp     bool    `json:"drivers_kept_up"`
 
 	*Servers // nil unless the lab ran them
 }
@@ -59,11 +63,14 @@ type Servers struct {
 	UnprovokedElections int            `json:"unprovoked_elections"`
 	CPUSeconds          float64        `json:"server_cpu_s"`
 	RSSMiB              float64        `json:"server_rss_mib"`
+	ReplicaCPUSeconds   float64        `json:"replica_cpu_s"`
+	ReplicaRSSMiB       float64        `json:"replica_rss_mib"`
 	DriverCPUSeconds    float64        `json:"driver_cpu_s"`
 	DriverRSSMiB        float64        `json:"driver_rss_mib"`
 	LinkLagMs           float64        `json:"link_lag_ms,omitempty"`
 
-	MasterBusy map[string]float64 `json:"master_busy,omitempty"` // by goroutine, from 0 to 1
+	MasterTraffic map[string]float64 `json:"master_traffic,omitempty"` // by kind, in a second
+	MasterBusy    map[string]float64 `json:"master_busy,omitempty"`    // by goroutine, from 0 to 1
 }
 
 // A Percentile is the wait that some share of all changes, but the held, did not exceed.
@@ -149,6 +156,28 @@ func (r *Result) Failed() (n int64) {
 	return n
 }
 
+// Label says what was run.
+func Label(name string, scale, rate float64, packed bool) string {
+	label := fmt.Sprintf("%s at scale %g", name, scale)
+	if rate != 1 {
+		label += fmt.Sprintf(" and rate %g", rate)
+	}
+	if packed {
+		label += ", packed"
+	}
+	return label
+}
+
+func (r *Result) printTraffic(line func(string, ...any)) {
+	var kinds []string
+	for _, kind := range workload.Names(r.MasterTraffic) {
+		kinds = append(kinds, fmt.Sprintf("%.0f %s", r.MasterTraffic[kind], kind))
+	}
+	if len(kinds) > 0 {
+		line("at the master, in a second: %s", strings.Join(kinds, ", "))
+	}
+}
+
 // Print writes the result for people, with the main figures last.
 func (r *Result) Print(w io.Writer) error {
 	var b strings.Builder
@@ -159,7 +188,7 @@ func (r *Result) Print(w io.Writer) error {
 	for _, problem := range workload.Names(r.Errors) {
 		line("failed %d times: %s", r.Errors[problem], problem)
 	}
-	line("\n%s at scale %g: %d sessions, %d connections, %.0f MiB stored", r.Workload, r.Scale, r.Sessions, r.Connections, float64(r.StoredBytes)/(1<<20))
+	line("\n%s: %d sessions, %d connections, %.0f MiB stored", Label(r.Workload, r.Scale, r.Rate, r.Packed), r.Sessions, r.Connections, float64(r.StoredBytes)/(1<<20))
 	line("\n%-12s %10s %10s %8s %10s %10s %10s %10s", "op", "offered", "completed", "failed", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
 	for _, name := range workload.Names(r.Ops) {
 		o := r.Ops[name]
@@ -182,17 +211,25 @@ func (r *Result) Print(w io.Writer) error {
 	line("%d changes held by silent cachers (%.2f%%): p99 %.1f ms, max %.1f ms", r.Held.Count, 100*r.Held.Share, r.Held.P99Ms, r.Held.MaxMs)
 	line("cache hit ratio %.3f, %d caches lapsed, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms",
 		r.CacheHitRatio, r.CachesLapsed, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
+	if !r.DriversKeptUp {
+		line("THE DRIVERS DID NOT KEEP UP: they delayed their own work by %.1f ms at p99, which the waits include", r.DriverDelayP99Ms)
+	}
 	if r.Servers != nil {
 		for _, j := range r.Rejoins {
 			line("%s", j.describe())
 		}
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
-		line("drivers: %.1f s of CPU, %.0f MiB", r.DriverCPUSeconds, r.DriverRSSMiB)
+		line("replicas alone: %.1f s of CPU, %.0f MiB", r.ReplicaCPUSeconds, r.ReplicaRSSMiB)
+		line("drivers: %.1f s of CPU, %.0f MiB, a delay of %.1f ms at p99", r.DriverCPUSeconds, r.DriverRSSMiB, r.DriverDelayP99Ms)
+		r.printTraffic(line)
 		if r.LinkLagMs > 0 {
 			line("slowed packets came %.2f ms later than was asked for, on average", r.LinkLagMs)
 		}
 	}
 	line("%d failed operations, %d of %d writes by woken holders accepted stale", r.Failed(), r.StaleWrites.Accepted, r.StaleWrites.Attempted)
+	if r.Packed {
+		line("\nThese are packed figures: the sessions had no sockets, and the proxies were inside the drivers.")
+	}
 	line("\nchecked_ops          %d\nviolations           %d\nsessions_lost        %d", r.CheckedOps, r.Violations, r.SessionsLost)
 	line("leaders_lost         %d\nworst_second_read_p99_ms %.1f", r.LeadersLost, r.WorstSecondReadP99Ms)
 	line("longest_gap_ms       %.1f\ncalm_p99_ms          %.1f", r.LongestGapMs, r.CalmP99Ms)

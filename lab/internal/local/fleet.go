@@ -74,6 +74,9 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 		if r.Profiles != "" {
 			s.cmd.Args = append(s.cmd.Args, "--profile", r.profileFile(fmt.Sprint("driver", i)))
 		}
+		if r.Packed {
+			s.cmd.Args = append(s.cmd.Args, r.hostProxies(i, s)...)
+		}
 		s.cmd.Env = append(slices.Clone(settings), os.Environ()...)
 		if err := f.launch(s, prepare, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
 			return f, err
@@ -89,6 +92,9 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 // real fleet's would. So where memory is plenty it is put off until that is used,
 // unless the clients are few: at their rates the fresh pages would cost far more.
 func (r *run) driverRuntime() []string {
+	if r.Packed {
+		return r.packedRuntime()
+	}
 	const least, most, few = 2 << 30, 7 << 30, 500
 	cores := runtime.GOMAXPROCS(0)
 	threads := fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards)))

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
@@ -28,6 +29,8 @@ const (
 	Root = "/lab"
 	// leadTime lets every shard hear the start, and the first elections end.
 	leadTime = 2 * time.Second
+	// A run of syncFrom or more is taken for a measurement. The machine's unsynced writes, such as a build's, are flushed before it, and not during it.
+	syncFrom = 30 * time.Second
 )
 
 // Config describes a run.
@@ -37,6 +40,10 @@ type Config struct {
 	System   system.System
 	// TLS makes certificates, and runs System, which must be Bastion, with them.
 	TLS bool
+	// Packed runs the proxies inside the drivers, so that sessions need no sockets. System must be Bastion.
+	Packed bool
+	// CountTraffic asks the replicas what their masters are sent, if System is Bastion in the clear.
+	CountTraffic bool
 	// Shard is the command that runs a shard, less what this package adds.
 	Shard []string
 	// Proxies and Shards are numbers of processes, or Enough.
@@ -111,7 +118,9 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 		return nil, err
 	}
 	r.logs, _ = r.System.(system.Logged)
-	if r.Profiles != "" {
+	_, hasMetrics := r.System.(system.Bastion)
+	r.CountTraffic = r.CountTraffic && hasMetrics
+	if r.Profiles != "" || r.CountTraffic {
 		r.System = system.Profiled{System: r.System}
 	}
 	r.nameZones()
@@ -138,12 +147,15 @@ func (r *run) secure() (err error) {
 }
 
 func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *figures.Servers, err error) {
-	r.Report("%s at scale %g: %d sessions in %d drivers, against %d replicas and %d proxies",
-		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, r.Replicas, r.Proxies)
+	r.Report("%s: %d sessions in %d drivers, against %d replicas and %d proxies",
+		figures.Label(r.w.Name, r.Scale, *r.w.Rate, r.Packed), r.w.Sessions(), r.Shards, r.Replicas, r.Proxies)
+	if r.w.Duration.Duration >= syncFrom {
+		syscall.Sync()
+	}
 	linkFaults := r.w.Has(workload.LinkFaults...)
 	r.cell, err = cell.Start(cell.Config{
 		Commands: r.System, Dir: r.dir, Replicas: r.Replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.DiskFaults...),
-		OwnAddresses: linkFaults, SlowLinks: r.w.Has(workload.Impairments...),
+		HostedProxies: r.Packed, OwnAddresses: linkFaults, SlowLinks: r.w.Has(workload.Impairments...),
 		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork() && !linkFaults, Cores: r.serverCores, ProxyPriority: r.clientPriority(),
 	})
 	if err != nil {
@@ -185,7 +197,7 @@ func (r *run) setUp(ctx context.Context) (*figures.Part, error) {
 	if err := r.masters.await(ctx); err != nil {
 		return nil, err
 	}
-	cfg := driver.Config{Workload: r.Workload, Scale: r.Scale, System: r.System, Cell: r.cell.ClientAddrs(), Root: Root}
+	cfg := driver.Config{Workload: r.Workload, Scale: r.Scale, System: r.System, Cell: r.cell.ClientAddrs(), Root: Root, Batched: r.Packed}
 	setup, err := driver.Setup(ctx, cfg, r.Report)
 	if err == nil && r.Keep {
 		err = setup.Save(filepath.Join(r.dir, "setup.part"))
@@ -237,8 +249,11 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 			masterBusy <- busy
 		}
 	})
+	traffic := make(chan map[string]float64, 1)
+	players.Go(func() { traffic <- r.countTraffic(playing, begin) })
 	beside := r.startBeside(ctx, begin)
 	servers := r.measure(ctx, fleet, start, begin)
+	servers.MasterTraffic = <-traffic
 	servers.MasterBusy = <-masterBusy
 	parts, err := fleet.finish(ctx)
 	return parts, servers, errors.Join(err, <-beside)
@@ -260,9 +275,11 @@ func (r *run) startBeside(ctx context.Context, begin time.Time) <-chan error {
 func (r *run) measure(ctx context.Context, drivers *fleet, start, begin time.Time) *figures.Servers {
 	sleepUntil(ctx, begin)
 	ofServers, ofDrivers := newUsageMeter(r.cell.Usage), newUsageMeter(drivers.usage)
+	ofReplicas := newUsageMeter(r.cell.ReplicasUsage)
 	end := begin.Add(r.w.Duration.Duration)
 	for time.Now().Before(end) && sleepUntil(ctx, time.Now().Add(min(time.Second, time.Until(end)))) {
 		ofServers.sample()
+		ofReplicas.sample()
 		ofDrivers.sample()
 	}
 	changes, unprovoked := r.masters.changesSince(start, begin)
@@ -272,6 +289,8 @@ func (r *run) measure(ctx context.Context, drivers *fleet, start, begin time.Tim
 		LinkLagMs:           float64(r.cell.LinkLag().Microseconds()) / 1000,
 		CPUSeconds:          ofServers.cpu.Seconds(),
 		RSSMiB:              float64(ofServers.peak >> 20),
+		ReplicaCPUSeconds:   ofReplicas.cpu.Seconds(),
+		ReplicaRSSMiB:       float64(ofReplicas.peak >> 20),
 		DriverCPUSeconds:    ofDrivers.cpu.Seconds(),
 		DriverRSSMiB:        float64(ofDrivers.peak >> 20),
 	}

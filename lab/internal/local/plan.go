@@ -68,6 +68,9 @@ func (r *run) plan() (err error) {
 		}
 		r.Proxies = 0
 	}
+	if r.Packed {
+		return r.planPacked()
+	}
 	if r.Proxies == Enough {
 		r.Proxies = proxiesFor(r.w, room)
 	}
@@ -135,8 +138,13 @@ func proxiesFor(w *workload.Workload, room float64) int {
 	if w.Has(workload.LoseZone) {
 		needed = max(needed, 2) // with the spare, one in each zone
 	}
+	inAll, atOnce := proxiesStruck(w)
+	return needed + max(atOnce, 1, min(inAll, needed))
+}
+
+// proxiesStruck returns how many proxies the events strike, and the most at one time.
+func proxiesStruck(w *workload.Workload) (inAll, atOnce int) {
 	var earlier []workload.Occurrence
-	inAll, atOnce := 0, 1
 	for _, o := range w.Schedule() {
 		if !o.Do.StrikesProxies() {
 			continue
@@ -150,7 +158,7 @@ func proxiesFor(w *workload.Workload, room float64) int {
 		}
 		inAll, atOnce = inAll+o.Count, max(atOnce, down)
 	}
-	return needed + max(atOnce, min(inAll, needed))
+	return inAll, atOnce
 }
 
 // ProxiesForWrites returns how many proxies a run would have that had few sessions, no faults, and this many writes a second.

@@ -22,7 +22,10 @@ func (r *run) profileServers(ctx context.Context) error {
 		follower = r.cell.Replicas[1]
 	}
 	roles := []string{"master", "follower", "proxy"}
-	servers := append([]*cell.Server{master, follower}, r.cell.Proxies...)
+	servers := []*cell.Server{master, follower}
+	if !r.Packed {
+		servers = append(servers, r.cell.Proxies...)
+	}
 	seconds := math.Ceil(min(ProfileTime, r.w.Duration.Duration).Seconds())
 	return atOnce(min(len(roles), len(servers)), func(i int) error {
 		profile, err := system.FetchProfile(ctx, servers[i].Node, fmt.Sprint("profile?seconds=", seconds))

@@ -91,23 +91,19 @@ func appliedBy(ctx context.Context, replica cell.Node, opts ...bastion.Option) (
 // Dial implements System.
 func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
 	if terms.Herd {
-		return dialBastion(ctx, addrs, dial, terms, bastion.WithPrincipal(herdName, true))
+		return dialBastion(ctx, addrs, dial, terms, bastion.WithPrincipal(HerdName, true))
 	}
 	return dialBastion(ctx, addrs, dial, terms)
 }
 
 func dialBastion(ctx context.Context, addrs []string, dial Dialer, terms Terms, opts ...bastion.Option) (Session, error) {
-	lease := terms.Lease
 	opts = append(opts, terms.Options()...)
-	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial), bastion.WithLease(lease))...)
+	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial), bastion.WithLease(terms.Lease))...)
 	if err != nil {
 		return nil, err
 	}
-	if granted := c.SessionLease(); lease != 0 && granted != lease {
-		return nil, errors.Join(fmt.Errorf("the cell grants a lease of %v, not %v", granted, lease), c.Shutdown(ctx))
-	}
-	if granted := grantedGrace(c); terms.Grace != 0 && granted != terms.Grace {
-		return nil, errors.Join(fmt.Errorf("the cell grants a grace period of %v, not %v", granted, terms.Grace), c.Shutdown(ctx))
+	if err := terms.Check(c.SessionLease(), grantedGrace(c)); err != nil {
+		return nil, errors.Join(err, c.Shutdown(ctx))
 	}
 	return &client{c: c, hits: hitPrefetcherOf(c)}, nil
 }
@@ -169,6 +165,15 @@ func (c *client) Write(ctx context.Context, path string, data []byte, how Write)
 		options = append(options, bastion.IfHeld(sequencer))
 	}
 	return c.c.Write(ctx, path, data, options...)
+}
+
+// WriteAll implements BatchWriter.
+func (c *client) WriteAll(ctx context.Context, paths []string, values [][]byte) (uint64, error) {
+	ops := make([]bastion.Op, len(paths))
+	for i, path := range paths {
+		ops[i] = bastion.OpWrite(path, values[i])
+	}
+	return c.c.Commit(ctx, ops...)
 }
 
 func (c *client) Delete(ctx context.Context, path string) (uint64, error) {

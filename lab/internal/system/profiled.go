@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
@@ -50,6 +51,32 @@ func BusySeconds(ctx context.Context, n cell.Node) (map[string]float64, error) {
 		}
 	}
 	return busy, nil
+}
+
+// trafficKinds names the metrics that count what a master is sent, and what that has it do.
+var trafficKinds = map[string]string{
+	"change_seconds_count": "changes", "reads_total": "reads", "renewals_total": "keep_alives",
+	"sessions_opened_total": "opens", "sessions_expired_total": "expiries",
+	"rounds_total": "invalidation_rounds", "invalidations_total": "invalidations", "wide_invalidations_total": "wide_invalidations",
+}
+
+var masterMetric = regexp.MustCompile(`^bastion_master_(\w+) (\S+)`)
+
+// Traffic asks a Profiled replica how much of each kind it has dealt with as master, since it started.
+func Traffic(ctx context.Context, n cell.Node) (map[string]float64, error) {
+	text, err := fetch(ctx, n, "metrics")
+	if err != nil {
+		return nil, err
+	}
+	counts := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		if match := masterMetric.FindStringSubmatch(line); match != nil && trafficKinds[match[1]] != "" {
+			if counts[trafficKinds[match[1]]], err = strconv.ParseFloat(match[2], 64); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return counts, nil
 }
 
 func fetch(ctx context.Context, n cell.Node, path string) ([]byte, error) {

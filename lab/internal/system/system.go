@@ -44,6 +44,8 @@ type Traits struct {
 	Peer bool
 	// SessionBuffers is how many bytes another project's client library sets aside for each session, if that is much.
 	SessionBuffers int
+	// Packed is set if the sessions are PackedSessions.
+	Packed bool
 	check.Allowances
 }
 
@@ -63,6 +65,17 @@ type Terms struct {
 	Zone         string
 	// Herd asks to be the principal that herds are, if the system has principals.
 	Herd bool
+}
+
+// Check returns an error unless a session has been granted what it asked for.
+func (terms Terms) Check(lease, grace time.Duration) error {
+	if terms.Lease != 0 && lease != terms.Lease {
+		return fmt.Errorf("the cell grants a lease of %v, not %v", lease, terms.Lease)
+	}
+	if terms.Grace != 0 && grace != terms.Grace {
+		return fmt.Errorf("the cell grants a grace period of %v, not %v", grace, terms.Grace)
+	}
+	return nil
 }
 
 // Timeouts are a session's, on a system with its shipped defaults.

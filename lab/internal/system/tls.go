@@ -16,10 +16,12 @@ import (
 const (
 	clientPrefix = "lab-"
 	principals   = 50 // about as many as a fleet has services
-	herdName     = "herd"
 	proxyName    = "proxy"
 	listName     = "lab"
 )
+
+// HerdName is the principal that herds are.
+const HerdName = "herd"
 
 // A Guarded system must be told of a workload's directory before that is used.
 type Guarded interface {
@@ -40,7 +42,7 @@ type SecureBastion struct {
 // named lab-* for the clients, those of herd for any herd, and for Guard those of admin.
 func (b Bastion) Secure(certs string) (*SecureBastion, error) {
 	s := &SecureBastion{Bastion: b, certs: certs}
-	s.herd = sync.OnceValues(func() (*bastion.Credentials, error) { return bastion.LoadCredentials(filepath.Join(certs, herdName)) })
+	s.herd = sync.OnceValues(func() (*bastion.Credentials, error) { return bastion.LoadCredentials(filepath.Join(certs, HerdName)) })
 	dirs, _ := filepath.Glob(filepath.Join(certs, clientPrefix+"*"))
 	if len(dirs) == 0 {
 		return nil, fmt.Errorf("%s has no credentials for the lab's clients: run bastion certs issue --dir %[1]s lab-1 lab-2", certs)
@@ -57,7 +59,7 @@ func (b Bastion) Secure(certs string) (*SecureBastion, error) {
 
 // IssueCertificates makes all that Secure needs for a cell on this machine.
 func IssueCertificates(certs string, replicas int) error {
-	roles := map[string]string{"admin": "admin", proxyName: "proxy", herdName: "client"}
+	roles := map[string]string{"admin": "admin", proxyName: "proxy", HerdName: "client"}
 	for i := range replicas {
 		roles[fmt.Sprint("r", i+1)] = "replica"
 	}
@@ -80,7 +82,18 @@ func (s *SecureBastion) Serve(self cell.Node, replicas []cell.Node) []string {
 
 // Proxy implements cell.Commands.
 func (s *SecureBastion) Proxy(self cell.Node, replicas []cell.Node) []string {
-	return append(s.Bastion.Proxy(self, replicas), "--certs", filepath.Join(s.certs, proxyName))
+	return append(s.Bastion.Proxy(self, replicas), "--certs", s.ProxyCerts())
+}
+
+// ProxyCerts returns the directory of the proxies' credentials.
+func (s *SecureBastion) ProxyCerts() string { return filepath.Join(s.certs, proxyName) }
+
+// Principal returns a name that a session on these terms could have.
+func (s *SecureBastion) Principal(terms Terms) string {
+	if terms.Herd {
+		return HerdName
+	}
+	return s.names[rand.N(len(s.names))]
 }
 
 func (s *SecureBastion) anyClient() bastion.Option {
@@ -127,7 +140,7 @@ func (s *SecureBastion) Guard(ctx context.Context, addrs []string, root string) 
 		}
 	}
 	_, err = admin.Commit(ctx,
-		bastion.OpWrite(bastion.ListDir+"/"+listName, []byte(strings.Join(s.names, "\n")+"\n"+herdName+"\n")),
+		bastion.OpWrite(bastion.ListDir+"/"+listName, []byte(strings.Join(s.names, "\n")+"\n"+HerdName+"\n")),
 		bastion.OpSetACL(root, bastion.ACL{Read: listName, Write: listName}))
 	return err
 }

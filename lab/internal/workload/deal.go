@@ -23,7 +23,7 @@ type ShardRange struct{ First, Count int }
 // and a writer should not wait because readers in its process have woken.
 func (w *Workload) AssignShards(shards int) (hands map[string]ShardRange, apart bool) {
 	names, counts := Names(w.Groups), map[string]int{}
-	loadPerShard := func(name string) float64 { return w.weight(w.Groups[name]) / float64(counts[name]) } // infinite at first
+	loadPerShard := func(name string) float64 { return w.Weight(w.Groups[name]) / float64(counts[name]) } // infinite at first
 	for range shards {
 		worst := names[0]
 		for _, name := range names {
@@ -47,8 +47,8 @@ func (w *Workload) AssignShards(shards int) (hands map[string]ShardRange, apart 
 	return hands, apart
 }
 
-// weight is how many shards the group needs.
-func (w *Workload) weight(g *Group) float64 {
+// Weight returns how many shards the group needs, if they are not packed.
+func (w *Workload) Weight(g *Group) float64 {
 	rate := 0.0
 	for _, s := range g.Ops {
 		rate += s.Rate * (1 + float64(w.namesListed(s))/namesPerArrival)

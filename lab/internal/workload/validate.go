@@ -32,9 +32,14 @@ var (
 	}
 )
 
+const maxRateFactor = 1000
+
 func (w *Workload) validate() error {
 	if w.Duration.Duration == 0 || len(w.Groups) == 0 {
 		return errors.New("a workload needs a duration and at least one group")
+	}
+	if w.Rate != nil && (*w.Rate == 0 || !inRange(*w.Rate, maxRateFactor)) {
+		return fmt.Errorf("the rate is %v: give a factor above 0, and up to %d", *w.Rate, maxRateFactor)
 	}
 	// Groups and events refer to the sets, so those come first.
 	err := errors.Join(

@@ -24,6 +24,8 @@ type Workload struct {
 	Locksets map[string]*Lockset
 	Groups   map[string]*Group
 	Events   []*Event
+	// Rate multiplies every rate, and no count. Parse has applied it, and leaves it set.
+	Rate *float64
 
 	// Scale is the factor that has been applied.
 	Scale float64 `yaml:"-"`
@@ -127,10 +129,14 @@ func Parse(text []byte, scale float64) (*Workload, error) {
 	}
 	w.fillDefaults()
 	w.scale(scale)
+	w.multiplyRates(scale * *w.Rate)
 	return w, nil
 }
 
 func (w *Workload) fillDefaults() {
+	if w.Rate == nil {
+		w.Rate = new(1.0)
+	}
 	for _, f := range w.Filesets {
 		if f.PerDir == 0 {
 			f.PerDir = defaultPerDir
@@ -155,12 +161,10 @@ func (w *Workload) scale(by float64) {
 	}
 	for _, g := range w.Groups {
 		g.Sessions = count(g.Sessions)
-		g.Churn.Rate *= by
 		if g.Ephemeral != nil {
 			g.Ephemeral.Dirs = count(g.Ephemeral.Dirs)
 		}
 		for _, s := range g.Ops {
-			s.Rate *= by
 			s.Offset = index(s.Offset)
 		}
 	}
@@ -168,12 +172,22 @@ func (w *Workload) scale(by float64) {
 		switch e.Do {
 		case FreezeClients, CrashClients:
 			e.Count = count(e.Count)
-		case NarrowMaster:
-			e.Rate *= ByteRate(by)
 		case Publish:
 			e.Item = min(index(e.Item), w.Filesets[e.On].Count-1)
 		default:
 		}
+	}
+}
+
+func (w *Workload) multiplyRates(by float64) {
+	for _, g := range w.Groups {
+		g.Churn.Rate *= by
+		for _, s := range g.Ops {
+			s.Rate *= by
+		}
+	}
+	for _, e := range w.Events {
+		e.Rate *= ByteRate(by)
 	}
 }
 

@@ -186,8 +186,8 @@ func TestWithoutRemovesEvents(t *testing.T) {
 func TestWatchersOfAGroupThatStartsAgainHaveMoreShards(t *testing.T) {
 	watchers := &Group{Sessions: 1000, Ops: []*Stream{{Op: List, On: "members", Watch: true, WorkingSet: 1}}}
 	w := &Workload{Groups: map[string]*Group{"watchers": watchers, "members": {Sessions: 90_000, Ephemeral: &Ephemeral{Dirs: 100}}}}
-	before := w.weight(watchers)
-	if w.Events = []*Event{{Do: LoseZone}}; before > 1 || w.weight(watchers) <= 1 {
-		t.Errorf("they need %v shards, and %v if a zone is lost", before, w.weight(watchers))
+	before := w.Weight(watchers)
+	if w.Events = []*Event{{Do: LoseZone}}; before > 1 || w.Weight(watchers) <= 1 {
+		t.Errorf("they need %v shards, and %v if a zone is lost", before, w.Weight(watchers))
 	}
 }

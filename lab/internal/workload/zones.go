@@ -17,6 +17,22 @@ func (w *Workload) ZoneOfProxy(i, n int) string {
 	return zoneNames[1+i%(zones-1)]
 }
 
+// ZoneOfPackedProxy is ZoneOfProxy for proxies that are dealt in turn to some drivers, each of which must have every zone.
+func (w *Workload) ZoneOfPackedProxy(i, n int) string {
+	if !w.Has(LoseZone) {
+		return ""
+	}
+	return zoneNames[i*zones/n]
+}
+
+// Zones returns how many the fleet is spread over.
+func (w *Workload) Zones() int {
+	if w.Has(LoseZone) {
+		return zones
+	}
+	return 1
+}
+
 // ZoneOfSession returns the zone of one of a group's slots, or "" if the workload loses none.
 // A service keeps its candidates in different zones.
 func (w *Workload) ZoneOfSession(g *Group, slot int) string {

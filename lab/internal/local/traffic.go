@@ -1,0 +1,57 @@
+package local
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+// countEvery is how often the replicas are asked for their counts. One that is killed takes so much of them with it.
+const countEvery = time.Second
+
+// countTraffic returns how much of each kind the masters dealt with in a second of the timed part, or nil.
+func (r *run) countTraffic(ctx context.Context, begin time.Time) map[string]float64 {
+	if !r.CountTraffic {
+		return nil
+	}
+	var mu sync.Mutex
+	sum := map[string]float64{}
+	var asking sync.WaitGroup
+	for _, replica := range r.cell.Replicas {
+		asking.Go(func() {
+			counts := trafficOf(ctx, replica.Node, begin, begin.Add(r.w.Duration.Duration))
+			mu.Lock()
+			defer mu.Unlock()
+			for kind, n := range counts {
+				sum[kind] += n / r.w.Duration.Seconds()
+			}
+		})
+	}
+	asking.Wait()
+	return sum
+}
+
+// trafficOf returns how far one replica's counts have risen between two times, through its restarts.
+func trafficOf(ctx context.Context, replica cell.Node, from, until time.Time) map[string]float64 {
+	risen := map[string]float64{}
+	var last map[string]float64
+	for at := from; !at.After(until) && sleepUntil(ctx, at); at = at.Add(countEvery) {
+		asking, cancel := context.WithDeadline(ctx, at.Add(countEvery))
+		counts, err := system.Traffic(asking, replica)
+		cancel()
+		if err != nil {
+			continue // it has been struck
+		}
+		for kind, before := range last {
+			if hasRestarted := counts[kind] < before; hasRestarted {
+				before = 0
+			}
+			risen[kind] += counts[kind] - before
+		}
+		last = counts
+	}
+	return risen
+}

@@ -1,0 +1,256 @@
+package packed
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+const (
+	cacheBytes = 64 << 20 // the client's default
+	// redialAfter is about how long a client waits when no proxy will do.
+	redialAfter = 250 * time.Millisecond
+	// idleTimeout is how long a proxy keeps the connection of a client that has vanished.
+	idleTimeout = 2 * time.Minute
+)
+
+// A client runs a session's core. Calls, frames and the alarm each take a step: they change the core under the mutex, and then do what it asks.
+type client struct {
+	mu   sync.Mutex
+	link *link         // nil between links
+	now  clock.Instant // of the step that is being taken
+
+	alarm   clock.Alarm
+	alarmAt clock.Instant
+	changed chan struct{} // closed at the next renewal or change of state; nil until somebody asks
+
+	hitsUntil *atomic.Int64 // nil until DeferHits
+	deferrer  system.HitDeferrer
+
+	search   session.Search // that is under way
+	redialAt clock.Instant
+
+	isSilent        bool
+	unsent, unheard []message // while it is silent
+
+	core session.Session
+
+	system    *System
+	principal *pb.Principal
+	terms     system.Terms
+}
+
+func newClient(s *System, terms system.Terms) *client {
+	c := &client{system: s, principal: s.principal(terms), terms: terms, alarmAt: clock.Never}
+	c.core.Init(readClock(), session.Config{
+		CacheBytes: cacheBytes, Lease: terms.Lease, Grace: terms.Grace,
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Notify: c.notify, HasSpareSocket: func() bool { return true },
+	})
+	c.alarm.Ring = c.ring
+	c.alarm.Needs = prefetch.RegionOf(c)
+	c.step(func(clock.Instant) {})
+	return c
+}
+
+func (c *client) notify(session.State) {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+func (c *client) step(f func(now clock.Instant)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.now = readClock()
+	f(c.now)
+	c.finishStep()
+}
+
+func (c *client) finishStep() {
+	now := c.now
+	c.followSearch()
+	if c.core.Finished() {
+		c.hangUp()
+	} else if c.needsProxy() && now >= c.redialAt {
+		c.findProxy()
+	}
+	c.publishHitsUntil() // before an acknowledgement can let a write through
+	c.core.Flush(c.sendFrame)
+	if c.link != nil {
+		c.core.AlignKeepAlive(c.link.run.host.phase)
+	}
+	at := c.core.Deadline()
+	if c.needsProxy() && !c.core.Finished() {
+		at = min(at, c.redialAt)
+	}
+	switch {
+	case at == c.alarmAt:
+	case at == clock.Never:
+		c.alarm.Stop()
+	default:
+		c.alarm.Set(at.Sub(now))
+	}
+	c.alarmAt = at
+}
+
+func (c *client) ring() {
+	c.step(func(now clock.Instant) {
+		c.alarmAt = clock.Never
+		if leave := c.core.Tick(now); leave {
+			c.hangUp()
+		}
+	})
+}
+
+// take is given what comes down a link, at a time after it came.
+func (c *client) take(m message, now clock.Instant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m.link != c.link {
+		return
+	}
+	if c.isSilent {
+		c.unheard = append(c.unheard, m)
+		return
+	}
+	c.now = max(c.now, now)
+	c.hear(m)
+	c.finishStep()
+}
+
+func (c *client) hear(m message) {
+	f := m.toClient
+	if f == nil {
+		c.hangUp()
+		return
+	}
+	c.makeHitsVoidedBy(f)
+	c.core.Receive(c.now, f)
+	if f.Move != nil {
+		c.connect(c.system.choose("", func(r *run) bool { return r.host.Addr == f.Move.To && r.hasMaster.Load() }))
+	}
+}
+
+func (c *client) sendFrame(f *pb.ClientFrame, _ bool) {
+	if len(f.Requests) > 0 {
+		f = copyOf(f) // the core keeps its requests, and the relay changes them
+	}
+	c.send(message{link: c.link, toProxy: f})
+}
+
+func copyOf(f *pb.ClientFrame) *pb.ClientFrame {
+	encoded, err := f.MarshalVT()
+	copied := new(pb.ClientFrame)
+	if err == nil {
+		err = copied.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		panic("packed: a session made a frame that cannot be sent: " + err.Error())
+	}
+	return copied
+}
+
+func (c *client) send(m message) {
+	if c.isSilent {
+		c.unsent = append(c.unsent, m)
+		return
+	}
+	m.link.run.up.put(m)
+}
+
+func (c *client) followSearch() {
+	switch search := c.core.TakeSearch(); search {
+	case session.NoSearch:
+	case session.StopSearch:
+		c.search = session.NoSearch
+	default:
+		c.search = search
+		c.redialAt = 0
+	}
+}
+
+func (c *client) needsProxy() bool {
+	return !c.isSilent && (c.link == nil || c.search != session.NoSearch)
+}
+
+// findProxy stands in for core/dial. It takes the servers that a real search would, but is answered at once.
+func (c *client) findProxy() {
+	isPresent := func(r *run) bool { return c.link != nil && r == c.link.run }
+	found := c.system.choose(c.terms.Zone, func(r *run) bool { return r.hasMaster.Load() && !isPresent(r) })
+	takesPresent := c.link == nil || c.search == session.SearchNewConnection || c.search == session.SearchOverdue
+	takesAny := takesPresent || c.search == session.SearchAnyServer
+	if found == nil && takesAny {
+		found = c.system.choose(c.terms.Zone, func(r *run) bool { return takesPresent || !isPresent(r) })
+	}
+	if !takesAny {
+		c.search = session.NoSearch // the session asks again for as long as its proxy is cut off
+	}
+	c.redialAt = c.now.Add(redialAfter/2 + rand.N(redialAfter))
+	c.connect(found)
+}
+
+// connect moves the session to a proxy, unless that is nil or has just been killed.
+func (c *client) connect(r *run) {
+	if r == nil {
+		return
+	}
+	l := &link{client: c, run: r}
+	hello := &pb.Hello{Principal: c.principal, Session: c.core.Secret(), Seen: c.core.Seen(), Zone: c.terms.Zone}
+	if !r.up.put(message{link: l, hello: hello}) {
+		return
+	}
+	r.clients.Add(1)
+	c.hangUp()
+	c.link = l
+	c.search = session.NoSearch
+	c.redialAt = 0
+	c.core.Connected(c.now)
+}
+
+func (c *client) hangUp() {
+	l := c.link
+	if l == nil {
+		return
+	}
+	c.link = nil
+	c.core.Disconnected()
+	l.run.clients.Add(-1)
+	if c.isSilent && c.core.Finished() { // it has crashed, and will not wake
+		time.AfterFunc(idleTimeout, func() { l.run.up.put(message{link: l}) })
+		return
+	}
+	c.send(message{link: l})
+}
+
+// Silence implements system.PackedSession.
+func (c *client) Silence() {
+	c.step(func(clock.Instant) {
+		c.makeHits("")
+		c.isSilent = true
+	})
+}
+
+// Wake implements system.PackedSession.
+func (c *client) Wake() {
+	c.step(func(clock.Instant) {
+		c.isSilent = false
+		for _, m := range c.unsent {
+			c.send(m)
+		}
+		for _, m := range c.unheard {
+			if m.link == c.link {
+				c.hear(m)
+			}
+		}
+		c.unsent, c.unheard = nil, nil
+	})
+}

@@ -1,0 +1,73 @@
+package packed
+
+import (
+	"iter"
+	"sync/atomic"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+// DeferHits implements system.PackedSession.
+func (c *client) DeferHits(hitsUntil *atomic.Int64, user system.HitDeferrer) {
+	c.step(func(clock.Instant) {
+		c.hitsUntil = hitsUntil
+		c.deferrer = user
+	})
+}
+
+func (c *client) publishHitsUntil() {
+	if c.hitsUntil == nil {
+		return
+	}
+	var until history.Time
+	if c.core.IsCacheValid() && c.core.SafeUntil() != 0 {
+		until = timeOf(c.core.CacheUntil())
+	}
+	c.hitsUntil.Store(int64(until))
+}
+
+// makeHitsVoidedBy has the deferred hits made that a frame may leave the cache unable to answer.
+func (c *client) makeHitsVoidedBy(f *pb.ServerFrame) {
+	if hasLapsed := c.now >= c.core.CacheUntil(); hasLapsed && f.Renewal != nil || f.Ended {
+		c.makeHits("")
+		return
+	}
+	for _, list := range [][]*pb.Invalidation{f.Invalidations, f.Renewal.GetUnacknowledged()} {
+		for _, inv := range list {
+			path := ""
+			if !inv.All {
+				path, _ = name.Parse(inv.Name)
+			}
+			c.makeHits(path)
+		}
+	}
+}
+
+func (c *client) makeHits(path string) {
+	if c.deferrer != nil {
+		c.hitsUntil.Store(0) // until the end of the step
+		c.deferrer.MakeDeferredHits(path, (*cache)(c))
+	}
+}
+
+// A cache is a client that is within a step.
+type cache client
+
+// Read implements system.Cache.
+func (c *cache) Read(path string, began history.Time) (system.File, bool) {
+	a := c.core.CachedUnderLease(instantOf(began), path, false)
+	return fileOf(a), a != nil
+}
+
+// List implements system.Cache.
+func (c *cache) List(dir string, began history.Time) (uint64, iter.Seq[string], bool) {
+	a := c.core.CachedUnderLease(instantOf(began), name.Listing(dir), false)
+	if a == nil {
+		return 0, nil, false
+	}
+	return a.Version, namesOf(a), true
+}

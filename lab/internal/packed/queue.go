@@ -1,0 +1,63 @@
+package packed
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A queue takes messages from any goroutine to one. It needs no bound of its own:
+// a session has few calls in flight, and sends a KeepAlive only every second or two.
+type queue struct {
+	mu       sync.Mutex
+	messages []message
+	since    clock.Instant // when the first of them came
+	isClosed bool
+	ready    chan struct{} // has a value if there are messages
+}
+
+func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+
+// put drops the message, and returns false, if the queue has been closed.
+func (q *queue) put(m message) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.isClosed {
+		return false
+	}
+	if len(q.messages) == 0 {
+		q.since = readClock()
+		q.ready <- struct{}{}
+	}
+	q.messages = append(q.messages, m)
+	return true
+}
+
+// await returns true once take has something to return, or false if ctx ends first.
+func (q *queue) await(ctx context.Context) bool {
+	select {
+	case <-q.ready:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// take returns all the messages, in exchange for the memory of the last batch.
+func (q *queue) take(last []message) (batch []message, since clock.Instant) {
+	clear(last)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch, q.messages = q.messages, last[:0]
+	return batch, q.since
+}
+
+// close returns the messages that were never taken.
+func (q *queue) close() (left []message) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.isClosed = true
+	left, q.messages = q.messages, nil
+	return left
+}
