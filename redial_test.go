@@ -45,10 +45,10 @@ func TestRedialFindsTheCellWithoutTheAddressThatItWasGiven(t *testing.T) {
 }
 
 // namedCell starts a cell of one replica, and returns its address.
-func namedCell(t *testing.T, name string) string {
+func namedCell(t *testing.T, name string, ancestors ...uint64) string {
 	addr := testcell.PortsFor(t).Addr(0)
 	cfg := replica.Config{
-		Cell: name, Name: "r0", Dir: filepath.Join(t.TempDir(), "r0"),
+		Cell: name, Ancestors: ancestors, Name: "r0", Dir: filepath.Join(t.TempDir(), "r0"),
 		Members: []replica.Member{{Name: "r0", Addr: addr}}, Logger: slog.New(slog.DiscardHandler),
 	}
 	is(t, replica.Found(cfg), nil)
@@ -146,9 +146,21 @@ func TestRedialSaysThatItsCellHasBeenRestoredThoughOnlyOneAddressLeadsThere(t *t
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
 	r := &router{}
-	old := endedSession(ctx, t, r, namedCell(t, "prod.1"))
-	r.routes.Store("b:1", namedCell(t, "prod.2"))
+	old := endedSession(ctx, t, r, namedCell(t, "prod.1", 7, 7+1))
+	r.routes.Store("b:1", namedCell(t, "rescued", 7, 7+2))
 	expect.That(old.Redial(ctx)).Fails(t, bastion.ErrInvalid)
+}
+
+func TestRedialDoesNotTakeACopyForARestoration(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	r := &router{}
+	old := endedSession(ctx, t, r, namedCell(t, "prod"))
+	r.routes.Store("b:1", namedCell(t, "prod.1"))
+	brief, stop := context.WithTimeout(ctx, time.Second)
+	defer stop()
+	expect.That(old.Redial(brief)).Fails(t, bastion.ErrUnavailable)
 }
 
 // The replicas are behind a firewall, and the one address that was given has been retired.

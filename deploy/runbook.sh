@@ -155,7 +155,7 @@ record_cell() { echo $CELL >>founded && sync founded .; }
 restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
   may_restore $2 && each is_stopped $REPLICAS && CELL=$2 && record_cell || return
   for r in $REPLICAS; do # a replica that is stopped after it has the new configuration can never serve the old cell again
-    send_config $r && is_stopped $r && on $r "$AS_REPLICA restore - --incarnation $(incarnation $CELL) $PLAN" <$1 || return
+    send_config $r && is_stopped $r && on $r "$AS_REPLICA restore - --replace --incarnation $(incarnation $CELL) $PLAN" <$1 || return
   done
   echo $CELL >unfinished && sync unfinished . && finish_restore
 }

@@ -67,7 +67,7 @@ func TestAnIDOutlivesRestores(t *testing.T) {
 		server.signal(syscall.SIGTERM)
 		server.wantExit(0)
 		replica := []string{"bastion", "--cell-name=dev." + number, "--name=r1", "--members=r1=" + addr, "--data=" + t.TempDir()}
-		start(t, append(replica, "restore", backup, "--incarnation", number)...).wantExit(0)
+		start(t, append(replica, "restore", backup, "--replace", "--incarnation", number)...).wantExit(0)
 		server = start(t, append(replica, "serve")...)
 		c.bastion("get", "/f").wantExit(0)
 	}

@@ -156,17 +156,27 @@ func (g *globals) verify() *cobra.Command {
 	}
 }
 
+// Neither is a safe default. A rehearsal that replaced would halt production, and a recovery that copied would leave its clients behind.
+var errReplaceOrCopy = errors.New(`give one of --replace and --as-copy, and not both:
+  --replace  takes the place of the backup's cell, which must have stopped for good, and halts that if it returns
+  --as-copy  makes a separate cell, as for a rehearsal, and leaves the backup's cell alone`)
+
 func (g *globals) restore() *cobra.Command {
 	var cfg replica.Config
 	var how admin.Restoration
+	var asCopy bool
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Like init, for a new cell that begins with a backup's files",
 		Long: `Like init, for a new cell that begins with a backup's files.
 
-Stop the old cell for good first: this refuses while one of the backup's members answers, or that
-cell serves at --cell. In TLS, give it the replica's --certs, so that it can tell them from new
-replicas at the same addresses. Without --as-copy, the new cell halts old replicas that return.
+Say which you mean:
+
+  --replace  The new cell takes the old one's place. The old id leads to it, and it halts old
+             replicas that return. Stop the old cell for good first: this refuses while one of the
+             backup's members answers, or that cell serves at --cell. In TLS, give it the replica's
+             --certs, so that it can tell them from new replicas at the same addresses.
+  --as-copy  The new cell is a separate one, as for a rehearsal. The old one is left alone.
 
 Run this on each new replica, with the same file,
 incarnation and members, and a cell name that has not been used before. A FILE of - is standard
@@ -180,9 +190,12 @@ name differs from the old or the new only in a number at its end.
 No session, lock or ephemeral file survives. The new cell serves reads at once, but waits out the
 longest leases that the old cell could have granted: writes wait 8 seconds, and locks 3 minutes.
 'bastion status' shows how much is left.`,
-		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod.1", 1),
+		Example: "  bastion restore prod.backup --replace --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod.1", 1),
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) (err error) {
+			if how.Replace == asCopy {
+				return errReplaceOrCopy
+			}
 			cfg.Logger = g.out.logger()
 			if how.Credentials, err = g.conn.credentials(); err != nil {
 				return err
@@ -204,7 +217,8 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 	identityFlags(cmd, &cfg)
 	requireProofFlag(cmd, &cfg)
 	cmd.Flags().Uint64Var(&how.Incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
-	cmd.Flags().BoolVar(&how.AsCopy, "as-copy", false, "make a separate cell, as for a rehearsal: the old one may go on serving, and its id does not lead to the copy")
+	cmd.Flags().BoolVar(&how.Replace, "replace", false, "take the place of the backup's cell, which must have stopped for good: its id leads to the new one, which halts it if it returns")
+	cmd.Flags().BoolVar(&asCopy, "as-copy", false, "make a separate cell, as for a rehearsal: the old one may go on serving, and its id does not lead to the copy")
 	require(cmd, "incarnation")
 	return cmd
 }

@@ -27,7 +27,7 @@ func TestAddressFromStatusOutlastsASecondRestore(t *testing.T) {
 		cfg := &cell.Configs[0]
 		cfg.Cell = fmt.Sprint("restored-", incarnation)
 		cfg.Dir = filepath.Join(dir, cfg.Cell)
-		expect.That(admin.Restore(backup, admin.Restoration{Incarnation: incarnation}, *cfg, nil)).OK(t)
+		expect.That(admin.Restore(backup, admin.Restoration{Incarnation: incarnation, Replace: true}, *cfg, nil)).OK(t)
 		expect.Is(t, cell.Restart(0), nil)
 		return expect.That(cell.AwaitHealthy()).OK(t)
 	}

@@ -46,8 +46,13 @@ func succeeds(w *pb.Welcome, id uint64) bool {
 
 // Supersedes reports whether one server's cell has taken the place of another's, by a restore.
 func Supersedes(later, earlier *pb.Welcome) bool {
-	if incarnationOf(earlier) > 0 && succeeds(later, LastingID(earlier)+1) {
+	return Replaces(later, earlier.CellId, LastingID(earlier))
+}
+
+// Replaces is Supersedes for a caller that has kept only a cell's id, and its LastingID or zero.
+func Replaces(later *pb.Welcome, id, lastingID uint64) bool {
+	if isRestored := lastingID != 0 && lastingID != id; isRestored && succeeds(later, lastingID+1) {
 		return true // it may be from a backup that is older than both
 	}
-	return slices.Contains(later.Ancestors, earlier.CellId)
+	return slices.Contains(later.Ancestors, id)
 }

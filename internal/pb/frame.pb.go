@@ -256,7 +256,7 @@ type Welcome struct {
 	// are running, and those that this server has known to be. Either may be cut short, which costs only more greetings.
 	LiveProxies   []string `protobuf:"bytes,61,rep,name=live_proxies,json=liveProxies,proto3" json:"live_proxies,omitempty"`
 	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
-	// From a replica: the addresses of the members that do not answer it, and so may have passed to another cell.
+	// The addresses of the members that do not answer this server, and so may have passed to another cell.
 	SilentReplicas []string `protobuf:"bytes,63,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
 	Zone           string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
 	ProxyZones     []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one

@@ -16,7 +16,7 @@ import (
 func (c *cell) restore(backup string, incarnation int) {
 	c.t.Helper()
 	for _, r := range c.replicas {
-		command(c.t, append([]string{"restore", backup, "--incarnation", fmt.Sprint(incarnation)}, c.identity(r)...)...).exits(c.t, 0)
+		command(c.t, append([]string{"restore", backup, "--replace", "--incarnation", fmt.Sprint(incarnation)}, c.identity(r)...)...).exits(c.t, 0)
 	}
 	start(c.replicas...)
 	c.settle()
@@ -47,7 +47,7 @@ func TestLoadThroughBackup(t *testing.T) {
 	for range 20 {
 		corrupted = append(corrupted, flipBit(slices.Clone(whole)))
 	}
-	restore := append([]string{"restore", backup, "--incarnation", "2"}, spare.identity(spare.replicas[0])...)
+	restore := append([]string{"restore", backup, "--replace", "--incarnation", "2"}, spare.identity(spare.replicas[0])...)
 	for _, data := range corrupted {
 		must(t, os.WriteFile(backup, data, 0o600))
 		command(t, "verify", backup).refuses(t)
@@ -80,7 +80,7 @@ func TestRestoredCellOwesNothingToTheOld(t *testing.T) {
 		must(t, os.RemoveAll(r.data))
 		c.configure(r)
 	}
-	command(t, append([]string{"restore", backup, "--incarnation", "0"}, c.identity(c.replicas[0])...)...).refuses(t)
+	command(t, append([]string{"restore", backup, "--replace", "--incarnation", "0"}, c.identity(c.replicas[0])...)...).refuses(t)
 	c.restore(backup, 1)
 	client := c.dial()
 	equal(t, "/", names(ctx, t, client, "/"), "early")

@@ -46,8 +46,8 @@ class ConnectorTest(unittest.TestCase):
         self.connector.answered(self.now, attempt, welcome)
         return self.connector.next_action(self.now) == (Verb.USE, attempt)
 
-    def open_session(self):
-        self.assertTrue(self.answer(self.dial()))
+    def open_session(self, welcome=OURS):
+        self.assertTrue(self.answer(self.dial(), welcome))
         self.connector.opened(self.now, OURS)
 
     def test_a_server_that_has_joined_no_cell_teaches_no_address_and_no_name(self):
@@ -209,13 +209,13 @@ class ConnectorTest(unittest.TestCase):
         self.assertEqual({a.address: a.hello.cell_id for a in (self.dial(), self.dial())}, {"a:1": 0, "r:1": 1})
 
     def test_one_address_of_a_restoration_is_a_reason_to_give_up(self):
-        for name, gives_up in ("cell.1", True), ("other.1", False):
+        for ancestors, gives_up in ([1, 2], True), ([], False), ([7, 8], False):
             self.start("0000000000000001@a:1", "b:1", "c:1")
-            self.open_session()
+            self.open_session(m.Welcome(cell="cell", cell_id=1, live_proxies=["a:1", "b:1", "c:1"]))
             self.connector.disconnected(self.now)
             for _ in range(9):
                 if (attempt := self.dial()).address == "a:1":
-                    self.answer(attempt, m.Welcome(cell=name, cell_id=2, error=OTHER.error))
+                    self.answer(attempt, m.Welcome(cell="cell.1", cell_id=1 << 40, ancestors=ancestors, error=OTHER.error))
                 else:
                     self.connector.failed(self.now, attempt, ConnectionResetError())
             self.assertEqual(isinstance(self.connector.refusal(), errors.Invalid), gives_up)

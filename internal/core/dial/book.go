@@ -30,6 +30,9 @@ type book struct {
 
 // learn takes what a server of the right cell has said, which was reached by those addresses.
 func (d *Dialer) learn(w *pb.Welcome, reachedBy ...string) {
+	if d.met != w.CellId || len(w.Ancestors) > 0 { // a replica on a new disk knows of none
+		d.lastingID = address.LastingID(w)
+	}
 	d.met = w.CellId
 	d.LearnReplicas(w.Replicas)
 	if d.caller.Placement != Spread {

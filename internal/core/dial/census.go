@@ -4,7 +4,8 @@ package dial
 //
 // Any address may have passed to another cell, so a caller does not simply believe the first server that answers.
 //
-//   - With an id, it takes the first server of that cell that has a master, or after a round, any.
+//   - It never takes a cell whose restoration has answered, and gives that its time to: see restoration.go.
+//   - With an id, it takes a server of that cell that has a master, or after a round, any.
 //   - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
 //     a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
 //     that has been started to join it. Silence alone counts for nobody.
@@ -46,6 +47,7 @@ type Census struct {
 	resolved map[string][]string    // the servers of each name whose look-up has ended; none if it failed
 	answers  map[string]uint64      // the cell that last answered at each server, which stands while that is silent
 	tried    map[string]bool        // the servers that have had a round to answer in, since the last cell was found
+	dark     map[string]bool        // those that have taken no connection, likewise
 	unjoined map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
 	cells    map[uint64]*cell
 	rounds   int
@@ -55,6 +57,7 @@ type Census struct {
 // A cell is what its servers have said of it.
 type cell struct {
 	welcome *pb.Welcome     // the latest from a server with a master, or else the latest
+	lineage *pb.Welcome     // one with the most ancestors, since a replica on a new disk knows of none
 	leads   map[string]bool // every member that any has listed
 	former  map[string]bool // every proxy that any has known
 }
@@ -63,7 +66,7 @@ type cell struct {
 func NewCensus(cfg Config) *Census {
 	c := &Census{
 		cfg: cfg, given: make([]string, 0, len(cfg.Cell.Addrs)), resolved: map[string][]string{}, answers: map[string]uint64{},
-		tried: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
+		tried: map[string]bool{}, dark: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
 	}
 	for _, addr := range cfg.Cell.Addrs {
 		if addr = address.Canonical(addr); !slices.Contains(c.given, addr) {
@@ -101,9 +104,13 @@ func (c *Census) Answered(server string, w *pb.Welcome) {
 	}
 	known := c.cells[w.CellId]
 	if known == nil {
-		known = &cell{welcome: w, leads: map[string]bool{}, former: map[string]bool{}}
+		known = &cell{welcome: w, lineage: w, leads: map[string]bool{}, former: map[string]bool{}}
 		c.cells[w.CellId] = known
 		clear(c.tried) // the outage in which they were silent may have just ended // mutant:identity-Answered
+		clear(c.dark)
+	}
+	if len(w.Ancestors) > len(known.lineage.Ancestors) {
+		known.lineage = w
 	}
 	if !w.NoMaster || known.welcome.NoMaster {
 		known.welcome = w
@@ -137,6 +144,11 @@ func (c *Census) BeginRound(most int) []string {
 	targets := c.unheard(c.given)
 	if len(targets) == 0 {
 		targets = c.serversAt(c.givenAndLeads()...)
+	}
+	for _, id := range c.candidates() {
+		if awaited := c.awaited(id); len(awaited) > 0 && c.isChosen(id, ToUse) {
+			targets = awaited // nothing else is needed
+		}
 	}
 	first := int(c.cfg.Offset % uint(len(targets)))
 	targets = slices.Concat(targets[first:], targets[:first])
@@ -174,8 +186,10 @@ func (c *Census) givenAndLeads() []string {
 }
 
 func (c *Census) unheard(addrs []string) []string {
-	return slices.DeleteFunc(c.serversAt(addrs...), func(server string) bool { return c.answers[server] != 0 || c.tried[server] })
+	return slices.DeleteFunc(c.serversAt(addrs...), func(server string) bool { return !c.isUnheard(server) })
 }
+
+func (c *Census) isUnheard(server string) bool { return c.answers[server] == 0 && !c.tried[server] }
 
 // serversAt returns the servers that some addresses stand for, each once.
 func (c *Census) serversAt(addrs ...string) (servers []string) {
@@ -206,9 +220,12 @@ func (c *Census) answering() (ids []uint64) {
 	return slices.Compact(ids)
 }
 
-// candidates returns those of them that have the right name or id.
+// candidates returns those of them that have the right name or id, and are not known to have been replaced.
 func (c *Census) candidates() []uint64 {
-	return slices.DeleteFunc(c.answering(), func(id uint64) bool { return !c.cfg.Cell.Identity.Matches(c.cells[id].welcome) })
+	return slices.DeleteFunc(c.answering(), func(id uint64) bool {
+		isReplaced := c.successorOf(id) != 0 // mutant:restoration-replaced
+		return isReplaced || !c.cfg.Cell.Identity.Matches(c.cells[id].welcome)
+	})
 }
 
 func (c *cell) hasMaster() bool { return !c.welcome.NoMaster }

@@ -100,6 +100,8 @@ type Dialer struct {
 	census *Census // nil once cell has an id
 	// met is the cell from which the book was learned. A learned address must lead there, as it may have passed to another (P13).
 	met uint64
+	// lastingID is that cell's, by which a later restore of an older backup is recognised.
+	lastingID uint64
 
 	hasSession bool
 	present    connection
@@ -166,7 +168,7 @@ func New(caller Caller, seed uint64) (*Dialer, error) {
 
 // Successor returns a Dialer for the session after this one's, which must have been opened. It keeps to the same cell.
 func (d *Dialer) Successor(seed uint64) *Dialer {
-	next := &Dialer{caller: d.caller, book: d.book, met: d.met, noMoveTill: longAgo}
+	next := &Dialer{caller: d.caller, book: d.book, met: d.met, lastingID: d.lastingID, noMoveTill: longAgo}
 	next.cell = d.cell // mutant:identity-Redial
 	next.rand.Seed(seed, 0)
 	return next

@@ -117,18 +117,6 @@ func TestEveryNameThatMayBeDialledIsListed(t *testing.T) {
 	}
 }
 
-func TestWhichCellsAreRestorationsOfAnother(t *testing.T) {
-	for names, want := range map[[2]string]bool{
-		{"prod.1", "prod"}: true, {"prod.10", "prod.9"}: true, {"eu.prod.1", "eu.prod"}: true,
-		{"prod", "prod"}: false, {"prod", "prod.1"}: false, {"prod.1", "prod.2"}: false,
-		{"prod.test", "prod"}: false, {"test.1", "prod"}: false, {"7", ""}: false,
-	} {
-		if got := isRestorationOf(names[0], names[1]); got != want {
-			t.Errorf("isRestorationOf(%q, %q) = %v", names[0], names[1], got)
-		}
-	}
-}
-
 // region returns the address of a cell of eighty proxies, and what each of them answers.
 func region() (string, *pb.Welcome) {
 	w := &pb.Welcome{Cell: "prod", CellId: 1}

@@ -307,8 +307,7 @@ func (d *Dialer) greet(now clock.Instant, a *attempt) {
 	if id == 0 && d.effort.vote == nil && !d.effort.find(a.server).isGiven {
 		id = d.met
 	}
-	needsLists := id == 0 && !d.effort.given.Identity.IsID()
-	d.ask(Action{Verb: Greet, Attempt: a.id, Cell: d.cell.name, Zone: d.caller.Zone, CellID: id, WantsAllProxies: needsLists})
+	d.ask(Action{Verb: Greet, Attempt: a.id, Cell: d.cell.name, Zone: d.caller.Zone, CellID: id, WantsAllProxies: id == 0})
 	d.probeOthers(now, a)
 }
 

@@ -9,9 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -45,7 +44,7 @@ func (d *Dialer) noteRefusal(a *attempt) error {
 	isReplaced := false
 	if d.isOtherCell(w) {
 		p.refusal = &refusal{err: err}
-		isReplaced = isRestorationOf(w.Cell, d.cell.name)
+		isReplaced = address.Replaces(w, d.cell.id, d.lastingID)
 	}
 	if p.isGiven && (isReplaced || w.WentBack) {
 		e.refusal = err
@@ -109,22 +108,4 @@ func (d *Dialer) Explain() error {
 		return nil
 	}
 	return d.effort.lastError
-}
-
-// isRestorationOf reports whether a cell is named as the runbook names a later restoration of another, which
-// must have been stopped for good: "prod.2" follows "prod" and "prod.1".
-func isRestorationOf(cell, old string) bool {
-	base, number := splitCellName(cell)
-	oldBase, oldNumber := splitCellName(old)
-	return base == oldBase && number > oldNumber
-}
-
-// splitCellName returns a name without the dot and number at its end, and that number or zero.
-func splitCellName(cell string) (string, uint64) {
-	dot := strings.LastIndex(cell, ".")
-	number, err := strconv.ParseUint(cell[dot+1:], 10, 64)
-	if dot < 0 || err != nil {
-		return cell, 0
-	}
-	return cell[:dot], number
 }

@@ -23,7 +23,6 @@ const (
 // Meant returns the best answer from the cell that the addresses mean, or nil if there is no telling yet.
 func (c *Census) Meant(purpose Purpose) (best *pb.Welcome) {
 	for _, id := range c.candidates() {
-		// An id can mean both a restored cell and what is left of the old one.
 		if c.Means(id, purpose) && (best == nil || best.NoMaster) {
 			best = c.cells[id].welcome
 		}
@@ -33,12 +32,18 @@ func (c *Census) Meant(purpose Purpose) (best *pb.Welcome) {
 
 // Means reports whether the addresses mean the cell with that id.
 func (c *Census) Means(id uint64, purpose Purpose) bool {
+	return c.isChosen(id, purpose) && len(c.awaited(id)) == 0 // mutant:restoration-awaited
+}
+
+// isChosen reports whether a cell is meant, unless a restoration of it has yet to answer.
+func (c *Census) isChosen(id uint64, purpose Purpose) bool {
 	candidates := c.candidates()
-	if !slices.Contains(candidates, id) {
+	if !slices.Contains(candidates, id) || purpose == ToUse && c.mayBeGivenUp(id) {
 		return false
 	}
 	if c.cfg.Cell.Identity.IsIDOf(c.cells[id].welcome) {
-		return c.cells[id].hasMaster() || c.hasFoundNoMaster()
+		isAlone := len(candidates) == 1 // two restores may have been given one incarnation
+		return isAlone && (c.cells[id].hasMaster() || c.hasFoundNoMaster())
 	}
 	if c.accountsForAll(id) && c.hearsMost(id) {
 		return true
@@ -91,7 +96,7 @@ func (c *Census) hearsMost(id uint64) bool {
 	return c.isMajority(heard)
 }
 
-// ownedBy returns the given servers that are a cell's. An answer beats any list. A member that
+// ownedBy returns the given servers that are a cell's, or of one that it replaces. An answer beats any list. A member that
 // is listed may be dead, and its address another cell's, so it must first have had its time to say so.
 func (c *Census) ownedBy(id uint64, listsCount bool) map[string]bool {
 	var running, listed, contested []string
@@ -108,7 +113,7 @@ func (c *Census) ownedBy(id uint64, listsCount bool) map[string]bool {
 	for _, server := range c.servers {
 		switch {
 		case c.answers[server] != 0:
-			owned[server] = c.answers[server] == id
+			owned[server] = c.answers[server] == id || c.replaces(id, c.answers[server])
 		case !slices.Contains(contested, server):
 			owned[server] = slices.Contains(running, server) || c.tried[server] && slices.Contains(listed, server) // mutant:identity-ownedBy-2
 		}
@@ -210,14 +215,21 @@ func (c *Census) Doubt(purpose Purpose) error {
 	if silent := c.whereIs(0); silent != "" {
 		facts = append(facts, "no cell answers at "+silent)
 	}
+	if advice := c.doubtOfRestore(); advice != "" {
+		return fmt.Errorf("%s; %s", advice, strings.Join(facts, "; "))
+	}
 	for _, id := range c.candidates() {
 		choices = append(choices, c.cfg.Cell.WithID(id).String())
 	}
 	if len(choices) == 0 {
 		return fmt.Errorf("no server of cell %q has answered: %s; check the name and the addresses", c.cfg.Cell.Identity, strings.Join(facts, "; "))
 	}
-	return fmt.Errorf("cannot tell which cell is meant, since none has most of the addresses: %s; correct them, or name the cell, as in %s",
-		strings.Join(facts, "; "), strings.Join(choices, " or "))
+	why := "none has most of the addresses"
+	if c.cfg.Cell.Identity.IsID() {
+		why = "that id leads to several, or some addresses have yet to answer"
+	}
+	return fmt.Errorf("cannot tell which cell is meant, since %s: %s; correct them, or name the cell, as in %s",
+		why, strings.Join(facts, "; "), strings.Join(choices, " or "))
 }
 
 // whereIs lists a few of the given servers at which a cell, or with zero no cell, has answered.

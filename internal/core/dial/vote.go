@@ -12,6 +12,7 @@ type vote struct {
 	rounds  int
 	redraws int
 	targets []string // of the round that is under way, if any
+	darkAt  clock.Instant
 	endsAt  clock.Instant
 	nextAt  clock.Instant
 	// hasMaster says that some cell which may be meant has one. Until then a session could not be opened anyway.
@@ -58,6 +59,13 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 
 func (d *Dialer) advanceVote(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
+	if v.targets != nil && e.isDue(now, v.darkAt) {
+		for _, server := range v.targets {
+			if e.attemptAt(server, queued) == nil && e.attemptAt(server, greeting) == nil {
+				d.census.Dark(server)
+			}
+		}
+	}
 	isAwaited := func(a *attempt) bool { return a.stage != held && slices.Contains(v.targets, a.server) }
 	if v.targets != nil && (!slices.ContainsFunc(e.attempts, isAwaited) || e.isDue(now, v.endsAt)) { // mutant:identity-advanceVote
 		d.census.EndRound(v.targets)
@@ -99,9 +107,10 @@ func (d *Dialer) beginRound(now clock.Instant) {
 		most = min((v.rounds+1)/2, maxTargets)
 	}
 	v.targets = d.census.BeginRound(most)
+	v.darkAt = now.Add(darkAfter)
 	v.endsAt = now.Add(turn)
 	v.nextAt = now.Add(d.pause(v.rounds+1-v.redraws, longest))
-	e.isDue(now, v.endsAt)
+	e.isDue(now, v.darkAt)
 	for _, server := range v.targets {
 		isRecent := func(a *attempt) bool {
 			return a.stage == greeting && a.server == server && now.Sub(a.since) < longestWait

@@ -36,10 +36,21 @@ func (v *cellView) liveProxies() (addrs []string) {
 	return addrs
 }
 
+// silentReplicas returns the addresses of the members to which there is no link.
+func (v *cellView) silentReplicas() (addrs []string) {
+	for _, r := range v.replicas {
+		if v.reports[r.Name] == nil {
+			addrs = append(addrs, r.Addr)
+		}
+	}
+	return addrs
+}
+
 // Identify fills in what a caller needs to recognise this cell.
 func (r *Relay) Identify(w *pb.Welcome, hello *pb.Hello) {
 	w.Ancestors = r.cell.ancestors
 	if hello.WantsAllProxies {
+		w.SilentReplicas = r.cell.silentReplicas()
 		w.LiveProxies = withinRoster(r.cell.liveProxies())
 		w.FormerProxies = withinRoster(r.cell.formerProxies)
 	}

@@ -100,7 +100,7 @@ var noDescriptorForTheLog = storage.Options{FS: errorfs.Wrap(vfs.Default, errorf
 func TestRestoreDoesNotPassOverANeighbourForWantOfADescriptor(t *testing.T) {
 	t.Parallel()
 	disk := crash(withLongTimeout(t), t)
-	if _, err := checkNeighbours(map[string]string{disk.cfg.Dir: "prod"}, 1, noDescriptorForTheLog); !errors.Is(err, syscall.EMFILE) {
+	if err := checkNeighbours(map[string]string{disk.cfg.Dir: "prod"}, 1, noDescriptorForTheLog); !errors.Is(err, syscall.EMFILE) {
 		t.Errorf("it ended with %v", err)
 	}
 }

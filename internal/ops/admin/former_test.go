@@ -14,11 +14,12 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -32,7 +33,7 @@ func restoreElsewhere(ctx context.Context, t *testing.T, asCopy bool, absent ...
 	must(t, errors.Join(err, old.Replicas[0].Close()))
 	cfg := replica.Config{Cell: "restored", Name: "r", Dir: t.TempDir(), Logger: old.Configs[0].Logger}
 	cfg.Members = append([]replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}}, absent...)
-	_, err = Restore(backup, Restoration{Incarnation: 1, AsCopy: asCopy}, cfg, nil)
+	_, err = Restore(backup, Restoration{Incarnation: 1, Replace: !asCopy}, cfg, nil)
 	must(t, err)
 	restored, err = replica.Start(cfg)
 	must(t, err)
@@ -123,7 +124,7 @@ func wantHaltAtAKeptAddress(t *testing.T, meanwhile func(context.Context, []repl
 	var restored []*replica.Replica
 	for _, m := range members {
 		cfg := replica.Config{Cell: "restored", Name: m.Name, Members: members, Dir: t.TempDir(), Logger: old.Configs[0].Logger}
-		_, err = Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+		_, err = Restore(backup, Restoration{Incarnation: 1, Replace: true}, cfg, nil)
 		must(t, err)
 		r, err := replica.Start(cfg)
 		must(t, err)
@@ -209,26 +210,59 @@ func TestRestoreIsRefusedWhileTheOldCellServesAtTheCallersAddress(t *testing.T) 
 	}
 }
 
-func TestKnownIssueOldCellThatHasMovedServesBesideItsRestoration(t *testing.T) {
+// Neither cell can know of the other, so it is for their callers to tell them apart.
+func TestCallersPassOverAnOldCellThatHasMoved(t *testing.T) {
 	t.Parallel()
 	ctx := withLongTimeout(t)
-	old, restored, _ := restoreElsewhere(ctx, t, false)
-	write := func(addr string) error {
-		client, err := bastion.Dial(ctx, addr)
-		if err != nil {
-			return err
-		}
-		_, err = client.Write(ctx, "/file", nil)
-		return errors.Join(err, client.Close())
-	}
+	old, restored, id := restoreElsewhere(ctx, t, false)
 	old.Configs[0].Members = []replica.Member{{Name: old.Configs[0].Name, Addr: testcell.PortsFor(t).Addr(0)}}
 	must(t, old.Restart(0))
-	must(t, write(restored.Addr()))
-	knownbug.Expect(t, func() error {
-		if write(old.Replicas[0].Addr()) == nil {
-			return errors.New("both cells took a write")
+	wantOnlyTheRestorationUsed(ctx, t, id, old.Replicas[0].Addr(), restored.Addr())
+}
+
+// wantOnlyTheRestorationUsed takes two cells that both serve.
+func wantOnlyTheRestorationUsed(ctx context.Context, t *testing.T, id, old, restored string) {
+	wantServing(ctx, t, old)
+	wantServing(ctx, t, restored)
+	want, err := bastion.FetchStatus(ctx, restored)
+	must(t, err)
+	for _, first := range []string{old, restored} {
+		for _, identity := range []string{id + "@", ""} {
+			dialer, given := answeringFirst(first), identity+old+","+restored
+			status, err := bastion.FetchStatus(ctx, given, dialer)
+			if err != nil || status.CellID != want.CellID {
+				t.Errorf("when %s answers first, the status at %s is that of %q, %v", first, given, status.Cell, err)
+			}
 		}
-		return nil
+	}
+	wantRestorationJoined(ctx, t, id+"@"+old+","+restored, want.CellID)
+}
+
+// wantRestorationJoined starts a client and a proxy, several times, since each begins at a random address.
+func wantRestorationJoined(ctx context.Context, t *testing.T, given, wantID string) {
+	for range 4 {
+		p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: given, Logger: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		for _, addr := range []string{given, p.Addr()} {
+			client, err := bastion.Dial(ctx, addr)
+			must(t, err)
+			generation, err := client.Write(ctx, "/file", nil)
+			must(t, errors.Join(err, client.Close()))
+			if state.Incarnation(generation) != 1 {
+				t.Errorf("a client of %s did not write to cell %s", addr, wantID)
+			}
+		}
+		must(t, p.Close())
+	}
+}
+
+// answeringFirst delays the connections to every other address.
+func answeringFirst(first string) bastion.Option {
+	return bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != first {
+			clock.Sleep(ctx, 20*time.Millisecond)
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	})
 }
 
@@ -245,11 +279,29 @@ func TestSecondRestoreKeepsTheFirstCellsAddresses(t *testing.T) {
 	for i, name := range []string{"prod.1", "prod.2"} {
 		cfg.Cell = name
 		cfg.Dir = filepath.Join(root, name)
-		_, err := Restore(filepath.Join(root, "backup"), Restoration{Incarnation: uint64(i + 1), AsCopy: i == 0}, cfg, nil)
+		_, err := Restore(filepath.Join(root, "backup"), Restoration{Incarnation: uint64(i + 1), Replace: i > 0}, cfg, nil)
 		must(t, err)
 		cfg.FormerAddrs = nil
 	}
 	if addrs, err := storage.ReadFormerAddrs(cfg.Dir, storage.Options{}); strings.Join(addrs, ",") != "127.0.0.1:1,"+cell.Replicas[0].Addr() {
 		t.Errorf("it calls %v (%v)", addrs, err)
+	}
+}
+
+// A restore that recorded no lineage is like a copy: nothing says which cell came later, except their sequencers.
+func TestCallersRefuseToChooseBetweenCellsThatDoNotRecogniseEachOther(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	old, unrecorded, _ := restoreElsewhere(ctx, t, true)
+	must(t, old.Restart(0))
+	wantServing(ctx, t, old.Addrs())
+	wantServing(ctx, t, unrecorded.Addr())
+	for _, first := range []string{old.Addrs(), unrecorded.Addr()} {
+		brief, stop := context.WithTimeout(ctx, time.Second)
+		client, err := bastion.Dial(brief, old.Addrs()+","+unrecorded.Addr(), answeringFirst(first))
+		stop()
+		if err == nil {
+			t.Errorf("it chose a cell when %s answered first: %v", first, client.Close())
+		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -98,7 +97,7 @@ func TestOldCellHaltsThoughNoDiskThatRestorePreparedIsLeft(t *testing.T) {
 	old, backup := stoppedCell(ctx, t)
 	configs := foundersOf(t, "restored")
 	for _, cfg := range configs {
-		_, err := Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+		_, err := Restore(backup, Restoration{Incarnation: 1, Replace: true}, cfg, nil)
 		must(t, err)
 	}
 	replicas := startAll(ctx, t, configs)
@@ -135,7 +134,7 @@ func TestFoundersPoolWhatTheyKnowOfFormerCells(t *testing.T) {
 	configs[0].FormerAddrs = []string{"127.0.0.1:1"}
 	configs[1].FormerAddrs = []string{old.Addrs()}
 	for _, cfg := range configs {
-		_, err := Restore(backup, Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+		_, err := Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
 		must(t, err)
 	}
 	replicas := startAll(ctx, t, configs)
@@ -155,7 +154,7 @@ func TestWhatWasHeardInAnotherCellHaltsNothing(t *testing.T) {
 	soundRestored, cfg := foundersOf(t, "restored")[0], foundersOf(t, "restored")[0]
 	soundRestored.Members = soundRestored.Members[:1]
 	cfg.Members = cfg.Members[:1]
-	_, err := Restore(soundBackup, Restoration{Incarnation: 1}, soundRestored, nil)
+	_, err := Restore(soundBackup, Restoration{Incarnation: 1, Replace: true}, soundRestored, nil)
 	must(t, err)
 	givenUp := startReplica(t, soundRestored)
 	await(ctx, t, "what it knows to be saved", func() bool {
@@ -164,7 +163,7 @@ func TestWhatWasHeardInAnotherCellHaltsNothing(t *testing.T) {
 	})
 	must(t, givenUp.Close())
 
-	_, err = Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+	_, err = Restore(backup, Restoration{Incarnation: 1, Replace: true}, cfg, nil)
 	must(t, err)
 	for _, name := range []string{"FORMER", "HEARD"} {
 		must(t, os.Rename(filepath.Join(soundRestored.Dir, name), filepath.Join(cfg.Dir, name)))
@@ -181,7 +180,7 @@ func TestEmptyListOfFormerAddressesEndsTheCalls(t *testing.T) {
 	old, backup := stoppedCell(ctx, t)
 	configs := foundersOf(t, "restored")
 	for _, cfg := range configs {
-		_, err := Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+		_, err := Restore(backup, Restoration{Incarnation: 1, Replace: true}, cfg, nil)
 		must(t, err)
 	}
 	for i, r := range startAll(ctx, t, configs) {
@@ -198,7 +197,7 @@ func restoredAsByThePreviousRelease(ctx context.Context, t *testing.T) (old *tes
 	old, backup := stoppedCell(ctx, t)
 	configs := foundersOf(t, "restored")
 	for _, cfg := range configs {
-		_, err := Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+		_, err := Restore(backup, Restoration{Incarnation: 1, Replace: true}, cfg, nil)
 		must(t, errors.Join(err, os.Remove(filepath.Join(cfg.Dir, "FORMER"))))
 	}
 	restored = startAll(ctx, t, configs)[0]
@@ -214,19 +213,12 @@ func TestRestorationOfThePreviousReleaseGetsNoFileThatItWouldNotKnow(t *testing.
 	}
 }
 
-func TestKnownIssueOldCellServesBesideARestorationOfThePreviousRelease(t *testing.T) {
+func TestCallersPassOverAnOldCellWhoseAddressesWereNotRecorded(t *testing.T) {
 	t.Parallel()
 	ctx := withLongTimeout(t)
 	old, restored, _ := restoredAsByThePreviousRelease(ctx, t)
 	must(t, old.Restart(0))
-	wantServing(ctx, t, restored.Addr())
-	knownbug.Expect(t, func() error {
-		for old.Replicas[0].Ready() != nil {
-			if !clock.Sleep(ctx, 10*time.Millisecond) {
-				return nil
-			}
-		}
-		wantServing(ctx, t, old.Addrs())
-		return errors.New("both cells took a write")
-	})
+	status, err := bastion.FetchStatus(ctx, old.Addrs())
+	must(t, err)
+	wantOnlyTheRestorationUsed(ctx, t, status.CellID, old.Addrs(), restored.Addr())
 }

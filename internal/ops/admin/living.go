@@ -26,9 +26,9 @@ const livingTimeout = 3 * time.Second
 // A Restoration says how a backup is to become a new cell.
 type Restoration struct {
 	Incarnation uint64
-	// AsCopy makes a cell that does not replace the backup's. That may go on serving, and its id does not lead to the copy.
-	// It is off because two cells would then grant the same locks. Turn it on for a rehearsal. See journal/numbers.md.
-	AsCopy bool
+	// Replace makes a cell that takes the place of the backup's: the old id leads to it, and it halts the old cell where they meet.
+	// Otherwise it is a copy, as for a rehearsal, and leaves that cell alone. See journal/replace-or-copy.md.
+	Replace bool
 	// Credentials, which may be nil, are for asking whether the backup's members still run.
 	Credentials *trust.Credentials
 	// CellAddrs, which may be empty, is where callers find the cell. Its members may all have moved since the backup.
@@ -52,7 +52,7 @@ func hasMemberAt(cell replica.Config, addr string) bool {
 // at one of its members' addresses, or has a master at one of how.CellAddrs.
 func checkStopped(backup Summary, newCell replica.Config, how Restoration) error {
 	const advice = "Stop the old cell for good first, or each lock could have a holder in both cells. " +
-		"For a rehearsal that no real caller will use, give --as-copy"
+		"For a rehearsal that no real caller will use, give --as-copy in place of --replace"
 	members := backup.members()
 	failures := make([]error, len(members)+len(how.CellAddrs))
 	var asking sync.WaitGroup

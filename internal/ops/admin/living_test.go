@@ -28,12 +28,12 @@ func TestRestoreIsRefusedWhileTheOldCellAnswers(t *testing.T) {
 		}
 		return err
 	}
-	if err := restore(Restoration{Incarnation: 1}); err == nil || !strings.Contains(err.Error(), "is still running") {
+	if err := restore(Restoration{Incarnation: 1, Replace: true}); err == nil || !strings.Contains(err.Error(), "is still running") {
 		t.Errorf("beside the old cell: %v", err)
 	}
-	must(t, restore(Restoration{Incarnation: 1, AsCopy: true}))
-	must(t, cell.Replicas[0].Close())
 	must(t, restore(Restoration{Incarnation: 1}))
+	must(t, cell.Replicas[0].Close())
+	must(t, restore(Restoration{Incarnation: 1, Replace: true}))
 }
 
 // listenOnce returns the address of a server that hears one hello, and then does as it is told.
@@ -99,14 +99,14 @@ func TestRestoreFoundsNoTwinOfACellThatServes(t *testing.T) {
 	must(t, cell.Replicas[0].Close())
 	cell.Configs[0].Cell = "restored"
 	cell.Configs[0].Dir = filepath.Join(filepath.Dir(backup), "data")
-	_, err = Restore(backup, Restoration{Incarnation: 1}, cell.Configs[0], nil)
+	_, err = Restore(backup, Restoration{Incarnation: 1, Replace: true}, cell.Configs[0], nil)
 	must(t, err)
 	must(t, cell.Restart(0))
 	_, err = cell.AwaitHealthy()
 	must(t, err)
 
 	twin := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}}, Dir: filepath.Join(t.TempDir(), "data")}
-	if _, err := Restore(backup, Restoration{Incarnation: 1}, twin, nil); err == nil || !strings.Contains(err.Error(), "Stop the old cell") {
+	if _, err := Restore(backup, Restoration{Incarnation: 1, Replace: true}, twin, nil); err == nil || !strings.Contains(err.Error(), "Stop the old cell") {
 		t.Fatalf("with the same name and other members, it got %v", err)
 	}
 }

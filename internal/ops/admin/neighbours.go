@@ -12,9 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
@@ -47,20 +45,19 @@ func neighbours(cfg replica.Config, backupsCell string, opts storage.Options) (m
 	return cells, nil
 }
 
-// checkNeighbours returns what they hold, and fails if one is an earlier restore whose incarnation is not below the given one.
+// checkNeighbours fails if one is an earlier restore whose incarnation is not below the given one.
 // It passes over a directory that is damaged or in use.
-func checkNeighbours(cells map[string]string, incarnation uint64, opts storage.Options) (stored []storedCell, err error) {
+func checkNeighbours(cells map[string]string, incarnation uint64, opts storage.Options) error {
 	for _, dir := range slices.Sorted(maps.Keys(cells)) {
-		cell, err := readStoredCell(dir, opts)
+		stored, err := readIncarnation(dir, opts)
 		if storage.IsShortage(err) {
-			return nil, fmt.Errorf("cannot see which incarnation %s has: %w", dir, err)
+			return fmt.Errorf("cannot see which incarnation %s has: %w", dir, err)
 		}
-		if cell.incarnation >= incarnation {
-			return nil, fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, cells[dir], cell.incarnation)
+		if stored >= incarnation {
+			return fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, cells[dir], stored)
 		}
-		stored = append(stored, cell)
 	}
-	return stored, nil
+	return nil
 }
 
 // formerAddrs returns where the backup's members were, and those of the cells
@@ -83,26 +80,14 @@ func formerAddrs(backup Summary, neighbours map[string]string, opts storage.Opti
 // stem returns what the names prod, prod2 and prod.3 have in common.
 func stem(cell string) string { return strings.TrimRight(cell, ".-_0123456789") }
 
-// A storedCell is what a stopped replica's directory says of its cell.
-type storedCell struct {
-	id          uint64 // zero if its founders never met
-	incarnation uint64
-	position    *pb.PeerPosition // not nil if there is an id
-}
-
-// readStoredCell leaves zero whatever cannot be read. It fails only if the directory cannot be opened.
-func readStoredCell(dir string, opts storage.Options) (cell storedCell, err error) {
+// readIncarnation returns zero for a store that cannot be read. It fails only if the directory cannot be opened.
+func readIncarnation(dir string, opts storage.Options) (uint64, error) {
 	source, err := storage.OpenSalvage(dir, opts)
 	if err != nil {
-		return cell, err
+		return 0, err
 	}
 	defer source.Close()
 	st, enough := state.New(), errors.New("the first record has the revision")
 	_ = source.Store.Scan(func(key, value []byte) error { return errors.Join(st.Restore(key, value), enough) })
-	cell.incarnation = state.Incarnation(st.Revision())
-	cell.position = &pb.PeerPosition{}
-	if at, err := consensus.ParsePosition(source.Store.Data); err == nil && cell.position.UnmarshalVT(source.Store.Data) == nil {
-		cell.id = at.Cell()
-	}
-	return cell, nil
+	return state.Incarnation(st.Revision()), nil
 }

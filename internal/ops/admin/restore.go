@@ -55,27 +55,14 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	if err != nil {
 		return summary, err
 	}
-	stored, err := checkNeighbours(earlier, how.Incarnation, storage.Options{})
-	if err != nil {
+	if err := checkNeighbours(earlier, how.Incarnation, storage.Options{}); err != nil {
 		return summary, err
 	}
-	if !how.AsCopy {
+	if how.Replace {
 		if err := checkStopped(summary, cfg, how); err != nil { // mutant:R1-stopped
 			return summary, err
 		}
-		lineage := summary.Lineage()
-		if cells := withoutAncestors(stored, summary, st.Version()); len(cells) > 0 {
-			ids, err := restoredFrom(io.NewSectionReader(f, 0, size), cells)
-			if err != nil {
-				return summary, err
-			}
-			lineage = append(lineage, ids...)
-			// The state is loaded again, so that two are never held at once.
-			if _, st, err = loadAs(io.NewSectionReader(f, 0, size), how.Incarnation); err != nil {
-				return summary, err
-			}
-		}
-		cfg.Ancestors = address.WithIncarnation(lineage, how.Incarnation)
+		cfg.Ancestors = address.WithIncarnation(summary.Lineage(), how.Incarnation)
 		if cfg.FormerAddrs, err = formerAddrs(summary, earlier, storage.Options{}); err != nil {
 			return summary, err
 		}

@@ -38,7 +38,7 @@ func startRestored(ctx context.Context, t *testing.T, backup string) (*bastion.C
 	}
 	summary, err := Verify(backup, nil)
 	must(t, err)
-	_, err = Restore(backup, Restoration{Incarnation: summary.Incarnation + 1, AsCopy: true}, cfg, nil)
+	_, err = Restore(backup, Restoration{Incarnation: summary.Incarnation + 1}, cfg, nil)
 	must(t, err)
 	r, err := replica.Start(cfg)
 	must(t, err)
@@ -118,7 +118,7 @@ func TestRestoredDirectoryStatesItsBackupsVersion(t *testing.T) {
 	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, backup)
 	must(t, errors.Join(err, c.Close(), cell.Close()))
 	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: "127.0.0.1:1"}}, Dir: t.TempDir()}
-	_, err = Restore(backup, Restoration{Incarnation: 1}, cfg, nil)
+	_, err = Restore(backup, Restoration{Incarnation: 1, Replace: true}, cfg, nil)
 	must(t, err)
 
 	version.Cell = shipped
@@ -139,7 +139,7 @@ func TestCellThatIsRestoredWithAPlanShutsOutReleasesThatKnowOfNone(t *testing.T)
 		Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}},
 		Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), RequireProof: true,
 	}
-	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9, AsCopy: true}, cfg, nil)
+	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9}, cfg, nil)
 	must(t, err)
 	r, err := replica.Start(cfg)
 	must(t, err)
@@ -173,7 +173,7 @@ func TestRestoreRefusesAnIncarnationThatANeighbourHasReached(t *testing.T) {
 	parent := t.TempDir()
 	restore := func(cell, name string, incarnation uint64) (string, error) {
 		cfg := replica.Config{Cell: cell, Name: name, Members: []replica.Member{{Name: name, Addr: "127.0.0.1:1"}}, Dir: filepath.Join(parent, cell+name)}
-		_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: incarnation, AsCopy: true}, cfg, nil)
+		_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: incarnation}, cfg, nil)
 		return cfg.Dir, err
 	}
 	for _, step := range []struct {

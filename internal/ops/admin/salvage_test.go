@@ -335,7 +335,7 @@ func TestSalvageOfARestoreThatNeverFormedKeepsItsAncestors(t *testing.T) {
 	ports := testcell.PortsFor(t)
 	cfg := replica.Config{Cell: "restored", Name: "a", Dir: t.TempDir(), Ancestors: []uint64{7, 8}}
 	cfg.Members = []replica.Member{{Name: "a", Addr: ports.Addr(0)}, {Name: "b", Addr: ports.Addr(1)}, {Name: "c", Addr: ports.Addr(2)}}
-	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9, AsCopy: true}, cfg, nil)
+	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), Restoration{Incarnation: 9}, cfg, nil)
 	must(t, err)
 	salvaged, err := Salvage(withLongTimeout(t), cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
 	must(t, err)

@@ -54,7 +54,7 @@ func restoreAsEarlierReleasesDid(t *testing.T, cell *testcell.Cell, backup strin
 		cfg.Cell += ".1"
 		cfg.Dir += ".1"
 		cfg.Ancestors = summary.Lineage()
-		_, err := Restore(backup, Restoration{Incarnation: 1, AsCopy: true}, *cfg, nil)
+		_, err := Restore(backup, Restoration{Incarnation: 1}, *cfg, nil)
 		must(t, err)
 		must(t, cell.Restart(i))
 	}
@@ -72,12 +72,12 @@ func addressOfOld(cell *testcell.Cell) string {
 
 func TestOldCellHaltsWhenItMeetsItsSuccessor(t *testing.T) {
 	t.Parallel()
-	wantOldCellHalted(t, Restoration{Incarnation: 1})
+	wantOldCellHalted(t, Restoration{Incarnation: 1, Replace: true})
 }
 
 func TestOldCellThatAnEarlierReleaseRestoredHaltsToo(t *testing.T) {
 	t.Parallel()
-	wantOldCellHalted(t, Restoration{Incarnation: 2})
+	wantOldCellHalted(t, Restoration{Incarnation: 2, Replace: true})
 }
 
 func wantOldCellHalted(t *testing.T, how Restoration) {
@@ -111,7 +111,7 @@ func TestOldCellServesBesideARestoreThatHasNotTakenItsPlace(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx := withLongTimeout(t)
-			cell := returnBesideRestored(ctx, t, Restoration{Incarnation: 1, AsCopy: test.asCopy}, test.absent...)
+			cell := returnBesideRestored(ctx, t, Restoration{Incarnation: 1, Replace: !test.asCopy}, test.absent...)
 			client, err := bastion.Dial(ctx, addressOfOld(cell))
 			must(t, err)
 			defer client.Close()

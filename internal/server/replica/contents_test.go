@@ -83,7 +83,7 @@ func TestRestoreKeepsTheContentsOfTheFilesThatSurvive(t *testing.T) {
 	must(t, err)
 
 	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}}, Dir: t.TempDir(), Logger: cell.Configs[0].Logger}
-	_, err = admin.Restore(backup, admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+	_, err = admin.Restore(backup, admin.Restoration{Incarnation: 1}, cfg, nil)
 	must(t, err)
 	restored, err := replica.Start(cfg)
 	must(t, err)

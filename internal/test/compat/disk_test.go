@@ -104,7 +104,7 @@ func TestRecordedBackupsRestore(t *testing.T) {
 		want := version.Cell.Newest
 		want = max(want, version.Floor)
 		cfg := singleReplica(t, "restored")
-		_, err := admin.Restore(file, admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+		_, err := admin.Restore(file, admin.Restoration{Incarnation: 1}, cfg, nil)
 		check(t, err)
 		wantFiles(t, cfg)
 		whileServing(t, cfg, func(ctx context.Context, _ *bastion.Client) {

@@ -155,7 +155,7 @@ func whileServingSalvaged(t *testing.T, dir string, f func(ctx context.Context, 
 		t.Errorf("it was not read whole: %+v", salvaged)
 	}
 	cfg := singleReplica(t, "restored")
-	_, err = admin.Restore(file, admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+	_, err = admin.Restore(file, admin.Restoration{Incarnation: 1}, cfg, nil)
 	check(t, err)
 	whileServing(t, cfg, func(ctx context.Context, c *bastion.Client) { f(ctx, c, cfg.ListenAddr()) })
 }
@@ -180,7 +180,7 @@ func TestLogOfTheEarlyProgramIsAppliedByItsOwnRules(t *testing.T) {
 func TestBackupOfAnOldReleaseRestoresWhole(t *testing.T) {
 	for _, release := range append(releases, earlyProgram) {
 		cfg := singleReplica(t, "restored")
-		_, err := admin.Restore(filepath.Join("testdata", "released", release+".backup"), admin.Restoration{Incarnation: 1, AsCopy: true}, cfg, nil)
+		_, err := admin.Restore(filepath.Join("testdata", "released", release+".backup"), admin.Restoration{Incarnation: 1}, cfg, nil)
 		check(t, err)
 		whileServing(t, cfg, func(ctx context.Context, c *bastion.Client) { wantReleasedFiles(ctx, t, c, cfg.ListenAddr()) })
 	}

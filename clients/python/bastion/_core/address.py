@@ -37,6 +37,18 @@ def _succeeds(ancestors: list[int], cell_id: int) -> bool:
     return given <= own < 1 << 15
 
 
+def lasting_id(welcome: messages.Welcome) -> int:
+    """Return the id by which callers should know a server's cell."""
+    ancestors = welcome.ancestors
+    return ancestors[-1] if ancestors and 0 < (ancestors[-1] - ancestors[0]) % (1 << 64) < 1 << 15 else welcome.cell_id
+
+
+def supersedes(later: messages.Welcome, earlier: messages.Welcome) -> bool:
+    """Report whether one server's cell has taken the place of another's, by a restore."""
+    is_restored = lasting_id(earlier) != earlier.cell_id
+    return earlier.cell_id in later.ancestors or (is_restored and _succeeds(later.ancestors, lasting_id(earlier) + 1))
+
+
 def parse_cell(cell: str | Iterable[str]) -> Cell:
     """Read [NAME@|ID@]HOST:PORT,HOST:PORT, or a list of the parts between its commas."""
     try:

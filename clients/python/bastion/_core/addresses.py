@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterable
 
 from . import messages
-from .address import parse_cell, parse_zone
+from .address import parse_cell, parse_zone, supersedes
 from .census import Census
 from .dial_params import MAX_REPLICAS
 from .protocol import VERSION
@@ -41,6 +41,7 @@ class AddressBook:
         self._cell = ""  # the name of the cell that opened its first session; it will talk to no other
         self._session_cell_id = 0  # likewise
         self._last_cell_id = 0  # in the latest Welcome that had one
+        self._lineage = messages.Welcome()  # that cell's id and ancestors
         self.seen = 0  # the highest revision that its sessions have seen of their cell
 
     def copy(self) -> "AddressBook":
@@ -75,14 +76,15 @@ class AddressBook:
         return bool(welcome.cell_id and (other_name or other_id))
 
     def is_restoration(self, welcome: messages.Welcome) -> bool:
-        """Report whether a cell is named as the runbook names a later restoration of ours: "prod.2" follows "prod" and "prod.1"."""
-        (base, number), (old_base, old_number) = _split_cell_name(welcome.cell), _split_cell_name(self._cell)
-        return welcome.cell_id != 0 and base == old_base and number > old_number
+        """Report whether a server's cell has taken the place of ours. A copy has not, whatever its name."""
+        return self.has_cell() and supersedes(welcome, self._lineage)
 
     # What it learns.
 
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
         """Take what a server of the right cell has said."""
+        if welcome.cell_id != self._last_cell_id or welcome.ancestors:  # a replica on a new disk knows of none
+            self._lineage = messages.Welcome(cell_id=welcome.cell_id, ancestors=welcome.ancestors)
         self._last_cell_id = welcome.cell_id
         self.learn_replicas(welcome.replicas)
         if self.placement is Placement.SPREAD:
@@ -98,8 +100,3 @@ class AddressBook:
     def addresses(self) -> list[str]:
         """Return all that may be dialled."""
         return self.cell.addresses + ([] if self.placement is Placement.PINNED else [*self.proxies, *self.replicas])
-
-
-def _split_cell_name(cell: str) -> tuple[str, int]:
-    base, dot, number = cell.rpartition(".")
-    return (base, int(number)) if dot and number.isascii() and number.isdigit() and len(number) < 20 else (cell, 0)

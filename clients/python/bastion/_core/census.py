@@ -1,6 +1,7 @@
 """Decides which cell a new client's addresses mean (P13). The rules are those of internal/core/dial in Go, and both are tested against one table.
 
-- With an id, it takes the first server of that cell.
+- It never takes a cell whose restoration has answered, and first hears out the addresses that a cell cannot speak for.
+- With an id, it takes a server of that cell.
 - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
   a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
   that has been started to join it. Silence alone counts for nobody.
@@ -11,7 +12,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from . import messages
-from .address import Cell, canonical, has_name
+from .address import Cell, canonical, has_name, lasting_id, supersedes
 
 MAX_TARGETS = 9  # the most greetings in a round, so that a name with hundreds of proxies costs a new fleet no storm
 
@@ -21,6 +22,7 @@ class _Known:
     """What a cell's servers have said of it."""
 
     welcome: messages.Welcome  # the latest from a server with a master, or else the latest
+    lineage: messages.Welcome  # one with the most ancestors, since a replica on a new disk knows of none
     leads: set[str] = field(default_factory=set)  # every member that any has listed
     former: set[str] = field(default_factory=set)  # every proxy that any has known
 
@@ -49,6 +51,7 @@ class Census:
         self._resolved: dict[str, list[str]] = {}  # the servers of each name; none if they will never be known
         self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
         self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
+        self._dark: set[str] = set()  # those that have taken no connection, likewise
         self._unjoined: dict[str, messages.Welcome] = {}  # by server, its latest answer as a replica that has joined no cell
         self._cells: dict[int, _Known] = {}
         self._rounds = 0
@@ -73,7 +76,10 @@ class Census:
             self._answers[servers[0]] = welcome.cell_id
         if welcome.cell_id not in self._cells:
             self._tried.clear()  # the outage in which they were silent may have just ended
-        known = self._cells.setdefault(welcome.cell_id, _Known(welcome))
+            self._dark.clear()
+        known = self._cells.setdefault(welcome.cell_id, _Known(welcome, welcome))
+        if len(welcome.ancestors) > len(known.lineage.ancestors):
+            known.lineage = welcome
         if not welcome.no_master or not known.has_master():
             known.welcome = welcome
         known.leads.update(member.addr for member in welcome.replicas)
@@ -82,6 +88,10 @@ class Census:
     def end_round(self, targets: list[str]) -> None:
         """Note that a round's targets have had their time. Their answers still count if they come later."""
         self._tried.update(targets)
+
+    def dark(self, server: str) -> None:
+        """Note that a server has taken no connection within DARK_AFTER. That is time enough for one that the cell has lost too."""
+        self._dark.add(server)
 
     # What it needs.
 
@@ -97,6 +107,8 @@ class Census:
         """
         leads = [] if self._pinned else [address for cell_id in self._candidates() for address in sorted(self._cells[cell_id].leads)]
         due = self._unheard() or self._servers_at(self._given + leads)
+        for cell_id in filter(self._is_chosen, self._candidates()):
+            due = self._awaited(cell_id) or due  # nothing else is needed
         first = self._offset % len(due)
         targets = sorted(due[first:] + due[:first], key=lambda server: self._asked_in.get(server, 0))[:most]
         self._rounds += 1
@@ -110,11 +122,16 @@ class Census:
         return [server for cell_id in self._candidates() if self.means(cell_id) for server in self._servers_of(cell_id)]
 
     def means(self, cell_id: int) -> bool:
+        return self._is_chosen(cell_id) and not self._awaited(cell_id)
+
+    def _is_chosen(self, cell_id: int) -> bool:
+        """Report whether a cell is meant, unless a restoration of it has yet to answer."""
         candidates = self._candidates()
-        if cell_id not in candidates:
+        if cell_id not in candidates or self._may_be_given_up(cell_id):
             return False
         if self._cell.has_id_of(self._cells[cell_id].welcome):
-            return not self._cells[cell_id].welcome.no_master or self._has_found_no_master()
+            is_alone = len(candidates) == 1  # two restores may have been given one incarnation
+            return is_alone and (self._cells[cell_id].has_master() or self._has_found_no_master())
         if self._accounts_for_all(cell_id) and self._hears_most(cell_id):
             return True
         if self._is_named and len(candidates) == 1 and not self._unheard():
@@ -122,6 +139,41 @@ class Census:
         if any(has_name(server) and server not in self._resolved for server in self._unheard()):
             return False  # it is not known how many servers there are
         return self._is_majority(self._owned_by(cell_id))
+
+    def _awaited(self, cell_id: int) -> list[str]:
+        """Return the given servers that must have their time before a cell is taken: those that it does not hear, up to MAX_TARGETS in all."""
+        known = self._cells[cell_id]
+        heard, listed = set(self._servers_at(known.live_proxies())), set(self._servers_at(known.listed()))
+        excused: set[str] = set()
+        if known.has_master():
+            heard |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
+            excused = listed & self._dark
+        awaited = sorted((server for server in self._unheard() if server not in heard and server not in excused), key=listed.__contains__)
+        asked = len(set(self._servers_at(self._given)) - heard) - len(awaited)
+        return awaited[: max(MAX_TARGETS - asked, 0)]
+
+    def _replaces(self, later: int, earlier: int) -> bool:
+        return later != earlier and supersedes(self._cells[later].lineage, self._cells[earlier].lineage)
+
+    def _successor_of(self, cell_id: int) -> int:
+        """Return a cell that has answered and replaces this one, or zero."""
+        return next((other for other in sorted(self._cells) if self._replaces(other, cell_id)), 0)
+
+    def _may_be_given_up(self, cell_id: int) -> bool:
+        """Report whether a restoration has no master, while a cell that it replaces has one. Only an operator knows which is to stay."""
+        serving = (old for old in self._answering() if self._cells[old].has_master())
+        return not self._cells[cell_id].has_master() and any(self._replaces(cell_id, old) for old in serving)
+
+    def _doubt_of_restore(self) -> str:
+        """Say what to do if the addresses lead to a cell that has been replaced."""
+        for old in self._answering():
+            if new := self._successor_of(old):
+                later = self._cells[new].lineage
+                fact = f'cell "{self._cells[old].welcome.cell}" (id {old:016x}) has been restored as "{later.cell}"'
+                if self._may_be_given_up(new):
+                    return f"{fact}, which has no master: stop the old cell for good, or else the new one if that restore was given up"
+                return f"{fact}: stop the old cell for good, and give the address {lasting_id(later):016x}@{','.join(self._cell.addresses)}"
+        return ""
 
     def _has_found_no_master(self) -> bool:
         """Tell whether a round has found no master. Until then, a cell with none may have been restored at the other addresses."""
@@ -139,11 +191,15 @@ class Census:
             facts.append(f'cell "{welcome.cell}" (id {cell_id:016x}) answers at {_list_a_few(self._servers_of(cell_id))}{master}')
         if silent := self._servers_of(0):
             facts.append(f"no cell answers at {_list_a_few(silent)}")
+        if advice := self._doubt_of_restore():
+            return f"{advice}; {'; '.join(facts)}"
         choices = " or ".join(f"{cell_id:016x}@{','.join(self._cell.addresses)}" for cell_id in self._candidates())
         if not choices:
             return f'no server of cell "{self._cell.identity}" has answered: {"; ".join(facts)}; check the name and the addresses'
         advice = f"correct them, or name the cell, as in {choices}"
-        return f"cannot tell which cell is meant, since none has most of the addresses: {'; '.join(facts)}; {advice}"
+        is_id = self._cell.has_id_of(self._cells[self._candidates()[0]].welcome)
+        why = "that id leads to several, or some addresses have yet to answer" if is_id else "none has most of the addresses"
+        return f"cannot tell which cell is meant, since {why}: {'; '.join(facts)}; {advice}"
 
     def _accounts_for_all(self, cell_id: int) -> bool:
         """Report whether a cell has answered at, or lists, every given server. That spares an ordinary start a second greeting."""
@@ -171,11 +227,12 @@ class Census:
         for rival in self._candidates():
             if rival != cell_id and self._cells[rival].has_master():
                 claimed.difference_update(self._servers_at(self._cells[rival].listed()))
-        return (claimed - self._answers.keys()).union(self._servers_of(cell_id))
+        inherited = [self._servers_of(old) for old in self._answering() if self._replaces(cell_id, old)]
+        return (claimed - self._answers.keys()).union(self._servers_of(cell_id), *inherited)
 
     def _is_newcomer_to(self, known: _Known, unjoined: messages.Welcome) -> bool:
         """Report whether a replica was started with a cell's name and every one of its members."""
-        members, awaited = set(self._servers_at(known.members())), self._servers_at(_Known(unjoined).members())
+        members, awaited = set(self._servers_at(known.members())), self._servers_at([member.addr for member in unjoined.replicas])
         return unjoined.cell == known.welcome.cell and bool(members) and members.issubset(awaited)
 
     def _share_of(self, owned: set[str]) -> tuple[int, int, int]:
@@ -207,7 +264,8 @@ class Census:
         return sorted({self._answers[server] for server in self._servers_at(self._given) if server in self._answers})
 
     def _candidates(self) -> list[int]:
-        return [cell_id for cell_id in self._answering() if self._cell.matches(self._cells[cell_id].welcome)]
+        matching = (cell_id for cell_id in self._answering() if self._cell.matches(self._cells[cell_id].welcome))
+        return [cell_id for cell_id in matching if not self._successor_of(cell_id)]
 
 
 def _list_a_few(servers: list[str]) -> str:

@@ -2,7 +2,7 @@
 
 from . import messages
 from .census import MAX_TARGETS, Census
-from .dial_params import LONGEST_WAIT, MIN_PAUSE, TURN
+from .dial_params import DARK_AFTER, LONGEST_WAIT, MIN_PAUSE, TURN
 from .pace import Attempt, Effort, Stage
 
 
@@ -12,6 +12,7 @@ class Vote:
         self._effort = effort
         self._rounds = 0
         self._targets: list[str] = []  # of the round that is under way, if any
+        self._dark_at = now
         self._ends_at = now
         self._next_at = now + 2 * MIN_PAUSE  # look-ups have a head start, since they may spare all greetings
         self._has_master = False  # some cell that may be meant has one; until then no session could be opened anyway
@@ -37,6 +38,10 @@ class Vote:
     def advance(self, now: int) -> bool:
         """Do what is due, and report whether the cell is known."""
         e = self._effort
+        if self._targets and e.is_due(now, self._dark_at):
+            for server in self._targets:
+                if not e.in_stage(Stage.QUEUED, server) and not e.in_stage(Stage.GREETING, server):
+                    self._census.dark(server)
         is_awaited = any(a.stage is not Stage.HELD and a.server in self._targets for a in e.attempts)
         if self._targets and (not is_awaited or e.is_due(now, self._ends_at)):
             self._census.end_round(self._targets)
@@ -53,9 +58,10 @@ class Vote:
         e = self._effort
         self._rounds += 1
         self._targets = self._census.begin_round(MAX_TARGETS if self._has_master else min((self._rounds + 1) // 2, MAX_TARGETS))
+        self._dark_at = now + DARK_AFTER
         self._ends_at = now + TURN
         self._next_at = now + e.pause(self._rounds + 1, TURN)
-        e.is_due(now, self._ends_at)
+        e.is_due(now, self._dark_at)
         for server in self._targets:
             if queued := e.in_stage(Stage.QUEUED, server):
                 e.greet(now, queued[0])
