@@ -95,6 +95,7 @@ func (l *ledger) take(i int, at time.Duration) {
 		o.inherited, o.graceUntil = l.masterTerms[i-1].inherited, min(o.graceUntil, l.masterTerms[i-1].graceUntil)
 	} else if o.leases.Session != 0 {
 		l.reach(Failover)
+		l.zkFailedOver(at)
 	}
 }
 
@@ -102,7 +103,7 @@ func (l *ledger) take(i int, at time.Duration) {
 func (l *ledger) observeDownlink(by *replica, d *pb.Downlink) {
 	grant := func(token uint64, stamp int64, leases *pb.Leases) {
 		by.granted = leases
-		l.zkGranted(token, time.Duration(leases.GetSession()))
+		l.zkGranted(token, stamp)
 		if own := l.ownLeases[token]; own != 0 {
 			if leases.Session != int64(own) || leases.Cache > leases.Session {
 				l.fail("own lease", "%s grants %v to a session whose lease is %v", by.name, leases, own)
@@ -134,7 +135,7 @@ func (l *ledger) observeDownlink(by *replica, d *pb.Downlink) {
 // open notes when a new session began, and the lease that it has chosen, if any.
 func (l *ledger) open(token uint64, lease time.Duration) {
 	l.openedAt[token] = l.now
-	l.zkGranted(token, lease)
+	l.zkOpened(token, lease)
 	if lease == 0 {
 		return
 	}

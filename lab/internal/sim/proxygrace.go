@@ -43,6 +43,7 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 	}
 	at := r.reading.at
 	l.opens.observe(at, proxy, up)
+	l.zkHeard(at, up.KeepAlives)
 	for _, token := range up.KeepAlives.GetSessions() {
 		h := &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: l.graceOf(token, time.Duration(l.state.Leases().GetGrace()))}
 		l.replaceContact(token, h)

@@ -9,11 +9,15 @@ func (f *processFaults) stopClock() {
 	}
 	f.count("clock stops")
 	d, stoppedAt := f.world.outage(), r.clockAt(f.now)
+	terms := len(f.world.ledger.masterTerms)
 	r.later(d, func() { // just before it wakes
 		// Something on the machine may have woken sooner, and no clock goes back.
 		missed := r.clockAt(f.now).Sub(max(stoppedAt, r.machine.read))
 		r.origin = r.origin.Add(-missed)
 		r.alarmAt = 0
+		if f.world.master() == r && len(f.world.ledger.masterTerms) == terms {
+			f.world.ledger.zkLeasesStoodStill(onFastestClock(missed))
+		}
 		if f.world.master() != r && r.status.Epoch != 0 {
 			f.reach(WokeWithOldClock)
 		}

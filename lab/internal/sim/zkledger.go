@@ -56,13 +56,16 @@ type zkWrite struct {
 type zkSession struct {
 	believedUntil, keptUntil, expiredAt time.Duration
 
+	lease   time.Duration
+	heardAt map[int64]time.Duration // by stamp, when the latest master took each KeepAlive that it has yet to answer
+
 	attachment uint64 // of its last attach in the log
 	staysOpen  bool   // its client has sent no close since it was last accepted
 }
 
 func (z *zkLedger) session(id uint64) *zkSession {
 	if z.sessions[id] == nil {
-		z.sessions[id] = &zkSession{}
+		z.sessions[id] = &zkSession{heardAt: map[int64]time.Duration{}}
 	}
 	return z.sessions[id]
 }
@@ -196,6 +199,9 @@ func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
 		l.reach(Expired)
 		l.zk.session(id).expiredAt = l.now
 		l.checkBelief(id)
+		if until := l.zk.session(id).keptUntil; l.now+rounding < until {
+			l.fail("P6", "session %d has expired, but has a lease until %v", id, until)
+		}
 	}
 	if len(l.zk.moments) == 0 {
 		return
@@ -213,10 +219,51 @@ func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
 	}
 }
 
-// zkGranted notes a lease that a session has just been given.
-func (l *ledger) zkGranted(token uint64, lease time.Duration) {
+// zkOpened notes a session's first lease.
+func (l *ledger) zkOpened(token uint64, lease time.Duration) {
 	s := l.zk.session(l.model.sessions[token])
-	s.keptUntil = max(s.keptUntil, l.now+onFastestClock(lease))
+	s.lease = lease
+	s.keptUntil = l.now + onFastestClock(lease)
+}
+
+// zkHeard takes the KeepAlives that have come to the latest master.
+func (l *ledger) zkHeard(at time.Duration, all *pb.KeepAlives) {
+	if l.settings.zkClients == 0 {
+		return
+	}
+	for i, token := range all.GetSessions() {
+		l.zk.session(l.model.sessions[token]).heardAt[all.Stamps[i]] = at
+	}
+}
+
+// zkGranted takes a renewal. Its lease runs from when the master took the KeepAlive, however long the answer was then held.
+func (l *ledger) zkGranted(token uint64, stamp int64) {
+	s := l.zk.session(l.model.sessions[token])
+	if at, ok := s.heardAt[stamp]; ok {
+		s.keptUntil = max(s.keptUntil, at+onFastestClock(s.lease))
+		delete(s.heardAt, stamp)
+	}
+}
+
+// zkFailedOver gives each session the whole lease that a new master owes it (F2).
+func (l *ledger) zkFailedOver(at time.Duration) {
+	for _, s := range l.zk.sessions {
+		if s.expiredAt == 0 {
+			s.keptUntil = max(s.keptUntil, at+onFastestClock(s.lease))
+		}
+	}
+}
+
+// zkLeasesStoodStill takes a stop of the master's clock that has just ended, with no new term begun. Every lease runs by that clock.
+func (l *ledger) zkLeasesStoodStill(d time.Duration) {
+	for _, s := range l.zk.sessions {
+		if s.keptUntil > l.now-d {
+			s.keptUntil += d
+		}
+		for stamp := range s.heardAt {
+			s.heardAt[stamp] += d
+		}
+	}
 }
 
 func (l *ledger) checkBelief(id uint64) {
