@@ -33,7 +33,7 @@ func Start(t *testing.T) (addr string) {
 	check(l.Close())
 	at, dir := l.Addr().(*net.TCPAddr), t.TempDir()
 	config := filepath.Join(dir, "zoo.cfg")
-	check(os.WriteFile(config, fmt.Appendf(nil, "dataDir=%s\nclientPortAddress=%s\nclientPort=%d\nmaxClientCnxns=0\nadmin.enableServer=false\nforceSync=no\nextendedTypesEnabled=true\n", dir, at.IP, at.Port), 0o600))
+	check(os.WriteFile(config, fmt.Appendf(nil, "dataDir=%s\nclientPortAddress=%s\nclientPort=%d\nmaxClientCnxns=0\nminSessionTimeout=4000\nadmin.enableServer=false\nforceSync=no\nextendedTypesEnabled=true\n", dir, at.IP, at.Port), 0o600))
 	cmd := exec.CommandContext(t.Context(), "java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData",
 		"-Dznode.container.checkIntervalMs=86400000", "-cp", jar, "org.apache.zookeeper.server.ZooKeeperServerMain", config)
 	cmd.Stderr = t.Output()

@@ -25,7 +25,7 @@ type Connect struct {
 func ReadConnect(packet []byte) (Connect, error) {
 	r := reader{rest: packet}
 	version := r.int32()
-	c := Connect{Seen: r.uint64(), Timeout: time.Duration(r.int32()) * time.Millisecond, Session: r.uint64(), Password: r.bytes()}
+	c := Connect{Seen: r.zxid(), Timeout: time.Duration(r.int32()) * time.Millisecond, Session: r.uint64(), Password: r.bytes()}
 	c.HasReadOnly = len(r.rest) > 0
 	if r.failed || version != 0 {
 		return Connect{}, ErrMalformed

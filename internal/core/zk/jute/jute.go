@@ -16,6 +16,8 @@ const MaxPacket = 1<<20 - 1
 // LengthSize is how many bytes a packet's length takes.
 const LengthSize = 4
 
+const nullLength = -1
+
 // A reader takes fields from a packet. Once one is missing, all the rest are zero.
 type reader struct {
 	rest   []byte
@@ -23,7 +25,7 @@ type reader struct {
 }
 
 func (r *reader) take(n int) []byte {
-	if n > len(r.rest) {
+	if n < 0 || n > len(r.rest) {
 		r.fail()
 		return nil
 	}
@@ -53,16 +55,22 @@ func (r *reader) uint64() uint64 {
 	return 0
 }
 
+// zxid takes a negative one, such as an event's -1, for one that is before every change.
+func (r *reader) zxid() uint64 { return uint64(max(int64(r.uint64()), 0)) } // mutant:Z4-signed
+
 // bytes returns nil only for null.
-func (r *reader) bytes() []byte {
-	n := r.int32()
-	if n < 0 {
+func (r *reader) bytes() []byte { return bytes.Clone(r.sized()) }
+
+// string takes null for empty, as which Go's and Python's clients send that.
+func (r *reader) string() string { return string(r.sized()) }
+
+func (r *reader) sized() []byte {
+	n := int(r.int32())
+	if n == nullLength {
 		return nil
 	}
-	return bytes.Clone(r.take(int(n)))
+	return r.take(n)
 }
-
-func (r *reader) string() string { return string(r.take(r.count(1))) }
 
 // count reads the length of a list, and checks that the packet has room for so many items of the least size.
 func (r *reader) count(leastSize int) int {
@@ -107,7 +115,7 @@ func (w *writer) bool(b bool) {
 
 func (w *writer) bytes(b []byte) {
 	if b == nil {
-		w.int32(-1)
+		w.int32(nullLength)
 		return
 	}
 	w.int32(int32(len(b)))

@@ -110,8 +110,8 @@ func (q *Request) readBody(r *reader) {
 	case OpAddWatch, OpCheckWatches, OpRemoveWatches:
 		q.Path = r.string()
 		q.Mode = r.int32()
-		if q.Opcode == OpAddWatch && uint32(q.Mode) > 1 { // persistent, or recursive too
-			q.Refusal = pb.ZKCode_ZK_BAD_ARGUMENTS
+		if !q.hasKnownMode() {
+			r.fail()
 		}
 	case OpSetWatches, OpSetWatches2:
 		q.readWatches(r)
@@ -128,8 +128,15 @@ func (q *Request) readBody(r *reader) {
 	}
 }
 
+func (q *Request) hasKnownMode() bool {
+	if q.Opcode == OpAddWatch {
+		return q.Mode == 0 || q.Mode == 1 // persistent, or recursive too
+	}
+	return q.Mode >= 1 && q.Mode <= 5 // children, data, any, persistent, recursive
+}
+
 func (q *Request) readWatches(r *reader) {
-	w := &Watches{Seen: r.uint64(), Data: r.strings(), Absent: r.strings(), Children: r.strings()}
+	w := &Watches{Seen: r.zxid(), Data: r.strings(), Absent: r.strings(), Children: r.strings()}
 	if q.Opcode == OpSetWatches2 {
 		w.Persistent = r.strings()
 		w.Recursive = r.strings()
@@ -185,7 +192,11 @@ func (q *Request) readOp(r *reader, opcode Opcode) (watch bool) {
 		q.Refusal = pb.ZKCode_ZK_UNIMPLEMENTED
 		return false
 	}
-	op := &pb.ZKOp{Kind: kind, Path: r.string()}
+	path := r.sized()
+	if path == nil && kind != pb.ZKOp_GET_EPHEMERALS { // or a null one would name the root
+		r.fail()
+	}
+	op := &pb.ZKOp{Kind: kind, Path: string(path)}
 	q.Ops = append(q.Ops, op)
 	q.Parts++
 	switch kind {
@@ -194,7 +205,7 @@ func (q *Request) readOp(r *reader, opcode Opcode) (watch bool) {
 		q.readACL(r, op)
 		op.Mode = pb.ZKOp_Mode(r.int32())
 		if opcode == OpCreateTTL {
-			op.Ttl = int64(r.uint64())
+			op.Ttl = readTTL(r, op.Mode)
 		}
 	case pb.ZKOp_DELETE, pb.ZKOp_CHECK:
 		op.Version = r.int32()
@@ -209,6 +220,15 @@ func (q *Request) readOp(r *reader, opcode Opcode) (watch bool) {
 	default: // the path is all
 	}
 	return false
+}
+
+// readTTL gives a positive one for zero if the mode has none. ZooKeeper refuses both, and the cell would take zero for no TTL.
+func readTTL(r *reader, mode pb.ZKOp_Mode) int64 {
+	ttl := int64(r.uint64())
+	if ttl == 0 && mode < pb.ZKOp_PERSISTENT_WITH_TTL {
+		return 1
+	}
+	return ttl
 }
 
 func (q *Request) readACL(r *reader, op *pb.ZKOp) {
