@@ -15,6 +15,10 @@
  * The controls RenewForEvent and EventOnAnyLease are the two ways to send an event to a client that
  * has been silent for longer than LEASE - PATIENCE - MARGIN. Both fail.
  *
+ * A ping is a request, and is answered in its turn. So a server that has stopped reading has nothing to send, and
+ * cannot tell a live client from a dead one. With UNREAD the second process checks its rule for that, with a prompt
+ * master: it renews the session until it has sent nothing for PATIENCE and a MARGIN, and then hangs up.
+ *
  * Otherwise clocks run alike here: session.pml checks the allowance for drift, which is the same.
  */
 
@@ -29,6 +33,9 @@
 #endif
 #ifndef EVENTS
 #define EVENTS 0 /* whether there are events and checks, which need a shorter LEASE to fit in memory */
+#endif
+#ifndef UNREAD
+#define UNREAD 0
 #endif
 #ifndef BREAK
 #define BREAK Nothing
@@ -48,6 +55,9 @@ mtype = {
 	OnlyAlive,     /* a check says only that the session has not expired */
 	RenewForEvent,
 	EventOnAnyLease,
+	UnreadIsSilent, /* a client that is not read earns no renewal */
+	RenewForEver,   /* it is renewed for as long as it is not read */
+	NoHangUp,       /* the renewals end, and the connection stays */
 	LongStop,      /* the assumption fails: its clock stops for longer between the renewal and the sending */
 	SlowPacket     /* the assumption fails: a packet takes longer than the margin */
 };
@@ -89,7 +99,7 @@ byte stopped;           /* for how long the clock has stood still since the mast
 #define mayAnswer (hasWord(request, needed) || request != IDLE && broken(OwnClock) && confirmed >= needed || broken(GreetAtOnce) && !greeted)
 #define mayTell (hasWord(event, (broken(EventOnAnyLease) -> 1 : needed)) || event != IDLE && broken(EventByClock) && confirmed >= needed)
 
-active proctype world() {
+active [1 - UNREAD] proctype world() {
 	do
 	:: d_step { request == IDLE -> request = CAME }
 	:: d_step { EVENTS && event == IDLE && greeted -> event = (broken(EarlierCheck) && check != NONE -> CHECKING : CAME) }
@@ -126,5 +136,28 @@ active proctype world() {
 		kept = less(kept); owed = less(owed); believes = less(believes); packet = less(packet);
 		stopped = (!isAsked || broken(LongStop) -> 0 : stopped + 1) }
 	:: d_step { assert(!expired || believes == 0); assert(kept <= owed) }
+	od
+}
+
+#define RENEW_EVERY 2
+byte sinceSent, sinceRenewed;
+bool hungUp;
+#define isStalled (sinceSent >= PATIENCE + MARGIN)
+#define mustRenew (!hungUp && sinceRenewed == RENEW_EVERY && !broken(UnreadIsSilent) && (!isStalled || broken(RenewForEver)))
+#define mustHangUp (!hungUp && (isStalled && !broken(RenewForEver) && !broken(NoHangUp) || kept <= MARGIN))
+
+/* The client may be one that resets its timer when it sends, and so stays until the server hangs up. */
+active [UNREAD] proctype unread() {
+	do
+	:: d_step { mustRenew -> kept = LEASE; sinceRenewed = 0 }
+	/* A reply or an event. It would show that the client has died, so the wait begins again. */
+	:: d_step { !hungUp && kept >= PATIENCE + MARGIN -> sinceSent = 0 }
+	/* P6: a live client has most of a lease in which to reconnect. */
+	:: d_step { mustHangUp -> hungUp = true; assert(kept >= LEASE - RENEW_EVERY) }
+	/* A dead one's session ends. */
+	:: d_step { !mustRenew && !mustHangUp && kept > 0 ->
+		kept--; sinceSent++; sinceRenewed = (sinceRenewed < RENEW_EVERY -> sinceRenewed + 1 : sinceRenewed);
+		assert(sinceSent <= PATIENCE + MARGIN + LEASE) }
+	:: kept == 0 -> skip
 	od
 }
