@@ -244,7 +244,9 @@ func (ZKOp_Mode) EnumDescriptor() ([]byte, []int) {
 type ZKEvent_Kind int32
 
 const (
-	ZKEvent_NONE         ZKEvent_Kind = 0 // no change, but the cell's ACL of the node has let the caller in, or shut it out
+	// No change, but the cell's ACL of the node has let the caller in, or shut it out.
+	// Or, unless they are omitted, ZooKeeper's has become acl, and was parent_acl.
+	ZKEvent_NONE         ZKEvent_Kind = 0
 	ZKEvent_CREATED      ZKEvent_Kind = 1
 	ZKEvent_DELETED      ZKEvent_Kind = 2
 	ZKEvent_DATA_CHANGED ZKEvent_Kind = 3
@@ -1281,7 +1283,7 @@ type ZKEvent struct {
 	Zxid  uint64                 `protobuf:"varint,1,opt,name=zxid,proto3" json:"zxid,omitempty"`
 	Kind  ZKEvent_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.ZKEvent_Kind" json:"kind,omitempty"`
 	Path  string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // ZooKeeper's
-	// Only those who may read the node are told of its event, and likewise for the parent.
+	// A recursive watch is told of the event only if its client may read the node.
 	// Each is as in a ZKNodeRecord, or absent if it is that of the event before.
 	Acl       []byte `protobuf:"bytes,4,opt,name=acl,proto3,oneof" json:"acl,omitempty"`
 	ParentAcl []byte `protobuf:"bytes,5,opt,name=parent_acl,json=parentAcl,proto3,oneof" json:"parent_acl,omitempty"`

@@ -59,7 +59,7 @@ const (
 const sameZKACL = "="
 
 // noteZKEvent adds an event, for those who may read either of two nodes.
-// For one of the kind NONE they are the same node, after and before its readers were set.
+// For one of the kind NONE they are the same node, after and before either of its ACLs was set.
 func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) {
 	e := &d.state.draftEvents
 	if !d.hasZKEvents {
@@ -94,6 +94,13 @@ func (d *draft) noteZKReaders(path string, old, n *node) {
 		d.noteZKEvent(pb.ZKEvent_NONE, path, n, old)
 		d.state.draftEvents.setsReaders = true
 		clear(d.state.draftEvents.guards.known)
+	}
+}
+
+// noteZKACL takes a node whose ZooKeeper ACL has been set. That can open it to a recursive watch, or close it.
+func (d *draft) noteZKACL(path string, old, n *node) {
+	if old.zk.acl != n.zk.acl { // mutant:Z6-acl
+		d.noteZKEvent(pb.ZKEvent_NONE, path, n, old)
 	}
 }
 
@@ -160,7 +167,8 @@ func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Sessio
 		work++
 		hidden := [2]bool{!s.Access.allows(sess, e.readers[0]), !s.Access.allows(sess, e.readers[1])}
 		maySee := !hidden[0] || !hidden[1]
-		if e.kind == pb.ZKEvent_NONE {
+		setsReaders := e.kind == pb.ZKEvent_NONE && e.readers[0] != e.readers[1]
+		if setsReaders {
 			maySee = hidden[0] != hidden[1]
 		}
 		if !maySee || !name.IsWithin(e.path, mount) { // mutant:A1-zkEvents
@@ -172,7 +180,7 @@ func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Sessio
 		}
 		for i, field := range [...]*[]byte{&event.Acl, &event.ParentAcl} {
 			acl := e.acls[i]
-			if hidden[i] || e.kind == pb.ZKEvent_NONE {
+			if hidden[i] || setsReaders {
 				acl = []byte(pb.OmittedZKACL)
 			}
 			if sent[i] == nil || !bytes.Equal(sent[i], acl) {

@@ -254,8 +254,10 @@ func (d *zkDraft) setACL(op *pb.ZKOp) (*node, pb.ZKCode) {
 	if !isVersion(op.Version, old.zk.aversion) {
 		return nil, pb.ZKCode_ZK_BAD_VERSION
 	}
+	before := old.clone() // it may be the draft's own copy
 	n := d.changeZnode(path)
 	d.setZKACL(n, acl)
+	d.noteZKACL(path, before, n)
 	n.zk.aversion++
 	return n, pb.ZKCode_ZK_OK
 }

@@ -218,8 +218,12 @@ func writeAtRandom(t *testing.T, root *zkConn) {
 			}
 		}
 		for _, e := range root.events(since) {
-			if written[e.Path] = e.Zxid; e.Kind == pb.ZKEvent_DELETED {
+			switch e.Kind {
+			case pb.ZKEvent_NONE: // a setACL, which writes nothing
+			case pb.ZKEvent_DELETED:
 				delete(written, e.Path)
+			default:
+				written[e.Path] = e.Zxid
 			}
 		}
 		if !maps.EqualFunc(written, root.zkStats(), func(zxid uint64, stat *pb.ZKStat) bool { return zxid == stat.Mzxid }) {

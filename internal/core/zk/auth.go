@@ -65,5 +65,6 @@ func (c *conn) authenticate(scheme string, credentials []byte) pb.ZKCode {
 		return jute.CodeAuthFailed
 	}
 	c.identities = append(c.identities, added)
+	c.takeNewIdentity()
 	return pb.ZKCode_ZK_OK
 }

@@ -3,6 +3,8 @@ package zk
 // A client may send many requests without waiting, and they must take effect in order. The cell keeps no order
 // among a session's calls, so a connection has only one at a time (Z3). That has all the writes at the head
 // of its queue, which succeed or fail one by one, or else all the reads, which are answered as of one zxid.
+//
+// A ping is a request like any other, and is answered in its turn: some libraries match answers only by their order.
 
 import (
 	"errors"
@@ -242,7 +244,7 @@ func (c *conn) takeError(err *pb.Error) {
 		c.sessionEnded()
 	case c.phase != serving:
 		c.refuseSession(err)
-	case c.isNoting() && err.Code != pb.Code_STALE:
+	case c.isNoting() && err.Code != pb.Code_STALE && err.Code != pb.Code_UNKNOWN_OUTCOME:
 		c.endNote(false)
 	case isDefinite && c.call.run > 1:
 		for _, q := range c.queue[c.answered:][:c.call.run] {

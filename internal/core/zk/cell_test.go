@@ -124,7 +124,7 @@ func (z *cell) answerChange(c *client) {
 	request := c.calls[0]
 	c.calls = c.calls[1:]
 	request.Change.Zk.Attachment = z.alice.attachment
-	reply := &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "too new")}
+	reply := &pb.Reply{Error: pb.Errorf(pb.Code_LIMIT, "session memory is full")}
 	if !z.refusesNotes || request.Change.Zk.Note == nil {
 		reply = z.change(z.alice.token, request.Change)
 	}

@@ -23,6 +23,7 @@ const (
 
 var (
 	errNotRenewed = errors.New("its session could not be renewed in time, or the client has gone silent")
+	errStalled    = errors.New("this server has had no room for its requests, and no answer to send, for most of its timeout")
 	errCutOff     = errors.New("this server is cut off from the master")
 )
 
@@ -51,21 +52,14 @@ type conn struct {
 	isGivenUp      bool          // the client has closed its session, so no renewal will come
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
-	pingReadAt     clock.Instant // of the last; like the next two, it is kept only until pingsOften
-	earliestPingAt clock.Instant // at which that can have been sent, by a client that pings rarely
-	pongFollows    *request      // the last that came before that ping, until it is replied to
-	lastPacketAt   clock.Instant // the earliest that it can have come
-	isInDoubt      bool          // its last packet was read late, and its machine has not been found reachable since
-	pingsOften     bool          // so it is of a library that tells pongs from replies
-	isProbed       bool          // it has been sent a packet since it was last heard, or presumed to be
+	isInDoubt bool          // its last packet was read late, and its machine has not been found reachable since
+	stalledAt clock.Instant // since when it has been neither read nor sent anything, or zero
 
 	queue    []*request // unfinished, in the client's order
 	answered int        // so many of those have all their results
 	call     call       // for the next few
 	lastID   uint64     // of its calls and polls
-	owesPong bool
-	pingedAt clock.Instant // the lease's stamp when it began to
-	zxid     uint64        // of the last reply; the client has had every event up to it
+	zxid     uint64     // of the last reply; the client has had every event up to it
 
 	stream       *stream // nil unless it has watches, set or pending
 	memberIndex  int     // its place in that
@@ -133,7 +127,7 @@ func (c *conn) advance() {
 	c.deliver()
 	if c.isSending {
 		c.isSending = false
-		c.isProbed = true
+		c.stalledAt = 0
 		c.eventCameAfter = 0
 	}
 	if c.stream != nil {
@@ -163,6 +157,8 @@ func (c *conn) hopeless() error {
 		return errNotRenewed
 	case c.phase != serving && now.Sub(c.connectedAt) > timeoutFor(c.first.Timeout):
 		return errNotRenewed
+	case c.isStalled(): // mutant:Z1-stalled
+		return errStalled
 	case c.front.cutOff && c.waited() > c.patience():
 		return errCutOff
 	}
@@ -178,11 +174,6 @@ func (c *conn) patience() time.Duration {
 }
 
 func (c *conn) enqueue(q *jute.Request) {
-	if q.Opcode == jute.OpPing {
-		c.takePing()
-		c.front.out.Finished(c.id, q.Cost)
-		return
-	}
 	if q.Opcode == jute.OpAddWatch { // it needs the cell's right to read the node
 		q.Ops = []*pb.ZKOp{{Kind: pb.ZKOp_EXISTS, Path: q.Path}}
 	}

@@ -16,7 +16,6 @@ import (
 
 // deliver sends the client all that is ready for it.
 func (c *conn) deliver() {
-	c.sendPong()
 	for c.answered > 0 {
 		q := c.queue[0]
 		moment := q.moment()
@@ -41,10 +40,6 @@ func (c *conn) deliver() {
 		c.queue = c.queue[1:]
 		c.answered--
 		c.reply(q)
-		if q == c.pongFollows {
-			c.pongFollows = nil
-			c.sendPong()
-		}
 	}
 	if len(c.queue) == 0 {
 		c.queue = nil // it may have been long
@@ -71,6 +66,8 @@ func (c *conn) reply(q *request) {
 		return // its zxid is not passed on, for the client may have more watches to set again
 	case q.Opcode == jute.OpCheckWatches, q.Opcode == jute.OpRemoveWatches:
 		c.checkOrRemoveWatches(q)
+	case q.Opcode == jute.OpPing:
+		c.blindReadAt = 0
 	}
 	c.zxid = max(c.zxid, c.zxidToPassOn(q))
 	c.front.out.ToClient(c.id, q.Reply(c.zxid, q.results))
@@ -113,7 +110,7 @@ func (c *conn) fireThrough(zxid uint64) (ok bool) {
 			continue
 		}
 		h.watch.notePresence(h.event)
-		if h.event != told && h.mayRead { // mutant:A1-fireThrough
+		if h.event != told {
 			told = h.event
 			c.front.out.ToClient(c.id, told.packet)
 		}

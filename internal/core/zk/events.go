@@ -59,12 +59,11 @@ func (e *event) cost() int { return 64 + len(e.packet) }
 
 // A hit is an event that fires a watch, if that is set when its turn comes.
 type hit struct {
-	event   *event
-	watch   *watch
-	mayRead bool // by ZooKeeper's ACL
+	event *event
+	watch *watch
 }
 
-func (h hit) isNews() bool { return h.watch.isSet && h.mayRead && h.event.packet != nil }
+func (h hit) isNews() bool { return h.watch.isSet && h.event.packet != nil }
 
 func (c *conn) joinStream() {
 	key := streamKey{c.who.Principal.GetName(), c.who.Principal.GetRole()}
@@ -201,7 +200,7 @@ func (s *stream) offer(e *pb.ZKEvent) (hits int) {
 		return s.offerRight(e)
 	}
 	if !e.IsHidden {
-		hits = offerChange(s.appendWatchesOf(make([][]*watch, 0, 8), e), e.Zxid, e.Kind, e.Path, e.Acl)
+		hits = s.offerChange(e)
 	} else { // that a name is absent is no secret
 		hits = offerRightTo([][]*watch{s.watches[data][e.Path], s.watches[children][e.Path]}, e.Zxid, rightGained)
 	}
@@ -210,58 +209,68 @@ func (s *stream) offer(e *pb.ZKEvent) (hits int) {
 	}
 	if e.Kind != pb.ZKEvent_DATA_CHANGED && !e.IsParentHidden {
 		parent := path.Dir(e.Path)
-		hits += offerChange([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, e.Zxid, jute.ChildrenChanged, parent, e.ParentAcl)
+		hits += offerTo([][]*watch{s.watches[children][parent], s.watches[persistent][parent]}, func() *event {
+			return &event{zxid: e.Zxid, packet: jute.Event(jute.ChildrenChanged, parent)}
+		})
 	}
 	return hits
 }
 
-// appendWatchesOf adds those of an event's own node. Like a feed, a recursive one sees nothing below a node that it may not read (A1).
-func (s *stream) appendWatchesOf(lists [][]*watch, e *pb.ZKEvent) [][]*watch {
-	lists = append(lists, s.watches[data][e.Path], s.watches[persistent][e.Path])
+// namedWatchesOf returns those on an event's own path.
+func (s *stream) namedWatchesOf(e *pb.ZKEvent) [][]*watch {
+	lists := append(make([][]*watch, 0, 4), s.watches[data][e.Path], s.watches[persistent][e.Path])
 	if e.Kind == pb.ZKEvent_DELETED || e.Kind == pb.ZKEvent_NONE {
 		lists = append(lists, s.watches[children][e.Path])
-	}
-	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
-		if len(above) > int(e.HiddenAbove) {
-			lists = append(lists, s.watches[recursive][above])
-		}
 	}
 	return lists
 }
 
-func offerChange(lists [][]*watch, zxid uint64, kind pb.ZKEvent_Kind, path string, acl []byte) (hits int) {
-	if string(acl) == pb.OmittedZKACL { // nobody can tell who may hear of it // mutant:Z4-omitted
-		for _, w := range slices.Concat(lists...) {
-			w.conn.close(errMissed)
-			hits++
+// recursiveWatchesOf returns those at or above an event's node. Like a feed, one sees nothing below a node that the cell's ACLs hide (A1).
+func (s *stream) recursiveWatchesOf(e *pb.ZKEvent) (list []*watch) {
+	for above, below := e.Path, ""; len(s.watches[recursive]) > 0 && above != below; above, below = path.Dir(above), above {
+		if len(above) > int(e.HiddenAbove) {
+			list = append(list, s.watches[recursive][above]...)
 		}
-		return hits
 	}
-	return offerTo(lists, acl, func() *event {
-		return &event{zxid: zxid, packet: jute.Event(kind, path), isDeletion: kind == pb.ZKEvent_DELETED}
+	return list
+}
+
+// offerChange is offer for the node itself. ZooKeeper's ACL binds only the recursive watches, since
+// exists shows anybody that a node which it can name has changed.
+func (s *stream) offerChange(e *pb.ZKEvent) (hits int) {
+	above := s.recursiveWatchesOf(e)
+	hits = len(above)
+	switch {
+	case len(above) == 0:
+	case string(e.Acl) == pb.OmittedZKACL: // nobody can tell who may hear of it // mutant:Z4-omitted
+		for _, w := range above {
+			w.conn.close(errMissed)
+		}
+		above = nil
+	default:
+		acl := pb.DecodeZKACL(e.Acl)
+		hits *= len(acl.GetGrants())
+		above = slices.DeleteFunc(above, func(w *watch) bool {
+			mayRead := acl.Allow(w.conn.identities, pb.ZKPermRead)
+			w.hasWithheld = w.hasWithheld || !mayRead
+			return !mayRead // mutant:A1-withheld
+		})
+	}
+	return hits + offerTo(append(s.namedWatchesOf(e), above), func() *event {
+		return &event{zxid: e.Zxid, packet: jute.Event(e.Kind, e.Path), isDeletion: e.Kind == pb.ZKEvent_DELETED}
 	})
 }
 
-// offerTo makes the event only if there is a watch. It judges the node's ACL once for each connection.
-func offerTo(lists [][]*watch, encodedACL []byte, makeEvent func() *event) (hits int) {
+// offerTo makes the event only if there is a watch.
+func offerTo(lists [][]*watch, makeEvent func() *event) (hits int) {
 	var e *event
-	var acl *pb.ZKGrants
 	for _, list := range lists {
 		hits += len(list)
 		for _, w := range list {
 			if e == nil {
 				e = makeEvent()
-				acl = pb.DecodeZKACL(encodedACL)
 			}
-			c := w.conn
-			h := hit{event: e, watch: w}
-			if n := len(c.hits); n > 0 && c.hits[n-1].event == e {
-				h.mayRead = c.hits[n-1].mayRead
-			} else {
-				h.mayRead = acl.Allow(c.identities, pb.ZKPermRead)
-				hits += len(acl.GetGrants())
-			}
-			c.addHit(h)
+			w.conn.addHit(hit{event: e, watch: w})
 		}
 	}
 	return hits

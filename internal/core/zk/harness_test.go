@@ -42,7 +42,7 @@ type client struct {
 	keepAlives    []int64
 	backlogged    bool
 	unread        bool
-	isReadOn      bool
+	isHurried     bool
 	isUnreachable bool
 	readLag       time.Duration // for how long what it sends has lain unread
 }
@@ -99,7 +99,7 @@ func (r *rig) Hangup(id zk.ConnID, _ error) {
 func (r *rig) Backlogged(id zk.ConnID) bool            { return r.clients[id].backlogged }
 func (r *rig) Unread(id zk.ConnID) bool                { return r.clients[id].unread }
 func (r *rig) Unreachable(id zk.ConnID) bool           { return r.clients[id].isUnreachable }
-func (r *rig) Hurry(id zk.ConnID, needsPing bool)      { r.clients[id].isReadOn = needsPing }
+func (r *rig) Hurry(id zk.ConnID)                      { r.clients[id].isHurried = true }
 func (*rig) Finished(zk.ConnID, int)                   {}
 func (*rig) Join(zk.ConnID, zk.Caller, uint64, uint64) {}
 

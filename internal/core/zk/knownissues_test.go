@@ -16,17 +16,9 @@ import (
 
 func TestKnownIssueZooKeeperEventWaitsForTheNextPing(t *testing.T) {
 	c := newRig(t).watching(get("/a", true))
-	idle := func(d time.Duration) {
-		for range d / zk.TickEvery {
-			c.pass(zk.TickEvery)
-			for len(c.keepAlives) > 0 {
-				c.renew()
-			}
-		}
-	}
-	idle(timeout / 2)
+	c.idle(timeout / 2)
 	c.ask(ping)
-	idle(timeout * 3 / 5) // some clients ping only after two thirds
+	c.idle(timeout * 3 / 5) // some clients ping only after two thirds
 	c.expect("pong")
 	c.events(10, 11, event(11, changed, "/a"))
 	c.pass(zk.TickEvery)
@@ -35,26 +27,10 @@ func TestKnownIssueZooKeeperEventWaitsForTheNextPing(t *testing.T) {
 			return nil
 		}
 		c.ask(ping)
-		idle(2 * zk.TickEvery)
+		c.idle(2 * zk.TickEvery)
 		slices.Sort(c.heard)
 		c.expect("changed /a", "pong")
 		return errors.New("the event came only after a ping")
-	})
-}
-
-func TestKnownIssueWatchFiresForAChangeThatItHasReadIfTheCellKeepsNoNote(t *testing.T) {
-	z := newCell(t)
-	z.refusesNotes = true
-	z.multi(z.admin, making("/hidden"), making("/open"))
-	z.setReaders("", "/hidden")
-	c := z.move(z.state.ZKRevision(), "/hidden")
-	z.do(c, set("/open"), get("/open", true))
-	c = z.move(c.seen, "/hidden", "/open")
-	knownbug.Expect(t, func() error {
-		if len(c.heard) > 0 {
-			return fmt.Errorf("the client got %q", c.heard)
-		}
-		return nil
 	})
 }
 
@@ -72,23 +48,6 @@ func TestKnownIssueShortChangeOfMasterSuspendsKazoo(t *testing.T) {
 		c.renewLast()
 		c.expect("pong")
 		return errors.New("the pong waited for the new master")
-	})
-}
-
-// The server has no memory to read on with.
-func TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.ask(set("/a"))
-	c.unread = true
-	c.pass(timeout / 2)
-	if len(c.keepAlives) > 0 {
-		c.renewLast()
-	}
-	knownbug.Expect(t, func() error {
-		if !slices.Contains(c.heard, "pong") {
-			return errors.New("its library would give the connection up")
-		}
-		return nil
 	})
 }
 
@@ -115,40 +74,12 @@ func TestKnownIssueMultiReadOfMegabytesThatKeepChangingTimesOut(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRequestThatTheNetworkDelaysMakesAPingSeemEarly(t *testing.T) {
-	c := pingAfterLateRequest(t, 0)
-	knownbug.Expect(t, func() error {
-		if c.getsPongUnasked() {
-			return errors.New("it got a pong for no ping")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssuePongOvertakesASlowReplyThoughTheClientMayMatchByOrder(t *testing.T) {
-	c := pingBehindAWrite(t)
-	c.pass(4 * zk.TickEvery)
-	knownbug.Expect(t, func() error {
-		if slices.Contains(c.heard, "pong") {
-			return errors.New("it would take the pong for the write's reply")
-		}
-		return nil
-	})
-}
-
 // A frozen client's machine takes its replies, and a live one's pings would be behind the same requests.
 func TestKnownIssueFrozenClientIsRenewedWhileItsRequestsWaitUnread(t *testing.T) {
-	c := openAndPingAfter(t, timeout/3)
-	c.ask(set("/a"))
-	c.unread = true
-	for range 2 * timeout / zk.TickEvery {
-		if c.pass(zk.TickEvery); len(c.keepAlives) > 0 {
-			c.renew()
-		}
-	}
+	c := takeSlowRepliesUnread(t)
 	knownbug.Expect(t, func() error {
 		if !slices.Contains(c.heard, "hangup") {
-			return errors.New("it has its session after two timeouts")
+			return errors.New("it has its session after four timeouts")
 		}
 		return nil
 	})
@@ -172,16 +103,15 @@ func TestKnownIssueClientThatOnlyTakesALongRunOfRepliesIsStarved(t *testing.T) {
 	})
 }
 
-func TestKnownIssueWatchEndsUntoldWhileZooKeepersACLClosesItsNode(t *testing.T) {
-	c := newRig(t).watching(get("/a", true))
-	closed := event(11, changed, "/a")
-	closed.Acl = pb.Encode(&pb.ZKGrants{Grants: []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "b:c"}}})
-	c.ask(get("/a", false))
-	c.results(12, &pb.ZKResult{})
-	c.events(10, 12, closed, event(12, changed, "/a"))
+// Its library gives up two thirds of the timeout after the last pong.
+func TestKnownIssueWriteThatWaitsForADeadCacherHoldsUpPongs(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.idle(timeout / 3)
+	c.ask(set("/a"), ping)
+	c.idle(2300 * time.Millisecond)
 	knownbug.Expect(t, func() error {
-		if slices.Equal(c.heard, []string{"#2 at 12"}) {
-			return errors.New("a reply shows two changes of which the watch has told neither")
+		if len(c.heard) == 0 {
+			return errors.New("it has been sent nothing for over two thirds of its timeout")
 		}
 		return nil
 	})

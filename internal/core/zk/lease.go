@@ -6,6 +6,7 @@ package zk
 //   - The session's lease is its timeout and some slack, and it has no grace period.
 //   - It is renewed only if the client has been heard since it last was, or once if an answer is ready and cannot
 //     otherwise be sent. Some clients say nothing while they await an answer. An event renews nothing, or a dead client would stay.
+//   - A client that we have stopped reading is not silent. It is renewed while it may still believe in its connection, and then hung up on.
 //   - The client is sent nothing, not even a pong, unless the lease will outlast the belief that the packet gives it.
 //   - Our clock may have stopped for a while, and then the lease seems longer than it is. So each packet waits for the master's word
 //     on what is left, which must have been asked for after the packet's cause came. That is a renewal, or a check, which renews nothing.
@@ -19,7 +20,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -32,8 +32,6 @@ const (
 	goodFor = margin / 4
 	// lateAfter is for how long a packet may have lain unread, and still show by itself that its client is alive.
 	lateAfter = margin / 4
-	// pongPatience is for how long a pong may wait for earlier replies. The renewal that its ping brought is still good after that.
-	pongPatience = goodFor / 2
 
 	// minTimeout is ZooKeeper's default too. A third of it outlasts a failover.
 	minTimeout = 2 * slack
@@ -128,9 +126,12 @@ func (l *lease) extend(sentAt clock.Instant, granted *pb.Leases) {
 	}
 }
 
+// belief is for how long after a packet is sent the client may think itself connected.
+func (l *lease) belief() time.Duration { return l.timeout*2/3 + margin } // mutant:Z1-allowsSending
+
 // outlastsBelief reports whether a lease that ends at some time will outlast the belief that a packet gives, if that is sent now.
 func (l *lease) outlastsBelief(now, until clock.Instant) bool {
-	return now.Add(l.timeout*2/3+margin) <= until // mutant:Z1-allowsSending
+	return now.Add(l.belief()) <= until
 }
 
 // allowsSending takes the lease's stamp as it was when the packet's cause came.
@@ -237,16 +238,9 @@ func (c *conn) takeLeaseCheck(reply *pb.Reply) {
 	}
 }
 
-// takePing notes that a pong is owed. It overtakes the replies, or a slow write would look like a dead server.
-func (c *conn) takePing() {
-	if !c.owesPong {
-		c.pingedAt = c.lease.stamp
-	}
-	c.owesPong = true
-}
-
 // hearPacket takes a packet as a sign of life, unless it was read late: a dead client may have left megabytes in our socket.
 func (c *conn) hearPacket(cameAt clock.Instant) {
+	c.stalledAt = 0
 	c.isInDoubt = c.front.now.Sub(cameAt) > lateAfter
 	if !c.isInDoubt {
 		c.lease.hear()
@@ -261,65 +255,23 @@ func (c *conn) settleDoubt() {
 	}
 }
 
-// noteHabit looks for pings that Rust's libraries, which match answers by their order, would not send: too frequent ones, or one with a request out.
-// No delay may make pings seem frequent, so each is dated by the earliest that such a client can have sent it: after the last pong, and a gap after the last ping.
-// One of those libraries can let requests pass a ping that it has decided on. So that is no proof until they have had a moment to be answered.
-func (c *conn) noteHabit(q *jute.Request, cameAt clock.Instant) {
-	silence := c.front.now.Sub(max(c.lastPacketAt, c.connectedAt)) // at its longest
-	c.lastPacketAt = cameAt
-	c.isProbed = false
-	if q.Opcode != jute.OpPing || c.pingsOften {
+// renewUnread acts for a client whose pings are not being read, unless that is because it takes no replies (L5).
+// Only a packet to a client shows that it has died, and none may be sent unasked. So this lasts only as long as the belief that the last one gave.
+func (c *conn) renewUnread() {
+	out, now := c.front.out, c.front.now
+	if c.phase != serving || !out.Unread(c.id) || out.Backlogged(c.id) { // mutant:Z1-unread
+		c.stalledAt = 0
 		return
 	}
-	now := c.front.now
-	dueAt := max(c.earliestPingAt, c.connectedAt).Add(c.lease.rarePingGap())
-	c.earliestPingAt = max(dueAt, c.pingReadAt)
-	c.pingReadAt = now
-	switch {
-	case now < dueAt, len(c.queue) > 0 && (c.isInDoubt || c.owesPong):
-		c.pingsOften = true
-	case c.lease.timeout/8 <= silence && silence < c.lease.timeout/2:
-		c.pingsOften = true // as after Java's silences. This one is a guess: see KNOWN_ISSUES.md
-	case len(c.queue) > 0:
-		c.pongFollows = c.queue[len(c.queue)-1]
-	}
-}
-
-// rarePingGap is a little less than the two thirds of a timeout that Rust's libraries leave between pings.
-func (l *lease) rarePingGap() time.Duration { return l.timeout * 3 / 5 }
-
-// sendPong sends any that is owed, once its lease allows that and it has waited enough for its turn.
-func (c *conn) sendPong() {
-	if c.pongFollows != nil && !c.pingsOften {
-		if c.front.now.Sub(c.pingReadAt) < pongPatience {
-			c.wakeAtTick()
-			return
-		}
-		c.pingsOften = true
-	}
-	c.pongFollows = nil
-	if c.phase == serving && c.owesPong && c.mayAnswer(c.pingedAt) {
-		c.owesPong = false
-		c.blindReadAt = 0
-		c.front.out.ToClient(c.id, jute.Pong(c.zxid))
-	}
-}
-
-// presumePing acts for a client whose pings are not being read, unless that is because it takes no replies (L5).
-// Rust's library would take a pong for the answer to its oldest request, so one that may be such a client must really ping.
-// Only a packet to a client shows that it has died. So each renewal needs one, if not a pong then a reply or an event.
-func (c *conn) presumePing() {
-	out := c.front.out
-	isDue := c.phase == serving && c.front.now.Sub(c.lease.askedAt) >= c.lease.timeout/4
-	if isDue && out.Unread(c.id) && !out.Backlogged(c.id) { // mutant:Z1-unread
-		out.Hurry(c.id, !c.pingsOften)
-		if c.pingsOften {
-			c.takePing()
-		}
-		if c.pingsOften || c.isProbed {
-			c.isProbed = false
-			c.lease.hear()
-		}
+	c.stalledAt = cmp.Or(c.stalledAt, now)
+	if now.Sub(c.lease.askedAt) >= c.lease.timeout/4 {
+		out.Hurry(c.id)
+		c.lease.hear()
 		c.wake()
 	}
+}
+
+// isStalled reports whether an unread client had better reconnect now, while it has most of a lease in which to do so.
+func (c *conn) isStalled() bool {
+	return c.stalledAt != 0 && c.front.now.Sub(c.stalledAt) >= c.lease.belief()
 }

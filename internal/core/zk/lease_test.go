@@ -1,8 +1,6 @@
 package zk_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -156,76 +154,6 @@ func TestAClientThatMovesIsGreetedThoughARenewalIsLostOrLate(t *testing.T) {
 	c.expect("session of 6s")
 }
 
-func openAndPingAfter(t *testing.T, silence time.Duration) *client {
-	c := newRig(t).open(named("a"))
-	c.pass(silence)
-	c.send(ping)
-	c.renew()
-	c.expect("pong")
-	return c
-}
-
-// Rust's takes a pong for the answer to its oldest request, and each later reply for that to the next.
-func TestAClientThatMayPingOnlyWhenIdleGetsNoPongUnasked(t *testing.T) {
-	for _, c := range []*client{newRig(t).open(named("a")), openAndPingAfter(t, timeout*2/3)} {
-		c.ask(set("/a"))
-		c.unread = true
-		for range 3 {
-			c.pass(timeout/4 + zk.TickEvery)
-			equal(t, len(c.keepAlives), 0) // or a dead one would keep its session for ever
-			c.expect()
-		}
-	}
-}
-
-func TestAnUnreadClientThatHasNotPingedIsReadOnBeforeItGivesUp(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.ask(set("/a"))
-	c.unread = true
-	c.pass(timeout / 5)
-	equal(t, c.isReadOn, false)
-	c.pass(timeout / 10)
-	equal(t, c.isReadOn, true)
-}
-
-func TestAnUnreadClientThatHasNotPingedIsRenewedWhileItsMachineTakesReplies(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.ask(slices.Repeat([]fields{set("/a"), get("/a", false)}, 5)...)
-	c.unread = true
-	for i := range 8 {
-		for range timeout / 2 / zk.TickEvery {
-			if c.pass(zk.TickEvery); len(c.keepAlives) > 0 {
-				c.renew()
-			}
-		}
-		c.results(1, &pb.ZKResult{Zxid: 1})
-		c.pass(time.Second / 2)
-		c.renew()
-		c.expect(fmt.Sprintf("#%d at 1", i+1))
-		c.calls = c.calls[:1] // any other is a check, which the renewal has overtaken
-	}
-	c.unread = false // the last reply has found it dead
-	c.pass(2 * timeout)
-	equal(t, len(c.keepAlives), 0)
-	c.expect("hangup")
-}
-
-func TestAClientIsNotSilentWhileTheServerDoesNotReadIt(t *testing.T) {
-	c := openAndPingAfter(t, timeout/3)
-	c.ask(set("/a"))
-	c.unread = true
-	for range 10 {
-		c.pass(timeout/4 + zk.TickEvery)
-		equal(t, len(c.keepAlives), 1)
-		c.renew()
-		c.expect("pong")
-	}
-	c.backlogged = true // now that is its own doing
-	c.pass(2 * timeout)
-	equal(t, len(c.keepAlives), 0)
-	c.expect("hangup")
-}
-
 // A relay says that it is cut off in any outage of a second.
 func TestAShortChangeOfMasterDisconnectsNobody(t *testing.T) {
 	c := newRig(t).open(named("a"))
@@ -237,73 +165,6 @@ func TestAShortChangeOfMasterDisconnectsNobody(t *testing.T) {
 	c.receive(&pb.ServerFrame{CutOff: true}) // another server has a master
 	c.pass(zk.TickEvery)
 	c.expect("hangup")
-}
-
-// getsPongUnasked stops reading the client.
-func (c *client) getsPongUnasked() bool {
-	c.unread = true
-	c.pass(timeout/4 + zk.TickEvery)
-	if len(c.keepAlives) > 0 {
-		c.renewLast()
-	}
-	return slices.Contains(c.heard, "pong")
-}
-
-// pingAfterLateRequest returns a client that has pinged as Rust's does. Its request took a third of its timeout to be read, of which the server knows so much.
-func pingAfterLateRequest(t *testing.T, knownLag time.Duration) *client {
-	c := newRig(t).open(named("a"))
-	c.pass(timeout / 3)
-	c.readLag = knownLag
-	c.ask(set("/a"))
-	c.results(1, &pb.ZKResult{Zxid: 1})
-	c.readLag = 0
-	c.pass(timeout / 3)
-	c.ask(ping)
-	c.expect("#1 at 1", "pong")
-	c.ask(set("/a"))
-	return c
-}
-
-func TestARequestThatWasReadLateMakesNoPingSeemEarly(t *testing.T) {
-	equal(t, pingAfterLateRequest(t, timeout/3).getsPongUnasked(), false)
-}
-
-func TestABusyClientThatPingsByATimerGetsPongsUnaskedOnlyIfThatIsFast(t *testing.T) {
-	for gap, isAllowed := range map[time.Duration]bool{timeout / 3: true, timeout * 2 / 3: false} {
-		c := newRig(t).open(named("a"))
-		c.pass(gap)
-		c.ask(set("/a"))
-		c.results(1, &pb.ZKResult{Zxid: 1})
-		c.ask(ping)
-		c.expect("#1 at 1", "pong")
-		c.ask(set("/a"))
-		equal(t, c.getsPongUnasked(), isAllowed)
-	}
-}
-
-// pingBehindAWrite returns a client that found itself idle, and whose ping a write has passed on its way out.
-func pingBehindAWrite(t *testing.T) *client {
-	c := newRig(t).open(named("a"))
-	c.pass(timeout * 2 / 3)
-	c.ask(set("/a"), ping, set("/a"))
-	return c
-}
-
-func TestAPongKeepsItsPlaceAmongPromptRepliesIfTheClientMayMatchByOrder(t *testing.T) {
-	c := pingBehindAWrite(t)
-	c.pass(zk.TickEvery)
-	c.results(2, &pb.ZKResult{Zxid: 1}, &pb.ZKResult{Zxid: 2})
-	c.expect("#1 at 1", "pong", "#3 at 2")
-	equal(t, c.getsPongUnasked(), false)
-}
-
-func TestAClientThatPingsWithARequestOutHasItsPingsPresumed(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.pass(timeout * 3 / 5)
-	c.readLag = timeout * 3 / 5
-	c.ask(set("/a"), ping)
-	c.expect("pong")
-	equal(t, c.getsPongUnasked(), true)
 }
 
 func TestPacketsThatWereReadLateRenewOnlyOnceTheClientsMachineAnswers(t *testing.T) {
@@ -319,5 +180,5 @@ func TestPacketsThatWereReadLateRenewOnlyOnceTheClientsMachineAnswers(t *testing
 	c.isUnreachable = false
 	c.pass(zk.TickEvery)
 	c.renew()
-	c.expect("pong", "#1 at 1")
+	c.expect("#1 at 1", "pong")
 }

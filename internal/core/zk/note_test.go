@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -76,21 +77,81 @@ func TestABlindWatchFiresAgainOnlyIfItsEventWasLost(t *testing.T) {
 	z.move(c.seen, "/a").expect()
 }
 
+// moveUnnoted returns a client with blind watches on some paths, of which the cell keeps no note: it is full, or they are too many.
+func (z *cell) moveUnnoted(watches int) (c *client, paths []string) {
+	z.refusesNotes = watches == 1
+	z.multi(z.admin, making("/open"), making("/same"))
+	z.setReaders("", "")
+	for i := range watches {
+		paths = append(paths, fmt.Sprint("/", i))
+		z.multi(z.admin, making(paths[i]))
+	}
+	return z.move(z.state.ZKRevision(), paths...), paths
+}
+
+// tryWatch reports whether a read has been answered, and so has left a watch.
+func (z *cell) tryWatch(c *client, request fields) bool {
+	z.t.Helper()
+	c.ask(request)
+	z.answerAll(c)
+	isRefused := slices.Contains(c.heard, fmt.Sprintf("#%d error -1", c.xid))
+	if !isRefused {
+		c.expect(fmt.Sprintf("#%d at %d", c.xid, c.seen))
+	}
+	c.heard = nil
+	return !isRefused
+}
+
 func TestABlindWatchMissesNothingThoughTheCellKeepsNoNote(t *testing.T) {
 	for _, watches := range []int{1, 3000} {
 		z := newCell(t)
-		z.refusesNotes = watches == 1
-		z.multi(z.admin, making("/open"))
-		z.setReaders("", "")
-		var paths []string
-		for i := range watches {
-			paths = append(paths, fmt.Sprint("/", i))
-			z.multi(z.admin, making(paths[i]))
-		}
-		c := z.move(z.state.ZKRevision(), paths...)
+		c, paths := z.moveUnnoted(watches)
 		z.multi(z.admin, writing("/0", "unseen"))
 		z.do(c, get("/open", false))
 		z.setReaders(pb.Everyone, "/0")
 		z.move(c.seen, paths...).expect("changed /0")
 	}
+}
+
+func TestAWatchThatWouldFireFalselyIsRefusedWhileTheCellKeepsNoNote(t *testing.T) {
+	for _, watches := range []int{1, 3000} {
+		z := newCell(t)
+		c, paths := z.moveUnnoted(watches)
+		z.do(c, set("/open"))
+		equal(t, z.tryWatch(c, get("/open", true)), false)
+		equal(t, z.tryWatch(c, fields{jute.OpGetChildren, "/open", true}), true)
+		z.multi(z.admin, making("/same/child"))
+		equal(t, z.tryWatch(c, fields{jute.OpGetChildren, "/same", true}), false)
+		equal(t, z.tryWatch(c, get("/same", true)), true)
+		z.do(c, set("/open"))
+		c.expect()
+		c = z.move(c.seen, append(paths, "/same")...)
+		c.expect()
+
+		for _, path := range paths {
+			z.do(c, fields{jute.OpRemoveWatches, path, 3})
+		}
+		equal(t, z.tryWatch(c, get("/open", true)), true)
+		z.move(c.seen, "/open", "/same").expect()
+	}
+}
+
+func TestAWatchIsRefusedWhileTheCellKeepsAnOutdatedNoteOfIt(t *testing.T) {
+	z := newCell(t)
+	z.multi(z.admin, making("/a"))
+	z.setReaders("", "/a")
+	c := z.move(z.state.ZKRevision(), "/a")
+	z.multi(z.admin, writing("/a", "unseen"))
+	z.do(c, get("/", false))
+	z.refusesNotes = true
+	z.setReaders(pb.Everyone, "/a")
+	z.answerAll(c)
+	c.expect("changed /a")
+	equal(t, z.tryWatch(c, get("/a", true)), false)
+
+	z.refusesNotes = false
+	z.pass(time.Second)
+	z.multi(z.admin, making("/b"))
+	equal(t, z.tryWatch(c, get("/a", true)), true)
+	z.move(c.seen, "/a").expect()
 }

@@ -5,6 +5,7 @@ package zk
 //
 //   - A connection is closed when one of its watches loses its right, or when nodes come into a recursive watch's view or leave it.
 //     When its principal leaves a list, the nodes of its watches are read again to find that out.
+//   - ZooKeeper's own ACL hides a node only from a recursive watch. So a setACL, or an auth, can bring nodes into that view too.
 //   - A watch that is set again without the right is kept, but is blind. So is a persistent one that is added so. It is judged when its node goes.
 //   - When the right may have come, the node of a blind watch is read again, and so is one that was absent. Meanwhile the client is sent
 //     nothing. The watch fires if that shows a change. If it does not, a blind one may still have missed some, so the connection is closed.
@@ -56,13 +57,38 @@ func (s *stream) offerRight(e *pb.ZKEvent) (hits int) {
 	case e.Path == anyPath && e.IsHidden:
 		left := &event{zxid: e.Zxid, right: listLeft, leftAt: s.leftAt[0]}
 		s.leftAt = s.leftAt[1:]
-		return offerTo(s.wholeConnections(), nil, func() *event { return left })
+		return offerTo(s.wholeConnections(), func() *event { return left })
 	case e.Path == anyPath:
 		return offerRightTo(s.wholeConnections(), e.Zxid, listJoined)
-	case e.IsHidden:
-		return offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightLost)
+	case !e.IsHidden && string(e.Acl) != pb.OmittedZKACL && string(e.ParentAcl) != pb.OmittedZKACL:
+		return s.offerNewACL(e)
 	}
-	return s.offerAnyRight(e.Zxid) + offerRightTo(s.appendWatchesOf(nil, e), e.Zxid, rightGained)
+	all := append(s.namedWatchesOf(e), s.recursiveWatchesOf(e))
+	if e.IsHidden {
+		return offerRightTo(all, e.Zxid, rightLost)
+	}
+	return s.offerAnyRight(e.Zxid) + offerRightTo(all, e.Zxid, rightGained)
+}
+
+// offerNewACL takes a change of ZooKeeper's own ACL. It concerns the recursive watches to which it opens or closes the node.
+func (s *stream) offerNewACL(e *pb.ZKEvent) (hits int) {
+	above := s.recursiveWatchesOf(e)
+	if len(above) == 0 {
+		return 0
+	}
+	acl, old := pb.DecodeZKACL(e.Acl), pb.DecodeZKACL(e.ParentAcl)
+	hits = len(above) * (len(acl.GetGrants()) + len(old.GetGrants()))
+	above = slices.DeleteFunc(above, func(w *watch) bool {
+		return acl.Allow(w.conn.identities, pb.ZKPermRead) == old.Allow(w.conn.identities, pb.ZKPermRead)
+	})
+	return hits + offerRightTo([][]*watch{above}, e.Zxid, rightLost) // either way it may miss something
+}
+
+// takeNewIdentity takes an auth, which may have opened nodes whose events a recursive watch has missed.
+func (c *conn) takeNewIdentity() {
+	for _, w := range c.watches {
+		c.recheck.mayHaveMissed = c.recheck.mayHaveMissed || w.hasWithheld // mutant:Z6-auth
+	}
 }
 
 // offerAnyRight has the node of every blind watch read again, once for each zxid.
@@ -75,7 +101,7 @@ func (s *stream) offerAnyRight(zxid uint64) (hits int) {
 }
 
 func offerRightTo(lists [][]*watch, zxid uint64, change rightChange) (hits int) {
-	return offerTo(lists, nil, func() *event { return &event{zxid: zxid, right: change} })
+	return offerTo(lists, func() *event { return &event{zxid: zxid, right: change} })
 }
 
 // wholeConnections returns, for each member, a watch that stands for all of its own.

@@ -27,14 +27,6 @@ func TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds(t *testing.T) 
 	c.expect("hangup")
 }
 
-func TestASlowWriteDelaysNoPong(t *testing.T) {
-	c := newRig(t).open(named("a"))
-	c.ask(set("/a"))
-	c.ask(set("/b"), ping)
-	c.expect("pong")
-	equal(t, len(c.calls), 1)
-}
-
 func TestAServerThatIsCutOffSendsItsClientsAway(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.ask(set("/a"))

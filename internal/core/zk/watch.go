@@ -45,6 +45,8 @@ type watch struct {
 	unsure  *rewatch // what the client knows of the node, if that can change unseen: see rights.go
 	isBlind bool     // it was set again without the right to its node
 	readAt  uint64   // no change of rights up to this revision is news to it
+
+	hasWithheld bool // ZooKeeper's ACL has kept an event from it
 }
 
 // A rewatch is one watch of a setWatches. It fires at once if the client has missed its change.
@@ -151,6 +153,7 @@ func (c *conn) settleWatch(q *request) {
 		w.readAt = q.rightsRevision
 		c.setWatch(q)
 		c.keepToQuota(q)
+		c.keepToNote(q)
 	}
 	w.pending--
 	w.dropIfUnused()

@@ -1,6 +1,7 @@
 package zk_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -105,7 +106,7 @@ func TestTheStreamOutlivesItsCarrierButNotAGap(t *testing.T) {
 	c.expect("hangup")
 }
 
-func TestAWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
+func TestARecursiveWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
 	c := newRig(t).watching(get("/other", true))
 	c.ask(fields{jute.OpAddWatch, "/", 1})
 	c.results(10, &pb.ZKResult{})
@@ -117,13 +118,39 @@ func TestAWatchTellsNothingOfANodeThatMayNotBeRead(t *testing.T) {
 	c.expect("#2 at 10", "created /c")
 }
 
-func TestAnEventWithoutItsACLDisconnectsOnlyItsWatchers(t *testing.T) {
-	c := newRig(t).watching(get("/a", true))
+func TestAnEventWithoutItsACLDisconnectsOnlyItsRecursiveWatchers(t *testing.T) {
+	r := newRig(t)
+	c, below := r.watching(get("/a", true)), r.watching(fields{jute.OpAddWatch, "/a", 1})
 	other, own := event(11, changed, "/b"), event(12, changed, "/a")
 	other.Acl = []byte(pb.OmittedZKACL)
 	own.Acl = other.Acl
 	c.events(10, 11, other)
-	c.expect()
+	below.expect()
 	c.events(11, 12, own)
-	c.expect("hangup")
+	below.expect("hangup")
+	c.check(c.granted)
+	c.expect("changed /a")
+}
+
+// Some clients take their last zxid from an event, where it is -1.
+func TestANegativeZxidIsBeforeEveryChange(t *testing.T) {
+	for _, seen := range []uint64{math.MaxUint64, 1 << 63} {
+		z := newCell(t)
+		z.multi(z.admin, making("/a"))
+		c := z.move(seen, "/a")
+		c.expect("changed /a")
+		z.do(c, get("/a", false))
+		equal(t, c.seen, z.state.ZKRevision())
+	}
+}
+
+func TestZxidsMayHave63Bits(t *testing.T) {
+	const last = math.MaxInt64
+	c := newRig(t).open(named("a"))
+	c.ask(fields{jute.OpSetWatches, uint64(last - 1), []string{"/same", "/written"}, 0, 0}, get("/", false))
+	c.events(last, last)
+	at := func(zxid uint64) *pb.ZKResult { return &pb.ZKResult{Stat: &pb.ZKStat{Mzxid: zxid}} }
+	c.results(last, at(last-1), at(last))
+	c.results(last, at(1))
+	c.expect("changed /written", "#1 at 0", "#2 at 9223372036854775807")
 }

@@ -5,7 +5,7 @@
 //
 //   - Z1, lease.go: a client is sent nothing unless its session is sure to outlast its belief that it is connected.
 //   - Z2, session.go: a connection first attaches to its session, which fences the earlier ones.
-//   - Z3, call.go: it has one call at the master at a time: a run of its writes, or a run of its reads.
+//   - Z3, call.go: it has one call at the master at a time: a run of its writes, or a run of its reads. Pings wait their turn.
 //   - Z4, deliver.go: a reply goes out after the events up to its zxid, and before any later one.
 //   - Z5, pages.go: an answer is of one moment, however many calls it takes.
 //   - Z6, rights.go: a watch that may have missed an event for want of a right fires late, or its connection is closed.
@@ -57,9 +57,8 @@ type Outbox interface {
 	Unread(id ConnID) bool
 	// Unreachable reports whether the client's machine has ended the connection, or is overdue in acknowledging a packet.
 	Unreachable(id ConnID) bool
-	// Hurry has an unread client go before those that have more time. If it must, its next ping is sought:
-	// in its socket, or by reading on while there is memory to spare.
-	Hurry(id ConnID, needsPing bool)
+	// Hurry has an unread client go before those that have more time.
+	Hurry(id ConnID)
 	// Finished says that requests of so much Cost are no longer held. Stop reading from a client that has many unfinished, or whose principal has.
 	Finished(id ConnID, cost int)
 	// Hangup closes a connection once it has sent what it has, and removes its client from the relay. The error is nil at an ordinary end.
@@ -114,7 +113,6 @@ func (f *Front) Connect(now clock.Instant, id ConnID, who Caller, first jute.Con
 func (f *Front) FromClient(id ConnID, q *jute.Request, cameAt clock.Instant) {
 	if c := f.conns[id]; c != nil {
 		c.hearPacket(cameAt)
-		c.noteHabit(q, cameAt)
 		c.enqueue(q)
 		c.wake()
 	}
@@ -196,7 +194,7 @@ func (f *Front) sweep() {
 			continue
 		}
 		f.ordered = append(f.ordered, c)
-		c.presumePing()
+		c.renewUnread()
 		if !pinged && c.waited() > TickEvery {
 			pinged = true
 			f.out.ToRelay(c.id, &pb.ClientFrame{Ping: true, Routine: true})

@@ -44,14 +44,11 @@ type client struct {
 	room       *room
 	place      *place
 	awaitsTurn atomic.Bool
-	lag        readLag     // it belongs to the reader
-	pings      *pingFinder // likewise; nil in TLS
-	needsPing  atomic.Bool // the reader is to use that, if it is stopped
+	lag        readLag // it belongs to the reader
 
 	mu         sync.Mutex
 	ended      bool
 	isStopped  bool // its reader is waiting for room
-	isSeeking  bool // it may pass its window, to find a ping
 	unfinished int  // the cost of its requests
 	incoming   int  // bytes held for the next
 	memory     *fair.Allocation
@@ -96,21 +93,12 @@ func (p *port) serve(ctx context.Context, nc net.Conn) {
 // readAll posts a client's requests until its connection fails.
 func (p *port) readAll(ctx context.Context, c *client, turn *readTurn) {
 	in := bufio.NewReaderSize(boundedReader{c.nc}, readAhead)
-	post := func(q *jute.Request) {
-		p.inbox.postInTurn(input{client: c, request: q, cameAt: c.lag.earliestArrival()})
-	}
-	if p.Credentials == nil {
-		c.pings = &pingFinder{buffer: &p.peeked, in: in, conn: c.conn, found: func() { post(&jute.Request{Opcode: jute.OpPing}) }}
-	}
 	for {
-		switch q, err := c.readRequest(ctx, in, turn); {
-		case err != nil:
+		q, err := c.readRequest(ctx, in, turn)
+		if err != nil {
 			return
-		case c.pings != nil && c.pings.wasFound(q):
-			c.finish(q.Cost)
-		default:
-			post(q)
 		}
+		p.inbox.postInTurn(input{client: c, request: q, cameAt: c.lag.earliestArrival()})
 	}
 }
 
@@ -164,9 +152,6 @@ func (c *client) readRequest(ctx context.Context, in *bufio.Reader, turn *readTu
 	q, err := jute.ReadRequest(packet[jute.LengthSize:])
 	if err != nil {
 		return nil, err
-	}
-	if q.Opcode == jute.OpPing {
-		c.setSeeking(false)
 	}
 	if in.Buffered() == 0 {
 		turn.pause()
@@ -268,9 +253,6 @@ func (c *client) awaitRoom(size int) bool {
 		c.isStopped = true
 		c.mu.Unlock()
 		<-c.place.wake
-		if c.needsPing.Swap(false) && c.pings != nil {
-			c.pings.look()
-		}
 		c.mu.Lock()
 	}
 	if c.isStopped {
@@ -285,25 +267,17 @@ func (c *client) awaitRoom(size int) bool {
 // takeRoom is used under c.mu.
 func (c *client) takeRoom(incoming int) bool {
 	due := c.due(incoming)
-	if c.unfinished < window {
-		c.isSeeking = false
-	} else if !c.isSeeking || c.isSlowToRead || !c.room.hasSpare(c.place) {
+	if c.unfinished >= window {
 		c.room.leaveLine(c.place)
 		return false
 	}
 	return due <= c.charged || c.room.tryGrow(c.place, due)
 }
 
-func (c *client) hurry(needsPing bool) {
+func (c *client) hurry() {
 	c.room.hurry(c.place)
-	c.needsPing.Store(needsPing)
-	c.setSeeking(needsPing)
-}
-
-func (c *client) setSeeking(isSeeking bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.isSeeking = isSeeking
 	if c.isStopped {
 		c.place.signal()
 	}

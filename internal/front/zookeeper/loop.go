@@ -130,10 +130,10 @@ func (l *loop) Backlogged(id zk.ConnID) bool {
 	return isBacklogged
 }
 
-func (l *loop) Unread(id zk.ConnID) bool           { return l.clients[id].isUnread() }
-func (l *loop) Unreachable(id zk.ConnID) bool      { return l.clients[id].conn.Unreachable() }
-func (l *loop) Hurry(id zk.ConnID, needsPing bool) { l.clients[id].hurry(needsPing) }
-func (l *loop) Finished(id zk.ConnID, cost int)    { l.clients[id].finish(cost) }
+func (l *loop) Unread(id zk.ConnID) bool        { return l.clients[id].isUnread() }
+func (l *loop) Unreachable(id zk.ConnID) bool   { return l.clients[id].conn.Unreachable() }
+func (l *loop) Hurry(id zk.ConnID)              { l.clients[id].hurry() }
+func (l *loop) Finished(id zk.ConnID, cost int) { l.clients[id].finish(cost) }
 
 // Hangup logs at most one reason a second. The client cannot be told it.
 func (l *loop) Hangup(id zk.ConnID, why error) {

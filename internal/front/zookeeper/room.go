@@ -55,13 +55,6 @@ func (r *room) tryGrow(p *place, bytes int) bool {
 	return false
 }
 
-// hasSpare reports whether the place's principal could take as much again as it holds, so that its other readers will not wait.
-func (r *room) hasSpare(p *place) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.pool.Fits(p.principal, r.pool.Held(p.principal))
-}
-
 // hurry moves a place that is in line to just behind the others that have been hurried. The caller must signal it.
 func (r *room) hurry(p *place) {
 	r.mu.Lock()

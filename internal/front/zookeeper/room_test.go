@@ -78,46 +78,6 @@ func TestAFloodOfWritesIsNotReadAndLeavesRoomForAnotherPrincipal(t *testing.T) {
 	})
 }
 
-// No write is ever answered.
-func TestAReaderPassesItsWindowOnlyAsFarAsAPingAndWhileThereIsRoomToSpare(t *testing.T) {
-	const size = 32 << 20
-	write := zkpacket.Fields{zkpacket.Fields{1, zkpacket.Create("/a", "", 1)}.Encode()}.Encode()
-	ping := zkpacket.Fields{zkpacket.Fields{zkpacket.PingXid, jute.OpPing}.Encode()}.Encode()
-	for writes, wantPings := range map[int]int64{2000: 1, 50_000: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			p := &port{room: newRoom(size)}
-			nc, _ := net.Pipe()
-			c := &client{nc: nc, room: p.room, place: newPlace("a")}
-			t.Cleanup(c.end)
-			in := bufio.NewReader(bytes.NewReader(bytes.Repeat(append(bytes.Repeat(write, writes), ping...), 2)))
-			var pings atomic.Int64
-			go func() {
-				for {
-					q, err := c.readRequest(t.Context(), in, &readTurn{port: p})
-					if err != nil {
-						return
-					}
-					if q.Opcode == jute.OpPing {
-						pings.Add(1)
-					}
-				}
-			}()
-			if synctest.Wait(); pings.Load() != 0 {
-				t.Fatal("it passed its window unasked")
-			}
-			c.hurry(true)
-			if synctest.Wait(); pings.Load() != wantPings {
-				t.Errorf("behind %d writes, it read %d pings", writes, pings.Load())
-			}
-			for range 8 {
-				if !p.room.tryGrow(newPlace("a"), window) {
-					t.Fatal("its principal's other readers must wait")
-				}
-			}
-		})
-	}
-}
-
 func TestAReaderThatIsShortOfTimePassesThoseThatAreNot(t *testing.T) {
 	const size = 32 << 20
 	r, holder := newRoom(size), newPlace("a")
@@ -129,7 +89,7 @@ func TestAReaderThatIsShortOfTimePassesThoseThatAreNot(t *testing.T) {
 		line = append(line, c)
 	}
 	for _, i := range []int{3, 1, 3} {
-		line[i].hurry(false)
+		line[i].hurry()
 	}
 	r.resize(holder, 0)
 	for _, i := range []int{3, 1, 0, 2} {
@@ -155,31 +115,6 @@ func TestAClientThatWaitsForItsPrincipalsTurnIsUnread(t *testing.T) {
 			t.Error("it counts as silent")
 		}
 	})
-}
-
-func TestAReaderThatMayNoLongerPassItsWindowHoldsUpNoOther(t *testing.T) {
-	const size = 32 << 20
-	r, holder, first := newRoom(size), newPlace("a"), newPlace("a")
-	r.resize(holder, size)
-	r.tryGrow(first, window)
-	r.resize(holder, 0)
-	seeker := &client{room: r, place: newPlace("a"), unfinished: window, isSeeking: true}
-	seeker.takeRoom(chargeStep)
-	r.leaveLine(first)
-	r.resize(holder, size/2)
-	if seeker.takeRoom(chargeStep) || !r.tryGrow(newPlace("a"), window) {
-		t.Error("the wrong one waits")
-	}
-}
-
-func TestAPrincipalThatHoldsLittleHasRoomToSpareBesideAGreedyOne(t *testing.T) {
-	r, modest := newRoom(32<<20), newPlace("modest")
-	for hasRoom := true; hasRoom; {
-		hasRoom = r.tryGrow(newPlace("greedy"), window)
-	}
-	if r.resize(modest, 2*window); !r.hasSpare(modest) {
-		t.Error("it would not be read as far as its ping")
-	}
 }
 
 func TestPacketsBehindAStoppedReaderAreDatedFromTheStopUntilTheClientPauses(t *testing.T) {

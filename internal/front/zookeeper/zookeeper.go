@@ -46,7 +46,6 @@ type port struct {
 	Config
 	inbox     inbox
 	room      *room
-	peeked    peekBuffer
 	duty      *fair.DutyCycle
 	shared    atomic.Bool // several principals are calling
 	lastID    atomic.Uint64

@@ -94,9 +94,6 @@ type end struct {
 
 	urgentAt, bulkAt time.Duration // when the last of each kind that it sent will arrive
 	stuck            [][]byte      // on their way to it, behind a partition; nil is the close
-
-	getsNoPongs bool // see TestKnownIssueUnreadClientThatHasNeverPingedGetsNoPong
-	isIgnored   bool // its peer has stopped reading
 }
 
 // dial calls on another process. It tells done, in neither process, of both

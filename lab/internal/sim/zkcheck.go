@@ -86,17 +86,19 @@ func (c *zkClient) check(now clock.Instant, r *zkpacket.Reader) {
 	if xid == zkpacket.EventXid {
 		kind, path := r.Event()
 		c.checkEvent(zkEvent{kind, path})
-	}
-	if xid < 0 {
 		return
 	}
 	c.note("%s gets #%d at zxid %d: %d", c.name, xid, zxid, code)
-	c.Answers++
 	q := c.sent[0]
 	if xid != q.xid || zxid < c.seen {
 		c.fail("Z3", "%s gets #%d at zxid %d, but has seen %d and awaits #%d", c.name, xid, zxid, c.seen, q.xid)
 	}
 	c.sent = c.sent[1:]
+	c.answers++
+	if q.opcode == jute.OpPing {
+		return
+	}
+	c.Answers++
 	c.seen = zxid
 	c.answeredIn = q.phase
 	switch {

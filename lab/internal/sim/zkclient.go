@@ -19,8 +19,10 @@ type zkClient struct {
 	process
 	zkSessionState
 
-	conn      *end // nil between connections
-	accepted  bool // on that
+	conn      *end    // nil between connections
+	far       *zkConn // the server's side of that
+	accepted  bool    // on that
+	answers   int     // likewise, with the greeting and the pongs
 	heardAt   clock.Instant
 	sentAt    clock.Instant
 	sent      []zkRequest // unanswered, in order
@@ -73,11 +75,13 @@ func (c *zkClient) connect() {
 			c.connect()
 			return
 		}
-		p.zk.accept(far)
+		served := p.zk.accept(far)
 		near.receive = c.receive
 		near.broken = c.disconnect
 		c.post(func(now clock.Instant) {
 			c.conn = near
+			c.far = served
+			c.answers = 0
 			c.heardAt = now
 			near.sendBytes(zkpacket.Connect(c.seen, c.timeout, c.session, c.password).Encode(), false)
 		})
@@ -88,8 +92,11 @@ func (c *zkClient) disconnect(clock.Instant) {
 	if c.conn == nil {
 		return
 	}
-	mustStay := c.accepted && c.settings.liveness && c.answeredIn != calm // after that a bare majority is restarted
-	if mustStay && !c.conn.getsNoPongs {
+	switch {
+	case !c.accepted || !c.isSpared():
+	case c.far.hasStarved(c.answers, c.now, c.timeout/3):
+		c.reach(ZKStarved)
+	default:
 		c.fail("P10", "%s is disconnected, though only masters have failed", c.name)
 	}
 	c.note("%s disconnects", c.name)
@@ -103,6 +110,9 @@ func (c *zkClient) disconnect(clock.Instant) {
 	c.later(c.upTo(redialPause), c.connect)
 }
 
+// isSpared reports whether only masters have failed. After the calm a bare majority is restarted.
+func (c *zkClient) isSpared() bool { return c.settings.liveness && c.answeredIn != calm }
+
 // tick makes requests with the given chance, and keeps the connection.
 func (c *zkClient) tick(busy float64) {
 	c.later(c.about(c.settings.thinkTime), func() {
@@ -113,17 +123,27 @@ func (c *zkClient) tick(busy float64) {
 			case !c.accepted:
 			case c.phase == calm && c.answeredIn != calm:
 				c.send(zkRequest{opcode: jute.OpSync}, "/")
-			case c.phase != calm && len(c.sent) < 16 && c.chance(busy):
+			case c.phase != calm && c.requestsOut() < 16 && c.chance(busy):
 				for range pick(c.rng, 1, 1, 2, 6) {
 					c.ask()
 				}
 			case now.Sub(c.sentAt) > c.timeout/3-c.settings.thinkTime:
 				c.sentAt = now
+				c.sent = append(c.sent, zkRequest{xid: zkpacket.PingXid, opcode: jute.OpPing})
 				c.conn.sendBytes(zkpacket.Fields{zkpacket.PingXid, jute.OpPing}.Encode(), false)
 			}
 			c.tick(busy)
 		})
 	})
+}
+
+func (c *zkClient) requestsOut() (n int) {
+	for _, q := range c.sent {
+		if q.opcode != jute.OpPing {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *zkClient) send(q zkRequest, body ...any) {
@@ -180,7 +200,6 @@ func (c *zkClient) write() {
 
 func (c *zkClient) receive(now clock.Instant, packet []byte) {
 	c.heardAt = now
-	c.conn.getsNoPongs = c.conn.getsNoPongs && c.conn.isIgnored // once it is read and answered again, it must stay
 	r := zkpacket.Reader(packet)
 	decidedAt := time.Duration(r.Long())
 	if !c.accepted {
@@ -202,6 +221,9 @@ func (c *zkClient) greeted(now clock.Instant, r *zkpacket.Reader) {
 				c.fail("Z1", "%s is told that session %d has expired, and it has not", c.name, open)
 			}
 		}
+		if c.isSpared() && c.ledger.zk.session(c.session).expiredAt != 0 {
+			c.fail("P6", "%s has lost session %d, though only masters have failed", c.name, c.session)
+		}
 		c.reach(ZKToldExpired)
 		c.forgetSession(now)
 		return
@@ -213,6 +235,7 @@ func (c *zkClient) greeted(now clock.Instant, r *zkpacket.Reader) {
 		c.reach(ZKMoved)
 	}
 	c.accepted = true
+	c.answers++
 	c.session = session
 	c.password = password
 	c.ledger.zk.session(session).staysOpen = true

@@ -1,7 +1,8 @@
 package sim
 
 // In these seeds every proxy also runs a zk.Front, and the clients are ZooKeeper's: zkclient.go. They are held to
-// ZooKeeper's guarantees, against the history in zkledger.go. In a quarter of the seeds only masters fail, and then nobody may be disconnected.
+// ZooKeeper's guarantees, against the history in zkledger.go. In a quarter of the seeds only masters fail, and then no session
+// may end, and nobody may be disconnected but a client that its server has not read in time.
 
 import (
 	"fmt"
@@ -31,7 +32,8 @@ const (
 	ZKToldExpired Path = "ZooKeeper client told that its session has expired"
 	ZKFired       Path = "ZooKeeper watch fired"
 	ZKFiredLate   Path = "ZooKeeper watch fired as it was set again"
-	ZKUnread      Path = "ping presumed of a ZooKeeper client that was not being read"
+	ZKUnread      Path = "ZooKeeper client that was not being read"
+	ZKStarved     Path = "ZooKeeper client gave up a server that had not read it"
 	ZKRun         Path = "several writes of a ZooKeeper client in one command"
 )
 
@@ -105,12 +107,26 @@ const zkLongestUnread = 8 * time.Second
 // A zkConn notes the origin of its machine's clock at several moments. That falls whenever the clock has stood still.
 type zkConn struct {
 	*end
-	asked      map[int]clock.Instant    // as each unanswered request came, by xid
+	asked      []zkAsked                // every packet that has been read, in order
+	answered   int                      // so many of those
 	keepAlives map[int64]clock.Instant  // as each was sent, by stamp
 	checks     map[uint64]clock.Instant // likewise, by id
 	words      []zkWord                 // the recent ones
 	unread     [][]byte                 // the packets that have come since the server stopped reading
-	hasPinged  bool
+}
+
+// A zkAsked is a packet as it was read.
+type zkAsked struct {
+	origin clock.Instant
+	lateAt time.Duration // the true time, if the server had stopped reading when it came
+}
+
+// hasStarved reports whether the server has left a packet unread for so long that it may not have had the master's answer yet.
+func (c *zkConn) hasStarved(packet int, now, allowance time.Duration) bool {
+	if packet >= len(c.asked) {
+		return c.unread != nil
+	}
+	return c.asked[packet].lateAt != 0 && now-c.asked[packet].lateAt < allowance
 }
 
 // A zkWord is the master's answer on a lease.
@@ -145,18 +161,20 @@ func (p *zkPort) flush(now clock.Instant) {
 	}
 }
 
-func (p *zkPort) accept(e *end) {
+func (p *zkPort) accept(e *end) *zkConn {
+	c := &zkConn{end: e, keepAlives: map[int64]clock.Instant{}, checks: map[uint64]clock.Instant{}}
 	p.lastClient++
 	id := zk.ConnID(p.lastClient)
 	e.broken = func(clock.Instant) { p.front.Disconnect(id) }
 	e.receive = func(now clock.Instant, packet []byte) {
 		first, err := jute.ReadConnect(packet)
 		must(err)
-		asked := map[int]clock.Instant{0: p.origin} // the greeting begins with a zero
-		p.open[id] = &zkConn{end: e, asked: asked, keepAlives: map[int64]clock.Instant{}, checks: map[uint64]clock.Instant{}}
+		c.asked = []zkAsked{{origin: p.origin}}
+		p.open[id] = c
 		p.front.Connect(now, id, zk.Caller{Principal: &pb.Principal{Name: "z", Role: pb.Principal_ADMIN}}, first)
 		e.receive = func(now clock.Instant, packet []byte) { p.receive(id, packet, now) }
 	}
+	return c
 }
 
 // receive now and then stops reading a connection, as a server does that has no room for the next request.
@@ -166,12 +184,7 @@ func (p *zkPort) receive(id zk.ConnID, packet []byte, cameAt clock.Instant) {
 	case c == nil:
 	case c.unread != nil:
 		c.unread = append(c.unread, packet)
-	case xidOf(packet) == zkpacket.PingXid:
-		c.hasPinged = true
-		p.read(id, packet, cameAt)
-	case p.phase != calm && p.chance(0.002):
-		c.peer.getsNoPongs = c.peer.getsNoPongs || !c.hasPinged
-		c.peer.isIgnored = true
+	case xidOf(packet) != zkpacket.PingXid && p.phase != calm && p.chance(0.002):
 		c.unread = [][]byte{packet}
 		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id, cameAt) }) })
 	default:
@@ -186,40 +199,37 @@ func (p *zkPort) resume(id zk.ConnID, stoppedAt clock.Instant) {
 	}
 	packets := c.unread
 	c.unread = nil
-	c.peer.isIgnored = false
+	first := len(c.asked)
 	for _, packet := range packets {
 		p.receive(id, packet, stoppedAt)
+	}
+	for i := first; i < len(c.asked); i++ {
+		c.asked[i].lateAt = p.now
 	}
 }
 
 func (p *zkPort) read(id zk.ConnID, packet []byte, cameAt clock.Instant) {
 	q, err := jute.ReadRequest(packet)
 	must(err)
-	p.open[id].noteAsked(xidOf(packet), p.origin)
+	c := p.open[id]
+	c.asked = append(c.asked, zkAsked{origin: p.origin})
 	p.front.FromClient(id, q, cameAt)
 }
 
-func (c *zkConn) noteAsked(xid int, origin clock.Instant) {
-	if _, ok := c.asked[xid]; !ok {
-		c.asked[xid] = origin
-	}
-}
-
-// Unread is false of a client that is cut off, as a real server learns from its kernel.
 // Hurry does nothing, since a server that has stopped reading here has no memory for anybody.
-func (*zkPort) Hurry(zk.ConnID, bool) {}
+func (*zkPort) Hurry(zk.ConnID) {}
 
 func (p *zkPort) Unreachable(id zk.ConnID) bool {
 	return !p.net.reachable(p.machine, p.open[id].peer.owner.machine)
 }
 
+// Unread is false of a client that is cut off, as a real server learns from its kernel.
 func (p *zkPort) Unread(id zk.ConnID) bool {
 	c := p.open[id]
 	if c.unread == nil || p.Unreachable(id) {
 		return false
 	}
 	p.reach(ZKUnread)
-	c.noteAsked(zkpacket.PingXid, p.origin)
 	return true
 }
 
@@ -250,7 +260,7 @@ func (c *zkConn) noteWords(now clock.Instant, f *pb.ServerFrame) {
 		if origin, isCheck := c.checks[r.Id]; isCheck && r.Error == nil {
 			c.words = append(c.words, zkWord{origin, now})
 		} else if r.Opened != nil {
-			c.words = append(c.words, zkWord{c.asked[0], now})
+			c.words = append(c.words, zkWord{c.asked[0].origin, now})
 		}
 	}
 }
@@ -267,9 +277,12 @@ func (p *zkPort) ToClient(id zk.ConnID, packet []byte) {
 			since = max(since, w.origin)
 		}
 	}
-	if xid := xidOf(packet[jute.LengthSize:]); xid != zkpacket.EventXid {
-		since = min(since, c.asked[xid])
-		delete(c.asked, xid)
+	if xidOf(packet[jute.LengthSize:]) != zkpacket.EventXid {
+		if c.answered == len(c.asked) {
+			p.fail("Z3", "%s sends %s an answer that it has not asked for", p.name, c.peer.owner.name)
+		}
+		since = min(since, c.asked[c.answered].origin)
+		c.answered++
 	}
 	decidedAt := p.reading.at - since.Sub(p.origin)
 	p.open[id].sendBytes(append(zkpacket.Fields{uint64(decidedAt)}.Encode(), packet[jute.LengthSize:]...), false)

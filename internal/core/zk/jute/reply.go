@@ -35,12 +35,6 @@ func Event(kind pb.ZKEvent_Kind, path string) []byte {
 	return w.end()
 }
 
-// Pong returns the answer to a ping.
-func Pong(zxid uint64) []byte {
-	w := newReply(pingXid, zxid, pb.ZKCode_ZK_OK, 0)
-	return w.end()
-}
-
 // Reply returns the answer to a request. Unless it has a Refusal, there must be a result for each of its Ops.
 // A whoAmI takes one too, which lists the identities as an ACL.
 func (q *Request) Reply(zxid uint64, results []*pb.ZKResult) []byte {
@@ -53,7 +47,11 @@ func (q *Request) Reply(zxid uint64, results []*pb.ZKResult) []byte {
 	for _, r := range results {
 		size += 20 + statSize + len(r.Path) + len(r.Data) + len(r.Names)
 	}
-	w := newReply(q.Xid, zxid, code, size)
+	xid := q.Xid
+	if q.Opcode == OpPing {
+		xid = pingXid // whatever it came with
+	}
+	w := newReply(xid, zxid, code, size)
 	switch {
 	case code != pb.ZKCode_ZK_OK:
 	case isMulti:
