@@ -262,5 +262,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [region-on-one-machine](region-on-one-machine.md) | a quarter of a region on 32 cores, and what would break at ten million sessions |
 | [zookeeper-model](zookeeper-model.md) | ZooKeeper's nodes as files with children, invalidation without prediction, and the comparison with a real one |
 | [zookeeper-front](zookeeper-front.md) | ZooKeeper's port: one call at a time, events merged by zxid, and a lease that the server counts |
+| [zookeeper-pongs-in-order](zookeeper-pongs-in-order.md) | pings that wait their turn, what that costs a short timeout, and the lease of a client that is not read |
+| [zookeeper-watches-that-never-lie](zookeeper-watches-that-never-lie.md) | which watches ZooKeeper's ACL binds, a note that cannot be kept, and signed numbers |
 | [zookeeper-marks](zookeeper-marks.md) | ZooKeeper's port beside ZooKeeper and at full size; long names, and many ephemeral nodes |
 | [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups |

@@ -26,3 +26,5 @@ These were reasoned about, and not built:
 | TCP's own keepalives | A killed process's kernel answers them for as long as it has bytes to send. |
 | A byte of urgent data | A middlebox that clears the flag puts it into the stream. |
 | Renew for as long as the client may believe in its connection | A dead one would last two thirds of a timeout longer, and a live one would still reconnect. |
+
+**Later.** [Another design](../zookeeper-pongs-in-order.md) replaced this one, and its tests.

@@ -16,3 +16,5 @@ That would hide the habit of a busy Java client, so a ping that comes while a re
 **Still open.** The reader cannot see a delay in the network, or a pause of the server while it waits for a packet (`TestKnownIssueRequestThatTheNetworkDelaysMakesAPingSeemEarly`).
 A request that the network has delayed by a third of the timeout, and Rust's ping after it, arrive just as Java's would. We considered asking for two early pings, and did not build it: it would disconnect more sound clients, and two delays would still deceive it.
 A rule that no delay deceives was [built later](ping-by-a-timer-earned-a-pong-out-of-turn.md).
+
+**Later.** [Another design](../zookeeper-pongs-in-order.md) replaced this one, and its tests.

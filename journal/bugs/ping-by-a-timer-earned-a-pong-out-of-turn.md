@@ -36,3 +36,5 @@ The first stays only if it gets a pong. The second stays only if its replies the
 No rule serves all three, and the first two are far more common.
 
 A ping just behind slow writes is the same choice. Kazoo's arrives so if the network has delayed those writes, and it needs the pong before their replies. A longer wait would only move the line, and cost kazoo that much of its margin.
+
+**Later.** [Another design](../zookeeper-pongs-in-order.md) replaced this one, and its tests.

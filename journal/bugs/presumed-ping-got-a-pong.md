@@ -22,3 +22,5 @@ At first such a client was renewed with no pong. But only a packet to it shows t
 **The other design.** We also built one that denies the pong only to a client whose last ping was late. Busy clients of every library then kept their connections, but Rust's could still mistake its replies until its first ping.
 `10c139ec` had the disconnection and not the wrong answer, so we undid that. The simulator's seed 80000008 shows the disconnection.
 Its faults are unchanged, but it now expects a disconnection if it stopped reading that connection before any ping.
+
+**Later.** [Another design](../zookeeper-pongs-in-order.md) replaced this one, and its tests.

@@ -15,3 +15,5 @@ An `exists` watch on a closed node likewise missed its deletion. Debian's ZooKee
 To keep the watch for the next change would still miss the first, and would leave a data watch on a node that is gone.
 
 **Test.** `TestKnownIssueWatchEndsUntoldWhileZooKeepersACLClosesItsNode` is expected to fail.
+
+**Later.** [Another design](../zookeeper-watches-that-never-lie.md) replaced this one, and its tests.
