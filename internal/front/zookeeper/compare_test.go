@@ -21,7 +21,7 @@ import (
 	"github.com/tallowmere/bastion/internal/test/zkrandom"
 )
 
-var rounds = flag.Int("rounds", 8, "how many trees TestSameAnswersAsZooKeeper builds")
+var rounds = flag.Int("rounds", 24, "how many trees TestSameAnswersAsZooKeeper builds")
 
 const (
 	stepsInRound  = 120
@@ -34,6 +34,7 @@ func TestSameAnswersAsZooKeeper(t *testing.T) {
 	compared := 0
 	for round := range *rounds {
 		sc := script{Source: zkrandom.Source{Rand: rand.New(rand.NewPCG(uint64(round), 0)), TTL: time.Hour.Milliseconds()}, root: fmt.Sprint("/r", round, strings.Repeat("-long", round%4*200))}
+		sc.kind = roundKind(round) % roundKinds
 		began := time.Now()
 		for i := 0; i < stepsInRound && time.Since(began) < 10*time.Second; i++ { // later, a container may have been reaped
 			what, step := sc.next(i)
@@ -52,7 +53,18 @@ func TestSameAnswersAsZooKeeper(t *testing.T) {
 type script struct {
 	zkrandom.Source
 	root string
+	kind roundKind
 }
+
+// A roundKind leaves out one thing, so that no watch meets an ACL that Bastion treats otherwise. acl_test.go in core/zk has those cases.
+type roundKind int
+
+const (
+	allReadable roundKind = iota // every ACL lets anybody read
+	unwatched                    // there are no watches
+	fixedACLs                    // there is no setACL, and the only watch is recursive
+	roundKinds
+)
 
 func (sc script) under(path string) string {
 	if strings.HasPrefix(path, "/") {
@@ -76,7 +88,10 @@ func (sc script) next(i int) (what string, step func(*side)) {
 	case n == 0:
 		return fmt.Sprint(who, " closes"), func(s *side) { s.replace(who) }
 	case n == 1:
-		ago, watches := sc.IntN(4), fields{sc.paths(), sc.paths(), sc.paths()}
+		ago, watches := sc.IntN(4), fields{0, 0, 0}
+		if sc.kind == allReadable {
+			watches = fields{sc.paths(), sc.paths(), sc.paths()}
+		}
 		return fmt.Sprint(who, " moves ", ago, watches), func(s *side) {
 			s.connect(who)
 			s.ask(who, fields{jute.OpSetWatches, s.written[max(len(s.written)-1-ago, 0)], watches})
@@ -93,9 +108,9 @@ func (sc script) next(i int) (what string, step func(*side)) {
 // counts other sessions' watches, and a create2 in a multi has no Stat.
 func (sc script) request(who int) fields {
 	switch n := sc.IntN(60); {
-	case n < 3 && who == 0:
+	case n < 3 && who == 0 && sc.kind == allReadable:
 		return fields{jute.OpAddWatch, sc.root, 0}
-	case n < 3 && who == 2:
+	case n < 3 && who == 2 && sc.kind != unwatched:
 		return fields{jute.OpAddWatch, sc.root, 1}
 	case n < 3:
 		return fields{jute.OpRemoveWatches, sc.under(sc.Path()), 1 + sc.IntN(3)}
@@ -104,7 +119,9 @@ func (sc script) request(who int) fields {
 	case n < 25:
 		return sc.packet(sc.Read())
 	case n < 45:
-		return sc.packet(sc.Write())
+		if op := sc.Write(); op.Kind != pb.ZKOp_SET_ACL || sc.kind != fixedACLs {
+			return sc.packet(op)
+		}
 	}
 	var ops []fields
 	for _, op := range sc.Multi() {
@@ -118,12 +135,15 @@ func (sc script) request(who int) fields {
 }
 
 func (sc script) packet(op *pb.ZKOp) fields {
-	path, watch, version := sc.under(op.Path), sc.IntN(3) > 0, int(op.Version)
+	path, watch, version := sc.under(op.Path), sc.IntN(3) > 0 && sc.kind == allReadable, int(op.Version)
 	var data any = string(op.Data)
 	if op.Data == nil {
 		data = -1
 	}
 	acl := zkpacket.OpenACL
+	if len(op.Acl) > 0 && sc.kind == allReadable {
+		op.Acl = append(op.Acl, &pb.ZKGrant{Perms: pb.ZKPermRead, Scheme: "world", Id: "anyone"})
+	}
 	if !op.OpenAcl {
 		acl = fields{len(op.Acl)}
 		for _, g := range op.Acl {
