@@ -33,6 +33,7 @@ var zkFrontMutants = []mutant{
 	{"Z4", "a reply does not wait for the stream", zkEventFirst, never("Z4-wait")},
 	{"Z4", "a reply overtakes an earlier event", zkEventFirst, never("Z4-before")},
 	{"Z4", "a reply overtakes events that await their turn", catcher{"zk", "TestManyEventsGoInTurnsAndStillBeforeTheirReply"}, edit("Z4-backlog", " - 1", "")},
+	{"Z4", "a close drops the events of earlier replies", catcher{"zk", "TestACloseWaitsForTheEventsThatEarlierRepliesNeed"}, never("Z4-close")},
 	{"Z4", "a watch fires twice", zkEventFirst, never("Z4-once")},
 	{"Z4", "an event is spent while its watch is pending", zkReplyFirst, never("Z4-after")},
 	{"Z4", "a watch is read before the stream begins", zkReplyFirst, edit("Z4-mayAsk", "q.watch == nil", "true")},

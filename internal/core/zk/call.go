@@ -107,6 +107,8 @@ func (c *conn) dispatch() {
 		case class == local:
 			c.answerLocally(q)
 			c.answered++
+		case class == closing && c.answered > 0 && len(c.watches) > 0 && !c.hasHungUp: // mutant:Z4-close
+			return // the earlier replies may need events, which a closed session cannot ask for
 		case class == closing:
 			c.start(&c.call, &pb.Request{Change: pb.ZKClose(c.attachment)})
 		case c.isBacklogged():

@@ -50,6 +50,7 @@ type conn struct {
 	isSending      bool          // the lease has allowed a packet in this advance, and events may go with that
 	wasBacklogged  bool          // when it last had a call to send
 	isGivenUp      bool          // the client has closed its session, so no renewal will come
+	hasHungUp      bool          // it has asked for a close, and has not waited
 	isToldToLeave  bool          // by a relay that is cut off, and knows of a better server
 
 	isInDoubt bool          // its last packet was read late, and its machine has not been found reachable since

@@ -40,6 +40,9 @@ func (c *conn) deliver() {
 		c.queue = c.queue[1:]
 		c.answered--
 		c.reply(q)
+		if len(c.queue) > 0 && c.queue[0].Opcode == jute.OpClose {
+			c.wake()
+		}
 	}
 	if len(c.queue) == 0 {
 		c.queue = nil // it may have been long

@@ -154,3 +154,21 @@ func TestZxidsMayHave63Bits(t *testing.T) {
 	c.results(last, at(1))
 	c.expect("changed /written", "#1 at 0", "#2 at 9223372036854775807")
 }
+
+// A closed session can no longer ask for events.
+func TestACloseWaitsForTheEventsThatEarlierRepliesNeed(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		c := newRig(t).watching(get("/a", true))
+		c.ask(set("/a"), fields{jute.OpClose})
+		c.results(11, &pb.ZKResult{Zxid: 11})
+		equal(t, len(c.calls), 0)
+		if hangsUp {
+			c.front.Disconnect(c.id)
+			c.front.Flush(c.now)
+		} else {
+			c.events(10, 11, event(11, changed, "/a"))
+			c.expect("changed /a", "#2 at 11")
+		}
+		equal(t, c.call().Change.Close, true)
+	}
+}

@@ -141,7 +141,12 @@ func (f *Front) FromRelay(id ConnID, frame *pb.ServerFrame) {
 // Disconnect takes the end of a connection. Its session is the master's business. But some
 // clients hang up as soon as they have asked for a close, and that is still carried out.
 func (f *Front) Disconnect(id ConnID) {
-	if c := f.conns[id]; c != nil && !c.isClosing() {
+	switch c := f.conns[id]; {
+	case c == nil:
+	case c.isClosing():
+		c.hasHungUp = true
+		c.wake()
+	default:
 		c.close(nil)
 	}
 }
