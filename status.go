@@ -25,7 +25,9 @@ type Status struct {
 	Version   int // the cell's, which rises after an upgrade; 0 if no replica knows it yet
 	Replicas  []ReplicaStatus
 	Proxies   []ProxyStatus // those that stand alone, by address
-	Zones     []ZoneStatus  // those that any replica or proxy names, by name
+	// MissingProxies have joined the cell and are not heard, but were neither stopped on purpose nor retired. Their state is unreachable.
+	MissingProxies []ProxyStatus
+	Zones          []ZoneStatus // those that any replica or proxy names, by name
 	// Refusals tells of replicas that are not who they claim to be, such as one
 	// that was removed, and what to do about each.
 	Refusals []string
@@ -50,7 +52,7 @@ type ReplicaStatus struct {
 	State      string // master, follower, candidate, behind, unproven, refused, halted, full, unreachable or unverified
 	Applied    uint64 // the index of the last log entry that it has applied
 	Detail     string // what it is waiting for, or why it has halted
-	Zone       string // empty if it names none, or is unreachable
+	Zone       string // empty if it names none; if it is unreachable, the last that the cell heard
 	Run        uint64 // differs after each restart; zero if it is unreachable, or if it or the server that was asked is too old to say
 
 	// What it runs, and the cell versions which that supports. They are zero if it is unreachable or unverified.
@@ -149,6 +151,9 @@ func fetchStatus(ctx context.Context, conn *wire.Conn, welcome *pb.Welcome) (Sta
 	}
 	for _, p := range s.Proxies {
 		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients), p.Via, p.Zone, p.Run})
+	}
+	for _, p := range s.MissingProxies {
+		status.MissingProxies = append(status.MissingProxies, ProxyStatus{Addr: p.Addr, State: p.State, Zone: p.Zone})
 	}
 	status.Zones = zonesOf(s)
 	return status, nil

@@ -11,8 +11,8 @@ import (
 // ZoneStatus is one zone's part of a Status.
 type ZoneStatus struct {
 	Name     string
-	Replicas []string // those that answer
-	Proxies  int
+	Replicas []string // whether or not they answer
+	Proxies  int      // that are heard
 	// Survivable says that the cell would go on serving if the zone were lost now. It is false while there is no master.
 	// A replica that names no zone might be in any, and is counted as lost with each.
 	Survivable bool
@@ -32,6 +32,11 @@ func zonesOf(s *pb.CellStatus) []ZoneStatus {
 		zone := byName[p.Zone]
 		zone.Proxies++
 		byName[p.Zone] = zone
+	}
+	for _, p := range s.MissingProxies {
+		if _, isNamed := byName[p.Zone]; !isNamed {
+			byName[p.Zone] = ZoneStatus{}
+		}
 	}
 	delete(byName, "")
 

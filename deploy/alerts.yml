@@ -46,7 +46,7 @@ groups:
           summary: "{{ $labels.job }} stops if one more replica fails."
 
       - alert: BastionZoneIsCritical
-        # All go by the master's word, but one that cannot reach a replica does not know its zone.
+        # All go by the master's word, but one that is cut off from the master has none.
         expr: max by (job, zone_lost) (bastion_zone_loss_survivable) == 0
         for: 10m
         labels: {severity: ticket}

@@ -26,7 +26,8 @@ A server of b30bd03c shows a restart only by running another release. Proxies mu
 A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
-'bastion status' lists during the roll, and those that it once listed, if they answer but are cut off).
+'bastion status' lists during the roll). It refuses to begin while one of those is unreachable, from the
+cell and from here: start it, or if it is gone for good, run 'bastion retire'.
 The command runs twice for a proxy that is cut off, since only its second restart can be seen.
 The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
 		Example: `  bastion roll --timeout 10m -- sh -c 'ssh root@$BASTION_SERVER_HOST systemctl restart bastion-$BASTION_SERVER_ROLE'`,

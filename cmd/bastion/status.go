@@ -31,7 +31,8 @@ type cellStatus struct {
 	Succession string `json:"succession,omitempty"`
 	Address    string `json:"address,omitempty"` // for --cell: it means this cell and no other
 
-	Zones []zoneStatus `json:"zones,omitempty"`
+	Zones          []zoneStatus  `json:"zones,omitempty"`
+	MissingProxies []proxyStatus `json:"missing_proxies,omitempty"`
 }
 
 type zoneStatus struct {
@@ -63,12 +64,15 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil, nil}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Zone, r.Release, r.OldestVersion, r.NewestVersion})
 	}
 	for _, p := range s.Proxies {
 		out.Proxies = append(out.Proxies, proxyStatus{p.Addr, p.State, p.Clients, p.Via, p.Zone})
+	}
+	for _, p := range s.MissingProxies {
+		out.MissingProxies = append(out.MissingProxies, proxyStatus{Addr: p.Addr, State: p.State, Zone: p.Zone})
 	}
 	for _, z := range s.Zones {
 		out.Zones = append(out.Zones, zoneStatus(z))
@@ -105,7 +109,7 @@ func (s cellStatus) String() string {
 	for _, r := range s.Replicas {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", r.Name, r.Addr, r.State, r.Applied, r.supports(), r.Detail))
 	}
-	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(s.Proxies) + s.zoneTable() + s.refusalLines()
+	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(slices.Concat(s.Proxies, s.MissingProxies)) + s.zoneTable() + s.refusalLines()
 }
 
 func (s cellStatus) zoneTable() string {

@@ -36,6 +36,7 @@ type AdminRequest struct {
 	ImagesDestroyed bool          `protobuf:"varint,10,opt,name=images_destroyed,json=imagesDestroyed,proto3" json:"images_destroyed,omitempty"` // with add or a removal: the operator's word that no old image of a disk can be started
 	Locate          bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                           // asks how far the log has been applied, under the lease
 	Evict           uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`                                             // a session's public id; answered once no master will renew it
+	RetireProxy     string        `protobuf:"bytes,60,opt,name=retire_proxy,json=retireProxy,proto3" json:"retire_proxy,omitempty"`              // an address; answered once the cell's list lacks it
 	RaiseVersion    *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
 	// For any replica.
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
@@ -141,6 +142,13 @@ func (x *AdminRequest) GetEvict() uint64 {
 		return x.Evict
 	}
 	return 0
+}
+
+func (x *AdminRequest) GetRetireProxy() string {
+	if x != nil {
+		return x.RetireProxy
+	}
+	return ""
 }
 
 func (x *AdminRequest) GetRaiseVersion() *RaiseVersion {
@@ -334,7 +342,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xfc\x04\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x9f\x05\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -345,7 +353,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10images_destroyed\x18\n" +
 	" \x01(\bR\x0fimagesDestroyed\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +
-	"\x05evict\x18\a \x01(\x04R\x05evict\x12=\n" +
+	"\x05evict\x18\a \x01(\x04R\x05evict\x12!\n" +
+	"\fretire_proxy\x18< \x01(\tR\vretireProxy\x12=\n" +
 	"\rraise_version\x18\x1e \x01(\v2\x18.bastion.v1.RaiseVersionR\fraiseVersion\x12\x14\n" +
 	"\x05vouch\x18\x05 \x01(\bR\x05vouch\x12\x1f\n" +
 	"\vvouch_empty\x18( \x01(\bR\n" +

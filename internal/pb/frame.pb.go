@@ -253,7 +253,7 @@ type Welcome struct {
 	// The ids of the cells that this one was restored from, oldest first. An address with one of them means this cell too.
 	Ancestors []uint64 `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// For a caller that wants them, to tell whether its addresses are this cell's: the proxies that
-	// are running, and those that this server has known to be. Either may be cut short, which costs only more greetings.
+	// are running, and the others on the cell's list. Either may be cut short, which costs only more greetings.
 	LiveProxies   []string `protobuf:"bytes,61,rep,name=live_proxies,json=liveProxies,proto3" json:"live_proxies,omitempty"`
 	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
 	// The addresses of the members that do not answer this server, and so may have passed to another cell.

@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ListedProxy_State int32
+
+const (
+	ListedProxy_EXPECTED ListedProxy_State = 0
+	ListedProxy_STOPPED  ListedProxy_State = 1 // on purpose, so nobody waits for it
+	ListedProxy_RETIRED  ListedProxy_State = 2 // only in a Batch, which takes it off the list
+)
+
+// Enum value maps for ListedProxy_State.
+var (
+	ListedProxy_State_name = map[int32]string{
+		0: "EXPECTED",
+		1: "STOPPED",
+		2: "RETIRED",
+	}
+	ListedProxy_State_value = map[string]int32{
+		"EXPECTED": 0,
+		"STOPPED":  1,
+		"RETIRED":  2,
+	}
+)
+
+func (x ListedProxy_State) Enum() *ListedProxy_State {
+	p := new(ListedProxy_State)
+	*p = x
+	return p
+}
+
+func (x ListedProxy_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListedProxy_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_link_proto_enumTypes[0].Descriptor()
+}
+
+func (ListedProxy_State) Type() protoreflect.EnumType {
+	return &file_link_proto_enumTypes[0]
+}
+
+func (x ListedProxy_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListedProxy_State.Descriptor instead.
+func (ListedProxy_State) EnumDescriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // An Uplink is urgent (KeepAlives, acknowledgements, probes), or has reads and
 // forgets, or has other calls. It is never two of these, so that each kind can
 // overtake the others.
@@ -765,6 +814,7 @@ func (x *History) GetGaps() []uint64 {
 type ProxyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,1,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	Absent        *Inventory             `protobuf:"bytes,2,opt,name=absent,proto3" json:"absent,omitempty"` // the members' zones, and the listed proxies that are not among those, the latest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +856,178 @@ func (x *ProxyList) GetProxies() []*ProxyStatus {
 	return nil
 }
 
+func (x *ProxyList) GetAbsent() *Inventory {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+// An Inventory is what a cell remembers of servers that may not be running: see internal/core/state/inventory.go.
+type Inventory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zones         []*MemberZone          `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	Proxies       []*ListedProxy         `protobuf:"bytes,2,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_link_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Inventory) GetZones() []*MemberZone {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Inventory) GetProxies() []*ListedProxy {
+	if x != nil {
+		return x.Proxies
+	}
+	return nil
+}
+
+type MemberZone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"` // its name
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberZone) Reset() {
+	*x = MemberZone{}
+	mi := &file_link_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberZone) ProtoMessage() {}
+
+func (x *MemberZone) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberZone.ProtoReflect.Descriptor instead.
+func (*MemberZone) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MemberZone) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *MemberZone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+type ListedProxy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	State         ListedProxy_State      `protobuf:"varint,3,opt,name=state,proto3,enum=bastion.v1.ListedProxy_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedProxy) Reset() {
+	*x = ListedProxy{}
+	mi := &file_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedProxy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedProxy) ProtoMessage() {}
+
+func (x *ListedProxy) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedProxy.ProtoReflect.Descriptor instead.
+func (*ListedProxy) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListedProxy) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *ListedProxy) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ListedProxy) GetState() ListedProxy_State {
+	if x != nil {
+		return x.State
+	}
+	return ListedProxy_EXPECTED
+}
+
 // KeepAlives holds two lists of one length.
 type KeepAlives struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -817,7 +1039,7 @@ type KeepAlives struct {
 
 func (x *KeepAlives) Reset() {
 	*x = KeepAlives{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1051,7 @@ func (x *KeepAlives) String() string {
 func (*KeepAlives) ProtoMessage() {}
 
 func (x *KeepAlives) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1064,7 @@ func (x *KeepAlives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlives.ProtoReflect.Descriptor instead.
 func (*KeepAlives) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeepAlives) GetSessions() []uint64 {
@@ -871,7 +1093,7 @@ type SessionLocation struct {
 
 func (x *SessionLocation) Reset() {
 	*x = SessionLocation{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1105,7 @@ func (x *SessionLocation) String() string {
 func (*SessionLocation) ProtoMessage() {}
 
 func (x *SessionLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1118,7 @@ func (x *SessionLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionLocation.ProtoReflect.Descriptor instead.
 func (*SessionLocation) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionLocation) GetSession() uint64 {
@@ -931,7 +1153,7 @@ type SessionRenewal struct {
 
 func (x *SessionRenewal) Reset() {
 	*x = SessionRenewal{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1165,7 @@ func (x *SessionRenewal) String() string {
 func (*SessionRenewal) ProtoMessage() {}
 
 func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1178,7 @@ func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
 func (*SessionRenewal) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionRenewal) GetSession() uint64 {
@@ -990,7 +1212,7 @@ type InterestKeys struct {
 
 func (x *InterestKeys) Reset() {
 	*x = InterestKeys{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1224,7 @@ func (x *InterestKeys) String() string {
 func (*InterestKeys) ProtoMessage() {}
 
 func (x *InterestKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1237,7 @@ func (x *InterestKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestKeys.ProtoReflect.Descriptor instead.
 func (*InterestKeys) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InterestKeys) GetKeys() []uint64 {
@@ -1036,7 +1258,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1270,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1283,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -1099,7 +1321,7 @@ type Wide struct {
 
 func (x *Wide) Reset() {
 	*x = Wide{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1333,7 @@ func (x *Wide) String() string {
 func (*Wide) ProtoMessage() {}
 
 func (x *Wide) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1346,7 @@ func (x *Wide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wide.ProtoReflect.Descriptor instead.
 func (*Wide) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Wide) GetCacheLease() int64 {
@@ -1165,7 +1387,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1399,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1412,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -1223,7 +1445,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1457,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1470,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -1313,7 +1535,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1547,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1560,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -1383,7 +1605,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1617,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1630,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Versions) GetClients() []uint64 {
@@ -1450,7 +1672,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1684,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1697,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -1583,9 +1805,25 @@ const file_link_proto_rawDesc = "" +
 	"\asent_at\x18[ \x01(\x03R\x06sentAt\"9\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04gaps\x18\x02 \x03(\x04R\x04gaps\">\n" +
+	"\x04gaps\x18\x02 \x03(\x04R\x04gaps\"m\n" +
 	"\tProxyList\x121\n" +
-	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
+	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\x12-\n" +
+	"\x06absent\x18\x02 \x01(\v2\x15.bastion.v1.InventoryR\x06absent\"l\n" +
+	"\tInventory\x12,\n" +
+	"\x05zones\x18\x01 \x03(\v2\x16.bastion.v1.MemberZoneR\x05zones\x121\n" +
+	"\aproxies\x18\x02 \x03(\v2\x17.bastion.v1.ListedProxyR\aproxies\"8\n" +
+	"\n" +
+	"MemberZone\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"\x9b\x01\n" +
+	"\vListedProxy\x12\x12\n" +
+	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x123\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1d.bastion.v1.ListedProxy.StateR\x05state\"/\n" +
+	"\x05State\x12\f\n" +
+	"\bEXPECTED\x10\x00\x12\v\n" +
+	"\aSTOPPED\x10\x01\x12\v\n" +
+	"\aRETIRED\x10\x02\"@\n" +
 	"\n" +
 	"KeepAlives\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x16\n" +
@@ -1650,69 +1888,78 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_link_proto_goTypes = []any{
-	(*Uplink)(nil),          // 0: bastion.v1.Uplink
-	(*LinkClaim)(nil),       // 1: bastion.v1.LinkClaim
-	(*Downlink)(nil),        // 2: bastion.v1.Downlink
-	(*Throttled)(nil),       // 3: bastion.v1.Throttled
-	(*Report)(nil),          // 4: bastion.v1.Report
-	(*History)(nil),         // 5: bastion.v1.History
-	(*ProxyList)(nil),       // 6: bastion.v1.ProxyList
-	(*KeepAlives)(nil),      // 7: bastion.v1.KeepAlives
-	(*SessionLocation)(nil), // 8: bastion.v1.SessionLocation
-	(*SessionRenewal)(nil),  // 9: bastion.v1.SessionRenewal
-	(*InterestKeys)(nil),    // 10: bastion.v1.InterestKeys
-	(*Fanout)(nil),          // 11: bastion.v1.Fanout
-	(*Wide)(nil),            // 12: bastion.v1.Wide
-	(*Acks)(nil),            // 13: bastion.v1.Acks
-	(*Call)(nil),            // 14: bastion.v1.Call
-	(*Replies)(nil),         // 15: bastion.v1.Replies
-	(*Versions)(nil),        // 16: bastion.v1.Versions
-	(*Interest)(nil),        // 17: bastion.v1.Interest
-	(*ProxyStatus)(nil),     // 18: bastion.v1.ProxyStatus
-	(*Leases)(nil),          // 19: bastion.v1.Leases
-	(*ReplicaStatus)(nil),   // 20: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 21: bastion.v1.Address
-	(*Renewal)(nil),         // 22: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 23: bastion.v1.Invalidation
-	(*Ack)(nil),             // 24: bastion.v1.Ack
-	(*Request)(nil),         // 25: bastion.v1.Request
-	(*Reply)(nil),           // 26: bastion.v1.Reply
+	(ListedProxy_State)(0),  // 0: bastion.v1.ListedProxy.State
+	(*Uplink)(nil),          // 1: bastion.v1.Uplink
+	(*LinkClaim)(nil),       // 2: bastion.v1.LinkClaim
+	(*Downlink)(nil),        // 3: bastion.v1.Downlink
+	(*Throttled)(nil),       // 4: bastion.v1.Throttled
+	(*Report)(nil),          // 5: bastion.v1.Report
+	(*History)(nil),         // 6: bastion.v1.History
+	(*ProxyList)(nil),       // 7: bastion.v1.ProxyList
+	(*Inventory)(nil),       // 8: bastion.v1.Inventory
+	(*MemberZone)(nil),      // 9: bastion.v1.MemberZone
+	(*ListedProxy)(nil),     // 10: bastion.v1.ListedProxy
+	(*KeepAlives)(nil),      // 11: bastion.v1.KeepAlives
+	(*SessionLocation)(nil), // 12: bastion.v1.SessionLocation
+	(*SessionRenewal)(nil),  // 13: bastion.v1.SessionRenewal
+	(*InterestKeys)(nil),    // 14: bastion.v1.InterestKeys
+	(*Fanout)(nil),          // 15: bastion.v1.Fanout
+	(*Wide)(nil),            // 16: bastion.v1.Wide
+	(*Acks)(nil),            // 17: bastion.v1.Acks
+	(*Call)(nil),            // 18: bastion.v1.Call
+	(*Replies)(nil),         // 19: bastion.v1.Replies
+	(*Versions)(nil),        // 20: bastion.v1.Versions
+	(*Interest)(nil),        // 21: bastion.v1.Interest
+	(*ProxyStatus)(nil),     // 22: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 23: bastion.v1.Leases
+	(*ReplicaStatus)(nil),   // 24: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 25: bastion.v1.Address
+	(*Renewal)(nil),         // 26: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 27: bastion.v1.Invalidation
+	(*Ack)(nil),             // 28: bastion.v1.Ack
+	(*Request)(nil),         // 29: bastion.v1.Request
+	(*Reply)(nil),           // 30: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
-	7,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	13, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	14, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	17, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	18, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
-	8,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
-	1,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
-	4,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	19, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
-	7,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
-	9,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	11, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	15, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	16, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
-	3,  // 14: bastion.v1.Downlink.throttled:type_name -> bastion.v1.Throttled
-	20, // 15: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	21, // 16: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	6,  // 17: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
-	5,  // 18: bastion.v1.Report.history:type_name -> bastion.v1.History
-	18, // 19: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
-	22, // 20: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	10, // 21: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
-	23, // 22: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	12, // 23: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
-	24, // 24: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	25, // 25: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	26, // 26: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
+	17, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	18, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	21, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	22, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	12, // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
+	2,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
+	5,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
+	23, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	11, // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
+	13, // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
+	15, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	19, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	20, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
+	4,  // 14: bastion.v1.Downlink.throttled:type_name -> bastion.v1.Throttled
+	24, // 15: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	25, // 16: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	7,  // 17: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
+	6,  // 18: bastion.v1.Report.history:type_name -> bastion.v1.History
+	22, // 19: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	8,  // 20: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
+	9,  // 21: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
+	10, // 22: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
+	0,  // 23: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
+	26, // 24: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	14, // 25: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
+	27, // 26: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	16, // 27: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
+	28, // 28: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	29, // 29: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	30, // 30: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1727,13 +1974,14 @@ func file_link_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_link_proto_goTypes,
 		DependencyIndexes: file_link_proto_depIdxs,
+		EnumInfos:         file_link_proto_enumTypes,
 		MessageInfos:      file_link_proto_msgTypes,
 	}.Build()
 	File_link_proto = out.File

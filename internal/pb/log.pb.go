@@ -91,6 +91,7 @@ type Batch struct {
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
 	Cap        *Footprint   `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
 	MemberCaps []*MemberCap `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: unless empty, they replace those in the cell's record
+	Inventory  *Inventory   `protobuf:"bytes,62,opt,name=inventory,proto3" json:"inventory,omitempty"`                     // from cell version 8: its zones, unless there are none, replace all; its proxies replace those at their addresses
 	SkipTo     uint64       `protobuf:"varint,90,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"`            // from cell version 4: before the commands, the revision rises to this. See state/history.go.
 	// From cell version 4: the sum of the proposer's state. Unless that is zero, or a recent sum
 	// of the state that the entry meets, its commands and interests have no effect: see state/basis.go.
@@ -205,6 +206,13 @@ func (x *Batch) GetCap() *Footprint {
 func (x *Batch) GetMemberCaps() []*MemberCap {
 	if x != nil {
 		return x.MemberCaps
+	}
+	return nil
+}
+
+func (x *Batch) GetInventory() *Inventory {
+	if x != nil {
+		return x.Inventory
 	}
 	return nil
 }
@@ -1809,7 +1817,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xeb\x04\n" +
+	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xa0\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1822,7 +1830,8 @@ const file_log_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
 	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\x126\n" +
 	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
-	"memberCaps\x12\x17\n" +
+	"memberCaps\x123\n" +
+	"\tinventory\x18> \x01(\v2\x15.bastion.v1.InventoryR\tinventory\x12\x17\n" +
 	"\askip_to\x18Z \x01(\x04R\x06skipTo\x12\x14\n" +
 	"\x05basis\x18P \x01(\x06R\x05basis\x122\n" +
 	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\x12\x12\n" +
@@ -2015,15 +2024,16 @@ var file_log_proto_goTypes = []any{
 	(*HandoverState_Session)(nil),  // 18: bastion.v1.HandoverState.Session
 	(*HandoverState_Delay)(nil),    // 19: bastion.v1.HandoverState.Delay
 	(*Interest)(nil),               // 20: bastion.v1.Interest
-	(*Error)(nil),                  // 21: bastion.v1.Error
-	(*Change)(nil),                 // 22: bastion.v1.Change
-	(*Open)(nil),                   // 23: bastion.v1.Open
-	(*Sequencer)(nil),              // 24: bastion.v1.Sequencer
-	(*Leases)(nil),                 // 25: bastion.v1.Leases
-	(*Reply)(nil),                  // 26: bastion.v1.Reply
-	(*Principal)(nil),              // 27: bastion.v1.Principal
-	(*ACL)(nil),                    // 28: bastion.v1.ACL
-	(*ZKNodeRecord)(nil),           // 29: bastion.v1.ZKNodeRecord
+	(*Inventory)(nil),              // 21: bastion.v1.Inventory
+	(*Error)(nil),                  // 22: bastion.v1.Error
+	(*Change)(nil),                 // 23: bastion.v1.Change
+	(*Open)(nil),                   // 24: bastion.v1.Open
+	(*Sequencer)(nil),              // 25: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 26: bastion.v1.Leases
+	(*Reply)(nil),                  // 27: bastion.v1.Reply
+	(*Principal)(nil),              // 28: bastion.v1.Principal
+	(*ACL)(nil),                    // 29: bastion.v1.ACL
+	(*ZKNodeRecord)(nil),           // 30: bastion.v1.ZKNodeRecord
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
@@ -2033,32 +2043,33 @@ var file_log_proto_depIdxs = []int32{
 	15, // 4: bastion.v1.Batch.roster:type_name -> bastion.v1.ProxyRoster
 	4,  // 5: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
 	3,  // 6: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
-	2,  // 7: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
-	16, // 8: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
-	17, // 9: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
-	18, // 10: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
-	19, // 11: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
-	21, // 12: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	22, // 13: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	23, // 14: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	24, // 15: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	25, // 16: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	25, // 17: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	4,  // 18: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
-	3,  // 19: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
-	26, // 20: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	27, // 21: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 22: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	28, // 23: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	29, // 24: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
-	13, // 25: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	14, // 26: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	14, // 27: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 7: bastion.v1.Batch.inventory:type_name -> bastion.v1.Inventory
+	2,  // 8: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
+	16, // 9: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
+	17, // 10: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
+	18, // 11: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
+	19, // 12: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
+	22, // 13: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	23, // 14: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	24, // 15: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	25, // 16: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	26, // 17: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	26, // 18: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	4,  // 19: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	3,  // 20: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
+	27, // 21: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	28, // 22: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 23: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	29, // 24: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	30, // 25: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
+	13, // 26: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	14, // 27: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	14, // 28: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -872,6 +872,7 @@ type PeerDigest struct {
 	Sum             uint64     `protobuf:"fixed64,33,opt,name=sum,proto3" json:"sum,omitempty"`                                                 // from cell version 4: of the sender's whole state
 	HoldsVersionFor int64      `protobuf:"varint,34,opt,name=holds_version_for,json=holdsVersionFor,proto3" json:"holds_version_for,omitempty"` // nanoseconds until the sender lets the cell raise its version unasked
 	Space           *PeerSpace `protobuf:"bytes,60,opt,name=space,proto3" json:"space,omitempty"`                                               // that the sender had when it applied that entry; absent if it does not say
+	Zone            string     `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                                                 // the sender's, if it names one
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -960,6 +961,13 @@ func (x *PeerDigest) GetSpace() *PeerSpace {
 		return x.Space
 	}
 	return nil
+}
+
+func (x *PeerDigest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // A PeerSpace is the room that a replica has, in bytes.
@@ -2015,7 +2023,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vPeerSilence\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\x12-\n" +
-	"\x12shared_nanoseconds\x18\x03 \x01(\x03R\x11sharedNanoseconds\"\x89\x02\n" +
+	"\x12shared_nanoseconds\x18\x03 \x01(\x03R\x11sharedNanoseconds\"\x9d\x02\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2026,7 +2034,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06copied\x18  \x01(\bR\x06copied\x12\x10\n" +
 	"\x03sum\x18! \x01(\x06R\x03sum\x12*\n" +
 	"\x11holds_version_for\x18\" \x01(\x03R\x0fholdsVersionFor\x12+\n" +
-	"\x05space\x18< \x01(\v2\x15.bastion.v1.PeerSpaceR\x05space\"u\n" +
+	"\x05space\x18< \x01(\v2\x15.bastion.v1.PeerSpaceR\x05space\x12\x12\n" +
+	"\x04zone\x18F \x01(\tR\x04zone\"u\n" +
 	"\tPeerSpace\x12\x19\n" +
 	"\bdisk_cap\x18\x01 \x01(\x04R\adiskCap\x12\x1d\n" +
 	"\n" +

@@ -3012,6 +3012,7 @@ type CellStatus struct {
 	Succession       string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"`                                             // the master's
 	FitVoters        []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"`                              // the master's
 	SurvivableLosses []uint32               `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"` // the master's
+	MissingProxies   []*ProxyStatus         `protobuf:"bytes,73,rep,name=missing_proxies,json=missingProxies,proto3" json:"missing_proxies,omitempty"`               // from cell version 8: those that it lists and does not hear, unless they were stopped on purpose
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3119,6 +3120,13 @@ func (x *CellStatus) GetFitVoters() []string {
 func (x *CellStatus) GetSurvivableLosses() []uint32 {
 	if x != nil {
 		return x.SurvivableLosses
+	}
+	return nil
+}
+
+func (x *CellStatus) GetMissingProxies() []*ProxyStatus {
+	if x != nil {
+		return x.MissingProxies
 	}
 	return nil
 }
@@ -3856,7 +3864,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xf8\x02\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xba\x03\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -3872,7 +3880,8 @@ const file_request_proto_rawDesc = "" +
 	"succession\x12\x1d\n" +
 	"\n" +
 	"fit_voters\x18G \x03(\tR\tfitVoters\x12+\n" +
-	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\"\x89\x01\n" +
+	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\x12@\n" +
+	"\x0fmissing_proxies\x18I \x03(\v2\x17.bastion.v1.ProxyStatusR\x0emissingProxies\"\x89\x01\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
@@ -4054,12 +4063,13 @@ var file_request_proto_depIdxs = []int32{
 	34, // 51: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
 	39, // 52: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
 	38, // 53: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	40, // 54: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	38, // 54: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
+	40, // 55: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

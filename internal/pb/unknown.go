@@ -62,8 +62,21 @@ func (u *unknownSearch) batch(b *Batch) {
 	if b.Confirmed != nil {
 		u.visit(&b.Confirmed.unknownFields)
 	}
+	if b.Inventory != nil {
+		u.inventory(b.Inventory)
+	}
 	for _, c := range b.MemberCaps {
 		u.visit(&c.unknownFields)
+	}
+}
+
+func (u *unknownSearch) inventory(in *Inventory) {
+	u.visit(&in.unknownFields)
+	for _, z := range in.Zones {
+		u.visit(&z.unknownFields)
+	}
+	for _, p := range in.Proxies {
+		u.visit(&p.unknownFields)
 	}
 }
 

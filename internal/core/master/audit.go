@@ -25,6 +25,9 @@ type auditor struct {
 	lastSession uint64 // the ID of the last that was audited
 }
 
+// SetInventoryNews says what the next audit's entry is to carry, or nil. Call it after each audit, from state.InventoryVersion.
+func (m *Master) SetInventoryNews(news *pb.Inventory) { m.batcher.inventoryNews = news }
+
 func (a *auditor) isDue(now clock.Instant) bool { return now >= a.nextAt }
 
 // next returns the audit that is due.

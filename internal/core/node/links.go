@@ -77,8 +77,7 @@ func (ps *proxyLinks) takeClaim(p *proxyLink, claim *pb.LinkClaim) (older, newer
 	return ps.links[i].link, p.link
 }
 
-// takeAnnouncement takes a proxy's announcement. Nothing of it is replicated: every
-// replica hears from every proxy, and a wrong list costs only time.
+// takeAnnouncement takes a proxy's announcement, which every replica hears.
 func (ps *proxyLinks) takeAnnouncement(now clock.Instant, p *proxyLink, status *pb.ProxyStatus) {
 	if status.State != p.status.GetState() || status.Via != p.status.GetVia() {
 		ps.proxyListAt = now

@@ -18,10 +18,9 @@ type cellView struct {
 	source   string                // the replica that listed them
 	reports  map[string]*pb.Report // the last from each linked replica
 	proxies  []*pb.ProxyStatus     // the latest list of proxies
+	absent   *pb.Inventory         // what came with that; it may be nil
 
-	// Neither of these is changed in place, since a Welcome shares them.
-	formerProxies []string // see roster.go
-	ancestors     []uint64 // the ids of the cells that this one was restored from
+	ancestors []uint64 // the ids of the cells that this one was restored from; a Welcome shares it
 
 	cellAt map[string]uint64 // by replica, the cell in its last report, even a foreign one
 }
@@ -33,7 +32,7 @@ func newCellView() cellView {
 // setID forgets whatever may have come from another cell.
 func (v *cellView) setID(id, presumed uint64) {
 	if v.shownID() != cmp.Or(id, presumed) {
-		v.proxies, v.formerProxies, v.ancestors = nil, nil, nil
+		v.proxies, v.absent, v.ancestors = nil, nil, nil
 	}
 	v.id, v.presumed = id, presumed
 	maps.DeleteFunc(v.reports, func(_ string, report *pb.Report) bool { return v.isForeign(report) })
@@ -95,8 +94,11 @@ func (v *cellView) learnMembers(from, master string, report *pb.Report) {
 	if from == master || master == "" && (applied > v.applied || applied == v.applied && winsTie) {
 		v.replicas, v.applied, v.source = report.Replicas, applied, from
 	}
+	if report.ProxyList != nil && from == v.source && (from == master || master == "") { // the others may have empty disks
+		v.absent = report.ProxyList.Absent
+	}
 	if report.ProxyList != nil && (from == master || master == "") {
-		v.setProxies(report.ProxyList.Proxies)
+		v.proxies = report.ProxyList.Proxies
 	}
 }
 
@@ -112,10 +114,10 @@ func (v *cellView) allAnswered(probe uint64) bool {
 
 // status describes the cell. A replica that has not answered the probe is unreachable.
 func (v *cellView) status(probe uint64) *pb.CellStatus {
-	status := &pb.CellStatus{Proxies: v.proxies}
+	status := &pb.CellStatus{Proxies: v.proxies, MissingProxies: v.missingProxies()}
 	master, epoch := v.newestMaster()
 	for _, a := range v.replicas {
-		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable"}
+		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable", Zone: v.absent.ZoneOf(a.Name)}
 		switch report := v.reports[a.Name]; {
 		case report.GetProbe() < probe || report.Status == nil:
 		case v.isUnverified(report):

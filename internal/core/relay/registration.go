@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -75,7 +77,14 @@ func (r *Relay) Drain() {
 	if !r.self.draining {
 		r.self.draining = true
 		r.balancer.passes = [flows]pass{anywhere: {unasked: r.clients.ids()}}
+		r.announce()
 	}
+}
+
+// IsExpected reports whether there is a master that lists this proxy, and has yet to say that it drains.
+func (r *Relay) IsExpected() bool {
+	isOwn := func(p *pb.ProxyStatus) bool { return p.Run == r.self.Run && p.State != pb.ProxyDraining }
+	return !r.self.isEmbedded() && r.CanServe() && slices.ContainsFunc(r.cell.proxies, isOwn)
 }
 
 // Draining reports whether Drain has been called.

@@ -5,28 +5,31 @@ package relay
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	maxFormerProxies = 256
-	// maxRosterBytes is for each of a Welcome's two lists. Both fit in a handshake with room to spare.
-	maxRosterBytes = 5 << 10
-)
+// maxRosterBytes is for each of a Welcome's two lists. Both fit in a handshake with room to spare.
+const maxRosterBytes = 5 << 10
 
-// setProxies takes a new list of proxies, and remembers those that have left it, the latest first.
-func (v *cellView) setProxies(proxies []*pb.ProxyStatus) {
-	sameAddr := func(a, b *pb.ProxyStatus) bool { return a.Addr == b.Addr }
-	if !slices.EqualFunc(v.proxies, proxies, sameAddr) {
-		live := map[string]bool{}
-		for _, p := range proxies {
-			live[p.Addr] = true
-		}
-		former := slices.DeleteFunc(append(v.liveProxies(), v.formerProxies...), func(addr string) bool { return live[addr] })
-		v.formerProxies = former[:min(len(former), maxFormerProxies)]
+// formerProxies returns the others on the cell's list.
+func (v *cellView) formerProxies() (addrs []string) {
+	for _, p := range v.absent.GetProxies() {
+		addrs = append(addrs, p.Addr)
 	}
-	v.proxies = proxies
+	return addrs
+}
+
+// missingProxies returns those of them that were not stopped on purpose, by address.
+func (v *cellView) missingProxies() (missing []*pb.ProxyStatus) {
+	for _, p := range v.absent.GetProxies() {
+		if p.State == pb.ListedProxy_EXPECTED {
+			missing = append(missing, &pb.ProxyStatus{Addr: p.Addr, Zone: p.Zone, State: "unreachable"})
+		}
+	}
+	slices.SortFunc(missing, func(a, b *pb.ProxyStatus) int { return strings.Compare(a.Addr, b.Addr) })
+	return missing
 }
 
 func (v *cellView) liveProxies() (addrs []string) {
@@ -52,7 +55,7 @@ func (r *Relay) Identify(w *pb.Welcome, hello *pb.Hello) {
 	if hello.WantsAllProxies {
 		w.SilentReplicas = r.cell.silentReplicas()
 		w.LiveProxies = withinRoster(r.cell.liveProxies())
-		w.FormerProxies = withinRoster(r.cell.formerProxies)
+		w.FormerProxies = withinRoster(r.cell.formerProxies())
 	}
 }
 

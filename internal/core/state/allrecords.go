@@ -14,6 +14,7 @@ func (s *State) Export(stored func(key string) ([]byte, error), visit func(Recor
 	s.TakeChanges() // and drop them: they continue the old store, and their pages of interests would be stale in the new
 	e := &exporter{State: s, visit: visit}
 	s.changes.mark(cellKey)
+	s.changes.mark(inventoryKey)
 	// This is about the order of the keys, which spares the new store most compactions.
 	for _, markAll := range []func(){e.markSessions, e.logInterestsAfresh, e.markNodes, e.markLocks, e.markQuotas} {
 		markAll()

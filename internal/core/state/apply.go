@@ -59,6 +59,7 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.raiseAge(age(b.Age))
 	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
+	s.meta.noteInventory(b.Inventory)
 	logged := s.Interests.log.bytes
 	s.applyInterests(b)
 	for i, c := range b.Commands {

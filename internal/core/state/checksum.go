@@ -83,6 +83,9 @@ func (m *cellMeta) computeSum() uint64 {
 	for _, sum := range m.recentSums {
 		h = h.number(sum)
 	}
+	if m.inventorySum != 0 {
+		h = h.number(m.inventorySum)
+	}
 	var caps uint64
 	for member, limit := range m.memberCaps {
 		caps += cellChecksum.number(member).footprint(limit).end()

@@ -31,6 +31,10 @@ type cellMeta struct {
 	memberCaps MemberCaps // of the last entry that had any
 	pageBytes  int        // see SetPageBytes
 
+	// The inventory has a record of its own, and counts in this one's checksum. Neither it nor its parts are changed in place.
+	inventory    *pb.Inventory
+	inventorySum uint64
+
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool
 	ephemeralsUnblocked         bool // set only while locks are blocked
@@ -129,6 +133,7 @@ func (m *cellMeta) reincarnate(incarnation uint64) error {
 	}
 	m.locksBlocked, m.writesBlocked = true, true
 	m.ephemeralsUnblocked = false
+	m.setInventory(nil)          // its servers are the old cell's
 	m.memberCaps = nil           // a founder's id goes by its name, so a new one would be taken for its namesake
 	m.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
 	m.changes.mark(cellKey)

@@ -110,6 +110,9 @@ func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
 	case kindCell:
+		if key == inventoryKey {
+			return s.meta.inventoryRecord()
+		}
 		return s.meta.record()
 	case kindSession:
 		return s.Sessions.record(rest)

@@ -203,6 +203,8 @@ func (st *SessionTable) load(records []keyed[*pb.SessionRecord]) {
 // restore takes one of the records that are not loaded in bulk. They come in key order, after all that are.
 func (s *State) restore(key string, value []byte) error {
 	switch kind, rest := key[0], key[1:]; {
+	case key == inventoryKey:
+		return s.meta.restoreInventory(value)
 	case kind == kindCell:
 		err := s.meta.restore(value)
 		s.Contents.takenRevision, s.Contents.savedRevision = s.meta.revision, s.meta.revision

@@ -29,7 +29,8 @@ func newSampleCell(t *testing.T) *sampleCell {
 	c := &sampleCell{randomDriver: newRandomDriver(0)}
 	c.Apply(0, &pb.Batch{
 		Version: c.VersionToPropose(), Cap: &pb.Footprint{Disk: 1 << 30, Memory: 1 << 30}, MemberCaps: []*pb.MemberCap{{Member: 1, Disk: 2, Memory: 3}},
-		Commands: []*pb.Command{{Leases: &pb.Leases{Session: 3, Cache: 2, Grace: 1}}},
+		Inventory: &pb.Inventory{Zones: []*pb.MemberZone{{Member: "r1", Zone: "a"}}, Proxies: []*pb.ListedProxy{{Addr: "p:1", Zone: "b"}}},
+		Commands:  []*pb.Command{{Leases: &pb.Leases{Session: 3, Cache: 2, Grace: 1}}},
 	})
 	run := func(command *pb.Command) Outcome {
 		c.request++
@@ -181,6 +182,8 @@ func emptyRecord(key string) proto.Message {
 	switch {
 	case key == cellKey:
 		return &pb.CellRecord{}
+	case key == inventoryKey:
+		return &pb.Inventory{}
 	case key[0] == kindSession && len(key) == 1+tokenLen:
 		return &pb.SessionRecord{}
 	case key[0] == kindInterest && key != interestLogKey:

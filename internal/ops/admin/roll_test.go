@@ -210,7 +210,7 @@ func TestARollDoesNotTakeACutOffProxysReturnForARestart(t *testing.T) {
 		status := statusWith("master", 0)
 		s := Server{RoleProxy, "p:1", "p:1"}
 		roll := Roll{processes: processesOf(status)}
-		roll.processes[s.Name] = process{}
+		roll.processes[s.Name] = process{isProxy: true, isCutOff: true}
 		err := roll.Restart(s, func() error {
 			if restarts {
 				status.Proxies[0].Run++

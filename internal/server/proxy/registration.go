@@ -51,7 +51,7 @@ func (p *Proxy) registration(advertise string, from net.Addr) relay.Registration
 }
 
 // Drain refuses new clients and asks the rest to move, a few thousand a second,
-// serving each until it has. It returns when they have gone, or had time to.
+// serving each until it has. It returns when they have gone and the master has heard of it, or there has been time for that.
 func (p *Proxy) Drain() {
 	var again bool
 	p.step(func() {
@@ -60,8 +60,12 @@ func (p *Proxy) Drain() {
 	})
 	for left := drainGrace; !again && left > 0; left -= drainPoll {
 		var clients, untold int
-		p.step(func() { clients, untold = p.relay.Remaining() })
-		if clients == 0 || !clock.Sleep(p.ctx, drainPoll) {
+		var isExpected bool
+		p.step(func() {
+			clients, untold = p.relay.Remaining()
+			isExpected = p.relay.IsExpected()
+		})
+		if clients == 0 && !isExpected || !clock.Sleep(p.ctx, drainPoll) {
 			return
 		}
 		if untold > 0 {

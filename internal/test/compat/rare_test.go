@@ -61,6 +61,12 @@ func (g *generator) exerciseRareRules() {
 		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{1: {Disk: 1}, 2: {Disk: 2, Memory: 3}}.Proto()})
 		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{2: {Disk: 4, Memory: 5}, 3: {Memory: 6}}.Proto()})
 	}
+	if g.version >= state.InventoryVersion {
+		zones := []*pb.MemberZone{{Member: "r1", Zone: "a"}, {Member: "r2"}}
+		g.propose(&pb.Batch{Inventory: &pb.Inventory{Zones: zones, Proxies: []*pb.ListedProxy{{Addr: "p:1", Zone: "a"}, {Addr: "p:2"}, {Addr: "p:3"}}}})
+		leavers := []*pb.ListedProxy{{Addr: "p:2", State: pb.ListedProxy_STOPPED}, {Addr: "p:3", State: pb.ListedProxy_RETIRED}}
+		g.propose(&pb.Batch{Inventory: &pb.Inventory{Proxies: leavers}})
+	}
 }
 
 // lockALongPath has a lock saved in its node's record and in its own by turns, on each side of the length that decides it.
