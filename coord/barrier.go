@@ -1,45 +1,46 @@
 package coord
 
-// A barrier's directory has three kinds of file:
+// A barrier keeps three kinds of file in its subdirectory "rounds":
 //
-//   - Each call of Wait has a ticket, which is sequential and ephemeral. The first so many parties with tickets are a round.
-//   - A ticket outlasts a caller that is killed or cut off. So once a round is full, each of its parties makes a
-//     confirmation, which names the newest ticket of them all. All who confirm were waiting when that was made.
-//     A party that has come back behind others confirms its earlier ticket.
-//   - The gate holds the last ticket that may pass. Whoever sees that every party has confirmed writes it.
+//   - The gate holds the highest round that has passed. It only rises, and is all that outlasts the parties' sessions.
+//     A call returns nil only once the gate has reached its round, so it does not matter who heard of a pass.
+//   - A call that must wait has a ticket, which is sequential and ephemeral, and counts only in its own round.
+//   - A ticket outlasts a caller that is killed or cut off. So once a round has enough parties, each call makes an
+//     ephemeral confirmation, which names the round's newest ticket. The call was waiting from its own ticket until that one.
 //
-// A party deletes its confirmations before Wait returns nil. So a ticket that has passed and is still confirmed
-// was counted for a caller that never heard so, and the party's next call passes in its place. That is why
-// confirmations are not ephemeral: another session must be able to delete them. One with no ticket means nothing.
+// Whoever sees that enough parties were waiting when one and the same ticket was made writes the gate.
+// journal/barrier-rounds.md has the reasons.
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/recipe"
 )
 
-// A Barrier holds its callers until so many wait at once, and then lets those go. Later ones make up the next round.
+// A Barrier holds the callers of a round until so many wait in it at once.
 type Barrier struct {
 	Client  *bastion.Client
 	Dir     string
 	Parties int // all must give the same
 }
 
-// Wait returns nil once the caller's round is full, and each of its parties has confirmed that it still waits.
-// One that was killed or cut off does not count, and holds up its round until it comes back or its session ends.
+// Wait returns nil once the round, or a later one, has passed. A round passes when Parties differently named
+// parties have confirmed that they wait in it at once. One that was killed or cut off before that does not count.
 //
-// A call that fails was not counted, unless its error is ErrUnknownOutcome too. Each party gives a name of its own,
-// such as its host's, so that it counts once if it tries again, or is restarted, before its session has ended:
-// if the round has passed with it meanwhile, the new call returns at once. One that calls again within
-// 250 ms, on the same client, keeps its place and counts as having waited throughout.
+// Each party gives a name of its own, such as its host's, and all give the same rising numbers to their rounds.
+// The barrier remembers its highest round for good, so work that counts from the start again needs another Dir.
 //
-// A write that a quota refuses is tried again for 30 s. If ctx ends just as the caller passes, Wait may take 5 s more.
-func (b Barrier) Wait(ctx context.Context, party string) error {
+// After any error it is safe to call again with the same round, on any client. A call that fails was not counted,
+// unless its error is ErrUnknownOutcome too. One that calls again within 250 ms, on the same client, counts
+// as having waited throughout. A write that a quota refuses is tried again for 30 s.
+func (b Barrier) Wait(ctx context.Context, party string, round uint64) error {
 	if b.Parties < 1 {
 		return fmt.Errorf("%w: a barrier needs at least 1 party, not %d", bastion.ErrInvalid, b.Parties)
 	}
@@ -49,151 +50,131 @@ func (b Barrier) Wait(ctx context.Context, party string) error {
 	if err := checkDir(b.Dir); err != nil {
 		return err
 	}
-	if passed, err := b.resumePass(ctx, party); passed || err != nil {
-		return err
-	}
-	w := &waiter{Barrier: b, party: party}
-	if err := w.getTicket(ctx); err != nil {
-		return err
-	}
-	var seen barrierState
-	err := await(ctx, b.Client, b.Dir, func(bastion.Listing) (bool, error) {
+	w := waiterFor(arrival{b, party, round})
+	err := await(ctx, b.Client, b.roundsDir(), func(bastion.Listing) (passed bool, _ error) {
 		err := recipe.RetryOverQuota(ctx, func() (err error) {
-			seen, err = w.advance(ctx)
+			passed, err = w.advance(ctx)
 			return err
 		})
-		return err == nil && w.mayPass(seen), err
+		return passed, err
 	})
 	if err != nil {
 		return w.giveUp(ctx, err)
 	}
-	return w.pass(ctx, seen)
+	go w.withdraw()
+	return nil
 }
 
-// A waiter is one call of Wait.
-type waiter struct {
+// An arrival is a party in a round.
+type arrival struct {
 	Barrier
-	party            string
-	hold             *Hold // the ticket's file
-	ticket           string
-	round            string // the last ticket of the full round that its party was last seen in
-	mayHaveConfirmed bool
+	party string
+	round uint64
 }
 
-func (w *waiter) takeTicket(ctx context.Context) (err error) {
-	prefix := w.party + ticketSeparator
-	w.hold, err = newHold(ctx, w.Client, "", bastion.OpCreateSequential(w.file(prefix), nil, bastion.Ephemeral(), bastion.Parents()))
-	if err == nil {
-		w.ticket = strings.TrimPrefix(path.Base(w.hold.path), prefix)
+// A waiter is one call of Wait, or several that follow each other at once.
+type waiter struct {
+	arrival
+	hold          *Hold // the ticket's file; nil if it has none
+	ticket        string
+	confirmations []string // the names of those that it has made, or may have, and has not deleted
+}
+
+// advance does all that the waiter can do for its round, and reports whether that has passed.
+func (w *waiter) advance(ctx context.Context) (passed bool, _ error) {
+	for {
+		s, err := w.read(ctx)
+		switch {
+		case err != nil || s.hasPassed:
+			return s.hasPassed, err
+		case s.partyOf[w.ticket] == "":
+			err = w.takeTicket(ctx)
+		case s.mostAtOnce() >= w.Parties:
+			if err = w.openGate(ctx, s); err == nil {
+				return true, nil
+			}
+		case s.parties() >= w.Parties && s.waitedUntil[w.ticket] < s.newest:
+			err = w.confirm(ctx, s)
+		default:
+			return false, nil
+		}
+		if err != nil && !errors.Is(err, bastion.ErrConflict) {
+			return false, err
+		}
+	}
+}
+
+func (w *waiter) takeTicket(ctx context.Context) error {
+	prefix := ticketPrefix(w.round) + w.party + ticketSeparator
+	hold, err := newHold(ctx, w.Client, "", bastion.OpCreateSequential(w.file(prefix), nil, bastion.Ephemeral(), bastion.Parents()))
+	if err != nil {
+		return err
+	}
+	w.hold = hold
+	w.ticket = strings.TrimPrefix(path.Base(hold.path), prefix)
+	return nil
+}
+
+// confirm replaces the waiter's confirmation. The guard keeps a late one from landing after the withdrawal.
+func (w *waiter) confirm(ctx context.Context, s roundState) error {
+	name := confirmationName(w.ticket, s.newest)
+	steps := []bastion.Op{w.hold.OpCheck(), bastion.OpWrite(w.file(name), nil, bastion.Ephemeral())}
+	var earlier string
+	if until := s.waitedUntil[w.ticket]; until != "" {
+		earlier = confirmationName(w.ticket, until)
+		steps = append(steps, bastion.OpDelete(w.file(earlier)))
+	}
+	_, err := w.Client.Commit(ctx, steps...)
+	switch {
+	case err == nil:
+		w.confirmations = slices.DeleteFunc(w.confirmations, func(made string) bool { return made == earlier })
+		w.confirmations = append(w.confirmations, name)
+	case errors.Is(err, bastion.ErrUnknownOutcome):
+		w.confirmations = append(w.confirmations, name)
+	case errors.Is(err, bastion.ErrNotFound):
+		return bastion.ErrConflict // with a confirmation that the call before had given up
 	}
 	return err
 }
 
-func (w *waiter) mayPass(s barrierState) bool {
-	roundHasPassed := w.round != "" && w.round == s.passed // though the earlier ticket that it confirmed may have gone
-	return w.ticket <= s.passed || roundHasPassed || len(s.unheardPasses(w.party)) > 0
-}
-
-// advance does all that the waiter can do for its round, and returns the state that it then finds.
-func (w *waiter) advance(ctx context.Context) (barrierState, error) {
-	for {
-		s, err := w.read(ctx)
-		place := s.placeInRound(w.party, w.ticket)
-		if err != nil || w.mayPass(s) || place == "" {
-			return s, err
-		}
-		w.round = s.last
-		switch {
-		case !s.hasConfirmed(place):
-			err = w.confirm(ctx, s, place)
-		case s.confirmedParties() == w.Parties:
-			_, err = w.Client.Write(ctx, w.file(gateName), []byte(s.last), bastion.IfGeneration(s.generation))
-		default:
-			return s, nil
-		}
-		if err != nil && !errors.Is(err, bastion.ErrConflict) {
-			return s, err
-		}
-	}
-}
-
-// confirm replaces the waiter's confirmation. The guard keeps a late one from looking like a pass that nobody heard of.
-func (w *waiter) confirm(ctx context.Context, s barrierState, place string) error {
-	if w.ticket == s.newest { // one party of a round is enough to tidy up
-		if err := w.remove(ctx, s.orphans()); err != nil {
-			return err
-		}
-	}
-	steps := []bastion.Op{bastion.OpCheck(w.file(gateName), bastion.IfGeneration(s.generation))}
-	for _, earlier := range s.confirmations[place] {
-		steps = append(steps, bastion.OpDelete(w.file(earlier)))
-	}
-	_, err := w.Client.Commit(ctx, append(steps, bastion.OpCreate(w.file(s.confirmationName(place)), nil))...)
-	if err == nil || errors.Is(err, bastion.ErrUnknownOutcome) {
-		w.mayHaveConfirmed = true
-	}
-	if errors.Is(err, bastion.ErrExists) || errors.Is(err, bastion.ErrNotFound) {
-		return bastion.ErrConflict // with another call of the same party
+// openGate deletes the waiter's ticket in the same change. That wakes the others, who watch only the listing.
+func (w *waiter) openGate(ctx context.Context, s roundState) error {
+	_, err := w.Client.Commit(ctx,
+		bastion.OpWrite(w.file(gateName), strconv.AppendUint(nil, w.round, 10), bastion.IfGeneration(s.gateGeneration)),
+		bastion.OpDelete(w.hold.path, bastion.IfGeneration(w.hold.generation)))
+	if err == nil {
+		w.hold = nil
 	}
 	return err
 }
 
 // giveUp leaves the ticket to be taken over or withdrawn, and returns the error of its call.
 func (w *waiter) giveUp(ctx context.Context, cause error) error {
-	w.leaveTicket()
-	if !w.mayHaveConfirmed {
-		return cause
+	mayCount := len(w.confirmations) > 0
+	if w.hold != nil {
+		w.leave()
 	}
-	if ctx.Err() != nil {
+	switch {
+	case !mayCount:
+		return cause
+	case ctx.Err() != nil:
 		return gaveUpInDoubt(ctx)
 	}
 	return fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, cause)
 }
 
-// withdraw deletes a ticket. One that may be confirmed stays if it has passed, for the party's next call.
-// Otherwise the same change rewrites the gate, which stops whoever has seen the confirmation and is about to open it.
+// withdraw deletes the waiter's files. A deletion fails only if the file has gone, or is about to go with its session.
 func (w *waiter) withdraw() {
 	ctx := context.Background()
-	err := await(ctx, w.Client, w.Dir, func(bastion.Listing) (bool, error) {
-		err := recipe.RetryOverQuota(ctx, func() error { return w.deleteUnlessPassed(ctx) })
-		return err == nil, err
-	})
-	if err != nil {
-		_ = w.hold.Release(ctx) // it fails only if the session has ended
+	if w.hold != nil {
+		_ = w.hold.Release(ctx)
+	}
+	for _, name := range w.confirmations {
+		_, _ = w.Client.Delete(ctx, w.file(name))
 	}
 }
 
-func (w *waiter) deleteUnlessPassed(ctx context.Context) error {
-	for {
-		s, err := w.read(ctx)
-		if err != nil {
-			return err
-		}
-		if !w.mayHaveConfirmed && len(s.confirmations[w.ticket]) == 0 { // a later call of its party may have made one
-			return w.hold.Release(ctx)
-		}
-		if w.ticket <= s.passed {
-			return nil
-		}
-		_, err = w.Client.Commit(ctx, bastion.OpWrite(w.file(gateName), []byte(s.passed), bastion.IfGeneration(s.generation)), bastion.OpDelete(w.hold.path))
-		if err == nil {
-			delete(s.partyOf, w.ticket)
-			return w.remove(ctx, s.orphans())
-		}
-		if !errors.Is(err, bastion.ErrConflict) {
-			return err
-		}
-	}
-}
+// roundsDir keeps the files apart from those of release 1c4515cb, whose callers would take a ticket for one of theirs.
+func (b Barrier) roundsDir() string { return b.Dir + "/rounds" }
 
-// remove deletes those of the barrier's files that are still there.
-func (b Barrier) remove(ctx context.Context, names []string) error {
-	for _, name := range names {
-		if _, err := b.Client.Delete(ctx, b.file(name)); err != nil && !errors.Is(err, bastion.ErrNotFound) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b Barrier) file(name string) string { return b.Dir + "/" + name }
+func (b Barrier) file(name string) string { return b.roundsDir() + "/" + name }

@@ -53,15 +53,6 @@ func crowd(t *testing.T, cell *bastiontest.Cell, times int, work func(c *bastion
 	all.Wait()
 }
 
-func awaitChildren(t *testing.T, cell *bastiontest.Cell, n int) {
-	for c := cell.Dial(); ; time.Sleep(5 * time.Millisecond) {
-		if l, _ := c.List(cell.Context(), dir); l.Len() == n {
-			return
-		}
-		expect.Is(t, cell.Context().Err(), nil)
-	}
-}
-
 func TestEveryItemIsDoneOnceThroughAFailover(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t)
@@ -140,57 +131,6 @@ func TestAPermitGoesWithItsSession(t *testing.T) {
 	cell.Expire(dies)
 	expect.Is(t, expect.That(lives.Acquire(ctx)).OK(t).Err(), nil)
 	expect.That(lives.Client.Commit(ctx, lost.OpCheck())).Fails(t, bastion.ErrConflict)
-}
-
-func TestABarrierKeepsRoundsApartThroughAFailover(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t)
-	var arrived [6]atomic.Int32
-	crowd(t, cell, len(arrived), func(c *bastion.Client, round int) error {
-		arrived[round].Add(1)
-		err := coord.Barrier{Client: c, Dir: dir, Parties: 4}.Wait(cell.Context(), fmt.Sprint(c.ID()))
-		if n := arrived[round].Load(); err == nil && n != 4 {
-			t.Errorf("round %d opened with %d", round, n)
-		}
-		return err
-	})
-}
-
-func TestABarrierCountsNobodyWhoHasGone(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t)
-	dies, lives := coord.Barrier{Client: cell.Dial(), Dir: dir, Parties: 2}, coord.Barrier{Client: cell.Dial(), Dir: dir, Parties: 2}
-	ended := make(chan error)
-	go func() { ended <- dies.Wait(cell.Context(), "dies") }()
-	awaitChildren(t, cell, 1)
-	cell.Expire(dies.Client)
-	expect.Is(t, <-ended, bastion.ErrExpired)
-	expect.Is(t, lives.Wait(briefly(t), "lives"), bastion.ErrUnavailable)
-	awaitChildren(t, cell, 0)
-}
-
-func TestAPartyThatComesBackCountsOnce(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t)
-	b := coord.Barrier{Client: cell.Dial(), Dir: dir, Parties: 2}
-	lastRun := make(chan error) // which the cell cannot tell from one that has crashed
-	go func() { lastRun <- b.Wait(cell.Context(), "a+1") }()
-	awaitChildren(t, cell, 1)
-	expect.Is(t, b.Wait(briefly(t), "a+1"), bastion.ErrUnavailable)
-	expect.Is(t, b.Wait(briefly(t), "a/1"), bastion.ErrInvalid)
-	expect.Is(t, b.Wait(cell.Context(), "b"), nil)
-	expect.Is(t, <-lastRun, nil)
-}
-
-func TestAGateFromAnotherCellLetsNobodyPass(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t)
-	b := coord.Barrier{Client: cell.Dial(), Dir: dir, Parties: 2}
-	_, err := b.Client.Write(cell.Context(), dir+"/gate", []byte("09000000000000000000"), bastion.Parents())
-	expect.Is(t, err, nil)
-	expect.Is(t, b.Wait(briefly(t), "a"), bastion.ErrUnavailable)
-	b.Parties = 1
-	expect.Is(t, b.Wait(cell.Context(), "a"), nil)
 }
 
 func TestDonePutsBackAnItemThatWasRewritten(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -66,57 +64,6 @@ func TestKnownIssueConsumersAllClaimTheSameItem(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if len(claimed) == 1 {
 			return fmt.Errorf("%d consumers claimed one item of %d", consumers, consumers)
-		}
-		return nil
-	})
-}
-
-// The deletion of the first call's ticket is held back until the round has passed with that ticket.
-func TestKnownIssueLateWithdrawalOnAnotherClientCountsAPartyTwice(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
-	ctx, others, second := cell.Context(), cell.Dial(), barrierOf(2, cell.Dial())
-	var link tap
-	first := expect.That(bastion.Dial(ctx, cell.Addrs(), bastion.WithDialer(link.dial))).OK(t)
-	defer first.Close()
-	names := func() []string { return expect.That(others.List(ctx, dir)).OK(t).Names() }
-
-	held, release := context.WithCancel(ctx)
-	defer release()
-	withdrawing, withdraw := context.WithCancel(ctx)
-	defer withdraw()
-	ticket := regexp.MustCompile(`/a\+\d{20}`)
-	hook := func(b []byte) {
-		if ticket.Match(b) {
-			withdraw()
-			<-held.Done()
-		}
-	}
-	link.beforeWrite.Store(&hook)
-	call, giveUp := context.WithCancel(ctx)
-	ended := startWaiting(call, barrierOf(2, first), "a")
-	awaitChildren(t, cell, 1)
-	firstTicket := names()[0]
-	giveUp()
-	expect.Is(t, <-ended, context.Canceled)
-	<-withdrawing.Done()
-
-	last := expect.That(others.CreateSequential(ctx, dir+"/b+", nil, bastion.Ephemeral())).OK(t)
-	expect.That(others.CreateSequential(ctx, dir+"/c+", nil, bastion.Ephemeral())).OK(t)
-	call, giveUp = context.WithCancel(ctx)
-	ended = startWaiting(call, second, "a")
-	awaitChildren(t, cell, 5) // four tickets, and a's confirmation
-	giveUp()
-	expect.Is(t, <-ended, bastion.ErrUnknownOutcome)
-	expect.That(others.Write(ctx, dir+"/gate", []byte(strings.TrimPrefix(last, dir+"/b+")))).OK(t)
-	release()
-	for slices.Contains(names(), firstTicket) {
-		time.Sleep(5 * time.Millisecond)
-	}
-
-	knownbug.Expect(t, func() error {
-		if err := second.Wait(cancelledAfter(ctx, time.Second), "a"); err != nil {
-			return fmt.Errorf("the round passed with the party, which now waits in the next: %w", err)
 		}
 		return nil
 	})

@@ -2,7 +2,9 @@
 package python_test
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/coord"
 )
 
 // -mutants gains proof that the tests catch each broken rule; there is no gain in speed to measure. It is off because it runs
@@ -57,6 +60,39 @@ func TestPackage(t *testing.T) { runUnittest(t, nil) }
 
 func TestKnownIssuesOfThePackage(t *testing.T) {
 	runUnittest(t, []string{"BASTION_KNOWN_BUGS=1"}, "-k", "test_known_issue")
+}
+
+const partyInPython = `
+import sys, bastion
+from bastion import coord
+with bastion.connect(sys.argv[1]) as client:
+    for number in range(10):
+        client.add(f"/arrived/{number}", parents=True)
+        coord.Barrier(client, "/barrier", 2).wait("python", number, timeout=60)
+        assert coord.Counter(client, f"/arrived/{number}").value() == 2
+`
+
+func TestGoAndPythonShareABarrier(t *testing.T) {
+	python := findPython(t, "ssl", "python3")
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		for round := uint64(0); round < 10 && err == nil; round++ {
+			arrived := coord.Counter{Client: c, Path: fmt.Sprint("/arrived/", round)}
+			_, addErr := arrived.Add(ctx, 1)
+			err = errors.Join(addErr, coord.Barrier{Client: c, Dir: "/barrier", Parties: 2}.Wait(ctx, "go", round))
+			if n, readErr := arrived.Value(ctx); n != 2 {
+				err = errors.Join(err, readErr, fmt.Errorf("round %d opened with %d", round, n))
+			}
+		}
+		ended <- err
+	}()
+	run(t, "", nil, python, "-c", partyInPython, cell.Addrs())
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
 }
 
 func TestMutants(t *testing.T) {

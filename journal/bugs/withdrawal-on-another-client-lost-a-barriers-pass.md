@@ -30,7 +30,7 @@ An unconfirmed ticket is withdrawn a round trip or two later.
 
 ## Still open
 
-All of step 3 can come between that reading and the deletion, if the deletion is held up on its way. `TestKnownIssueLateWithdrawalOnAnotherClientCountsAPartyTwice` forces that. These were not built:
+[Named rounds](../barrier-rounds.md) have since ended this. All of step 3 could come between that reading and the deletion, if the deletion was held up on its way. These were not built:
 
 | design | why not |
 |---|---|

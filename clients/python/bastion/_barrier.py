@@ -1,296 +1,205 @@
 """One call of Barrier.wait. The protocol is that of the Go package coord, whose barrier.go explains it."""
 
 import contextlib
+import re
 import threading
 import time
-from collections.abc import Callable
+from typing import NamedTuple
 
 from . import _clock, _threads, errors, op
 from ._core import messages
-from ._core.protocol import NEVER, SECOND
-from ._driver import Outcome
+from ._core.protocol import NEVER
 from ._hold import Hold
-from ._recipe import await_children, children, out_of_jeopardy, retry_over_quota
+from ._recipe import await_children, children, retry_over_quota
 from .client import Client
 from .values import Entry
 
+ROUND_LIMIT = 2**64
 _TICKET = "+"
 _CONFIRMATION = "confirmed."
 _RETRY_GAP = 0.25  # seconds for which a call that has failed leaves its ticket for the next to take over
-# A write of the gate changes no listing. So if its writer then gives up or dies, the others learn of it only by looking, this often.
-_GATE_INTERVAL = 2 * SECOND
-_PASS_TIMEOUT = 5 * SECOND  # for how long past its deadline a party may take to record that it passes. It covers a failover.
 
 
-class _Place(Hold):
+class _Ticket(Hold):
     """A ticket's file."""
 
     _keeps_others_out = False
 
 
-class _State:
-    """What a barrier's files say."""
+class _Round:
+    """What a barrier's listing says of one round."""
 
-    def __init__(self, passed: str, generation: int, entries: tuple[Entry, ...], parties: int) -> None:
-        # A ticket is older than the gate that holds it, so one that is not was copied from another cell.
-        self.passed = passed if passed <= f"{generation:020d}" else ""  # the last ticket that may pass
-        self.generation = generation  # of the gate
+    def __init__(self, number: int, entries: tuple[Entry, ...]) -> None:
         self.party_of: dict[str, str] = {}  # by ticket
-        self.confirmations: dict[str, str] = {}  # their tickets, by their files' names. One that was given up may land beside a later one.
+        self.waited_until: dict[str, str] = {}  # by ticket, the newest that its caller has confirmed
         for entry in entries:
-            party, _, ticket = entry.name.rpartition(_TICKET)
-            if party:
-                self.party_of[ticket] = party
-            elif entry.name.startswith(_CONFIRMATION):
-                self.confirmations[entry.name] = entry.name.split(".")[1]
-        self.last = ""  # the last ticket of the next round, if that is full
-        self.newest = ""  # the newest ticket of any party in that round, which may be after last
-        self._find_round(parties)
+            if entry.name.startswith(_CONFIRMATION):
+                ticket, _, until = entry.name.removeprefix(_CONFIRMATION).partition(".")
+                self.waited_until[ticket] = max(self.waited_until.get(ticket, ""), until)
+            elif entry.name.startswith(f"{number}."):
+                party, _, ticket = entry.name.partition(".")[2].rpartition(_TICKET)
+                if party:
+                    self.party_of[ticket] = party
+        self.newest = max(self.party_of, default="")
 
-    def _find_round(self, parties: int) -> None:
-        in_round: set[str] = set()
-        has_ended = False
-        for ticket in sorted(ticket for ticket in self.party_of if ticket > self.passed):
-            if len(in_round) == parties and self.party_of[ticket] not in in_round:
-                has_ended = True
-                continue
-            in_round.add(self.party_of[ticket])
-            self.newest = ticket
-            if len(in_round) == parties and not has_ended:
-                self.last = ticket
+    def parties(self) -> int:
+        return len(set(self.party_of.values()))
 
-    def place_in_round(self, party: str, own: str) -> str:
-        """Return the ticket that a caller is to confirm: its own, or an earlier one of its party. It is "" if there is none."""
-        tickets = (ticket for ticket, owner in self.party_of.items() if owner == party)
-        return max((ticket for ticket in tickets if self.passed < ticket <= min(own, self.last)), default="")
+    def most_at_once(self) -> int:
+        """Return the largest number of parties that are known to have waited at one moment."""
+        return max(map(self._waiting_at, set(self.waited_until.values())), default=0)
 
-    def confirmation_name(self, ticket: str) -> str:
-        return f"{_CONFIRMATION}{ticket}.{self.newest}.{self.generation}"
-
-    def has_confirmed(self, ticket: str) -> bool:
-        """Whether a ticket is confirmed for the next round as it now stands."""
-        return self.confirmation_name(ticket) in self.confirmations
-
-    def confirmed_parties(self) -> int:
-        return len({party for ticket, party in self.party_of.items() if self.has_confirmed(ticket)})
-
-    def unheard_passes(self, party: str) -> list[str]:
-        """Return the confirmations of a party's tickets that have passed."""
-        return [name for name, ticket in self.confirmations.items() if ticket <= self.passed and self.party_of.get(ticket) == party]
-
-    def orphans(self) -> list[str]:
-        """Return the confirmations whose tickets have gone."""
-        return [name for name, ticket in self.confirmations.items() if ticket not in self.party_of]
+    def _waiting_at(self, moment: str) -> int:
+        return len({party for ticket, party in self.party_of.items() if ticket <= moment <= self.waited_until.get(ticket, "")})
 
 
-# By client, barrier and party, the calls that have just failed. The Go package's barrierretry.go says why.
-_left_tickets: dict[tuple[Client, str, str], "Waiter"] = {}
+class Arrival(NamedTuple):
+    """A party in a round."""
+
+    client: Client
+    path: str
+    parties: int
+    party: str
+    round: int
 
 
-def _may_pass(cause: errors.Error) -> errors.UnknownOutcome:
-    return errors._in_doubt(cause, "the round may pass with this party")
+class _Left(NamedTuple):
+    """The waiter of a call that has just failed. The Go package's barrierretry.go says why it is kept."""
+
+    waiter: "_Waiter"
+    until: int
+    is_spoken_for: threading.Lock  # by whoever is to use or withdraw it
 
 
-class Waiter:
-    def __init__(self, client: Client, path: str, parties: int, party: str) -> None:
-        self._client = client
-        self._path = path
-        self._gate = f"{path}/gate"
-        self._parties = parties
-        self._party = party
-        self._place = _Place(client)
+_left: dict[Arrival, _Left] = {}
+
+
+def wait(arrival: Arrival, deadline: int) -> None:
+    left = _left.get(arrival)
+    if left and _clock.now() < left.until and left.is_spoken_for.acquire(blocking=False):
+        left.waiter.wait(deadline)
+    else:
+        _Waiter(arrival).wait(deadline)
+
+
+class _Waiter:
+    """One call, or several that follow each other at once."""
+
+    def __init__(self, arrival: Arrival) -> None:
+        self._arrival = arrival
+        self._client = arrival.client
+        self._path = f"{arrival.path}/rounds"
+        self._gate = f"{self._path}/passed"
+        self._hold = _Ticket(self._client)
         self._ticket = ""
-        self._round: str | None = None  # the last ticket of the full round that its party was last seen in
-        self._may_have_confirmed = False
-        self._left_until = 0  # once it has given up, when its ticket may no longer be taken over
-        self._is_spoken_for = threading.Lock()  # by whoever is to use or withdraw that ticket
-        self._is_recording = False  # it belongs to the driver's thread
+        self._confirmations: list[str] = []  # the paths of those that it has made, or may have, and has not deleted
 
     def wait(self, deadline: int) -> None:
-        # Once the confirmations have gone, nothing in the cell says that the party has yet to hear so.
-        untold, key = self._client._untold_passes, (self._path, self._party)
-        if earlier := untold.get(key):
-            self._await_record(earlier, deadline)
-            if untold.pop(key, None) is earlier and earlier.result is True:
-                return
-        recorded: Outcome[bool] = Outcome()
-        state = None
         try:
-            if not self._take_over_ticket(deadline):
-                retry_over_quota(lambda: self._take_ticket(deadline), deadline)
-            state = await_children(
-                self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline), _GATE_INTERVAL
-            )
-            self._start_record(state, recorded)
+            await_children(self._client, self._path, deadline, lambda _: retry_over_quota(lambda: self._advance(deadline), deadline))
+            self._withdraw()
         except BaseException as e:
-            if state:  # it was interrupted just as it passed
-                self._start_record(state, recorded)
-                raise
-            self._give_up()
-            if self._may_have_confirmed and isinstance(e, errors.Error):
-                raise _may_pass(e) from None
+            may_count = bool(self._confirmations)
+            self._leave()
+            if may_count and isinstance(e, errors.Error):
+                raise errors._in_doubt(e, "the round may pass with this party") from None
             raise
-        self._await_record(recorded, min(deadline + _PASS_TIMEOUT, NEVER))
-        if isinstance(recorded.result, errors.Error):
-            raise _may_pass(recorded.result)
-        self._remove_earlier_tickets(state, deadline)
-        untold.pop(key, None)
 
-    def _start_record(self, state: _State, recorded: Outcome[bool]) -> None:
-        """Delete the party's confirmations, even after the caller has given up. With one left, its next call would pass alone.
-
-        The outcome is whether this deleted any, and so no other call has passed in its place. It may be called more than once.
-        """
-        driver, names = self._client._driver, state.unheard_passes(self._party)
-
-        def start() -> None:
-            if not self._is_recording:
-                self._is_recording = True
-                delete_next(False)
-
-        def delete_next(is_own: bool) -> None:
-            if names:
-                txn = messages.Txn([op.delete(f"{self._path}/{names.pop()}")._message])
-                driver.session.commit(txn, lambda result: deleted(result, is_own), NEVER)
-            else:
-                self._place._start_release()  # which has the others look at the gate again
-                recorded.set(is_own)
-
-        def deleted(result: messages.Reply | errors.Error, is_own: bool) -> None:
-            if isinstance(result, (messages.Reply, errors.NotFound)):
-                driver.post(lambda: delete_next(is_own or isinstance(result, messages.Reply)))
-            else:
-                self._may_have_confirmed = True  # or an earlier call has
-                self._give_up()
-                recorded.set(result)
-
-        self._client._untold_passes[self._path, self._party] = recorded
-        driver.post(start)
-
-    def _await_record(self, recorded: Outcome[bool], deadline: int) -> None:
-        driver = self._client._driver
-        if not driver.wait(recorded.signal, recorded.is_set, deadline):
-            raise _may_pass(driver.no_answer())
-
-    def _take_over_ticket(self, deadline: int) -> bool:
-        """Use the one that the party has just left, unless that has passed: another call may have used its pass."""
-        left = _left_tickets.get((self._client, self._path, self._party))
-        if left is None or _clock.now() >= left._left_until:
-            return False
-        try:
-            if not left._is_spoken_for.acquire(blocking=False):
-                return False
-            self._place, self._ticket, self._may_have_confirmed = left._place, left._ticket, left._may_have_confirmed
-            state = self._read(deadline)
-            if self._ticket > state.passed and self._ticket in state.party_of:
+    def _advance(self, deadline: int) -> bool:
+        """Do all that can be done for the round, and report whether it has passed."""
+        while True:
+            state = _Round(self._arrival.round, children(self._client, self._path, deadline))
+            highest, generation = self._read_gate(deadline)  # last, so that it shows any pass for which a ticket has gone
+            if self._arrival.round <= highest:
                 return True
-        except errors.Jeopardy:
-            pass
-        self._place, self._ticket, self._may_have_confirmed = _Place(self._client), "", False
-        left._on_thread(left._withdraw)
-        return False
+            with contextlib.suppress(errors.Conflict):
+                if self._ticket not in state.party_of:
+                    self._take_ticket(deadline)
+                elif state.most_at_once() >= self._arrival.parties:
+                    self._open_gate(generation, deadline)
+                    return True
+                elif state.parties() >= self._arrival.parties and state.waited_until.get(self._ticket, "") < state.newest:
+                    self._confirm(state, deadline)
+                else:
+                    return False
 
-    def _take_ticket(self, deadline: int) -> None:
-        self._place = _Place(self._client)
-        self._place._make(deadline, op.create_sequential(f"{self._path}/{self._party}{_TICKET}", parents=True, ephemeral=True))
-        self._ticket = self._place._file()[0].rpartition(_TICKET)[2]
-
-    def _read(self, deadline: int) -> _State:
-        """Take the gate first, so that a change that is guarded by its generation has missed no withdrawal."""
+    def _read_gate(self, deadline: int) -> tuple[int, int]:
+        """Return the highest round that has passed, or -1, and the gate's generation."""
         try:
             gate = self._client.fetch(self._gate, timeout=_clock.remaining(deadline))
-            passed, generation = gate.text, gate.stat.generation
         except errors.NotFound:
-            passed, generation = "", 0
-        return _State(passed, generation, children(self._client, self._path, deadline), self._parties)
+            return -1, 0
+        digits = gate.data.decode(errors="replace").strip("\ufeff \t\r\n")
+        if not re.fullmatch("[0-9]{1,20}", digits) or int(digits) >= ROUND_LIMIT:
+            raise errors.Invalid(f"{self._gate} does not hold the number of a round")
+        return int(digits), gate.stat.generation
 
-    def _advance(self, deadline: int) -> _State | None:
-        """Do all that can be done for the round, and return the state if the caller may pass."""
-        while True:
-            state = self._read(deadline)
-            round_has_passed = self._round == state.passed  # though the earlier ticket that it confirmed may have gone
-            if self._ticket <= state.passed or round_has_passed or state.unheard_passes(self._party):
-                return state
-            place = state.place_in_round(self._party, self._ticket)
-            if not place:
-                return None
-            self._round = state.last
-            with contextlib.suppress(errors.Conflict):
-                if not state.has_confirmed(place):
-                    self._confirm(state, place, deadline)
-                elif state.confirmed_parties() == self._parties:
-                    self._client.write(self._gate, state.last, if_generation=state.generation, timeout=_clock.remaining(deadline))
-                else:
-                    return None
+    def _take_ticket(self, deadline: int) -> None:
+        prefix = f"{self._path}/{self._arrival.round}.{self._arrival.party}{_TICKET}"
+        self._ticket = ""
+        self._hold = _Ticket(self._client)
+        self._hold._make(deadline, op.create_sequential(prefix, parents=True, ephemeral=True))
+        self._ticket = self._hold._file()[0].removeprefix(prefix)
 
-    def _confirm(self, state: _State, place: str, deadline: int) -> None:
-        """Replace the confirmation. The guard keeps a late one from looking like a pass that nobody heard of."""
-        if self._ticket == state.newest:  # one party of a round is enough to tidy up
-            self._remove(state.orphans(), deadline)
-        steps = [op.check(self._gate, if_generation=state.generation)]
-        steps += [op.delete(f"{self._path}/{earlier}") for earlier, ticket in state.confirmations.items() if ticket == place]
-        steps.append(op.create(f"{self._path}/{state.confirmation_name(place)}"))
-        had_confirmed = self._may_have_confirmed
-        self._may_have_confirmed = True  # before the call, which may be interrupted
+    def _confirmation(self, until: str) -> str:
+        return f"{self._path}/{_CONFIRMATION}{self._ticket}.{until}"
+
+    def _confirm(self, state: _Round, deadline: int) -> None:
+        """Replace the confirmation. The guard keeps a late one from landing after the withdrawal."""
+        path, earlier = self._confirmation(state.newest), ""
+        steps = [self._hold.op_check(), op.write(path, "", ephemeral=True)]
+        if until := state.waited_until.get(self._ticket):
+            earlier = self._confirmation(until)
+            steps.append(op.delete(earlier))
+        self._confirmations.append(path)  # before the call, which may be interrupted
         try:
             self._client.commit(*steps, timeout=_clock.remaining(deadline))
         except errors.Error as e:
-            self._may_have_confirmed = had_confirmed or isinstance(e, errors.UnknownOutcome)
-            if not isinstance(e, (errors.Exists, errors.NotFound)):  # or else another call of the same party was quicker
+            if not isinstance(e, errors.UnknownOutcome):
+                self._confirmations.pop()
+            if not isinstance(e, errors.NotFound):  # or else a confirmation that the call before had given up has landed
                 raise
+        else:
+            self._confirmations = [made for made in self._confirmations if made != earlier]
 
-    def _remove_earlier_tickets(self, state: _State, deadline: int) -> None:
-        for ticket, party in state.party_of.items():
-            if party == self._party and ticket <= state.passed and ticket != self._ticket:
-                with contextlib.suppress(errors.Error):  # if it is another session's, it goes with that
-                    self._client.delete(f"{self._path}/{party}{_TICKET}{ticket}", timeout=_clock.remaining(deadline))
+    def _open_gate(self, generation: int, deadline: int) -> None:
+        """Delete the ticket in the same change. That wakes the others, who watch only the listing."""
+        ticket, ticket_generation = self._hold._file()
+        opening = op.write(self._gate, str(self._arrival.round), if_generation=generation)
+        self._client.commit(opening, op.delete(ticket, if_generation=ticket_generation), timeout=_clock.remaining(deadline))
+        self._ticket = ""
 
-    def _give_up(self) -> None:
-        key = self._client, self._path, self._party
+    def _leave(self) -> None:
+        """Leave the ticket to be taken over or withdrawn."""
+        if not self._ticket:
+            self._hold._start_release()  # the call may have been interrupted just as it got one
+            self._withdraw()
+            return
+        left = _left[self._arrival] = _Left(self, _clock.deadline(_RETRY_GAP), threading.Lock())
 
         def withdraw_unless_taken_over() -> None:
-            time.sleep(_clock.remaining(self._left_until) or 0)
-            if _left_tickets.get(key) is self:
-                _left_tickets.pop(key, None)
-            if self._is_spoken_for.acquire(blocking=False):
+            if _left.get(self._arrival) is left:
+                _left.pop(self._arrival, None)
+            if left.is_spoken_for.acquire(blocking=False):
                 self._withdraw()
 
-        if self._ticket:
-            self._left_until = _clock.deadline(_RETRY_GAP)
-            _left_tickets[key] = self
-            self._on_thread(withdraw_unless_taken_over)
-        else:
-            self._place._start_release()
+        def after_the_gap() -> None:
+            time.sleep(_clock.remaining(left.until) or 0)
+            withdraw_unless_taken_over()
 
-    def _on_thread(self, withdraw: Callable[[], None]) -> None:
         try:
-            _threads.start(withdraw, "bastion-barrier")
-        except RuntimeError:  # with no thread to be had, a later call may count in the next round
-            _left_tickets.pop((self._client, self._path, self._party), None)
-            self._place._start_release()
+            _threads.start(after_the_gap, "bastion-barrier")
+        except RuntimeError:  # there is no thread to be had
+            withdraw_unless_taken_over()
 
     def _withdraw(self) -> None:
-        """Delete a ticket that may be confirmed, unless it has passed: then it stays for the party's next call."""
-        with contextlib.suppress(errors.Error):
-            if self._may_have_confirmed or out_of_jeopardy(self._client, NEVER, self._is_confirmed):
-                out_of_jeopardy(self._client, NEVER, lambda: retry_over_quota(self._delete_unless_passed))
-                return
-        self._place._start_release()
+        """Delete the files in the background, the ticket first. A deletion fails only if the file has gone, or is about to go with its session."""
+        driver = self._client._driver
+        paths = [self._hold._file()[0]] if self._ticket else []
+        paths += self._confirmations
 
-    def _is_confirmed(self) -> bool:
-        """Report whether the ticket has a confirmation, which a later call of its party may have made."""
-        return self._ticket in self._read(NEVER).confirmations.values()
+        def delete_next() -> None:
+            if paths:
+                driver.session.commit(messages.Txn([op.delete(paths.pop(0))._message]), lambda _: driver.post(delete_next), NEVER)
 
-    def _delete_unless_passed(self) -> None:
-        """Rewrite the gate in the same change, which stops whoever has seen the confirmation and is about to open it."""
-        while self._ticket > (state := self._read(NEVER)).passed:
-            with contextlib.suppress(errors.Conflict):
-                self._client.commit(op.write(self._gate, state.passed, if_generation=state.generation), op.delete(self._place._file()[0]))
-                del state.party_of[self._ticket]
-                self._remove(state.orphans(), NEVER)
-                return
-
-    def _remove(self, names: list[str], deadline: int) -> None:
-        for name in names:
-            with contextlib.suppress(errors.NotFound):
-                self._client.delete(f"{self._path}/{name}", timeout=_clock.remaining(deadline))
+        driver.post(delete_next)

@@ -39,12 +39,12 @@ def children(client: Client, path: str, deadline: int) -> tuple[Entry, ...]:
     return ()
 
 
-def await_children(client: Client, path: str, deadline: int, attempt: Callable[[tuple[Entry, ...]], T | None], max_quiet: int = NEVER) -> T:
-    """Return the first true result of an attempt, made now, after each change to a directory's children, and after max_quiet with none."""
+def await_children(client: Client, path: str, deadline: int, attempt: Callable[[tuple[Entry, ...]], T | None]) -> T:
+    """Return the first true result of an attempt, made now and after each change to a directory's children."""
     if result := out_of_jeopardy(client, deadline, lambda: attempt(children(client, path, deadline))):
         return result  # most calls need no watch
     with client.watch_children(path, timeout=_clock.remaining(deadline)) as watcher:
-        while watcher.get(_clock.remaining(min(deadline, _clock.now() + max_quiet))) or _clock.now() < deadline:
+        while watcher.get(_clock.remaining(deadline)) or _clock.now() < deadline:
             if result := out_of_jeopardy(client, deadline, lambda: attempt(children(client, path, deadline))):
                 return result
     raise errors.Unavailable(f"the timeout passed while waiting at {path}")

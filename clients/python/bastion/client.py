@@ -106,7 +106,6 @@ class Client:
     def __init__(self, driver: Driver, options: _Options) -> None:
         self._driver, self._session, self._options = driver, driver.session, options
         self._recovery = Recovery(self)
-        self._untold_passes: dict[tuple[str, str], Outcome[bool]] = {}  # by barrier and party; see _barrier.py
 
     # Reading. No answer is ever out of date, whether or not it is from the cache.
 

@@ -250,7 +250,7 @@ class Semaphore:
 
 @dataclass(frozen=True)
 class Barrier:
-    """Holds its callers until so many wait at once, and then lets those go. Later ones make up the next round."""
+    """Holds the callers of a round until so many wait in it at once."""
 
     client: Client
     path: str
@@ -261,19 +261,22 @@ class Barrier:
         check_path(self.path)
         _check_count("a barrier's number of parties", self.parties)
 
-    def wait(self, party: str, *, timeout: float | None = None) -> None:
-        """Return once the caller's round is full, and each of its parties has confirmed that it still waits.
+    def wait(self, party: str, round: int, *, timeout: float | None = None) -> None:
+        """Return once the round, or a later one, has passed.
 
-        A call that raises was not counted, unless the error is an UnknownOutcome too. Each party gives a name of its own,
-        such as its host's, so that it counts once if it tries again, or is restarted, before its session has ended:
-        if the round has passed with it meanwhile, the new call returns at once. One that calls again within
-        250 ms, on the same client, keeps its place and counts as having waited throughout.
+        A round passes when enough differently named parties have confirmed that they wait in it at once. Each party gives
+        a name of its own, such as its host's, and all give the same rising numbers to their rounds. The barrier
+        remembers its highest round for good, so work that counts from the start again needs another path.
 
-        A write that a quota refuses is tried again for 30 s. If the timeout passes just as the caller does, this may take 5 s more.
+        After any error it is safe to call again with the same round, on any client. A call that raises was not counted,
+        unless the error is an UnknownOutcome too. One that calls again within 250 ms, on the same client, counts
+        as having waited throughout. A write that a quota refuses is tried again for 30 s.
         """
         if not isinstance(party, str) or not party or "/" in party:
             raise errors.Invalid(f"a party's name must be text that is not empty and has no slash, not {party!r}")
-        _barrier.Waiter(self.client, self.path, self.parties, party).wait(_clock.deadline(timeout))
+        if not isinstance(round, int) or isinstance(round, bool) or not 0 <= round < _barrier.ROUND_LIMIT:
+            raise errors.Invalid(f"a round must be a whole number from 0 to 2**64 - 1, not {round!r}")
+        _barrier.wait(_barrier.Arrival(self.client, self.path, self.parties, party, int(round)), _clock.deadline(timeout))
 
 
 def _check_count(what: str, count: int) -> None:

@@ -123,101 +123,70 @@ class CoordTest(unittest.TestCase):
             ends.client.close()
         stays.client.commit(stays.acquire(timeout=PATIENCE).op_check())
 
-    def test_a_barrier_counts_a_party_once_and_ignores_a_gate_from_another_cell(self):
+    def test_a_barrier_counts_a_party_once_and_ignores_the_files_of_one_without_rounds(self):
         client = self.cell.connect()
         barrier = coord.Barrier(client, "/barrier", 2)
-        client.create_sequential("/barrier/a+", parents=True, ephemeral=True)  # as its last run left
+        client.create_sequential("/barrier/rounds/0.a.1++", parents=True, ephemeral=True)  # as its last run left
+        client.create_sequential("/barrier/c+", ephemeral=True)
         client.write("/barrier/gate", "09000000000000000000")
-        self.assertRaises(bastion.Unavailable, barrier.wait, "a", timeout=0.2)
-        self.assertRaises(bastion.Invalid, barrier.wait, "a/b")
-        self.assertRaises(TIMED_OUT, barrier.wait, "b", timeout=0.2)  # since a is not waiting
+        self.assertRaises(TIMED_OUT, barrier.wait, "a.1+", 0, timeout=0.2)
+        self.assertRaises(TIMED_OUT, barrier.wait, "b", 0, timeout=0.2)  # since the other is not waiting
         with ThreadPoolExecutor(2) as pool:
-            list(pool.map(lambda party: barrier.wait(party, timeout=PATIENCE), "ab"))
+            list(pool.map(lambda party: barrier.wait(party, 0, timeout=PATIENCE), ("a.1+", "b")))
+        eventually(lambda: len(client.list("/barrier/rounds").names) == 2)  # the last run's ticket, and the gate
 
-    def test_a_party_that_was_counted_unawares_passes_once(self):
+    def test_a_barrier_refuses_what_is_no_party_or_round(self):
+        barrier = coord.Barrier(self.cell.connect(), "/refuses", 1)
+        for party, number in ("a/b", 1), ("a", -1), ("a", 2**64), ("a", 1.0), ("a", "1"), ("a", True):
+            self.assertRaises(bastion.Invalid, barrier.wait, party, number)
+        barrier.client.write("/refuses/rounds/passed", "-1", parents=True)
+        self.assertRaises(bastion.Invalid, barrier.wait, "a", 0)
+
+    def test_a_retry_counts_once_on_any_client_and_after_its_session_has_ended(self):
+        first, second = (coord.Barrier(self.cell.connect(), "/moved", 2) for _ in range(2))
+        other = self.cell.connect().create_sequential("/moved/rounds/1.b+", parents=True, ephemeral=True).rpartition("+")[2]
+        times_out = mock.patch.object(first.client, "watch_children", side_effect=bastion.Unavailable("the timeout passed"))
+        with times_out, mock.patch("bastion._barrier._RETRY_GAP", PATIENCE):
+            self.assertRaises(errors.ClaimInDoubt, first.wait, "a", 1)
+        own = second.client.list("/moved/rounds").names[0].rpartition("+")[2]
+        second.client.create(f"/moved/rounds/confirmed.{other}.{own}", ephemeral=True)
+        second.wait("b", 1, timeout=PATIENCE)
+        second.wait("a", 1, timeout=PATIENCE)
+        first.client.close()
+        second.wait("a", 1, timeout=PATIENCE)
+        self.assertRaises(TIMED_OUT, second.wait, "b", 2, timeout=0.2)
+
+    def test_parties_that_never_waited_at_once_do_not_pass(self):
         client = self.cell.connect()
-        barrier = coord.Barrier(client, "/unawares", 2)
-        ticket = self.cell.connect().create_sequential("/unawares/a+", parents=True, ephemeral=True).rpartition("+")[2]
+        a, b = (client.create_sequential(f"/apart/rounds/1.{party}+", parents=True, ephemeral=True).rpartition("+")[2] for party in "ab")
+        client.create(f"/apart/rounds/confirmed.{a}.{b}", ephemeral=True)
+        self.assertRaises(TIMED_OUT, coord.Barrier(client, "/apart", 2).wait, "b", 1, timeout=0.3)
+
+    def test_a_ticket_counts_only_in_its_own_round_and_a_later_round_wakes_its_caller(self):
+        client = self.cell.connect()
+        client.write("/late/rounds/passed", "0\n", parents=True)  # from now on, a write of it changes no listing
         with ThreadPoolExecutor(1) as pool:
-            b = pool.submit(barrier.wait, "b", timeout=PATIENCE)
-            eventually(lambda: len(client.list("/unawares").names) == 3)
-            last = client.list("/unawares").names[1].rpartition("+")[2]
-            client.create(f"/unawares/confirmed.{ticket}.{last}.0")  # as Go names it; and then a is killed
-            b.result()
-        coord.Barrier(self.cell.connect(), "/unawares", 2).wait("a", timeout=PATIENCE)
-        for party in "ab":
-            self.assertRaises(TIMED_OUT, barrier.wait, party, timeout=0.2)
-
-    def test_a_party_whose_pass_was_in_doubt_counts_once(self) -> None:
-        a, b = (coord.Barrier(self.cell.connect(), "/untold", 2) for _ in range(2))
-        commit, wait, answers = a.client._session.commit, a.client._driver.wait, []
-
-        def keep_the_answer_to_a_pass(txn, done, *args):
-            is_pass = "/confirmed." in txn.ops[0].path and not answers
-            return commit(txn, (lambda result: answers.append(lambda: done(result))) if is_pass else done, *args)
-
-        def interrupt_once_it_is_kept(signal, ready, deadline, *_):
-            is_ready = wait(signal, lambda: ready() or answers, deadline, 0.01)
-            if answers:
-                raise KeyboardInterrupt
-            return is_ready
-
-        with ThreadPoolExecutor(1) as pool, mock.patch.object(a.client._session, "commit", keep_the_answer_to_a_pass):
-            other = pool.submit(b.wait, "b", timeout=PATIENCE)
-            with mock.patch.object(a.client._driver, "wait", interrupt_once_it_is_kept):
-                self.assertRaises(KeyboardInterrupt, a.wait, "a", timeout=PATIENCE)
-            other.result()
-        self.assertRaises(errors.ClaimInDoubt, a.wait, "a", timeout=0)
-        a.client._driver.post(answers[0])
-        a.wait("a", timeout=PATIENCE)
-        self.assertRaises(TIMED_OUT, a.wait, "a", timeout=0.2)
-        self.assertRaises(TIMED_OUT, b.wait, "b", timeout=0.2)
-
-    def test_a_gate_that_opens_after_its_writer_gave_up_lets_the_others_go(self) -> None:
-        a, b = self.cell.connect(), self.cell.connect()
-        generation = a.write("/late/gate", "", parents=True)  # from now on, a write of it changes no listing
-        ticket = a.create_sequential("/late/a+", ephemeral=True).rpartition("+")[2]
-        get, asleep = bastion.Watcher.get, []
-
-        def open_gate_once_asleep(watcher: bastion.Watcher, timeout: float | None) -> bastion.Event | None:
-            asleep.append(watcher)
-            if len(asleep) == 2:  # the first event is only the present state
-                last = a.list("/late").names[1].rpartition("+")[2]
-                a.write("/late/gate", last, if_generation=generation)
-            return get(watcher, timeout)
-
-        with mock.patch.object(bastion.Watcher, "get", open_gate_once_asleep):
-            coord.Barrier(b, "/late", 2).wait("b", timeout=PATIENCE)
-        eventually(lambda: a.list("/late").names == [f"a+{ticket}", "gate"])
+            behind = pool.submit(coord.Barrier(self.cell.connect(), "/late", 2).wait, "a", 1, timeout=PATIENCE)
+            eventually(lambda: len(client.list("/late/rounds").names) == 2)
+            self.assertRaises(TIMED_OUT, coord.Barrier(client, "/late", 2).wait, "b", 11, timeout=0.3)
+            eventually(lambda: len(client.list("/late/rounds").names) == 2)
+            self.assertFalse(behind.done())
+            with mock.patch.object(_barrier._Waiter, "_withdraw"):  # it dies as it opens the gate
+                coord.Barrier(client, "/late", 1).wait("b", 2**64 - 1, timeout=PATIENCE)
+                behind.result()
 
     def test_a_party_that_calls_again_at_once_changes_nothing(self) -> None:
         client = self.cell.connect()
         barrier, files = coord.Barrier(client, "/again", 2), []
-        client.create_sequential("/again/slow+", parents=True, ephemeral=True)
+        client.create_sequential("/again/rounds/1.slow+", parents=True, ephemeral=True)
         times_out = mock.patch.object(client, "watch_children", side_effect=bastion.Unavailable("the timeout passed"))
         with times_out, mock.patch("bastion._barrier._RETRY_GAP", PATIENCE):
             for _ in range(2):
-                self.assertRaises(errors.ClaimInDoubt, barrier.wait, "a")
-                files.append(client.list("/again").names)
+                self.assertRaises(errors.ClaimInDoubt, barrier.wait, "a", 1)
+                files.append(client.list("/again/rounds").names)
         self.assertEqual(files[0], files[1])
         with ThreadPoolExecutor(2) as pool:
-            list(pool.map(lambda party: barrier.wait(party, timeout=PATIENCE), ("a", "slow")))
-
-    def test_a_party_that_calls_again_on_another_client_counts_once(self) -> None:
-        first, second, others = (self.cell.connect() for _ in range(3))
-        waiter = _barrier.Waiter(first, "/moved", 2, "a")
-        waiter._take_ticket(_clock.deadline(PATIENCE))
-        last = others.create_sequential("/moved/b+", ephemeral=True).rpartition("+")[2]
-        others.create_sequential("/moved/c+", ephemeral=True)  # so the second call confirms the first one's ticket
-        barrier = coord.Barrier(second, "/moved", 2)
-        times_out = mock.patch.object(second, "watch_children", side_effect=bastion.Unavailable("the timeout passed"))
-        with times_out, mock.patch("bastion._barrier._RETRY_GAP", PATIENCE):
-            self.assertRaises(errors.ClaimInDoubt, barrier.wait, "a")
-            others.write("/moved/gate", last)
-            with mock.patch.object(waiter._place, "_start_release") as release:
-                waiter._withdraw()
-            release.assert_not_called()
-            barrier.wait("a")
+            list(pool.map(lambda party: barrier.wait(party, 1, timeout=PATIENCE), ("a", "slow")))
 
     def queue_under(self, name: str, *quota: str) -> coord.Queue:
         """Return a queue of two items, whose principal then gets a quota."""
@@ -258,41 +227,41 @@ class CoordTest(unittest.TestCase):
         self.assertRaises(bastion.Conflict, item.done, op.check(queue.path, if_generation=0))
         item.done()
 
-    def test_a_party_that_comes_back_behind_others_takes_its_old_place(self):
+    def test_a_killed_party_holds_up_no_round_that_has_enough_others(self):
         client = self.cell.connect()
         barrier = coord.Barrier(client, "/behind", 2)
-        client.create_sequential("/behind/a+", parents=True, ephemeral=True)
+        client.create_sequential("/behind/rounds/1.a+", parents=True, ephemeral=True)
         with ThreadPoolExecutor(1) as pool:
-            b = pool.submit(barrier.wait, "b", timeout=PATIENCE)
-            eventually(lambda: len(client.list("/behind").names) == 3)
-            client.create_sequential("/behind/c+", ephemeral=True)
-            barrier.wait("a", timeout=PATIENCE)
+            b = pool.submit(barrier.wait, "b", 1, timeout=PATIENCE)
+            eventually(lambda: len(client.list("/behind/rounds").names) == 3)
+            barrier.wait("c", 1, timeout=PATIENCE)
             b.result()
+        eventually(lambda: len(client.list("/behind/rounds").names) == 2)  # a's ticket, and the gate
 
     def test_a_party_that_has_confirmed_gives_up_in_doubt_and_withdraws(self):
         client = self.cell.connect()
-        dead = client.create_sequential("/withdraws/a+", parents=True, ephemeral=True)
+        dead = client.create_sequential("/withdraws/rounds/1.a+", parents=True, ephemeral=True)
         with mock.patch.object(client, "watch_children", side_effect=bastion.Unavailable("the timeout passed")):
-            self.assertRaises(errors.ClaimInDoubt, coord.Barrier(client, "/withdraws", 2).wait, "b")
-        eventually(lambda: client.list("/withdraws").names == [dead.rpartition("/")[2], "gate"])
+            self.assertRaises(errors.ClaimInDoubt, coord.Barrier(client, "/withdraws", 2).wait, "b", 1)
+        eventually(lambda: client.list("/withdraws/rounds").names == [dead.rpartition("/")[2]])
 
     def test_a_barrier_outlasts_a_busy_quota(self):
         client = self.cell.connect()
-        write, refusals = client.write, [bastion.LimitExceeded("too many writes")]
+        commit, refusals = client.commit, [False, True, False, True]  # of the confirmation and the gate, from the end
 
         def refuse_once(*args, **kwargs):
-            if refusals:
-                raise refusals.pop()
-            return write(*args, **kwargs)
+            if refusals.pop():
+                raise bastion.LimitExceeded("too many writes")
+            return commit(*args, **kwargs)
 
-        with mock.patch.object(client, "write", refuse_once):
-            coord.Barrier(client, "/busy", 1).wait("a", timeout=PATIENCE)
+        with mock.patch.object(client, "commit", refuse_once):
+            coord.Barrier(client, "/busy", 1).wait("a", 1, timeout=PATIENCE)
         self.assertEqual(refusals, [])
 
     def test_a_hold_that_may_yet_be_made_is_in_doubt(self):
         client = self.cell.connect()
         with mock.patch.object(client._session, "commit"):  # which is never answered
-            self.assertRaises(errors.ClaimInDoubt, coord.Barrier(client, "/unanswered", 1).wait, "a", timeout=0.05)
+            self.assertRaises(errors.ClaimInDoubt, coord.Hold(client)._make, _clock.deadline(0.05), op.create("/unanswered", ephemeral=True))
 
     def test_a_campaign_that_has_published_gives_up_in_doubt(self):
         client = self.cell.connect()
@@ -313,7 +282,7 @@ class CoordTest(unittest.TestCase):
             queue, taken = coord.Queue(client, "/all/queue"), []
             for turn in range(4):
                 arrivals.append(turn)
-                coord.Barrier(client, "/all/barrier", 3).wait(str(id(client)), timeout=PATIENCE)
+                coord.Barrier(client, "/all/barrier", 3).wait(str(id(client)), turn, timeout=PATIENCE)
                 self.assertEqual(arrivals.count(turn), 3)
                 number = coord.Counter(client, "/all/ids").add()
                 if number == 5:
