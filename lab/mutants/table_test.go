@@ -664,7 +664,11 @@ var table = []mutant{
 	{"revocation", "or reads and renews in it", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
 		never("revocation-identify")},
 	{"revocation", "a revoked name keeps its role", catcher{"trust", "TestARevokedNameLosesItsRole"},
-		edit("revocation-Issue", "ok && !revoked[latest.Serial]", "ok || len(revoked) < 0")},
+		edit("revocation-Issue", "ok && !revoked.Has(latest.Serial)", "ok || len(revoked) < 0")},
+	{"revocation", "a serial number is matched without its issuer", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
+		never("revocation-issuer")},
+	{"revocation", "a holder's serial number revokes an authority", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
+		edit("revocation-authority", "isUnique(Serial(cert))", "true")},
 
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		edit("rejoin-New", "if disk.lost() {", "if n.self.state, n.self.proof = vouched, (admission{index: 1, term: maxCounter}); disk.lost() {")},

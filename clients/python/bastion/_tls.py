@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from urllib import parse
 
-from . import _threads, errors
+from . import _revoked, _threads, errors
 from ._core.endpoints import Untrusted
 from ._steps import Steps, when_ready
 
@@ -114,9 +114,10 @@ class _Bundle:
     def __init__(self, directory: Path, files: dict[str, str]) -> None:
         self.files = files
         self._identity = _identity(_certificates(files, "tls.crt")[0])
-        self._revoked, unreadable = _parse_revoked(files["revoked"])
-        if unreadable:
-            raise ValueError(f"revoked: {unreadable[0]!r} is not a serial number in hex; each line must begin with one or with #, in UTF-8")
+        self._several_issuers = _has_several_issuers(_certificates(files, "ca.crt"))
+        self._revoked, refusals = _revoked.parse(files["revoked"], self._several_issuers)
+        if refusals:
+            raise ValueError(f"revoked: {refusals[0]}")
         self._made: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
         self._context = self._new_context(ssl.PROTOCOL_TLS_CLIENT, directory)
         self._check_own(self._new_context(ssl.PROTOCOL_TLS_SERVER, directory))
@@ -157,7 +158,12 @@ class _Bundle:
             raise ValueError("tls.crt has been revoked")
 
     def _is_revoked(self, chain: list[bytes]) -> bool:
-        return any(_serial(certificate) in self._revoked for certificate in chain)
+        for certificate in chain:
+            serial = _serial(certificate)
+            holder = "/".join(_identity(certificate)) if certificate is chain[0] else None
+            if any(line.serial == serial and line.names(*_issuer(certificate), holder) for line in self._revoked):
+                return True
+        return False
 
     def renewed(self, directory: Path, files: dict[str, str]) -> "_Bundle":
         bundle = _Bundle(directory, files)
@@ -167,7 +173,7 @@ class _Bundle:
 
     def also_revoking(self, text: str) -> "_Bundle":
         """Return a bundle that heeds another list of revocations too, or this one if that adds nothing."""
-        revoked = self._revoked | _parse_revoked(text)[0]
+        revoked = self._revoked | _revoked.parse(text, self._several_issuers)[0]
         if revoked == self._revoked:
             return self
         bundle = copy.copy(self)
@@ -213,18 +219,6 @@ def _certificates(files: dict[str, str], name: str) -> list[bytes]:
     return found
 
 
-def _parse_revoked(text: str) -> tuple[set[int], list[str]]:
-    """Return the serial numbers that lines begin with, and the first words of the other lines that are not comments."""
-    serials, unreadable = set(), []
-    for line in text.split("\n"):
-        word = re.search("[^ \t\xa0]+", line)
-        if word and re.fullmatch("[0-9a-fA-F]+", word[0]):
-            serials.add(int(word[0], 16))
-        elif word and not word[0].startswith("#"):
-            unreadable.append(word[0])
-    return serials, unreadable
-
-
 def explain(error: Exception) -> Exception:
     """Turn an error from the start of a connection into PermissionDenied, if trying again will not help."""
     reason = str(getattr(error, "reason", "")) if isinstance(error, ssl.SSLError) else ""
@@ -243,10 +237,12 @@ def _verified_chain(sock: Any) -> list[bytes]:
     return [ssl.PEM_cert_to_DER_cert(certificate.public_bytes()) for certificate in sock._sslobj.get_verified_chain()]
 
 
-# The ssl module has no call that reads our own certificate, so the rest of this file finds two fields in
-# the DER of one (RFC 5280, section 4.1). It sees only our own, and those that OpenSSL has verified.
+# The ssl module has no call that reads our own certificate, so the rest of this file finds a few fields in
+# the DER of one (RFC 5280, section 4.1). It sees only those in our own directory, and those that OpenSSL has verified.
 
-_INTEGER, _EXTENSIONS, _URI = 0x02, 0xA3, 0x86
+_INTEGER, _BMP_STRING, _SEQUENCE, _KEY_ID, _URI, _EXTENSIONS = 0x02, 0x1E, 0x30, 0x80, 0x86, 0xA3
+_COMMON_NAME = b"\x55\x04\x03"
+_AUTHORITY_KEY = b"\x55\x1d\x23"
 _SUBJECT_ALT_NAME = b"\x55\x1d\x11"
 
 
@@ -257,11 +253,7 @@ class _Identity(NamedTuple):
 
 
 def _identity(certificate: bytes) -> _Identity:
-    uris = []
-    for _, extension in _elements(_contents(_signed_fields(certificate).get(_EXTENSIONS, b""))):
-        parts = [contents for _, contents in _elements(extension)]
-        if parts[0] == _SUBJECT_ALT_NAME:
-            uris += [name.decode() for tag, name in _elements(_contents(parts[-1])) if tag == _URI]
+    uris = [name.decode() for tag, name in _extension(certificate, _SUBJECT_ALT_NAME) if tag == _URI]
     ours = [uri for uri in map(parse.urlsplit, uris) if uri.scheme == "bastion"]
     match = _IDENTITY.fullmatch(ours[0].netloc + parse.unquote(ours[0].path)) if len(ours) == 1 else None
     if match is None:
@@ -269,12 +261,49 @@ def _identity(certificate: bytes) -> _Identity:
     return _Identity(*match.groups())
 
 
+def _extension(certificate: bytes, kind: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield the elements of an extension that is a sequence."""
+    for _, extension in _elements(_contents(_signed_fields(certificate).get(_EXTENSIONS, b""))):
+        parts = [contents for _, contents in _elements(extension)]
+        if parts[0] == kind:
+            yield from _elements(_contents(parts[-1]))
+
+
+class _Names(NamedTuple):
+    issuer: bytes
+    subject: bytes
+    key: bytes
+
+
+def _names(certificate: bytes) -> _Names:
+    _, issuer, _, subject, key = (contents for tag, contents in _elements(_contents(_contents(certificate))) if tag == _SEQUENCE)
+    return _Names(issuer, subject, key)
+
+
+def _issuer(certificate: bytes) -> tuple[str, bytes]:
+    """Return its common name, and the identifier of its key."""
+    name = ""
+    for _, attributes in _elements(_names(certificate).issuer):
+        for _, attribute in _elements(attributes):
+            (_, kind), (tag, value) = _elements(attribute)
+            if kind == _COMMON_NAME:
+                name = (value[1::2] if tag == _BMP_STRING else value).decode(errors="replace")  # a line can name only one in ASCII
+    return name, dict(_extension(certificate, _AUTHORITY_KEY)).get(_KEY_ID, b"")
+
+
+def _has_several_issuers(authorities: list[bytes]) -> bool:
+    """Take one that has signed another of them to sign only authorities' certificates."""
+    names = [_names(authority) for authority in authorities]
+    above = {name.issuer for name in names if name.issuer != name.subject}
+    return len({(name.subject, name.key) for name in names if name.subject not in above}) > 1
+
+
 def _serial(certificate: bytes) -> int:
     return int.from_bytes(_signed_fields(certificate)[_INTEGER], "big")
 
 
 def _signed_fields(certificate: bytes) -> dict[int, bytes]:
-    """Return the fields of the part that is signed, by tag. The two that we read have tags of their own."""
+    """Return the fields of the part that is signed, by tag. The serial number and the extensions have tags of their own."""
     return dict(_elements(_contents(_contents(certificate))))
 
 

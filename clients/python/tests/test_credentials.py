@@ -1,6 +1,7 @@
 """The cases that Go's package trust is tested with too. Its directories_test.go explains them."""
 
 import json
+import os
 import shutil
 import ssl
 import subprocess
@@ -84,4 +85,45 @@ class CredentialsTest(unittest.TestCase):
                 else:
                     self.assertRaises(bastion.Invalid, _tls.Credentials, directory)
                 running._reload()
-                self.assertEqual(running._bundle._revoked, {int(fill(serial), 16) for serial in case.get("revokes", [])})
+                self.assertEqual({line.serial for line in running._bundle._revoked}, {int(fill(serial), 16) for serial in case.get("revokes", [])})
+
+
+@unittest.skipUnless(shutil.which("openssl"), "this needs the openssl command")
+class IssuersTest(unittest.TestCase):
+    """The cases of Go's TestASerialNumberRevokesOnlyItsIssuersCertificate."""
+
+    def sign(self, name, serial, issuer=None, role=None):
+        extension = f"subjectAltName=URI:bastion://prod/{role}/{name}" if role else "basicConstraints=critical,CA:TRUE"
+        argv = ["openssl", "req", "-x509", "-config", os.devnull, "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
+        argv += ["-subj", f"/O=x/CN={name}", "-set_serial", f"0x{serial}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
+        argv += ["-addext", extension, "-addext", "subjectKeyIdentifier=" + name.encode().hex(":")]
+        if issuer:
+            argv += ["-CA", f"{issuer}.crt", "-CAkey", f"{issuer}.key", "-addext", "authorityKeyIdentifier=keyid"]
+        subprocess.run(argv, cwd=self.folder, check=True, capture_output=True)
+        self.chains[name] = [(self.folder / f"{name}.crt").read_text(), *self.chains.get(issuer, [])]
+
+    def test_a_serial_number_revokes_only_its_issuers_certificate(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder, self.chains = Path(folder.name), {}
+        cases = json.loads(CASES.with_name("issuers.json").read_text())
+        for certificate in cases["certificates"]:
+            self.sign(**certificate)
+        holders = [certificate["name"] for certificate in cases["certificates"] if "role" in certificate]
+        for case in cases["cases"]:
+            with self.subTest(case["revoked"]):
+                own = "laptop" if case["revokes"] == ["r1"] else "r1"
+                shutil.copy(self.folder / f"{own}.key", self.folder / "tls.key")
+                (self.folder / "tls.crt").write_text("".join(self.chains[own]))
+                (self.folder / "ca.crt").write_text("".join(self.chains[name][0] for name in case["trusts"]))
+                (self.folder / "revoked").write_text("")
+                running = _tls.Credentials(self.folder)
+                (self.folder / "revoked").write_text(case["revoked"].replace("{key of next}", b"next".hex(":")))
+                if case.get("refused"):
+                    self.assertRaisesRegex(bastion.Invalid, "line 1,", _tls.Credentials, self.folder)
+                else:
+                    _tls.Credentials(self.folder)
+                running._reload()
+                chains = {name: [*map(ssl.PEM_cert_to_DER_cert, self.chains[name])] for name in holders}
+                trusted = [name for name in holders if name != "r2" or "next" in case["trusts"]]
+                self.assertEqual([name for name in trusted if running._bundle._is_revoked(chains[name])], case["revokes"])

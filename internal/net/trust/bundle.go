@@ -9,11 +9,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,7 +22,7 @@ const (
 	AuthorityFile   = "ca.crt"     // the authorities to trust, in PEM
 	CertificateFile = "tls.crt"    // the holder's certificate, and any intermediates
 	KeyFile         = "tls.key"    // its private key, and perhaps the certificate again: see ownCertificate
-	RevokedFile     = "revoked"    // a serial number in hex at the start of each line
+	RevokedFile     = "revoked"    // a serial number at the start of each line: see revoked.go
 	TicketFile      = "ticket.key" // a server's TicketSecret
 )
 
@@ -46,7 +46,7 @@ func readFiles(dir string) (f files, failure error) {
 // withoutBOMs removes the byte order marks that some editors add, also from the middle of files that were joined.
 func withoutBOMs(text string) string { return strings.ReplaceAll(text, "\ufeff", "") }
 
-// A bundle is one reading of a directory. It never changes.
+// A bundle is one reading of a directory. What it trusts never changes.
 type bundle struct {
 	files       files
 	self        Identity
@@ -54,20 +54,23 @@ type bundle struct {
 	expires     time.Time // of the certificate, or of an authority above it if that is sooner
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
-	revoked     map[string]bool
+	revoked     Revocations
 	secret      TicketSecret // zero, and so expired, if there is no TicketFile
 	secretID    secretID
+
+	// spared is an authority that was admitted, though a line of the RevokedFile may have been meant for it. It is only for the log.
+	spared *atomic.Pointer[x509.Certificate]
 }
 
 func parseBundle(f files) (b *bundle, err error) {
-	b = &bundle{files: f, pool: x509.NewCertPool()}
+	b = &bundle{files: f, pool: x509.NewCertPool(), spared: new(atomic.Pointer[x509.Certificate])}
 	if b.authorities, err = ParseCertificates(f[AuthorityFile]); err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}
 	for _, authority := range b.authorities {
 		b.pool.AddCert(authority)
 	}
-	if b.revoked, err = ParseRevoked(f[RevokedFile]); err != nil {
+	if b.revoked, err = parseRevoked(f[RevokedFile], hasSeveralIssuers(b.authorities)); err != nil {
 		return nil, fmt.Errorf("%s: %w", RevokedFile, err)
 	}
 	if text := f[TicketFile]; text != "" {
@@ -96,8 +99,8 @@ func (f files) blame(err error) error {
 // alsoRevoking returns a bundle that heeds another RevokedFile too, or b itself if that adds nothing.
 func (b *bundle) alsoRevoking(text string) *bundle {
 	text = b.files[RevokedFile] + "\n" + text
-	revoked, _ := ParseRevoked(text) // a line that cannot be read must not hide the others
-	if len(revoked) == len(b.revoked) {
+	revoked, _ := parseRevoked(text, hasSeveralIssuers(b.authorities)) // a line that cannot be read must not hide the others
+	if revoked.count() == b.revoked.count() {
 		return b
 	}
 	next := *b
@@ -172,30 +175,6 @@ func ParseCertificates(text string) (certs []*x509.Certificate, err error) {
 	return certs, nil
 }
 
-// ParseRevoked reads a RevokedFile, and returns its serial numbers as Serial spells them. It returns those that it
-// could read, even with an error. The Python client must agree: both are tested with the cases in testdata.
-func ParseRevoked(text string) (revoked map[string]bool, failure error) {
-	endsLine := func(r rune) bool { return r == '\n' || r == '\r' }
-	isBlank := func(r rune) bool { return r == ' ' || r == '\t' || r == '\u00a0' }
-	revoked = map[string]bool{}
-	for line := range strings.FieldsFuncSeq(withoutBOMs(text), endsLine) {
-		fields := strings.FieldsFunc(line, isBlank)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-			continue
-		}
-		number, ok := new(big.Int).SetString(fields[0], 16)
-		if ok && !strings.ContainsAny(fields[0], "+-") {
-			revoked[number.Text(16)] = true
-		} else if failure == nil {
-			failure = fmt.Errorf("%q is not a serial number in hex; each line must begin with one or with #, in UTF-8", fields[0])
-		}
-	}
-	return revoked, failure
-}
-
-// Serial returns a certificate's serial number, as RevokedFile lists it.
-func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
-
 // A chain leads from a certificate to an authority, by signatures that have been checked.
 type chain = []*x509.Certificate
 
@@ -224,6 +203,9 @@ func (b *bundle) admit(c chain) (Identity, error) {
 	if err := b.checkValid(c, time.Now()); err != nil {
 		return id, fmt.Errorf("%v: %w", id, err)
 	}
+	if authority := b.revoked.sparedAuthority(c); authority != nil {
+		b.spared.Store(authority)
+	}
 	return id, nil
 }
 
@@ -232,12 +214,10 @@ func (b *bundle) checkValid(c chain, now time.Time) error {
 	switch {
 	case now.After(expiry(c)):
 		return errors.New("the certificate has expired")
-	case len(b.revoked) > 0 && slices.ContainsFunc(c, func(cert *x509.Certificate) bool { return b.revoked[Serial(cert)] }):
-		return errors.New("the certificate has been revoked")
 	case !slices.ContainsFunc(b.authorities, c[len(c)-1].Equal):
 		return errors.New("the certificate's authority is no longer trusted")
 	}
-	return nil
+	return b.revoked.check(c)
 }
 
 func expiry(c chain) time.Time {

@@ -283,5 +283,5 @@ func TestRevocationIsNotLostInAnUnendedLine(t *testing.T) {
 	alice := c.issue("client", "alice", time.Hour)
 	c.write("authority", trust.RevokedFile, "# edited by hand")
 	expect.That(c.Revoke("alice")).OK(t)
-	expect.Equal(t, expect.That(trust.ParseRevoked(c.read("authority", trust.RevokedFile))).OK(t)[alice.Serial], true)
+	expect.Equal(t, expect.That(trust.ParseRevoked(c.read("authority", trust.RevokedFile))).OK(t).Has(alice.Serial), true)
 }

@@ -104,7 +104,7 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 		return
 	}
 	refusals := NewRefusalLog(log)
-	news := changeLogger{log: log.With("dir", c.dir)}
+	news := changeLogger{log: log.With("dir", c.dir), spared: map[string]bool{}}
 	ticker := time.NewTicker(reloadInterval / 2)
 	defer ticker.Stop()
 	for {
@@ -125,6 +125,7 @@ type changeLogger struct {
 	bundle    *bundle
 	loadErr   string
 	warnedDay int64
+	spared    map[string]bool // the serial numbers of the authorities that it has warned of
 }
 
 func (n *changeLogger) update(b *bundle, loadErr error) {
@@ -138,6 +139,12 @@ func (n *changeLogger) update(b *bundle, loadErr error) {
 	} else if n.loadErr != loadErr.Error() {
 		n.loadErr = loadErr.Error()
 		n.log.Warn("cannot reload the credentials; keeping the last", "error", loadErr)
+	}
+
+	if authority := b.spared.Load(); authority != nil && !n.spared[Serial(authority)] {
+		n.spared[Serial(authority)] = true
+		n.log.Warn("an authority has a serial number that is in revoked, and is still trusted; if it was meant, add its issuer to that line",
+			"authority", authority.Subject.CommonName, "serial", Serial(authority), "issuer", authority.Issuer.CommonName)
 	}
 
 	life := b.expires.Sub(issued(b.certificate.Leaf))

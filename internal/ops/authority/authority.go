@@ -124,7 +124,7 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	if err != nil {
 		return Issued{}, err
 	}
-	if latest, ok := a.latest(r.Name); ok && !revoked[latest.Serial] { // mutant:revocation-Issue
+	if latest, ok := a.latest(r.Name); ok && !revoked.Has(latest.Serial) { // mutant:revocation-Issue
 		r.inherit(latest)
 	}
 	id, err := trust.NewIdentity(a.Cell(), cmp.Or(r.Role, "client"), r.Name)

@@ -51,12 +51,16 @@ func (a *Authority) record(certPEM []byte) (Issued, error) {
 func (a *Authority) List() ([]Issued, error) { return a.list("*") }
 
 // revoked returns the serial numbers that have been revoked.
-func (a *Authority) revoked() (map[string]bool, error) {
+func (a *Authority) revoked() (trust.Revocations, error) {
 	text, err := os.ReadFile(a.own(trust.RevokedFile))
 	if err != nil {
 		return nil, err
 	}
-	return trust.ParseRevoked(string(text))
+	revoked, err := trust.ParseRevoked(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", a.own(trust.RevokedFile), err)
+	}
+	return revoked, nil
 }
 
 func (a *Authority) list(name string) (list []Issued, err error) {
@@ -78,7 +82,7 @@ func (a *Authority) list(name string) (list []Issued, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", filepath.Join(a.own(issuedDir), path), err)
 		}
-		issued.Revoked = revoked[issued.Serial]
+		issued.Revoked = revoked.Has(issued.Serial)
 		list = append(list, issued)
 	}
 	return list, err
@@ -108,7 +112,8 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 	if err != nil {
 		return nil, err
 	}
-	list = slices.DeleteFunc(list, func(i Issued) bool { return i.Name != nameOrSerial && i.Serial != nameOrSerial })
+	serial, _ := trust.ParseSerial(nameOrSerial)
+	list = slices.DeleteFunc(list, func(i Issued) bool { return i.Name != nameOrSerial && i.Serial != serial })
 	if len(list) == 0 {
 		return nil, fmt.Errorf("no certificate has the name or serial number %q; see 'bastion certs list'", nameOrSerial)
 	}

@@ -67,7 +67,7 @@ func TestRevocationSurvivesACommandThatOverlapsIt(t *testing.T) {
 				text := expect.That(os.ReadFile(a.Dir(holder) + "/" + trust.RevokedFile)).OK(t)
 				list := expect.That(trust.ParseRevoked(string(text))).OK(t)
 				for _, issued := range revoked {
-					if !list[issued.Serial] {
+					if !list.Has(issued.Serial) {
 						t.Errorf("a revocation was reported, and %s does not have it", holder)
 					}
 				}

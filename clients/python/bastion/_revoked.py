@@ -1,0 +1,136 @@
+"""The file 'revoked'. The rules are those of internal/net/trust, whose revoked.go and revokedfile.go explain them."""
+
+import itertools
+import re
+import unicodedata
+from typing import NamedTuple
+
+_UNIQUE_DIGITS = 13
+_MAX_SERIAL_DIGITS = 50
+_LINE_END = re.compile(r"\r\n|\r|\n")
+_UNUSUAL = re.compile(r"[^ -~\r\n]")
+_SERIAL_LABEL = re.compile(r"""^["']?serial(?:[ _]?number)?["']? *[=:]""")
+_BOTH_BASES = re.compile(r"^[0-9]+ *\((0x[0-9a-f]+)\)")
+_SPACED_BYTES = re.compile(r"^[0-9a-f]{2}(?: [0-9a-f]{2}){7,}(?: |$)")
+_WORD = re.compile("[^ ,;=|()\\[\\]\"'`\u2018\u2019\u201c\u201d]+")
+_HEX_NUMBER = re.compile(r"(?:0x)?[0-9a-f]+|[0-9a-f]{2}(?::[0-9a-f]{2})+|[0-9a-f]{2}(?:-[0-9a-f]{2}){3,}")
+_ISSUER_LABEL = re.compile(r"\bissuer *[=:] *", re.ASCII)
+_ISSUER_NAME = re.compile(r'(?:(?:.*[ ,/])?cn *= *)?(?:"([ !#-<>-\[\]-~]+)"|([\w.:@-]+)) *(?:$|[,/] *\w+ *=)', re.ASCII)
+_URI = re.compile("bastion://([^ ,;\"')]*)", re.ASCII | re.IGNORECASE)
+_HOLDER = re.compile(r"[\w-]+(?:\.[\w-]+)*/(?:client|admin|backup|proxy|replica)/\w[\w.@-]{0,63}", re.ASCII)
+
+
+class Revocation(NamedTuple):
+    serial: int
+    issuer: str = ""  # a common name or a key's identifier, in lower case
+    holder: str = ""  # CELL/ROLE/NAME
+    spares_servers: bool = False  # the line is ambiguous, and has been refused
+
+    def names(self, issuer: str, issuer_key: bytes, holder: str | None) -> bool:
+        """Report whether this is about a certificate that has its serial number. An authority's has no holder."""
+        if self.issuer and self.issuer != issuer.lower() and not (issuer_key and self.issuer.replace(":", "") == issuer_key.hex()):
+            return False
+        if holder is None:
+            return _is_unique(self.serial) or bool(self.issuer and not self.holder)
+        if self.spares_servers and holder.split("/")[1] in ("proxy", "replica"):
+            return False
+        return self.holder in ("", holder)
+
+
+def parse(text: str, several_issuers: bool) -> tuple[set[Revocation], list[str]]:
+    """Return what can be read, and why each other line is refused."""
+    revoked: set[Revocation] = set()
+    refusals = []
+    for number, whole in enumerate(_LINE_END.split(_UNUSUAL.sub(_as_seen, text)), 1):
+        if line := whole.partition("#")[0].strip(" "):
+            try:
+                _add_line(revoked, line, several_issuers)
+            except ValueError as e:
+                refusals.append(f"line {number}, {line[:80]!r}: {e}")
+    return revoked, refusals
+
+
+def _as_seen(match: re.Match[str]) -> str:
+    """Drop what is invisible, and make every blank a space. ASCII that was saved in UTF-16 differs only by such bytes."""
+    category = unicodedata.category(match[0])
+    if match[0] == "\0" or category == "Cf":
+        return ""
+    return " " if match[0] in "\ufffd\t\v\f\x85" or category.startswith("Z") else match[0]
+
+
+def _add_line(revoked: set[Revocation], line: str, several_issuers: bool) -> None:
+    """Heed a line's first number even if the rest is refused."""
+    first, *rest = _serial_and_words(line) or [""]
+    if not _HEX_NUMBER.fullmatch(first):
+        raise ValueError("it does not begin with a serial number in hex, or with #")
+    serial = _value(first)
+    if serial >= 16**_MAX_SERIAL_DIGITS:
+        raise ValueError("that is too long for a serial number; a fingerprint will not do")
+    if _is_unique(serial):
+        numbers = [first, *itertools.takewhile(_is_unique_number, rest)]
+        readings = [*map(_value, numbers), *(int(number) for number in numbers if number.isdigit())]
+        revoked.update(Revocation(reading) for reading in readings if _is_unique(reading))
+        _refuse_other_serials(first, rest[len(numbers) - 1 :])
+        return
+
+    holder = issuer = ""
+    try:
+        holder = _holder(line) if rest and rest[0].startswith("bastion:") else ""
+        issuer = _issuer(line)
+    finally:
+        is_ambiguous = several_issuers and not holder and not issuer
+        revoked.add(Revocation(serial, issuer, holder, is_ambiguous))
+    if is_ambiguous:
+        raise ValueError("ca.crt has several authorities, and each may have used that serial number; add issuer=NAME, or the holder's URI")
+    _refuse_other_serials(first, list(itertools.takewhile(lambda word: word.partition(":")[0] != "issuer", rest)))
+
+
+def _serial_and_words(line: str) -> list[str]:
+    """Split a line, in lower case, so that its serial number is the first word."""
+    line = _SERIAL_LABEL.sub("", line.lower()).strip(" ")
+    line = _BOTH_BASES.sub(lambda number: number[1] + " ", line)
+    line = _SPACED_BYTES.sub(lambda number: number[0].replace(" ", "") + " ", line)
+    words: list[str] = _WORD.findall(line)
+    return words[:1] + [word.removeprefix("serial:").rstrip(".:") for word in words[1:]]
+
+
+def _value(number: str) -> int:
+    return int(number.replace(":", "").replace("-", ""), 16)
+
+
+def _is_unique(serial: int) -> bool:
+    return bool(serial >= 16 ** (_UNIQUE_DIGITS - 1))
+
+
+def _is_unique_number(word: str) -> bool:
+    return bool(_HEX_NUMBER.fullmatch(word)) and _is_unique(_value(word))
+
+
+def _refuse_other_serials(first: str, remark: list[str]) -> None:
+    """Refuse a remark that may be meant to revoke something too. A host's name or a year may stand in one."""
+    is_short = not _is_unique_number(first)
+    for i, word in enumerate(remark):
+        if not _HEX_NUMBER.fullmatch(word):
+            continue
+        is_alike = len(word) == len(first) and word[0] == first[0]
+        is_next = i == 0 and (len(word) == len(first) or len(remark) == 1) and any(c.isdigit() for c in word)
+        if _is_unique_number(word) or (is_short and (is_alike or is_next or word.startswith("0x"))):
+            raise ValueError(f"{word} may be a serial number too; give it a line of its own, or put # before it")
+
+
+def _holder(line: str) -> str:
+    uri = _URI.search(line)
+    holder = uri[1] if uri else ""
+    if not _HOLDER.fullmatch(holder):
+        raise ValueError("a holder's URI is bastion://CELL/ROLE/NAME")
+    return holder
+
+
+def _issuer(line: str) -> str:
+    _, *named = _ISSUER_LABEL.split(line.lower(), maxsplit=1)
+    if not named:
+        return ""
+    name = _ISSUER_NAME.match(named[0])
+    if not name:
+        raise ValueError("end the line with the issuer's common name in ASCII, as in issuer=\"Issuing CA\", or with its key's identifier")
+    return name[1] or name[2]
