@@ -1,6 +1,6 @@
 # A pipelined close dropped the events of earlier replies
 
-**Found by** the simulator's seed 80002302, in a sweep after [pongs were put in order](../zookeeper-pongs-in-order.md). The bug was older than that.
+**Found by** the simulator's seeds 80002302 and 80005793, in a sweep after [pongs were put in order](../zookeeper-pongs-in-order.md). The bug was older than that.
 
 **How it showed.** A client sent writes and then a close, without waiting. A reply showed a change for which its watch had sent no event.
 
