@@ -28,7 +28,7 @@ var zkFrontMutants = []mutant{
 	{"Z1", "a client that is not read counts as silent", catcher{"zk", "TestAClientIsNotSilentWhileTheServerDoesNotReadIt"}, always("Z1-unread")},
 	{"Z1", "a client that is not read is renewed for ever", catcher{"zk", "TestAnUnreadClientIsRenewedUntilItsBeliefHasRunOutAndThenSentAway"}, never("Z1-stalled")},
 	{"Z1", "a connection outlasts its lease", zkSilent, never("Z1-hopeless")},
-	{"Z3", "a connection has several calls at once", catcher{"zk", "TestEachPingIsAnsweredInItsTurn"}, edit("Z3-dispatch", "c.call.request == nil", "c.call.run < len(c.queue)")},
+	{"Z3", "a connection has several calls at once", catcher{"zk", "TestAWriteWaitsForTheCallBeforeIt"}, edit("Z3-dispatch", "c.call.request == nil", "c.call.run < len(c.queue)")},
 	{"Z4", "each write of a run has the last one's zxid", zkPipeline, skip("Z4-takeResults")},
 	{"Z4", "a reply does not wait for the stream", zkEventFirst, never("Z4-wait")},
 	{"Z4", "a reply overtakes an earlier event", zkEventFirst, never("Z4-before")},

@@ -27,6 +27,13 @@ func TestASilentClientIsNotRenewedAndIsHungUpOnBeforeItsLeaseEnds(t *testing.T) 
 	c.expect("hangup")
 }
 
+func TestAWriteWaitsForTheCallBeforeIt(t *testing.T) {
+	c := newRig(t).open(named("a"))
+	c.ask(set("/a"))
+	c.ask(set("/b"))
+	equal(t, len(c.calls), 1)
+}
+
 func TestAServerThatIsCutOffSendsItsClientsAway(t *testing.T) {
 	c := newRig(t).open(named("a"))
 	c.ask(set("/a"))
