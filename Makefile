@@ -59,11 +59,9 @@ known-bug-test:
 	done; \
 	if [ $$status != 0 ]; then echo "A known bug did not show as KNOWN_ISSUES.md says. That fails nothing: see above whether it has been fixed."; fi
 
-# The commits of the last two releases. Their newest cell versions must be older than this one's.
-PREVIOUS_RELEASE = 10c139ecf7d57202ac9140291982c8da1df7b7ed
-RELEASE_BEFORE = b30bd03c9a1538090916dca51250d1fbc27faad3
+# The commit of the last release. Its newest cell version must be older than this one's.
+PREVIOUS_RELEASE = 1c4515cb7865d3742af0bff9eb521dd677910f9c
 upgrade-test:
-	lab/promises/upgrade-from.sh $(RELEASE_BEFORE)
 	lab/promises/upgrade-from.sh $(PREVIOUS_RELEASE)
 
 # Power cuts need root and loop devices. The private mount namespace takes the mounts with it, however the test ends.

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/bastion/internal/dialer"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/version"
 )
 
 // A connector makes a client's connections.
@@ -26,14 +25,10 @@ func newConnector(caller dial.Caller, o options) (connector, error) {
 	caller.Zone = o.zone
 	caller.Placement = dial.Placement(o.placement)
 	caller.Certified = o.certified
-	past, principal, need := &pastSeen{}, o.principal, caller.Need
+	past, principal := &pastSeen{}, o.principal
 	hello := func() *pb.Hello {
 		hello := &pb.Hello{Principal: principal}
 		hello.Seen = past.revision.Load() // mutant:R2-hello
-		// An operator upgrades a cell with the new program, so for status a server of an earlier release will do.
-		if need == dial.ForSession { // mutant:V3-dial
-			hello.OldestVersion = version.SessionProtocol
-		}
 		return hello
 	}
 	observe := func(_ *dial.Dialer, g dialer.Greeting) {

@@ -24,13 +24,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no witness, so it will not count at once after a restart. Its log says why."
 
-      - alert: BastionOldCellVersion
-        expr: max by (job) (bastion_cell_version) < 4
-        for: 3h # it rises by itself after one
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.job }} is held below cell version 4, where only audits find a wrong state. 'bastion status' says why."
-
       - alert: BastionProcessDown
         expr: up == 0 and on (job, instance) (max_over_time(bastion_ready[1d]) or max_over_time(ALERTS{alertname="BastionProcessDown"}[1d]))
         for: 5m

@@ -360,18 +360,6 @@ tests:
           - exp_labels: {job: c, severity: ticket}
             exp_annotations: {summary: "No replica of c has sent a backup in the last day."}
 
-  - interval: 1m
-    input_series:
-      - {series: 'bastion_cell_version{job="held", instance="a"}', values: 3x200}
-      - {series: 'bastion_cell_version{job="raised", instance="a"}', values: 3x70 7x130}
-    alert_rule_test:
-      - {alertname: BastionOldCellVersion, eval_time: 2h}
-      - alertname: BastionOldCellVersion
-        eval_time: 190m
-        exp_alerts:
-          - exp_labels: {job: held, severity: ticket}
-            exp_annotations: {summary: "held is held below cell version 4, where only audits find a wrong state. 'bastion status' says why."}
-
   # A proxy that is cut off has not heard that r5 was removed. r2 is really out.
   - interval: 1m
     input_series:

@@ -22,7 +22,7 @@ func (g *globals) roll() *cobra.Command {
 COMMAND finds the server in BASTION_SERVER_NAME, BASTION_SERVER_HOST and BASTION_SERVER_ROLE (replica or proxy).
 It is run only while every replica is up and has caught up. No other server is touched if it fails,
 if its server has not restarted and served again within --timeout, or if another replica restarts meanwhile.
-A server of b30bd03c shows a restart only by running another release. Proxies must have addresses of their own.
+Proxies must have addresses of their own.
 A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that

@@ -3,7 +3,6 @@ package mutants
 // These are the rules by which a master's polls and the replicas' sums let anything out.
 func init() {
 	table = append(table, []mutant{
-		{"L1", "a master that could poll goes by its clock", catcher{"node", "TestMasterWhoseClockStoppedSaysNothing"}, never("L1-gatherEvidence")},
 		{"L1", "an answer waits for no poll", catcher{"node", "TestMasterWhoseClockStoppedSaysNothing"}, edit("L1-covers", "needed.poll <= e.poll", "true")},
 		{"L1", "a poll covers requests that came after it began", catcher{"node", "TestMasterWhoseClockStoppedSaysNothing"}, always("L1-coveringPoll")},
 		{"L1", "a follower answers a master that it has left", catcher{"node", "TestMasterWhoseClockStoppedSaysNothing"}, never("L1-handlePoll")},
@@ -33,9 +32,6 @@ func init() {
 		{"V4", "any snapshot excuses a replica from its last sum", catcher{"node", "TestOnlyAStoreThatIsPastAnExpectedSumExcusesIt"}, always("V4-reset")},
 		{"V4", "a wrong master stays until the next audit", catcher{"node", "TestWrongMasterIsReplacedAtOnce"}, skip("V4-hearPollAnswer")},
 		{"V4", "an audit does not compare sums", catcher{"node", "TestDoubtEndsByLaterAudits"}, edit("V4-audit", " Sum: n.sum(),", "")},
-		{"V4", "without sums, a copy counts as an original", catcher{"node", "TestCopiesOfAWrongStateDoNotOutvoteTheRightOnes"}, always("V4-originals")},
-		{"V4", "without sums, a restart forgets a doubt", catcher{"replica", "TestDoubtOutlivesARestart"}, skip("V4-recall")},
-		{"V4", "without sums, copies have a replica set aside", catcher{"node", "TestMajorityWithoutSumsHasNoDataSetAside"}, never("V4-outvotedByCopies")},
 		{"V4", "an audit of other files ends a doubt", catcher{"node", "TestLaterAuditEndsOnlyADoubtAboutSums"}, never("V4-isSettled")},
 		{"V4", "a salvage goes on from a state that was not confirmed", catcher{"admin", "TestSalvageStopsShortOfAnEntryThatCannotBeApplied"}, never("V4-salvage")},
 

@@ -32,8 +32,6 @@ func init() {
 
 		{"R2", "no revision is skipped", gaps, never("R2-skip")},
 		{"R2", "the revision that is skipped to is in the gap", gaps, edit("R2-gap", "to-1", "to")},
-		{"V1", "revisions are skipped at every version", catcher{"master", "TestNoRevisionIsSkippedBelowItsVersion"},
-			edit("V1-skip", "state.SkipVersion", "state.SkipVersion-1")},
 		{"R2", "a proxy remembers no revision", past, skip("R2-note")},
 		{"R2", "it follows a master that is behind it", past, edit("R2-behind", "isNew &&", "false && isNew &&")},
 		{"R2", "it follows one that has gone on without its revision", past, skip("R2-skipped")},

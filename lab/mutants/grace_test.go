@@ -26,6 +26,4 @@ var graceMutants = []mutant{
 		skip("own-grace-inherit")},
 	{"own grace", "a session behind a lost proxy has the cell's", script("own_grace"),
 		edit("own-grace-contact", "graceOf(sess, e.grace)", "e.grace")},
-	{"own grace", "it reaches the log of a cell at version 3", catcher{"master", "TestCellAtVersionThreeGrantsItsOwnGracePeriod"},
-		never("own-grace-open")},
 }

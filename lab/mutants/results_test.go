@@ -9,5 +9,4 @@ var resultMutants = []mutant{
 		never("sequential-unclaimed")},
 	{"P9", "a parked watch does not hear of a sequential file", catcher{"master", "TestAParkedWatchHearsOfASequentialFileAtOnce"}, never("P9-wakePath")},
 	{"A1", "an add tells a sum that may not be read", catcher{"state", "TestAnAddNeedsBothRights"}, edit("A1-add", "toRead", "toWrite")},
-	{"V1", "an add reaches the log of a cell that is too old for it", catcher{"state", "TestResultsAreRefusedBeforeTheirVersion"}, never("V1-RefuseTooNew")},
 }

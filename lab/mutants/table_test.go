@@ -4,8 +4,6 @@ package mutants
 // catch it, and the mutation. The catchers are directed tests, not seeds, so that a
 // change of timing in a core does not shift them.
 var table = []mutant{
-	{"L1", "a master answers without looking at its lease", catcher{"node", "TestMasterThatWakesPastItsLeaseSaysNothing"},
-		edit("L1-release", "needed.time < e.time", "true")},
 	{"L1", "renewals are not held for the lease", catcher{"node", "TestMasterThatWakesPastItsLeaseRenewsNothing"},
 		edit("L1-sendAnswers", "n.outbox.put(needs, to, batch)", "if len(batch.Renewed.GetSessions()) > 0 { n.out.ToProxy(to, batch) } else { n.outbox.put(needs, to, batch) }")},
 	{"L1", "any commit lets a held answer out", catcher{"node", "TestEarlierCommitDoesNotLetAnAnswerOut"},
@@ -263,8 +261,6 @@ var table = []mutant{
 		edit("C6-Identify", " || up.LastWide < inv.Message().Id", "")},
 	{"C6", "nor a summary of the wide ones that are not kept", catcher{"master/wide", "TestNewLinkIsSentWhatItsProxyMissed"},
 		never("C6-Identify-2")},
-	{"C10", "invalidations overtake one another as the version rises", catcher{"node", "TestInvalidationsKeepTheirOrderAsTheVersionRises"},
-		skip("C10-sendAnswers")},
 	{"C10", "one proxy acknowledges for all", catcher{"master/wide", "TestEveryProxyWithCachesIsWaitedFor"},
 		edit("C10-Acknowledge", "p.id == up.Tracker", "true")},
 	{"F5", "a wide invalidation waits a whole lease again", script("failover_wait_wide"),
@@ -289,8 +285,6 @@ var table = []mutant{
 		edit("F6-declare", "now >= p.until", "true")},
 	{"F6", "a third master believes the first one's roster", catcher{"master", "TestRosterIsBelievedOnlyByTheNextMaster"},
 		skip("F6-Observe")},
-	{"V2", "a roster is logged at version 3", catcher{"master", "TestNoRosterIsLoggedBelowVersion4"},
-		edit("V2-keepRoster", " && m.batcher.version >= rosterVersion", "")},
 
 	{"C9", "a busy name is cached between its changes", script("cache_busy"),
 		edit("C9-blocker", "w := iv.pending.Get(name); w.blocksCaching() {", "w := iv.pending.Get(name); w != nil && (w.changes > 0 || w.inherited) {")},
@@ -636,7 +630,7 @@ var table = []mutant{
 		edit("V4-nextToRepeat", "if a.counted {", "if a.counted && as.inDoubt() {")},
 	{"V4", "a master that is in doubt stops the audits", catcher{"node", "TestDoubtEndsByLaterAudits"},
 		skip("V4-propose")},
-	{"V4", "each master audits the sessions from the start", catcher{"node", "TestDoubtOutlastsAuditsOfOtherSessions"},
+	{"V4", "each master audits the sessions from the start", catcher{"node", "TestAuditsOfSessionsGoOnAcrossHandovers"},
 		edit("V4-becomeMaster", ", AuditedSession: n.audits.lastSession", "")},
 	{"V4", "an audit is judged by later voters", catcher{"node", "TestAuditIsJudgedByTheVotersOfItsTime"},
 		edit("V4-handOut", "members: at.members}", "members: l.electorate.memberships[len(l.electorate.memberships)-1]}")},

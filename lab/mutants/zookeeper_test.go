@@ -30,7 +30,6 @@ var zkModelMutants = []mutant{
 	{"B3", "several of the largest multis are applied in one step", catcher{"master", "TestOnlyOneOfTheLargestMultisIsInTheLogAtATime"}, edit("B3-depth", "/max(p.size, 1)", "")},
 	{"A1", "a revision's later events go to every watcher", catcher{"state", "TestEventsCarryACLsUpToABound"}, edit("A1-noteZKEvent", "pb.OmittedZKACL", `""`)},
 	{"Z4", "an event without its ACL is lost", catcher{"zk", "TestAnEventWithoutItsACLDisconnectsOnlyItsRecursiveWatchers"}, never("Z4-omitted")},
-	{"A1", "an old proxy's client claims any identity", catcher{"replica", "TestZooKeeperCallsAreRefusedFromAProxyOfAnEarlierRelease"}, never("Z-voidZKCalls")},
 	{"Z2", "a brief refusal detaches a connection", catcher{"state", "TestNoReplyInItsLaneDetachesAConnection"}, skip("Z2-finish")},
 	{"B3", "a follower applies many large multis in one step", catcher{"consensus", "TestFollowerThatCatchesUpAppliesDenseEntriesOneAtATime"}, edit("B3-nextToApply", "l.mayBeDense", "false")},
 	{"Z4", "a revision is passed over for its first event", catcher{"state", "TestOnePagePassesAllOfAnotherTenantsMultis"}, never("Z4-mixedReaders")},
@@ -38,9 +37,7 @@ var zkModelMutants = []mutant{
 	{"B3", "long names slow every change beside them", catcher{"state", "TestLongNamesMakeNoLargeLeaves"}, never("B3-leaf")},
 	{"B3", "a session's end gathers the names of every step", catcher{"master", "TestTwoEndsOfOneSessionMakeNoLargerEntries"}, never("B3-redo")},
 	{"V1", "an older cell takes long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, edit("V1-zk-limits", "< ZKLimitsVersion", "< ZKVersion")},
-	{"V1", "an older cell imports long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, never("V1-long-import")},
 	{"Q1", "quotas and the cap do not hold in a mount", zkCellRule, never("Q1-multi")},
 	{"C2", "a ZooKeeper write changes a cached name", catcher{"state", "TestRandomZooKeeperWrites"}, edit("C2-commitZK", "; !ok", "; !ok && false")},
 	{"R1", "a ZooKeeper write does not wait after a restore", catcher{"state", "TestARestoredCellHasTheMountWithoutItsEphemeralNodes"}, never("R1-zkTouches")},
-	{"V2", "a ZooKeeper call reaches an older cell's log", catcher{"master", "TestZooKeeperIsRefusedUntilTheCellHasItsVersion"}, never("V2-zk")},
 }

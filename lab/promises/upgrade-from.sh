@@ -13,7 +13,4 @@ trap 'rm -rf "$old"' EXIT
 git archive "$1" | tar -xC "$old"
 go build -C "$old" -buildvcs=false -o bastion ./cmd/bastion
 
-# Most of the load comes from this tree's clients, which keep no session with the older servers. Here they must.
-sed 's/^const SessionProtocol = .*/const SessionProtocol = 1/' internal/version/version.go >"$old/version.go"
-printf '{"Replace": {"%s": "%s"}}' "$PWD/internal/version/version.go" "$old/version.go" >"$old/overlay.json"
-GOFLAGS="$(go env GOFLAGS) -overlay=$old/overlay.json" go test -C lab -count=1 ./promises -run FromThePreviousRelease -upgrade.from "$old/bastion"
+go test -C lab -count=1 ./promises -run FromThePreviousRelease -upgrade.from "$old/bastion"

@@ -94,7 +94,7 @@ func (r *replica) isStranger(at Position) bool {
 }
 
 func (r *replica) holdsLease() bool {
-	return r.node != nil && r.node.Mastership(r.clock()).Holds(r.clock())
+	return r.node != nil && r.clock() < r.node.Mastership(r.clock()).Until
 }
 
 // hasSynced reports whether an entry is on r's disk, or was until that went bad.

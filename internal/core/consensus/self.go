@@ -85,3 +85,7 @@ func MemberIDIn(meta []byte) (MemberID, bool) {
 	err := saved.UnmarshalVT(meta)
 	return MemberID{saved.Cell, saved.Member}, err == nil && saved.Cell != 0 && saved.Member != 0
 }
+
+// IsFromUnsupportedRelease reports whether a message shows that its sender's release is before 1c4515cb, and so lacks some of the
+// rules against old disks (P13). The protocol's version cannot, since 10c139ec has the same. A pong shows nothing.
+func IsFromUnsupportedRelease(m *pb.PeerMessage) bool { return m.FromRun != 0 && !m.SupportsVersion7 }

@@ -133,25 +133,6 @@ func TestSilenceThatHasEndedIsNotRecalledAfterARestart(t *testing.T) {
 	}
 }
 
-func TestFollowersOfAnEarlierReleaseDoNotPutOffASuspension(t *testing.T) {
-	c, master, rest := servingCell(t, 3, suspendingAfter(8*time.Second))
-	dead, upgraded := rest[0], rest[1]
-	c.intercept = func(m *pb.PeerMessage) bool {
-		if m.From != upgraded.name {
-			m.Silences = nil
-			m.SupportsVersion7 = false
-		}
-		return false
-	}
-	dead.crash()
-	c.run(5 * time.Second)
-	c.check(master.node.HandOver(master.clock(), upgraded.name, nil))
-	c.run(4 * time.Second)
-	if !upgraded.hasSuspension(dead) {
-		c.fail("the wait began again")
-	}
-}
-
 // Only the deaf replica's count outlasts the restarts.
 func TestRestartedReplicasTakeUpNoSilenceThatWasOnlyAnothersDeafness(t *testing.T) {
 	for _, hearsNobody := range []bool{false, true} {

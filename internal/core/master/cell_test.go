@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -188,6 +189,7 @@ func (c *cell) restore() {
 	if err := c.state.Reincarnate(state.Incarnation(c.state.Revision()) + 1); err != nil {
 		c.t.Fatal(err)
 	}
+	c.state.BeginAtLeastAt(version.Cell.Newest)
 	maps.DeleteFunc(c.disk, func(key string, _ []byte) bool { return !c.state.Contents.HasRecord([]byte(key)) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // proxyLink is how the link between a cell's proxy and its master behaves.
@@ -229,7 +230,7 @@ func TestClientsLeaveAProxyThatHangsJustAfterTheMasterStalled(t *testing.T) {
 }
 
 func TestNewSessionExpiresAmongLongerLeases(t *testing.T) {
-	r := newRig(t, 4)
+	r := newRig(t, version.Floor)
 	first := r.sessions("p", 1)[0]
 	r.must(first, &pb.Change{Close: true})
 	for range 2 * pb.DefaultSessionLease / tick { // the sweep finds no lease in the page that will ever end

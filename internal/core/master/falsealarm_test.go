@@ -73,7 +73,7 @@ func newOddCell(t *testing.T, seed uint64) *oddCell {
 	c := &oddCell{t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: 1, grants: []*pb.Sequencer{{Path: "/"}}}
 	for i := range c.replicas {
 		c.replicas[i] = c.load(map[string][]byte{})
-		c.replicas[i].Apply(0, &pb.Batch{Version: 1 + uint32(seed)%version.Cell.Newest})
+		c.replicas[i].Apply(0, &pb.Batch{Version: version.Floor + uint32(seed)%(version.Cell.Newest-version.Floor+1)})
 	}
 	c.elect()
 	return c

@@ -7,10 +7,11 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) {
-	r := newRig(t, 4)
+	r := newRig(t, version.Floor)
 	r.state = state.NewWith(state.ContentsLimits{}) // so only the last to be fetched is in memory
 	r.shards = master.Shards{Count: 2, RunFrom: 1, Runner: &r.runner}
 	r.takeOver()

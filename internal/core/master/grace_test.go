@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -47,27 +46,5 @@ func TestSessionsThatAreBackAndLeftOutOfTheNoteKeepJustTheirGracePeriod(t *testi
 	c.advance(6 * time.Second)
 	if n := c.state.Sessions.Len(); n != 0 {
 		t.Errorf("%d sessions are left after 62 s", n)
-	}
-}
-
-func TestCellAtVersionThreeGrantsItsOwnGracePeriod(t *testing.T) {
-	c := newCell(t)
-	c.depose()
-	c.state = state.NewWith(state.ContentsLimits{})
-	c.state.Apply(0, &pb.Batch{Version: 3})
-	clear(c.disk)
-	c.elect(nil)
-	c.script("own-grace 5s\nhold-log\nopen a")
-	for _, entry := range c.log {
-		batch, _ := state.DecodeEntry(entry)
-		for _, command := range batch.Commands {
-			if command.Open.GetGrace() != 0 {
-				t.Errorf("a replica of an earlier release would halt at %v", command)
-			}
-		}
-	}
-	c.script("resume-log")
-	if got := c.client("a").session.Grace(); got != pb.DefaultGrace {
-		t.Errorf("it was granted %v", got)
 	}
 }

@@ -35,7 +35,7 @@ func (m *Master) History() *pb.History { return m.state.History(m.batcher.skipTo
 
 // pendingSkip returns what the next entry must skip to, or zero. Each says so until one has been applied.
 func (b *batcher) pendingSkip() uint64 {
-	if b.version < state.SkipVersion || !b.state.WouldSkip(b.skipTo) { // mutant:V1-skip
+	if !b.state.WouldSkip(b.skipTo) {
 		return 0
 	}
 	return b.skipTo
@@ -46,7 +46,7 @@ func (m *Master) StampWith(timeOfDay func() time.Time) { m.batcher.timeOfDay = t
 
 // stamp returns the time for an entry to carry, or zero.
 func (b *batcher) stamp(batch *pb.Batch) uint64 {
-	if b.version < state.StampVersion || b.timeOfDay == nil || len(batch.Commands) == 0 {
+	if b.timeOfDay == nil || len(batch.Commands) == 0 {
 		return 0
 	}
 	return state.StampOf(b.timeOfDay())
@@ -54,9 +54,6 @@ func (b *batcher) stamp(batch *pb.Batch) uint64 {
 
 // age returns the cell's age as an entry carries it. It asks the state only once, or each entry would lose the time of its commit.
 func (b *batcher) age(now clock.Instant) uint64 {
-	if b.version < state.AgeVersion {
-		return 0
-	}
 	if b.bornAt == clock.Never {
 		b.bornAt = now.Add(-max(b.state.Age(now), time.Millisecond))
 	}

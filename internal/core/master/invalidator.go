@@ -358,9 +358,6 @@ func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingW
 	if w := iv.pending.Get(name); w.blocksCaching() { // mutant:C9-blocker
 		return w
 	}
-	if w := iv.riseBlocker(sess, name); w != nil {
-		return w
-	}
 	if list == "" || iv.pending.Get(list) == nil && iv.inheritedRevocations == 0 { // mutant:F5-blocker
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // A lazyRunner does the shards' work only as they are stopped, and not at all while it is stalled.
@@ -28,7 +29,7 @@ func (r *lazyRunner) Stop() {
 
 // newGatheringRig returns a rig whose master gathers work for its shards as a large one does, and two sessions.
 func newGatheringRig(t *testing.T) (r *rig, a, b uint64) {
-	r = newRig(t, 4)
+	r = newRig(t, version.Floor)
 	r.shards = master.Shards{Count: 2, RunFrom: 1, Runner: &r.runner}
 	r.takeOver()
 	tokens := r.sessions("p", 2)
@@ -164,7 +165,7 @@ func TestGatheredRevalidationSeesALaterChange(t *testing.T) {
 }
 
 func TestLightLoadNeedsNoThreadAndHeavyLoadDoes(t *testing.T) {
-	r := newRig(t, 4)
+	r := newRig(t, version.Floor)
 	r.shards = master.Shards{Count: 2, RunFrom: 1, LightLoad: 100, Runner: &r.runner}
 	r.takeOver()
 	sess := r.sessions("p", 1)[0]

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // longNames returns names of about a kilobyte each.
@@ -119,7 +120,7 @@ func TestAcknowledgedSummarySettlesNoLaterInvalidation(t *testing.T) {
 // One principal's sessions owe much, and ask for renewals without a pause.
 func TestRenewalsAreBoundedAndNoneIsRefused(t *testing.T) {
 	const sessions, rounds = 40, 500
-	r := newRig(t, 2)
+	r := newRig(t, version.Floor)
 	greedy, modest, names := r.sessions("greedy", sessions), r.sessions("modest", 1), longNames(50)
 	change := txn()
 	for _, name := range names {

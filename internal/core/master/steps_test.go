@@ -248,7 +248,7 @@ func deepPath(i int) string {
 }
 
 func TestChangeThatIsTooMuchWorkIsRefusedInEveryVersion(t *testing.T) {
-	for v := version.Cell.Oldest; v <= version.Cell.Newest; v++ {
+	for v := uint32(version.Floor); v <= version.Cell.Newest; v++ {
 		r := newRig(t, v)
 		session := r.sessions("a", 1)[0]
 		for limit, change := range map[string]*pb.Change{

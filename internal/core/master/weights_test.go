@@ -139,21 +139,3 @@ func TestAMillionSessionsFitTheAdvisedReplicas(t *testing.T) {
 		t.Errorf("a session weighs %+v", each)
 	}
 }
-
-func TestACellFromVersionOneKeepsToItsCap(t *testing.T) {
-	const limit = 64 << 10
-	c := newTenantsAt(t, 1, 1)
-	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: limit}})
-	c.expectRefusal(c.untilRefused("m0", func(i int) *pb.Request {
-		return txnIn(0, writeOp(fmt.Sprint("/mallory/", i), []byte("v")))
-	}), pb.Code_LIMIT, "memory cap")
-	if used := c.state.Size().Footprint.Memory; used > limit {
-		t.Errorf("the files take %d bytes", used)
-	}
-	for _, op := range []*pb.Op{writeOp("/mallory/0", []byte("w")), {Kind: pb.Op_DELETE, Path: "/mallory/1"}} {
-		if reply := c.call("m0", txnIn(0, op)); reply == nil || reply.Error != nil {
-			t.Errorf("at the cap, %v got %v", op, reply)
-		}
-	}
-	c.expect("a write /alice/f v", "a: write /alice/f: ok")
-}

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// rosterVersion is the cell version from which an entry may have a roster.
-	rosterVersion = 4
-
 	// If it would be prompt, an invalidation is wide from so many cachers. Just after a failover
 	// it is from fewer, since each cacher that is listed must then be offered to every proxy.
 	wideFrom              = 256
@@ -219,7 +216,7 @@ func (m *Master) keepRoster() {
 		m.renewWithoutRoster()
 	}
 	isLarge := m.state.Sessions.Len() >= cmp.Or(m.invalidator.alwaysWideFrom, wideFromAfterFailover)
-	if isLarge && m.batcher.version >= rosterVersion { // mutant:V2-keepRoster
+	if isLarge {
 		m.batcher.addRoster(m.invalidator.wide.DueRoster(m.now))
 	}
 }

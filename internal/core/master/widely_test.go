@@ -1,7 +1,6 @@
 package master_test
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -105,20 +104,6 @@ func TestHandoverRemembersAProxyWhoseKeepAliveWasHeld(t *testing.T) {
 		if isAwaited != answers || isCutOff == answers {
 			t.Errorf("the proxy answers: %v; it is awaited: %v; the session is cut off: %v", answers, isAwaited, isCutOff)
 		}
-	}
-}
-
-func TestNoRosterIsLoggedBelowVersion4(t *testing.T) {
-	c := newCell(t)
-	c.state.Apply(0, &pb.Batch{Version: 3})
-	c.script("failover")
-	for i := range 40 {
-		c.open(fmt.Sprint(i), administrator)
-	}
-	c.script("advance 20ms\nhold-log\nfailover\n0 write /f one")
-	var first pb.Batch
-	if err := first.UnmarshalVT(c.log[0]); err != nil || first.Version != 3 || first.Roster != nil {
-		t.Errorf("the first entry is %v: %v", &first, err)
 	}
 }
 

@@ -12,10 +12,6 @@ func TestEachWriteOfARunCountsButNoDeletionOrReconnection(t *testing.T) {
 	z := newZKRig(t)
 	z.must(z.admin, &pb.Change{Quota: &pb.Quota{Principal: "zoe", Writes: 2}})
 	pair := []*pb.ZKOp{zkCreate("/a", 0, nil), {Kind: pb.ZKOp_DELETE, Path: "/a"}}
-	if reply := z.change(z.call(slices.Repeat(pair, 3)...)); reply.Error != nil {
-		t.Errorf("during an upgrade, three writes at once got %v", reply.Error)
-	}
-	z.master.RaiseVersion(7)
 	z.tick(time.Second)
 	if reply := z.change(z.call(slices.Repeat(pair, 3)...)); reply.Error.GetCode() != pb.Code_LIMIT {
 		t.Errorf("three writes at once got %v", reply.Error)

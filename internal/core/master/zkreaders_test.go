@@ -3,18 +3,14 @@ package master_test
 import (
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 var onlyBob = []*pb.ZKGrant{{Perms: pb.ZKPermAll, Scheme: "digest", Id: "bob:hash"}}
 
 // newCellWithZnode returns one that has /zk/f, and a function that makes ZooKeeper's writes.
-func newCellWithZnode(t *testing.T, version uint32, acl []*pb.ZKGrant) (*cell, func(*pb.ZKOp) *pb.Reply) {
+func newCellWithZnode(t *testing.T) (*cell, func(*pb.ZKOp) *pb.Reply) {
 	c := newCell(t)
-	c.depose()
-	c.state.BeginAtLeastAt(version)
-	c.elect(nil)
 	c.script("open root zk\nas alice a frozen\nroot acl / read=*")
 	id := uint64(100)
 	attached := c.send("zk", id, &pb.Change{Zk: &pb.ZKCall{Mount: "/zk", Attach: true}})
@@ -22,7 +18,7 @@ func newCellWithZnode(t *testing.T, version uint32, acl []*pb.ZKGrant) (*cell, f
 		id++
 		return c.send("zk", id, &pb.Change{Zk: &pb.ZKCall{Mount: "/zk", Attachment: attached.Zk.Attachment, Ops: []*pb.ZKOp{op}}})
 	}
-	write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/f", Data: []byte("secret"), Acl: acl, OpenAcl: acl == nil})
+	write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/f", Data: []byte("secret"), OpenAcl: true})
 	c.expectOf("a read /zk/f\nfrozen list /zk/f\nfrozen freeze", "a: read /zk/f: secret\nfrozen: read /zk/f/: []\n")
 	return c, write
 }
@@ -41,25 +37,10 @@ func (c *cell) expectZnodeClosed() {
 }
 
 func TestZooKeepersSetACLWaitsForCachers(t *testing.T) {
-	c, write := newCellWithZnode(t, state.ZKReadersVersion, nil)
+	c, write := newCellWithZnode(t)
 	if reply := write(&pb.ZKOp{Kind: pb.ZKOp_SET_ACL, Path: "/f", Version: -1, Acl: onlyBob}); reply != nil {
 		t.Fatalf("with a copy still in a cache, it gave %v", reply)
 	}
 	c.script("a read /zk/f\nadvance 5s")
 	c.expectZnodeClosed()
-}
-
-func TestTheRiseThatClosesZooKeepersNodesWaitsForCachers(t *testing.T) {
-	for _, failsOver := range []bool{false, true} {
-		c, _ := newCellWithZnode(t, state.ZKReadersVersion-1, onlyBob)
-		c.master.RaiseVersion(state.ZKReadersVersion)
-		c.script("advance 1s")
-		if failsOver {
-			c.script("failover\na read /zk/f")
-		}
-		c.master.RaiseVersion(state.ZKReadersVersion)
-		c.expectOf("advance 1s\na read /zk/f", "a: read /zk/f: secret\n")
-		c.script("advance 4s")
-		c.expectZnodeClosed()
-	}
 }

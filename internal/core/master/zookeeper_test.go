@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // A zkRig is a rig with one connection of a ZooKeeper client.
@@ -20,7 +21,7 @@ type zkRig struct {
 }
 
 func newZKRig(t *testing.T) *zkRig {
-	z := &zkRig{rig: newRig(t, state.ZKLimitsVersion)}
+	z := &zkRig{rig: newRig(t, version.Floor)}
 	z.admin = z.sessions("root", 1)[0]
 	z.must(z.admin, txn(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: pb.Everyone, Write: pb.Everyone}}))
 	who := &pb.Principal{Name: "zoe"}
@@ -47,15 +48,6 @@ func (z *zkRig) change(call *pb.ZKCall) *pb.Reply {
 
 func zkCreate(path string, mode pb.ZKOp_Mode, data []byte) *pb.ZKOp {
 	return &pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: path, Mode: mode, Data: data, OpenAcl: true}
-}
-
-func TestZooKeeperIsRefusedUntilTheCellHasItsVersion(t *testing.T) {
-	z := &zkRig{rig: newRig(t, state.ZKVersion-1)}
-	z.session = z.sessions("root", 1)[0]
-	opened := z.await(z.send(0, &pb.Request{Open: &pb.Open{Principal: &pb.Principal{Name: "zoe"}, Zookeeper: true}}))
-	if attached := z.change(&pb.ZKCall{Mount: "/zk", Attach: true}); opened.Error.GetCode() != pb.Code_INVALID || attached.Error.GetCode() != pb.Code_INVALID {
-		t.Fatalf("the replies are %v and %v", opened, attached)
-	}
 }
 
 func TestAZooKeeperSessionHasALeaseAfterAFailoverButNoGracePeriod(t *testing.T) {
@@ -147,20 +139,8 @@ func TestAZooKeeperReadWaitsForAFetchOrTheNextWrite(t *testing.T) {
 	}
 }
 
-// underEachRuleOfReaping runs a test at the last version without the cell's age, and at the first with it.
-func underEachRuleOfReaping(t *testing.T, test func(*testing.T, *zkRig)) {
-	for _, version := range []uint32{state.AgeVersion - 1, state.AgeVersion} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			z := newZKRig(t)
-			z.master.RaiseVersion(version)
-			test(t, z)
-		})
-	}
-}
-
 func TestATTLRunsOutThoughEveryReplicaRestartsMoreOften(t *testing.T) {
 	z := newZKRig(t)
-	z.master.RaiseVersion(state.AgeVersion)
 	op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
 	op.Ttl = 3000
 	z.change(z.call(op))
@@ -179,9 +159,8 @@ func TestATTLRunsOutThoughEveryReplicaRestartsMoreOften(t *testing.T) {
 	}
 }
 
-func TestTheMasterReapsWhatIsDue(t *testing.T) { underEachRuleOfReaping(t, reapWhatIsDue) }
-
-func reapWhatIsDue(t *testing.T, z *zkRig) {
+func TestTheMasterReapsWhatIsDue(t *testing.T) {
+	z := newZKRig(t)
 	z.master.StampWith(func() time.Time { return time.Unix(1000, int64(z.now)) })
 	for range 2 {
 		op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
@@ -193,9 +172,8 @@ func reapWhatIsDue(t *testing.T, z *zkRig) {
 	}
 }
 
-func TestAWallClockThatJumpsShortensNoTTL(t *testing.T) { underEachRuleOfReaping(t, jumpTheWallClock) }
-
-func jumpTheWallClock(t *testing.T, z *zkRig) {
+func TestAWallClockThatJumpsShortensNoTTL(t *testing.T) {
+	z := newZKRig(t)
 	seconds := int64(1000)
 	z.master.StampWith(func() time.Time { return time.Unix(seconds, int64(z.now)) })
 	op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
@@ -285,7 +263,6 @@ func TestTwoEndsOfOneSessionMakeNoLargerEntries(t *testing.T) {
 // The close meets a node that was not invalidated for it, and so begins afresh. By then the session has been resumed.
 func TestALargeCloseThatIsFencedLeavesAnOrdinarySession(t *testing.T) {
 	z := newZKRig(t)
-	z.master.RaiseVersion(state.FencedCloseVersion)
 	op := zkCreate("/"+strings.Repeat("n", 8000), pb.ZKOp_EPHEMERAL_SEQUENTIAL, nil)
 	for range 3 {
 		z.change(z.call(slices.Repeat([]*pb.ZKOp{op}, 128)...))
@@ -324,15 +301,10 @@ func TestAReadOfNothingSaysWhatIsLeftOfTheLeaseAndRenewsNothing(t *testing.T) {
 	}
 }
 
-func TestASessionKeepsANoteOnceEveryReplicaCan(t *testing.T) {
+func TestASessionKeepsANote(t *testing.T) {
 	z := newZKRig(t)
 	call := z.call()
 	call.Note = pb.Encode(&pb.ZKNote{BlindWatches: []*pb.ZKBlindWatch{{Key: 1, Seen: 2}}})
-	if reply := z.change(call); reply.Error.GetCode() != pb.Code_INVALID {
-		t.Fatalf("before the rise the reply is %v", reply)
-	}
-	z.master.RaiseVersion(7)
-	z.until("the rise", func() bool { return z.state.Version() == 7 })
 	z.change(call)
 	z.change(z.call(zkCreate("/a", 0, nil)))
 	if reply := z.change(&pb.ZKCall{Mount: "/zk", Attach: true}); !bytes.Equal(pb.Encode(reply.Zk.Note()), call.Note) {

@@ -46,8 +46,8 @@ func (c *cell) atVersion(cellVersion uint32) *cell {
 	return c
 }
 
-func TestVotersAreKeptOddFromVersionThree(t *testing.T) {
-	c := newCell(t).atVersion(3)
+func TestVotersAreKeptOdd(t *testing.T) {
+	c := newCell(t)
 	master := c.awaitMaster()
 	c.run(time.Second)
 	reply := master.administer(&pb.AdminRequest{Remove: c.namesExcept(master)[0]})

@@ -19,16 +19,12 @@ func votersNamed(letters string) (voters []consensus.Member) {
 }
 
 // hear gives an auditor one audit. Each voter, the auditor's own first, has a character. A dot is no digest. A letter
-// is a sum, and a small one also has a wrong derived table. A digit is a hash from below cell version 4.
+// is a sum, and a small one also has a wrong derived table.
 func (as *auditor) hear(index uint64, opinions string) (err error) {
 	voters := votersNamed("abcde"[:len(opinions)])
 	for i, opinion := range opinions {
-		d := &pb.PeerDigest{Index: index, Hash: uint64(opinion) << 8, Copied: unicode.IsDigit(opinion)}
-		if !d.Copied {
-			d.Sum = uint64(unicode.ToUpper(opinion))
-		}
+		d := &pb.PeerDigest{Index: index, Hash: uint64(opinion) << 8, Sum: uint64(unicode.ToUpper(opinion))}
 		if i == 0 {
-			as.lacksSums = d.Copied
 			err = as.addOwn(voters[0].ID, d, voters, &pb.Audit{}, state.New())
 		} else if opinion != '.' {
 			err = errors.Join(err, as.add(keyOf(voters[i]), d))
@@ -37,21 +33,12 @@ func (as *auditor) hear(index uint64, opinions string) (err error) {
 	return err
 }
 
-// The three may be one wrong state and two copies of it.
-func TestMajorityWithoutSumsHasNoDataSetAside(t *testing.T) {
-	as := newAuditor("a", nil, time.Second)
-	if err := as.hear(7, "11222"); !errors.Is(err, ErrDisputed) || errors.Is(err, ErrDiverged) {
-		t.Errorf("it concludes %v", err)
-	}
-}
-
 // A later audit has a sum of the whole state, but the derived tables of another part.
 func TestLaterAuditEndsOnlyADoubtAboutSums(t *testing.T) {
 	for audits, want := range map[[2]string]bool{
 		{"AB...", "AAA.."}: false,
 		{"AB...", "AA..."}: true,
 		{"Aa...", "AAAAA"}: true,
-		{"12...", "11111"}: true,
 	} {
 		as := newAuditor("a", nil, time.Second)
 		if err := errors.Join(as.hear(7, audits[0]), as.hear(8, audits[1])); err != nil || as.inDoubt() != want {

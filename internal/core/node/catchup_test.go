@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // cellWithLaggard returns a cell's replicas, the master first. The last has just missed some commits.
 func cellWithLaggard(t *testing.T, commits int) (*cell, []*replica) {
-	c, rs := newCell(t).atVersion(state.SumVersion).settle()
+	c, rs := newCell(t).settle()
 	open := &pb.Request{Id: 1, Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}}
 	rs[0].node.FromProxy(c.now, link, &pb.Uplink{Epoch: rs[0].epoch(), Calls: []*pb.Call{{Client: 1, Request: open}}})
 	c.run(time.Second)

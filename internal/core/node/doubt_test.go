@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -13,38 +12,32 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
-// fill gives a replica so many files that the audits take 20 s to go round them. If the
-// replica is to be damaged, one file has wrong contents, which they reach after about 3 s.
-func (r *replica) fill(damaged bool) {
-	propose := func(c *pb.Command) state.Outcome {
-		return r.state.Apply(0, &pb.Batch{Commands: []*pb.Command{c}})[0]
-	}
-	sess := propose(&pb.Command{Open: &pb.Open{}}).Opened
-	right, wrong := make([]byte, pb.MaxFile), append(make([]byte, pb.MaxFile-1), 1)
-	for i := range 400 {
-		op := &pb.Op{Kind: pb.Op_WRITE, Path: fmt.Sprintf("/%03d", i), Contents: right}
-		if damaged && i == 60 {
-			op.Contents = wrong
+// misreportOneAudit stands for a wrong derived table, which no sum covers and only one audit of a tour sees.
+// In the next audit, r and the others hear different hashes from each other. Digests that are not let pass are lost.
+func (c *cell) misreportOneAudit(r *replica, passes func(*pb.PeerMessage) bool) {
+	var audit uint64
+	after := r.node.Status(c.now).Applied + 2
+	c.editDigests(func(m *pb.PeerMessage) bool {
+		if audit == 0 && m.Digest.Index > after {
+			audit = m.Digest.Index
 		}
-		write := &pb.Command{Session: sess.Token, Request: uint64(i + 1), Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}}
-		write.Invalidated = r.state.Touches(write)
-		propose(write)
-	}
+		if m.Digest.Index == audit && (m.From == r.name || m.To == r.name) {
+			m.Digest.Hash++
+		}
+		return passes(m)
+	})
 }
 
 // Two of five are down, so the damaged replica is found out but cannot be outvoted.
 // The audits then move on to files in which it agrees with the others.
-// These tests run at version 3, where only an audit sees a wrong file, as only an audit ever sees a wrong derived table.
 func TestDoubtOutlastsAuditsOfOtherFiles(t *testing.T) {
-	c := newCellOf(t, 5).atVersion(3)
-	damaged, absent := c.replicas[0], c.replicas[3:]
-	for _, r := range c.replicas {
-		r.fill(r == damaged)
-	}
-	c.settle()
+	c, rs := settledCell(t, 5)
+	damaged, absent := rs[1], rs[3:]
 	absent[0].paused, absent[1].paused = true, true
+	c.misreportOneAudit(damaged, func(*pb.PeerMessage) bool { return true })
 	c.run(18 * time.Second)
 	if damaged.node.Metrics(c.now).Disagreements == 0 {
 		t.Fatal("no audit has reached the damage")
@@ -60,26 +53,23 @@ func TestDoubtOutlastsAuditsOfOtherFiles(t *testing.T) {
 	}
 	absent[0].paused, absent[1].paused = false, false
 	c.run(2 * time.Second)
-	damaged.wantHalted(node.ErrDisputed)
+	damaged.wantDiverged()
 }
 
 // The third replica sides with a majority, so it has no doubt of its own. Without
 // word from it the other two would hand over to each other for ever.
 func TestDoubtEndsThoughTheDecidingDigestWasLost(t *testing.T) {
-	c := newCell(t).atVersion(3)
-	damaged, third := c.replicas[0], c.replicas[2]
-	for _, r := range c.replicas {
-		r.fill(r == damaged)
-	}
-	c.settle()
-	c.editDigests(func(m *pb.PeerMessage) bool { return m.From != third.name })
-	c.run(4 * time.Second)
+	c, rs := settledCell(t, 3)
+	damaged, third := rs[0], rs[2]
+	isThirdHeard := false
+	c.misreportOneAudit(damaged, func(m *pb.PeerMessage) bool { return isThirdHeard || m.From != third.name })
+	c.run(time.Second)
 	if damaged.node.Metrics(c.now).Disagreements == 0 || damaged.damage != nil {
 		t.Fatal("the audits should have left it in doubt")
 	}
-	c.network = nil
+	isThirdHeard = true
 	c.run(5 * time.Second)
-	damaged.wantHalted(node.ErrDisputed)
+	damaged.wantDiverged()
 	if c.server() == nil {
 		t.Error("all three are up and two agree, but nobody serves")
 	}
@@ -117,75 +107,68 @@ func TestDoubtEndsByLaterAudits(t *testing.T) {
 	}
 }
 
-// The copy would side with its source, and the two would outvote the right replica.
-// The cell's SendSnapshot fails the test.
-func TestStateInDoubtIsNotCopied(t *testing.T) {
-	c, rs := newCell(t).atVersion(3).settle()
-	emptied := rs[2]
-	emptied.paused = true
-	rs[0].corrupt(1)
-	c.run(time.Second)
-
-	var err error
-	emptied.state, emptied.inbox, emptied.paused = state.New(), nil, false
-	cfg := node.Config{Consensus: consensus.Config{Name: emptied.name, Seed: 9}}
-	if emptied.node, err = node.New(c.now, cfg, consensus.Disk{}, emptied.state, emptied); err != nil {
-		t.Fatal(err)
-	}
-	c.run(10 * time.Second)
-	if r := c.server(); r != nil {
-		t.Errorf("%s serves, though either may be wrong", r.name)
-	}
-}
-
-// openSessions gives a replica so many sessions that the audits take 6 s to go round them. If
-// the replica is to be damaged, one session has a wrong token, which they reach after about 3 s.
-func (r *replica) openSessions(damaged bool) {
-	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
-	r.state.Apply(0, &pb.Batch{Commands: []*pb.Command{{Leases: leases}}})
-	for i := range 2000 {
-		open := &pb.Open{Nonce: 1}
-		if damaged && i == 1000 {
-			open.Nonce = 2
-		}
-		r.state.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: open}}})
-	}
-}
-
-// Two replicas in doubt hand over to each other after every few audits. If each began again
-// with the first session, the audits would be many and would never return to the damaged one.
-func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
-	c := newCell(t).atVersion(3)
-	damaged, absent := c.replicas[0], c.replicas[2]
-	for _, r := range c.replicas {
-		r.openSessions(r == damaged)
-	}
-	c.settle()
+// Two replicas in doubt hand over to each other after every few audits, and neither may serve meanwhile.
+func TestDoubtOutlastsHandovers(t *testing.T) {
+	c, rs := settledCell(t, 3)
+	damaged, absent := rs[0], rs[2]
 	absent.paused = true
-	c.run(5 * time.Second)
-	found := damaged.node.Metrics(c.now).Disagreements
-	if found == 0 {
-		t.Fatal("no audit has reached the damage")
-	}
+	c.misreportOneAudit(damaged, func(*pb.PeerMessage) bool { return true })
+	c.run(time.Second)
 	for range 600 {
 		c.run(50 * time.Millisecond)
 		if r := c.server(); r != nil {
 			t.Fatalf("%s serves, though either may be wrong", r.name)
 		}
 	}
-	if damaged.node.Metrics(c.now).Disagreements == found {
-		t.Error("the audits have not come round to the damaged session again")
-	}
 	absent.paused = false
 	c.run(10 * time.Second)
-	damaged.wantHalted(node.ErrDisputed)
+	damaged.wantDiverged()
 }
 
-func (c *cell) outlastsAWrongStateBesideAnEmptyDisk() bool {
+// If each master began again with the first session, the audits might never come to a damaged one.
+func TestAuditsOfSessionsGoOnAcrossHandovers(t *testing.T) {
+	c := newCell(t)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	for _, r := range c.replicas {
+		r.state.Apply(0, &pb.Batch{Version: version.Cell.Newest, Commands: []*pb.Command{{Leases: leases}}})
+		for range 2000 { // a tour takes 6 s
+			r.state.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{Nonce: 1}}}})
+		}
+	}
+	audited := map[uint64]bool{}
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		for _, e := range m.Entries {
+			if len(e.Data) > 0 && e.Data[0] == checksummedTag {
+				batch, _ := state.DecodeEntry(e.Data[1 : len(e.Data)-checksumLen])
+				for _, token := range batch.GetAudit().GetSessions() {
+					audited[token] = true
+				}
+			}
+		}
+		return m
+	}
+	for range 10 {
+		_, rs := c.settle()
+		if err := rs[0].node.HandOver(c.now, rs[1].name); err != nil {
+			t.Fatal(err)
+		}
+		c.run(100 * time.Millisecond)
+	}
+	if len(audited) != 2000 {
+		t.Errorf("only %d sessions have been audited", len(audited))
+	}
+}
+
+// setWrongStateBesideAnEmptyDisk runs a cell of three with one of each, and returns the wrong replica.
+// If they restart first, the other two have no store that their runs have seen confirmed.
+func (c *cell) setWrongStateBesideAnEmptyDisk(restarts bool) *replica {
 	_, rs := c.settle()
 	emptied := rs[2]
 	emptied.paused = true
-	c.snapshots = true
+	if restarts {
+		rs[0].restart()
+		rs[1].restart()
+	}
 	rs[1].corrupt(1)
 	c.run(time.Second)
 
@@ -196,22 +179,34 @@ func (c *cell) outlastsAWrongStateBesideAnEmptyDisk() bool {
 		c.t.Fatal(err)
 	}
 	c.run(10 * time.Second)
-	if c.server() == nil {
-		return false
-	}
-	rs[1].wantDiverged()
-	return true
+	return rs[1]
 }
 
 func TestConfirmedStoreIsCopiedToSettleADoubt(t *testing.T) {
-	if !newCell(t).outlastsAWrongStateBesideAnEmptyDisk() {
+	c := newCell(t)
+	c.snapshots = true
+	c.setWrongStateBesideAnEmptyDisk(false).wantDiverged()
+	if c.server() == nil {
 		t.Error("nobody serves")
 	}
 }
 
+// The copy would side with its source, and the two would outvote the right replica.
+// The cell's SendSnapshot fails the test.
+func TestStateInDoubtIsNotCopied(t *testing.T) {
+	c := newCell(t)
+	c.setWrongStateBesideAnEmptyDisk(true)
+	if r := c.server(); r != nil {
+		t.Errorf("%s serves, though either may be wrong", r.name)
+	}
+}
+
 func TestKnownIssueWrongStateBesideAnEmptyDiskStopsACellOfThree(t *testing.T) {
+	c := newCell(t)
+	c.snapshots = true
+	c.setWrongStateBesideAnEmptyDisk(true)
 	knownbug.Expect(t, func() error {
-		if !newCell(t).atVersion(3).outlastsAWrongStateBesideAnEmptyDisk() {
+		if c.server() == nil {
 			return errors.New("one replica has the right state, and nobody serves")
 		}
 		return nil

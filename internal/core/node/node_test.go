@@ -43,7 +43,6 @@ type replica struct {
 	store     map[string][]byte
 	saved     uint64             // the index that the store has reached
 	position  consensus.Position // likewise
-	marks     node.Marks
 	witness   consensus.PrivateMemory
 	logging   *consensus.Witness // this run's
 	log       consensus.Disk     // but for the Position
@@ -184,7 +183,6 @@ func (r *replica) Write(w consensus.Write) {
 		}
 		if w.Install {
 			r.state, r.position = r.incoming, *w.Reset
-			r.marks = node.Marks{Copied: r.state.Version() < state.SumVersion}
 		}
 		r.node.Written(r.now, w)
 	}
@@ -194,9 +192,6 @@ func (r *replica) Write(w consensus.Write) {
 func (r *replica) Save(s node.Save) {
 	if r.savesHang {
 		return
-	}
-	if s.Marks != nil {
-		r.marks = *s.Marks
 	}
 	if s.Flush {
 		r.flushes++
@@ -244,10 +239,7 @@ func (r *replica) Halted(err error)   { r.halt = err }
 // step down. Only its lease stands between it and a stale answer. With real
 // processes that lasts microseconds, so no test of them can be relied on to see it.
 func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
-	atBothVersions(t, testMasterThatWakesPastItsLeaseSaysNothing)
-}
-
-func testMasterThatWakesPastItsLeaseSaysNothing(t *testing.T, c *cell) {
+	c := newCell(t)
 	old := c.awaitMaster()
 	epoch := old.epoch()
 	if !old.answersKeepAlive(epoch) {
@@ -262,10 +254,7 @@ func testMasterThatWakesPastItsLeaseSaysNothing(t *testing.T, c *cell) {
 
 // The same goes for a renewal, which would let a client cache what the successor may change.
 func TestMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T) {
-	atBothVersions(t, testMasterThatWakesPastItsLeaseRenewsNothing)
-}
-
-func testMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T, c *cell) {
+	c := newCell(t)
 	c.writeFile()
 	old := c.awaitMaster()
 	renews := func() bool {
@@ -288,10 +277,7 @@ func testMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T, c *cell) {
 // The master's answer is held while it cannot commit, and it is deposed meanwhile. The
 // acknowledgements of its earlier entries then arrive, which must not let the answer out.
 func TestEarlierCommitDoesNotLetAnAnswerOut(t *testing.T) {
-	atBothVersions(t, testEarlierCommitDoesNotLetAnAnswerOut)
-}
-
-func testEarlierCommitDoesNotLetAnAnswerOut(t *testing.T, c *cell) {
+	c := newCell(t)
 	old := c.awaitMaster()
 	c.run(time.Second)
 	var late []*pb.PeerMessage
@@ -319,25 +305,5 @@ func testEarlierCommitDoesNotLetAnAnswerOut(t *testing.T, c *cell) {
 	}
 	if old.answers > 0 {
 		t.Error("it answered after its successor had taken over")
-	}
-}
-
-func TestLapsedLeaseCostsOnlyTime(t *testing.T) {
-	c := newCell(t).atVersion(3)
-	m := c.awaitMaster()
-	c.run(time.Second)
-	epoch := m.epoch()
-	c.syncTime = 300 * time.Millisecond // far longer than the lease
-	c.run(100 * time.Millisecond)
-	if m.answersKeepAlive(epoch) {
-		t.Fatal("the lease was to have lapsed")
-	}
-	c.run(c.syncTime)
-	if m.answers == 0 || m.epoch() != epoch {
-		t.Fatal("the answer did not follow the next commit")
-	}
-	c.run(3 * time.Second)
-	if !m.answersKeepAlive(epoch) {
-		t.Error("the lease has not grown to fit the commits")
 	}
 }

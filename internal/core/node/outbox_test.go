@@ -8,19 +8,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// L5: every disk stalls for longer than a session lease, so the master holds a renewal for that long.
-// The master keeps ticking and the proxy keeps answering, so no other rule saves the session.
-// From version 4 a renewal needs no disk, so there it is the answers to polls that are lost.
-func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
-	atBothVersions(t, testSessionOutlivesAHeldRenewal)
-}
-
-// atBothVersions runs a test on a cell whose master goes by its lease, and on one whose master polls.
-func atBothVersions(t *testing.T, test func(*testing.T, *cell)) {
-	t.Run("lease", func(t *testing.T) { test(t, newCell(t).atVersion(3)) })
-	t.Run("polls", func(t *testing.T) { test(t, newCell(t)) })
-}
-
 // withholdEvidence stalls every disk for so long, and loses every poll. Zero ends that.
 func (c *cell) withholdEvidence(stall time.Duration) {
 	c.syncTime = stall
@@ -32,7 +19,10 @@ func (c *cell) withholdEvidence(stall time.Duration) {
 	}
 }
 
-func testSessionOutlivesAHeldRenewal(t *testing.T, c *cell) {
+// L5: polls are lost for longer than a session lease, so the master holds a renewal for that long.
+// The master keeps ticking and the proxy keeps answering, so no other rule saves the session.
+func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
+	c := newCell(t)
 	const stall = pb.DefaultSessionLease + 2*time.Second
 	c.writeFile()
 	m := c.awaitMaster()
@@ -44,7 +34,7 @@ func testSessionOutlivesAHeldRenewal(t *testing.T, c *cell) {
 		}
 	}
 	c.withholdEvidence(stall)
-	runWithProxy(500 * time.Millisecond) // the master lease lapses
+	runWithProxy(500 * time.Millisecond)
 	before := m.answers
 	m.node.FromProxy(c.now, link, &pb.Uplink{Epoch: epoch, ProxyId: 1, KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}}})
 	runWithProxy(stall - time.Second)

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -63,16 +62,6 @@ func TestMasterWhoseClockStoppedSaysNothing(t *testing.T) {
 	}
 }
 
-// This is what remains until a cell's version has been raised. It also shows that the test above can fail.
-func TestMasterAtVersionThreeGoesByItsClock(t *testing.T) {
-	c := newCell(t).atVersion(3)
-	c.writeFile()
-	old := c.awaitMaster()
-	if c.wakeWithStoppedClock(old, func() { old.call(&pb.Request{Read: &pb.Read{Name: "/absent"}}) }) == 0 {
-		t.Error("it does not answer under its lease")
-	}
-}
-
 func TestMasterPollsOnlyAQuorumUntilOneOfThoseIsSlow(t *testing.T) {
 	c, rs := cellWithFile(t, 5)
 	polled := map[string]bool{}
@@ -111,44 +100,6 @@ func TestInvalidationWaitsForNoPoll(t *testing.T) {
 	rs[0].call(&pb.Request{Change: writeOf("new")})
 	if rs[0].node.Process(c.now); len(rs[0].sent) != 1 || len(rs[0].sent[0].Fanouts) != 1 {
 		t.Errorf("the master has sent %v", rs[0].sent)
-	}
-}
-
-// A proxy takes a wide invalidation that comes after a later one for a repeat, and acknowledges it without telling anybody (C10).
-func TestInvalidationsKeepTheirOrderAsTheVersionRises(t *testing.T) {
-	const files = 400
-	c, rs := newCell(t).atVersion(3).settle()
-	m, path := rs[0], func(i int) string { return fmt.Sprint("/", i) }
-	c.writeFile()
-	for i := range files {
-		m.call(&pb.Request{Read: &pb.Read{Name: path(i), Interest: 1}})
-		c.run(time.Millisecond)
-	}
-	raise := &pb.AdminRequest{RaiseVersion: &pb.RaiseVersion{Version: 4, After: m.node.Status(c.now).Applied}}
-	c.run(time.Second) // for the members to say that they support it
-	m.administer(raise)
-	c.syncTime = 300 * time.Millisecond // far longer than the lease, so that answers are held
-	for i := range files {
-		m.keepAlive()
-		write := writeOf("new")
-		write.Txn.Ops[0].Path = path(i)
-		m.call(&pb.Request{Change: write})
-		c.run(time.Millisecond)
-	}
-	if m.state.Version() != 4 {
-		t.Fatal("the version was to rise meanwhile")
-	}
-	last := uint64(0)
-	for _, batch := range m.sent {
-		for _, f := range batch.Fanouts {
-			if f.Invalidation.Id < last {
-				t.Fatalf("invalidation %d left after %d", f.Invalidation.Id, last)
-			}
-			last = f.Invalidation.Id
-		}
-	}
-	if last < files {
-		t.Errorf("only %d invalidations have left", last)
 	}
 }
 

@@ -106,8 +106,8 @@ func (as *auditor) checkSupport(members []consensus.Member, r *pb.RaiseVersion) 
 // describeVersion says why the cell is not at the newest version, or returns "".
 func (n *Node) describeVersion() string {
 	switch v := n.state.Version(); {
-	case v != 0 && v < version.Floor:
-		return fmt.Sprintf("its data is of cell version %d, so it works with no replica of an earlier release: %s", v, version.BelowFloorAdvice)
+	case n.state.IsBelowFloor():
+		return fmt.Sprintf("its data is of cell version %d, at which this release serves no cell; unless it is catching up, %s", v, version.BelowFloorAdvice)
 	case n.master != nil && v < version.Cell.Newest:
 		return n.raiser.waitingFor
 	}

@@ -51,7 +51,7 @@ func (r *replica) loadStore() *state.State {
 
 // restart starts a new run of a replica from its store, log and witness.
 func (r *replica) restart() {
-	cfg := node.Config{Consensus: consensus.Config{Name: r.name, Seed: uint64(r.now) + uint64(r.name[0])}, Leases: r.state.Leases(), Marks: r.marks}
+	cfg := node.Config{Consensus: consensus.Config{Name: r.name, Seed: uint64(r.now) + uint64(r.name[0])}, Leases: r.state.Leases()}
 	r.state, r.inbox, r.logging = r.loadStore(), nil, consensus.NewWitness(&r.witness)
 	disk := r.log
 	disk.Position, disk.Witness = r.position, r.logging
@@ -65,7 +65,6 @@ func (r *replica) restart() {
 // replaceDisk starts a replica afresh on an empty disk, and runs the cell until it has caught up.
 func (r *replica) replaceDisk() {
 	r.store, r.position, r.log = map[string][]byte{}, consensus.Position{}, consensus.Disk{}
-	r.marks = node.Marks{}
 	r.restart()
 	for end := r.now.Add(3 * time.Second); r.node.Status(r.now).State != string(consensus.Follower); r.run(time.Millisecond) {
 		if r.now > end {

@@ -16,8 +16,8 @@ func (r *replica) setCap(disk int) {
 
 // cellWithAVoterAway returns a cell whose master has never heard the report of one voter, as after a restart.
 // An earlier master did hear that its cap is awayCap. The other voter that is up is that earlier master.
-func cellWithAVoterAway(t *testing.T, cellVersion uint32, masterCap, otherCap, awayCap int) (c *cell, master, other *replica) {
-	c = newCell(t).atVersion(cellVersion)
+func cellWithAVoterAway(t *testing.T, masterCap, otherCap, awayCap int) (c *cell, master, other *replica) {
+	c = newCell(t)
 	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
 		if m.Digest != nil && (other == nil || m.To != other.name && m.From != other.name) {
 			return nil
@@ -49,7 +49,7 @@ func cellWithAVoterAway(t *testing.T, cellVersion uint32, masterCap, otherCap, a
 func TestMasterGoesByTheSavedCapOfAVoterThatItHasNotHeard(t *testing.T) {
 	const small, large = 7 << 20, 100 << 20
 	for _, caps := range []struct{ master, away int }{{small, large}, {large, small}} {
-		c, master, other := cellWithAVoterAway(t, 3, caps.master, large, caps.away)
+		c, master, other := cellWithAVoterAway(t, caps.master, large, caps.away)
 		for _, step := range []int{small, large, small} {
 			other.setCap(step)
 			c.run(time.Second)

@@ -1,6 +1,6 @@
 package node
 
-// From cell version 4 nothing leaves a replica that rests on a state which a majority has not confirmed (V4).
+// Nothing leaves a replica that rests on a state which a majority has not confirmed (V4).
 //
 // A state's sum covers all its records, all outcomes so far and all its earlier sums. So two replicas
 // that have one sum at an index have agreed at every index up to it. A sum is confirmed once a majority

@@ -59,7 +59,7 @@ func TestNewCellBeginsAtTheNewestVersion(t *testing.T) {
 	c.wantVersion(newest)
 }
 
-func TestFirstEntryOfAMasterRaisesOldDataToTheFloor(t *testing.T) {
+func TestFirstEntryOfALeaderRaisesOldDataToTheFloor(t *testing.T) {
 	for old := version.Cell.Oldest; old < version.Floor; old++ {
 		c := newCell(t)
 		for _, r := range c.replicas {
@@ -79,6 +79,24 @@ func TestFirstEntryOfAMasterRaisesOldDataToTheFloor(t *testing.T) {
 		c.settle()
 		c.wantVersion(version.Floor)
 	}
+}
+
+// The rise is a revocation, of which no cacher can be told (A5).
+func TestRiseToTheFloorWaitsForEveryCacheLease(t *testing.T) {
+	const cacheLease = 5 * time.Second
+	c := newCell(t)
+	for _, r := range c.replicas {
+		r.state.Apply(0, &pb.Batch{Version: version.Floor - 1, Commands: []*pb.Command{{Leases: &pb.Leases{Session: int64(cacheLease), Cache: int64(cacheLease)}}}})
+	}
+	c.run(cacheLease)
+	c.wantVersion(version.Floor - 1)
+	for _, r := range c.replicas {
+		if r.epoch() != 0 || r.answers > 0 {
+			t.Errorf("%s serves below the floor", r.name)
+		}
+	}
+	c.settle()
+	c.wantVersion(version.Floor)
 }
 
 func TestVersionRisesOnlyWhenAskedAndSupportedByAll(t *testing.T) {
@@ -138,7 +156,7 @@ func TestReplicaHaltsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		"operation": pb.Encode(&pb.Batch{Commands: []*pb.Command{{Change: unknownOp}}}),
 		"encoding":  {0xff},
 	} {
-		for _, cellVersion := range []uint32{3, version.Cell.Newest} { // at 3 a save waits for no confirmation
+		for _, cellVersion := range []uint32{version.Floor, version.Cell.Newest} {
 			t.Run(fmt.Sprint(name, " at ", cellVersion), func(t *testing.T) {
 				c, rs := newCell(t).atVersion(cellVersion).settle()
 				first := c.appendToEntries(rs[1], addition)

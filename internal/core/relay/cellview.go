@@ -73,7 +73,7 @@ func (v *cellView) newestMaster() (name string, epoch uint64) {
 // ownMaster is newestMaster, but only if that is known to be of this cell.
 func (v *cellView) ownMaster() (name string, epoch uint64) {
 	name, epoch = v.newestMaster()
-	if v.reports[name].GetCellId() != v.id {
+	if report := v.reports[name]; report.GetCellId() != v.id || report.GetStatus().IsBelowFloor() { // mutant:V3-ownMaster
 		return "", 0
 	}
 	return name, epoch

@@ -266,16 +266,3 @@ func TestSessionThatOpensLateRenewsRatherThanExpires(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-func TestForgetsGoInAFrameIfTheMasterDoesNotKnowTheRequest(t *testing.T) {
-	c := open(1)
-	c.fill("/f")
-	var id uint64
-	c.Flush(func(f *pb.ClientFrame, _ bool) { id = f.Requests[0].Id })
-	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: id, Error: (&pb.Request{}).Validate()}}})
-	var forgets []*pb.Forget
-	c.Flush(func(f *pb.ClientFrame, _ bool) { forgets = f.Forgets })
-	if len(forgets) != 1 || forgets[0].Name != "/f" {
-		t.Errorf("the frame removes interest in %v", forgets)
-	}
-}

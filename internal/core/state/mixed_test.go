@@ -106,21 +106,3 @@ func mixOperations(t *testing.T, cellVersion uint32, seed uint64, committed map[
 		}
 	}
 }
-
-func TestAnImportAfterASetACLWaitsUntilNoOlderReplicaCanMeetIt(t *testing.T) {
-	setACL := &pb.Op{Kind: pb.Op_SET_ACL, Path: "/zk/a"}
-	importOf := func(path string) *pb.Op { return &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: path} }
-	for _, v := range []uint32{ZKVersion, ZKLimitsVersion, importAfterACLVersion} {
-		c := newZKCellAt(t, v)
-		check := func(damages bool, ops ...*pb.Op) {
-			refusal := c.RefuseTooNew(&pb.Change{Txn: &pb.Txn{Ops: ops}})
-			if (refusal != nil) != (damages && v < importAfterACLVersion) {
-				t.Errorf("at version %d, %v gives %v", v, ops, refusal)
-			}
-		}
-		check(true, setACL, importOf("/zk/a"))
-		check(true, setACL, importOf("/zk/a/b"))
-		check(false, setACL, importOf("/zk/b"))
-		check(false, importOf("/zk/a"), setACL, importOf("/zk/a/b"))
-	}
-}

@@ -117,15 +117,3 @@ func TestAnAddNeedsBothRights(t *testing.T) {
 		}
 	}
 }
-
-func TestResultsAreRefusedBeforeTheirVersion(t *testing.T) {
-	s := New()
-	for _, version := range []uint32{ResultsVersion - 1, ResultsVersion} {
-		s.BeginAtLeastAt(version)
-		for _, op := range []*pb.Op{putInQueue, {Kind: pb.Op_ADD, Path: "/n"}} {
-			if err := s.RefuseTooNew(changeOf(op)); (err != nil) != (version < ResultsVersion) {
-				t.Errorf("%v at version %d: %v", op, version, err)
-			}
-		}
-	}
-}

@@ -32,10 +32,13 @@ func (s *State) raiseVersion(to uint32) {
 	s.meta.raiseVersion(to)
 }
 
+// IsBelowFloor reports whether the state is of a version at which no master may serve.
+func (s *State) IsBelowFloor() bool { return version.IsBelowFloor(s.meta.version) }
+
 // VersionToPropose returns the version for a new master's entries. The first
 // master of a new cell chooses the newest that it supports.
 func (s *State) VersionToPropose() uint32 {
-	return max(cmp.Or(s.meta.version, version.Cell.Newest), version.Floor) // mutant:V1-VersionToPropose
+	return cmp.Or(s.meta.version, version.Cell.Newest) // mutant:V1-VersionToPropose
 }
 
 // DecodeEntry decodes the data of a log entry for Apply. It fails with

@@ -16,11 +16,6 @@ func importOf(path string, node *pb.ZKImport) *pb.Op {
 func TestAnImportedNodeIsNeverReaped(t *testing.T) {
 	for _, made := range []*pb.ZKOp{zkMake("/a", pb.ZKOp_CONTAINER), {Kind: pb.ZKOp_CREATE, Path: "/a", Mode: pb.ZKOp_PERSISTENT_WITH_TTL, Ttl: 10, OpenAcl: true}} {
 		op := importOf("/a", &pb.ZKImport{Stat: &pb.ZKStat{Cversion: 2}})
-		old := newZKCellAt(t, zkImportVersion-1)
-		old.want("OK", old.write(made)...)
-		if old.RefuseTooNew(&pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}) == nil {
-			t.Errorf("an older cell takes an import over %v", made)
-		}
 		c := newZKCellAt(t, zkImportVersion)
 		c.want("OK", c.write(made)...)
 		if err, reap := c.native(op), c.tree.find(op.Path).isReapable(); err != nil || reap {

@@ -1,33 +1,12 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
-
-func TestKnownIssueImportBeforeTheRiseLowersACversion(t *testing.T) {
-	c := newZKCellAt(t, zkImportVersion-1)
-	cversionAfter := func(path string, stat *pb.ZKStat) int32 {
-		node := &pb.ZKImport{Mount: testMount, Stat: stat, Acl: zkACL("").grants()}
-		if err := c.native(&pb.Op{Kind: pb.Op_IMPORT_ZK, Path: testMount + path, Contents: pb.Encode(node)}); err != nil {
-			t.Fatal(err)
-		}
-		return c.read(pb.ZKOp_EXISTS, "/q").Stat.Cversion
-	}
-	before := cversionAfter("/q", &pb.ZKStat{Cversion: 1, NumChildren: 1})
-	after := cversionAfter("/q/item", &pb.ZKStat{})
-	knownbug.Expect(t, func() error {
-		if after < before {
-			return fmt.Errorf("it fell from %d to %d", before, after)
-		}
-		return nil
-	})
-}
 
 func TestKnownIssueMultisOnNodesWithDifferingACLsEndOthersFeeds(t *testing.T) {
 	c := newZKCellAt(t, ZKReadersVersion)
@@ -83,25 +62,4 @@ func (c *zkConn) missed(f *pb.Feed) error {
 		return err
 	}
 	return nil
-}
-
-func TestKnownIssueRestartsBeforeTheRiseKeepATTLFromRunningOut(t *testing.T) {
-	c := newZKCellAt(t, AgeVersion-1)
-	op := zkMake("/a", pb.ZKOp_PERSISTENT_WITH_TTL)
-	op.Ttl = 3000
-	c.want("OK", c.write(op)...)
-	knownbug.Expect(t, func() error {
-		for range 5 {
-			c.reloadZK(t)
-			reapAt(c.State, c.now)
-			c.now = c.now.Add(2 * time.Second)
-			if reapAt(c.State, c.now) != nil {
-				return nil
-			}
-		}
-		if reapAt(c.State, c.now.Add(2*time.Second)) == nil {
-			t.Fatal("it is not due without a restart either")
-		}
-		return errors.New("it was not due after 10 s")
-	})
 }

@@ -141,10 +141,6 @@ func TestAnOlderCellKeepsTheOrdinaryLimits(t *testing.T) {
 	c := newZKCellAt(t, ZKLimitsVersion-1)
 	c.makeEphemerals(maxEphemerals, 1)
 	c.want("QUOTA_EXCEEDED BAD_ARGUMENTS", c.write(zkMake("/e", pb.ZKOp_EPHEMERAL), zkMake("/"+strings.Repeat("a", name.MaxComponent+1), 0))...)
-	op := &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: testMount + "/" + strings.Repeat("a", name.MaxComponent+1)}
-	if c.RefuseTooNew(&pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}) == nil {
-		t.Error("a long name may be imported")
-	}
 }
 
 // If it were more, few would fit in the entries in flight.

@@ -15,9 +15,6 @@ import (
 // ZKReadersVersion is the cell version from which that holds.
 const ZKReadersVersion = 7
 
-// ZKReadersRevocation must be invalidated before the rise to ZKReadersVersion, which takes rights away (A2).
-const ZKReadersRevocation = "/ZooKeeper's nodes" + revocationSeparator + pb.Everyone
-
 // A node's readers are the cell's ACL name for reading it. If ZooKeeper's ACL does not
 // let anyone read it, zkReadersMark follows, and then that ACL if it admits any principal.
 const zkReadersMark = "\x00"

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"context"
 	"net"
 	"strings"
 	"testing"
@@ -68,29 +67,6 @@ func TestServersWithoutCellVersionsAreRefusedBothWays(t *testing.T) {
 		offerVersions(ours)
 		if ours.Version == 1 {
 			t.Errorf("one would let us in as %v", role)
-		}
-	}
-}
-
-// serverOf returns a dialer whose every connection leads to a replica called r, which speaks only that version.
-func serverOf(protocol uint32) Dialer {
-	return func(context.Context, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			if ReadMessage(far, &pb.Hello{}) == nil {
-				_ = WriteMessage(far, &pb.Welcome{Replica: "r", Version: protocol})
-			}
-		}()
-		return near, nil
-	}
-}
-
-func TestCallerCanRefuseAnOldReplica(t *testing.T) {
-	for protocol, refused := range map[uint32]bool{2: true, 3: false} {
-		caller := Caller{Dial: serverOf(protocol), RefuseOld: func(string) *pb.Error { return pb.Errorf(pb.Code_INVALID, "too old") }}
-		if _, err := caller.Call(t.Context(), &pb.Address{Name: "r"}, pb.Hello_PEER); (err != nil) != refused {
-			t.Errorf("with protocol %d: %v", protocol, err)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -219,6 +220,8 @@ func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r
 		return call{}, nil, unsentError{noMaster(status)}
 	case addr == "":
 		return call{}, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
+	case version.IsBelowFloor(uint32(statusOf(status, replica).NewestVersion)):
+		return call{}, nil, pb.Errorf(pb.Code_INVALID, "%s runs a release before 1c4515cb: use that release's command, or upgrade: %s", replica, version.BelowFloorAdvice)
 	}
 	nc := c.reach(ctx, status, statusOf(status, replica))
 	if nc.err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -41,15 +40,4 @@ func TestRollGoesByAStatusFromAfterItsClaims(t *testing.T) {
 		}
 	}
 	must(t, take(whole))
-}
-
-func TestKnownIssueNothingKeepsTwoRollsOfAnEarlierReleaseApart(t *testing.T) {
-	status := bastion.Status{Replicas: []bastion.ReplicaStatus{{Name: "r1", NewestVersion: claimVersion - 1}}}
-	must(t, NewClaim().attempt(t.Context(), Cell{}, status))
-	knownbug.Expect(t, func() error {
-		if NewClaim().attempt(t.Context(), Cell{}, status) == nil {
-			return errors.New("both rolls may restart a replica")
-		}
-		return nil
-	})
 }

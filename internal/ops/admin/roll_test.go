@@ -100,33 +100,6 @@ func TestARollGoesOnOnlyIfItsServerAloneHasRestarted(t *testing.T) {
 	}
 }
 
-func TestARollSeesARestartOfAServerThatReportsNoRunByItsRelease(t *testing.T) {
-	old := bastion.ReplicaStatus{Release: "old", NewestVersion: lastVersionWithoutRuns}
-	current := func(run uint64) bastion.ReplicaStatus {
-		return bastion.ReplicaStatus{Release: "new", NewestVersion: 7, Run: run}
-	}
-	of := func(r bastion.ReplicaStatus) bastion.Status {
-		r.Name, r.State = "r1", "master"
-		return bastion.Status{Master: "r1", Replicas: []bastion.ReplicaStatus{r}}
-	}
-	for name, test := range map[string]struct {
-		before, after bastion.ReplicaStatus
-		goesOn        bool
-	}{
-		"not yet upgraded":                {old, old, false},
-		"upgraded":                        {old, current(1), true},
-		"upgraded, says an old server":    {old, current(0), true},
-		"put back":                        {current(1), old, true},
-		"an old server hides the run":     {current(1), current(0), false},
-		"an old server hid it beforehand": {current(0), current(1), false},
-	} {
-		err := Roll{processes: processesOf(of(test.before))}.advance(of(test.after), Server{RoleReplica, "r1", ""})
-		if (err == nil) != test.goesOn {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
-}
-
 func TestARollRefusesProxiesThatShareAnAddress(t *testing.T) {
 	status := statusWith("master", 0)
 	status.Proxies = []bastion.ProxyStatus{{Addr: "p:1", Run: 1}, {Addr: "p:1", Run: 2}}

@@ -166,11 +166,10 @@ func warningsOf(source *storage.Salvage) []string {
 	if slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, node.ErrDiverged.Error()) }) {
 		warnings = append(warnings, "SUSPECT: This state was outvoted in an audit.")
 	}
-	var marks node.Marks
-	if err := source.ReadMarks(&marks); err != nil {
+	if doubt, err := source.RecordedDoubt(); err != nil {
 		warnings = append(warnings, fmt.Sprintf("SUSPECT: It is not known whether this state was in doubt: %v.", err))
-	} else if marks.Doubt.Index != 0 {
-		warnings = append(warnings, fmt.Sprintf("SUSPECT: This state was in doubt: %v.", marks.Doubt))
+	} else if doubt != "" {
+		warnings = append(warnings, fmt.Sprintf("SUSPECT: This state was in doubt: %v.", doubt))
 	}
 	return warnings
 }

@@ -41,27 +41,9 @@ func TestVouchForAnEmptyDiskGoesOnlyWhereItIsMeant(t *testing.T) {
 }
 
 func TestEarlierReleaseIsNotVouchedFor(t *testing.T) {
-	old := bastion.ReplicaStatus{Name: "r1", NewestVersion: 6}
+	old := bastion.ReplicaStatus{Name: "r1", Addr: "r1:1", NewestVersion: 6}
 	err := Cell{}.vouch(t.Context(), bastion.Status{Replicas: []bastion.ReplicaStatus{old}}, old.Name)
-	if err == nil || !strings.Contains(err.Error(), "upgrade it first") {
+	if err == nil || !strings.Contains(err.Error(), "a release before 1c4515cb") {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestVouchToTheOthersFailsIfOneThatWaitsForItDoesNotTakeIt(t *testing.T) {
-	status := bastion.Status{Replicas: []bastion.ReplicaStatus{
-		{Name: "bystander", NewestVersion: 7, Applied: 1},
-		{Name: "candidate", NewestVersion: 7, Applied: 1, Detail: "run 'bastion vouch --empty r3'"},
-	}}
-	for _, r := range status.Replicas {
-		err := vouchToEach(status, func(name string) error {
-			if name == r.Name {
-				return errPinned
-			}
-			return nil
-		})
-		if (err != nil) != (r.Name == "candidate") {
-			t.Errorf("without the %s: got %v", r.Name, err)
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -63,11 +64,16 @@ func (p *Proxy) dial(ctx context.Context, caller wire.Caller, to *pb.Address) (*
 	defer cancel()
 	conn, err := caller.InterleavedLink(ctx, to)
 	if _, refused := errors.AsType[*pb.Error](err); refused {
-		if last, _ := p.refusals.Swap(to.Name, err.Error()); last != err.Error() {
-			p.log.Error("refused by a replica", "replica", to.Name, "error", err)
-		}
+		p.logOnce("refused by a replica", to.Name, err.Error())
 	}
 	return conn, err
+}
+
+// logOnce logs trouble with a replica, unless it is the same as the last.
+func (p *Proxy) logOnce(what, replica, why string) {
+	if last, _ := p.refusals.Swap(replica, why); last != why {
+		p.log.Error(what, "replica", replica, "error", why)
+	}
 }
 
 // readLink passes on what a replica sends, until the link fails.
@@ -76,6 +82,9 @@ func (p *Proxy) readLink(id relay.LinkID, conn *wire.Conn) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.router.Receive(id, d)
+		if s := d.Report.GetStatus(); s.GetEpoch() != 0 && s.IsBelowFloor() {
+			p.logOnce("cannot serve from this master", s.Name, "its cell is at too old a version: "+version.BelowFloorAdvice)
+		}
 		// The relay knows of no members if all its reports so far came from another cell.
 		if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
 			p.linkTo(members)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"net"
 	"os"
 	"path/filepath"
@@ -33,23 +31,6 @@ func startFive(t *testing.T) (context.Context, *testcell.Cell) {
 		t.Skip("there is no tmpfs")
 	}
 	return patiently(t), cell
-}
-
-// writeOldDoubt leaves in a directory what an earlier release did when an audit had left it in doubt.
-func writeOldDoubt(t *testing.T, dir string) {
-	label := []byte(`{"copied":true,"doubt":{"index":7,"hashes":"a doubt"}}` + "\n")
-	label = fmt.Appendf(label, "%08x\n", crc32.Checksum(label, crc32.MakeTable(crc32.Castagnoli)))
-	must(t, os.WriteFile(filepath.Join(dir, "MARKS"), label, 0o600))
-}
-
-func TestDoubtOfAnEarlierReleaseKeepsAReplicaFromBeingReady(t *testing.T) {
-	_, cell, _ := start(t, replica.Config{})
-	must(t, cell.Replicas[2].Close())
-	writeOldDoubt(t, cell.Configs[2].Dir)
-	must(t, cell.Restart(2))
-	if err := cell.Replicas[2].Ready(); err == nil || !strings.Contains(err.Error(), "in doubt: at log entry 7 the hashes are a doubt") {
-		t.Errorf("after a restart it says %v", err)
-	}
 }
 
 func TestWrongStoreIsNotBackedUp(t *testing.T) {
@@ -119,14 +100,13 @@ func TestStateThatIsFoundWrongWhileItIsSentIsCutShort(t *testing.T) {
 	}
 }
 
-func TestMarksAndDisputeAreSetAsideWithTheirData(t *testing.T) {
+func TestDisputeIsSetAsideWithItsData(t *testing.T) {
 	ctx, cell, _ := start(t, replica.Config{})
 	must(t, cell.Replicas[2].Close())
 	cfg := cell.Configs[2]
 	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
 	must(t, err)
 	must(t, dir.MarkDisputed("a dispute"))
-	writeOldDoubt(t, cfg.Dir)
 	must(t, errors.Join(dir.Quarantine(node.ErrDiverged), dir.Close()))
 
 	salvaged, err := admin.Salvage(ctx, filepath.Join(cfg.Dir, "quarantine", "1"), 0, filepath.Join(t.TempDir(), "backup"), nil)

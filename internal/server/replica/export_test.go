@@ -84,12 +84,6 @@ func (r *Replica) DelegateSnapshot(via, to string, index uint64) error {
 	return r.delegateSnapshot(r.memberAddress(via), &pb.PeerMessage{From: r.cfg.Name, To: to, Cell: r.cell.Load(), Index: index})
 }
 
-// Marks returns those on the disk of a running replica.
-func (r *Replica) Marks() (marks node.Marks, err error) {
-	err = r.disk.dir.ReadMarks(&marks)
-	return marks, err
-}
-
 // CheckState is the node's CheckStore.
 func (r *Replica) CheckState() error { return r.checkState() }
 

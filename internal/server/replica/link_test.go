@@ -97,30 +97,3 @@ func TestLargeBatchesGoInFragmentsOnlyToAProxyThatTakesThem(t *testing.T) {
 		}
 	}
 }
-
-// Such a proxy passes on whatever its own clients send, with any identities.
-func TestZooKeeperCallsAreRefusedFromAProxyOfAnEarlierRelease(t *testing.T) {
-	cell := expect.That(testcell.Start(1, replica.Config{})).OK(t)
-	defer cell.Close()
-	status := expect.That(cell.AwaitHealthy()).OK(t)
-	for protocol, want := range map[uint32]bool{3: false, 4: true} {
-		nc, _, err := wire.Dial(t.Context(), wire.DialerFrom(nil), cell.Addrs(), &pb.Hello{Role: pb.Hello_PROXY, Cell: status.Cell, Version: protocol})
-		if err != nil {
-			t.Fatal(err)
-		}
-		conn := wire.NewConn(nc, wire.ServerLimits)
-		defer conn.Close()
-		open := &pb.Request{Id: 1, Open: &pb.Open{Nonce: uint64(protocol), Principal: wire.Anonymous}}
-		reply, _ := callByLink(t, conn, status.Epoch, &pb.Call{Request: open})
-		session := pb.Token(reply.Opened.GetSecret(), wire.Anonymous)
-		attach := &pb.Request{Id: 2, Change: &pb.Change{Zk: &pb.ZKCall{Mount: "/zk", Attach: true}}}
-		attached, _ := callByLink(t, conn, status.Epoch, &pb.Call{Session: session, Request: attach})
-		sync := &pb.Request{Id: 3, ZkRead: &pb.ZKCall{Mount: "/zk", Attachment: attached.Zk.GetAttachment()}}
-		synced, _ := callByLink(t, conn, status.Epoch, &pb.Call{Session: session, Request: sync})
-		for _, reply := range []*pb.Reply{attached, synced} {
-			if (reply.Zk != nil) != want || (reply.Error.GetCode() == pb.Code_INVALID) == want {
-				t.Errorf("at protocol %d the reply is %v", protocol, reply)
-			}
-		}
-	}
-}

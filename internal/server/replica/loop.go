@@ -155,7 +155,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.publishLineage(now)
 	r.silent.Store(new(r.node.SilentReplicas(now)))
 	r.status.Store(r.node.Status(now))
-	r.peers.connect(r.ctx, r.node.Replicas()) // which goes by that status: see refuseOld
+	r.peers.connect(r.ctx, r.node.Replicas())
 	r.publishMetrics(now)
 }
 

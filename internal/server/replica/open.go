@@ -5,7 +5,6 @@ import (
 	"log/slog"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -18,7 +17,6 @@ type disk struct {
 	store          *storage.Store
 	contentsLimits state.ContentsLimits
 	logger         *slog.Logger
-	marks          node.Marks // as they are on disk; once the replica runs, only the diskWriter uses them
 
 	witness *witness // nil until the replica starts
 }
@@ -110,10 +108,6 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 		d.logger.Info("cut an unfinished write off the end of the log")
 	}
 	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
-		return found, nil, err
-	}
-	d.marks = node.Marks{}
-	if err := d.dir.ReadMarks(&d.marks); err != nil {
 		return found, nil, err
 	}
 	at, st, err := d.loadState()

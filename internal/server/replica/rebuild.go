@@ -136,7 +136,7 @@ func (r *Replica) rebuildLog() {
 }
 
 func (d *disk) rewriteLabels() error {
-	err := d.dir.RewriteLabels(d.store, d.marks)
+	err := d.dir.RewriteLabels(d.store)
 	if d.witness.leftOther { // then only the label knew which witness it named
 		return err
 	}

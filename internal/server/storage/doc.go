@@ -14,7 +14,7 @@
 //	raft-log/    the Log's segments
 //	STORE        names the live store-N
 //	store-N/     a Pebble database: the Store, or a snapshot being staged
-//	MARKS        below cell version 4, whether the state is an unconfirmed copy, or in doubt
+//	MARKS        from earlier releases: whether a state below cell version 4 is in doubt
 //	quarantine/  a numbered copy of the contents for each time that they were found damaged
 //
 // A [WitnessFile] is kept apart from all this, in memory, to show that the directory has not been rolled back.

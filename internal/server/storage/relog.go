@@ -118,11 +118,11 @@ func (tag frameTag) wholeSegment(c *change) []byte {
 
 // CheckLabels reads from the disk the labels that a start needs. It may be called beside any other method.
 func (d *Dir) CheckLabels() error {
-	return errors.Join(d.checkLabel(identityName), d.checkLabel(liveStoreName), d.checkLabel(marksName), d.checkLabel(markName))
+	return errors.Join(d.checkLabel(identityName), d.checkLabel(liveStoreName), d.checkLabel(markName))
 }
 
 func (d *Dir) checkLabel(name string) error {
-	isOptional := name == marksName || name == markName
+	isOptional := name == markName
 	if _, err := d.root.fs.Stat(d.root.join(name)); isOptional && errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -131,11 +131,10 @@ func (d *Dir) checkLabel(name string) error {
 }
 
 // RewriteLabels writes those again that are damaged, but for the one that MarkWitness writes. Nothing else may use the Store meanwhile.
-func (d *Dir) RewriteLabels(s *Store, marks any) (err error) {
+func (d *Dir) RewriteLabels(s *Store) (err error) {
 	for name, value := range map[string]any{
 		identityName:  identityLabel{formatVersion, d.version, d.id, d.owner},
 		liveStoreName: s.label(),
-		marksName:     marks,
 	} {
 		labelErr := d.checkLabel(name)
 		if errors.Is(labelErr, ErrDamaged) {

@@ -11,7 +11,7 @@
 //	    cell.backup          a backup, which must restore
 //	testdata/NAME-N.txt      the fields of version N of a protocol
 //	testdata/unversioned/    backups by programs that had no cell version, which must restore too
-//	testdata/released/       killed cells of three, and backups, by the real programs of versions 1 and 2
+//	testdata/released/       killed cells of three, and backups, by the real programs of versions 1, 2, 3, 6 and 7
 //
 // With the flag -record, as 'make fixtures' runs them, they write the fixtures that the
 // newest versions lack, and add new fields to those of protocols. Only with

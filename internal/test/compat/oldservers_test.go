@@ -2,70 +2,75 @@ package compat
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
 	"log/slog"
+	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
-// startOldReplica greets callers as a replica of release b30bd03c does. It sends on the channel each hello that it accepts from a client.
-func startOldReplica(t *testing.T, listen string) (addr string, accepted <-chan *pb.Hello) {
-	l, err := net.Listen("tcp", listen)
+// An oldMaster greets callers and reports to proxies as a master of an earlier release does. lab/promises has the real ones.
+type oldMaster struct {
+	name, addr  string
+	newest      uint32        // the cell version of its program
+	cellVersion atomic.Uint32 // of its data
+	peerCalls   chan *pb.Hello
+}
+
+func startOldMaster(t *testing.T, member replica.Member, newest, cellVersion uint32) *oldMaster {
+	l, err := net.Listen("tcp", member.Addr)
 	check(t, err)
-	addr, hellos := l.Addr().String(), make(chan *pb.Hello, 1)
-	greet := func(nc net.Conn) {
-		defer nc.Close()
-		hello := &pb.Hello{}
-		if wire.ReadMessage(nc, hello) != nil {
-			return
-		}
-		welcome := &pb.Welcome{Cell: "old", CellId: 1, Replica: "r1", Replicas: []*pb.Address{{Name: "r1", Addr: addr}}, Version: 1}
-		switch {
-		case hello.Role != pb.Hello_CLIENT:
-			welcome.Version = 2
-			welcome.Cell = hello.Cell
-			welcome.CellId = hello.CellId
-		case hello.OldestVersion > 1:
-			welcome = &pb.Welcome{Error: pb.Errorf(pb.Code_INVALID, "upgrade the older one")}
-		case len(hellos) == 0:
-			hellos <- hello
-		}
-		_ = wire.WriteMessage(nc, welcome) // the caller may have gone
-	}
+	m := &oldMaster{name: member.Name, addr: l.Addr().String(), newest: newest, peerCalls: make(chan *pb.Hello)}
+	m.cellVersion.Store(cellVersion)
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		for nc, err := l.Accept(); err == nil; nc, err = l.Accept() {
-			greet(nc)
+			serving.Go(func() { m.serve(t.Context(), nc) })
 		}
 	})
 	t.Cleanup(func() {
 		check(t, l.Close())
 		serving.Wait()
 	})
-	return addr, hellos
+	return m
 }
 
-func TestOldServerIsAskedForStatusButNotForASession(t *testing.T) {
-	t.Parallel()
-	addr, accepted := startOldReplica(t, "127.0.0.1:0")
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := bastion.Dial(ctx, addr); err == nil || !strings.Contains(err.Error(), "upgrade the older one") || len(accepted) > 0 {
-		t.Errorf("Dial was let in, or did not say why not: %v", err)
+func (m *oldMaster) serve(ctx context.Context, nc net.Conn) {
+	defer nc.Close()
+	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+	hello := &pb.Hello{}
+	if wire.ReadMessage(nc, hello) != nil {
+		return
 	}
-	ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := bastion.FetchStatus(ctx, addr); len(accepted) == 0 {
-		t.Errorf("FetchStatus was not let in: %v", err)
+	if hello.Role == pb.Hello_PEER {
+		select {
+		case m.peerCalls <- hello:
+		default:
+		}
+		return
+	}
+	replicas := []*pb.Address{{Name: m.name, Addr: m.addr}}
+	err := wire.WriteMessage(nc, &pb.Welcome{Cell: "old", CellId: 1, Replica: m.name, Replicas: replicas, Version: hello.Version})
+	for ; err == nil && hello.Role == pb.Hello_PROXY; time.Sleep(pb.Heartbeat) {
+		status := &pb.ReplicaStatus{Name: m.name, Epoch: 1, Version: m.cellVersion.Load(), Program: &pb.Program{NewestVersion: m.newest}}
+		err = wire.WriteMessage(nc, &pb.Downlink{Report: &pb.Report{CellId: 1, Master: m.name, Status: status, Replicas: replicas}})
 	}
 }
 
@@ -82,33 +87,137 @@ func (w logWatch) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func TestProxyThatStandsAloneRefusesAnOldReplica(t *testing.T) {
-	addr, _ := startOldReplica(t, "127.0.0.1:0")
-	refused, seen := context.WithCancel(t.Context())
-	log := slog.New(slog.NewTextHandler(logWatch{"upgrade the replicas first", seen}, nil))
-	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: addr, Logger: log})
-	check(t, err)
-	select {
-	case <-refused.Done():
-	case <-time.After(testcell.Timeout / 4):
-		t.Error("it logged no refusal")
+// watchLog returns a logger, and a function that waits for it to be given a text.
+func watchLog(t *testing.T, text string) (log *slog.Logger, await func()) {
+	logged, seen := context.WithCancel(t.Context())
+	return slog.New(slog.NewTextHandler(logWatch{text, seen}, nil)), func() {
+		select {
+		case <-logged.Done():
+		case <-time.After(testcell.Timeout):
+			t.Errorf("it did not log %q", text)
+		}
 	}
-	check(t, p.Close())
 }
 
-func TestReplicaThatHasJoinedNoCellServesFromNoOldMaster(t *testing.T) {
-	addr, _ := startOldReplica(t, "127.0.0.1:0")
-	refused, seen := context.WithCancel(t.Context())
-	cfg := singleReplica(t, "old")
-	cfg.Name = "r2"
-	cfg.Members = []replica.Member{{Name: "r1", Addr: addr}, {Name: "r2", Addr: cfg.Members[0].Addr}}
-	cfg.Logger = slog.New(slog.NewTextHandler(logWatch{"only once it has joined", seen}, nil))
+func filesIn(t *testing.T, dir string) map[string]string {
+	contents := map[string]string{}
+	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		contents[path] = string(data)
+		return err
+	}))
+	return contents
+}
+
+func wantRefusedUnchanged(t *testing.T, cfg replica.Config, why string) {
+	t.Helper()
+	before := filesIn(t, cfg.Dir)
+	r, err := replica.Start(cfg)
+	if err == nil {
+		check(t, r.Abort())
+	}
+	if err == nil || !strings.Contains(err.Error(), why) {
+		t.Errorf("it started with %v, want %q", err, why)
+	}
+	if !maps.Equal(before, filesIn(t, cfg.Dir)) {
+		t.Error("its directory has changed")
+	}
+}
+
+func TestReplicaDoesNotStartInACellThatRunsBelowTheFloor(t *testing.T) {
+	for release, newest := range map[string]uint32{"b30bd03c": 3, "10c139ec": 7} {
+		cfg := releasedCell(t, release).Configs[0]
+		startOldMaster(t, cfg.Members[1], newest, releases[release])
+		wantRefusedUnchanged(t, cfg, version.BelowFloorAdvice)
+	}
+}
+
+// The rise would give the state a sum, and so forget the doubt.
+func TestReplicaDoesNotStartOnAStateThatAnEarlierReleaseDoubted(t *testing.T) {
+	cfg := releasedCell(t, "b30bd03c").Configs[0]
+	label := []byte(`{"copied":true,"doubt":{"index":7,"hashes":"a doubt"}}` + "\n")
+	label = fmt.Appendf(label, "%08x\n", crc32.Checksum(label, crc32.MakeTable(crc32.Castagnoli)))
+	for why, contents := range map[string][]byte{"at log entry 7 the hashes are a doubt": label, "may be in doubt": label[1:]} {
+		check(t, os.WriteFile(filepath.Join(cfg.Dir, "MARKS"), contents, 0o600))
+		wantRefusedUnchanged(t, cfg, why)
+		salvaged, err := admin.Salvage(t.Context(), cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+		check(t, err)
+		if !strings.Contains(strings.Join(salvaged.Warnings, ""), "SUSPECT") {
+			t.Errorf("a salvage warns only of %q", salvaged.Warnings)
+		}
+	}
+}
+
+func TestReplicaWorksWithTheLastReleaseOnlyOnceThatHasReachedTheFloor(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	cfg := releasedCell(t, "10c139ec").Configs[0]
 	r, err := replica.Start(cfg)
 	check(t, err)
-	select {
-	case <-refused.Done():
-	case <-time.After(testcell.Timeout):
-		t.Error("it logged no refusal")
+	defer func() { check(t, r.Abort()) }()
+	old := startOldMaster(t, cfg.Members[1], 7, 6)
+	call := func(role pb.Hello_Role) error {
+		nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), &pb.Hello{Version: 3, Role: role, Cell: cfg.Cell, Replica: old.name})
+		if err == nil {
+			check(t, nc.Close())
+		}
+		return err
 	}
-	check(t, r.Abort())
+	isCalled := func() bool {
+		select {
+		case hello := <-old.peerCalls:
+			return hello.OldestVersion <= 3
+		case <-ctx.Done():
+			t.Fatal("it does not call in a version that the other speaks")
+			return false
+		}
+	}
+	for _, role := range []pb.Hello_Role{pb.Hello_PEER, pb.Hello_SNAPSHOT} {
+		if err := call(role); err == nil || !strings.Contains(err.Error(), version.BelowFloorAdvice) {
+			t.Errorf("below the floor it answers a %v with %v", role, err)
+		}
+	}
+	if isCalled() {
+		t.Error("below the floor it calls in a version that the other speaks")
+	}
+
+	old.cellVersion.Store(7)
+	for !isCalled() {
+		continue
+	}
+	check(t, call(pb.Hello_PEER))
+}
+
+func TestReplicaHangsUpOnAReleaseBeforeTheLast(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	cfg := releasedCell(t, "1c4515cb").Configs[0]
+	log, awaitRefusal := watchLog(t, "a release before 1c4515cb")
+	cfg.Logger = log
+	r, err := replica.Start(cfg)
+	check(t, err)
+	nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), &pb.Hello{Version: 3, Role: pb.Hello_PEER, Cell: cfg.Cell, Replica: "r2"})
+	check(t, err)
+	check(t, wire.WriteMessage(nc, &pb.PeerMessage{Kind: pb.PeerMessage_PRE_VOTE, From: "r2", To: cfg.Name, FromRun: 1}))
+	awaitRefusal()
+	check(t, errors.Join(nc.Close(), r.Abort()))
+}
+
+func TestProxyFollowsNoMasterBelowTheFloor(t *testing.T) {
+	old := startOldMaster(t, replica.Member{Name: "r1", Addr: "127.0.0.1:0"}, 7, 6)
+	log, awaitRefusal := watchLog(t, version.BelowFloorAdvice)
+	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: old.addr, Logger: log})
+	check(t, err)
+	awaitRefusal()
+	if p.Ready() == nil {
+		t.Error("it is ready to serve from that master")
+	}
+	old.cellVersion.Store(7)
+	for deadline := time.Now().Add(testcell.Timeout); p.Ready() != nil && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	check(t, errors.Join(p.Ready(), p.Close()))
 }

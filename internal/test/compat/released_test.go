@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,17 +16,15 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/admin"
-	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
-// releases are the last commits of cell versions 1 and 2. Their own programs made testdata/released, by its make.sh.
-var releases = []string{"f1bc38a5", "a02c09d"}
+// releases have the cell version of each. Their own programs made testdata/released, by its make.sh.
+var releases = map[string]uint32{"f1bc38a5": 1, "a02c09d": 2, "b30bd03c": 3, "10c139ec": 6, "1c4515cb": 7}
 
 // earlyProgram is the first commit of version 1, from before cells and members had ids.
 const earlyProgram = "926fc777"
@@ -96,7 +95,7 @@ func wantReleasedLocks(ctx context.Context, t *testing.T, c *bastion.Client) {
 
 // The cell was killed with some writes only in its logs. The second start reads what the new version has saved.
 func TestCellOfAnOldReleaseOpensWholeAndRisesByItself(t *testing.T) {
-	for _, release := range releases {
+	for release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			cell := releasedCell(t, release)
@@ -106,12 +105,15 @@ func TestCellOfAnOldReleaseOpensWholeAndRisesByItself(t *testing.T) {
 	}
 }
 
-// vouchForArchive gives the word that status asks for. With no witness and no date, the directories may be former members' images.
+// vouchForArchive gives the word if status asks for it. With no witness, and no date or an old one, the directories may be former members' images.
 func vouchForArchive(t *testing.T, cell *testcell.Cell) {
-	_, err := cell.Await(func(s bastion.Status) bool {
-		return slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.SaysExpired(r.Detail) })
+	status, err := cell.Await(func(s bastion.Status) bool {
+		return s.Master != "" || slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return consensus.SaysExpired(r.Detail) })
 	})
 	check(t, err)
+	if status.Master != "" {
+		return
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
 	check(t, admin.Cell{Addrs: cell.Addrs()}.Vouch(ctx, "r1", "r2", "r3"))
@@ -134,6 +136,25 @@ func runReleasedCell(t *testing.T, cell *testcell.Cell, onceStarted func()) {
 	wantReleasedFiles(ctx, t, c, cell.Addrs())
 	_, err = admin.Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, filepath.Join(t.TempDir(), "backup"))
 	check(t, err)
+}
+
+// Or the test above would say nothing of old entries.
+func TestReleasedDirectoriesHaveEntriesThatTheirStoresLack(t *testing.T) {
+	for release, cellVersion := range releases {
+		cfg := releasedCell(t, release).Configs[0]
+		dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
+		check(t, err)
+		log, found, err := dir.OpenLog()
+		check(t, err)
+		store, err := dir.OpenStore(found.BaseIndex)
+		check(t, err)
+		at, err := store.Position()
+		check(t, err)
+		if unapplied := found.BaseIndex + uint64(len(found.Entries)) - at.Index; unapplied < 100 || dir.Version() != cellVersion {
+			t.Errorf("%s is of version %d, and has %d such entries", release, dir.Version(), unapplied)
+		}
+		check(t, errors.Join(store.Close(), log.Close(), dir.Close()))
+	}
 }
 
 func TestDirectoryOfTheEarlyProgramIsRefusedAndNotSetAside(t *testing.T) {
@@ -178,49 +199,10 @@ func TestLogOfTheEarlyProgramIsAppliedByItsOwnRules(t *testing.T) {
 }
 
 func TestBackupOfAnOldReleaseRestoresWhole(t *testing.T) {
-	for _, release := range append(releases, earlyProgram) {
+	for _, release := range append(slices.Collect(maps.Keys(releases)), earlyProgram) {
 		cfg := singleReplica(t, "restored")
 		_, err := admin.Restore(filepath.Join("testdata", "released", release+".backup"), admin.Restoration{Incarnation: 1}, cfg, nil)
 		check(t, err)
 		whileServing(t, cfg, func(ctx context.Context, c *bastion.Client) { wantReleasedFiles(ctx, t, c, cfg.ListenAddr()) })
-	}
-}
-
-func TestOldPeersAreHeardOnlyAtVersionThree(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
-	defer cancel()
-	wantAnswer := func(cfg replica.Config, refusal string) {
-		t.Helper()
-		hello := &pb.Hello{Version: 2, Role: pb.Hello_PEER, Cell: cfg.Cell, Replica: "r2"}
-		nc, welcome, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), hello)
-		if err == nil {
-			check(t, nc.Close())
-		}
-		if (err == nil) != (refusal == "") || !strings.Contains(welcome.GetError().GetMessage(), refusal) {
-			t.Errorf("got %v, want %q", err, refusal)
-		}
-	}
-	alone := releasedCell(t, "a02c09d").Configs[0]
-	r, err := replica.Start(alone)
-	check(t, err)
-	wantAnswer(alone, "stop every replica")
-	check(t, r.Abort())
-
-	raised := releasedCell(t, "a02c09d").Configs[0] // and it crashed before its store had the raise
-	_, err = testcell.AppendEntry([]string{raised.Dir}, pb.Encode(&pb.Batch{Version: 3}))
-	check(t, err)
-	r, err = replica.Start(raised)
-	check(t, err)
-	wantAnswer(raised, "")
-	check(t, r.Abort())
-
-	for v, refusal := range map[uint32]string{3: "", 4: "upgrade that one"} {
-		cfg := singleReplica(t, "recorded")
-		unzip(t, filepath.Join("testdata", fmt.Sprint("cell-", v), "directory.zip"), cfg.Dir)
-		whileServing(t, cfg, func(context.Context, *bastion.Client) {
-			_, err := (&testcell.Cell{Configs: []replica.Config{cfg}}).Await(func(s bastion.Status) bool { return s.Version == int(v) })
-			check(t, err)
-			wantAnswer(cfg, refusal)
-		})
 	}
 }

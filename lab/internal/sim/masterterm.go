@@ -70,9 +70,6 @@ func (l *ledger) observeMaster(r *replica, term uint64) {
 		l.fail("L1", "%s grants %v, but only %v is committed", r.name, g, o.longest)
 	}
 	o.lastServed = max(o.lastServed, r.served)
-	if r.answered && r.served == 0 && !r.polls() { // no probe shows that it was made earlier
-		o.lastServed = r.reading.at
-	}
 	for j, other := range l.masterTerms {
 		if j < i && other.lastServed > o.from || j > i && other.taken && o.lastServed > other.from {
 			l.fail("L1", "the masters of terms %d and %d have served at once", other.term, o.term)

@@ -132,7 +132,7 @@ func (m *model) try(session uint64, txn *pb.Txn) (files, pb.Code) {
 		}
 	}
 	after.stamp(m.revision+1, m.time, by.name)
-	if m.overQuota(by.name, after) && m.version >= 3 {
+	if m.overQuota(by.name, after) {
 		after.keepWriters(m.files)
 	}
 	if m.overQuota(by.name, after) {

@@ -228,19 +228,16 @@ func (r *replica) settleNode(now clock.Instant) {
 // probe asks a master something in every step, so that whatever else it says in that step
 // leaves with an answer that shows when it was made. It may leave long afterwards (L1).
 //
-// Where each answer takes a poll, the followers' replies would then bring probes without end.
-// So there it asks only in the steps that follow a batch from a proxy, or a pause.
+// But each answer takes a poll, so the followers' replies would bring probes without end.
+// So after the first entry it asks only in the steps that follow a batch from a proxy, or a pause.
 func (r *replica) probe(now clock.Instant) {
-	wanted := r.wantsProbe || !r.polls()
+	wanted := r.wantsProbe || r.state.Version() == 0
 	r.wantsProbe = false
 	if epoch := r.status.Epoch; epoch != 0 && wanted {
 		call := &pb.Call{Client: uint64(r.reading.at), Request: &pb.Request{Id: 1}}
 		r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, Calls: []*pb.Call{call}})
 	}
 }
-
-// polls reports whether r's answers rest on polls, and not on its lease.
-func (r *replica) polls() bool { return r.state.Version() >= state.SumVersion }
 
 // observe tells the oracles what a step has done.
 func (r *replica) observe(status *pb.ReplicaStatus) {

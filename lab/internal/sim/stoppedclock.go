@@ -4,7 +4,7 @@ package sim
 // That is outside the bound on drift. Only a cell whose masters poll is promised to bear it (L1).
 func (f *processFaults) stopClock() {
 	r := f.victims.victim()
-	if !r.up || r.paused || !r.polls() {
+	if !r.up || r.paused || r.state.Version() == 0 {
 		return
 	}
 	f.count("clock stops")

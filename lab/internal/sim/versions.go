@@ -6,8 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -46,11 +47,17 @@ func (l *ledger) checkVersion(b *pb.Batch) {
 	if b.Version < version.Floor {
 		l.fail("V1", "a master has made an entry of cell version %d", b.Version)
 	}
-	if isStamped := b.Version >= state.StampVersion && len(b.Commands) > 0; isStamped != (b.Time != 0) {
-		l.fail("V1", "an entry of cell version %d, with %d commands, has the time %d", b.Version, len(b.Commands), b.Time)
+	if l.state.IsBelowFloor() {
+		if !proto.Equal(b, &pb.Batch{Version: version.Floor}) {
+			l.fail("V1", "an entry for a state of cell version %d does more than raise it: %v", l.state.Version(), b)
+		}
+		return
 	}
-	if hasAge := b.Version >= state.AgeVersion; hasAge != (b.Age != 0) {
-		l.fail("V1", "an entry of cell version %d has the age %d", b.Version, b.Age)
+	if hasCommands := len(b.Commands) > 0; hasCommands != (b.Time != 0) {
+		l.fail("V1", "an entry with %d commands has the time %d", len(b.Commands), b.Time)
+	}
+	if b.Age == 0 {
+		l.fail("V1", "an entry has no age")
 	}
 	if v := l.state.Version(); v >= version.Floor && b.Version > v {
 		l.reach(VersionRose)

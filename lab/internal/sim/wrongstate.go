@@ -10,13 +10,14 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 func (f *processFaults) spoilState() {
 	r := f.victims.victim()
 	r.post(func(clock.Instant) {
 		sessions := slices.Collect(r.state.Sessions.Before(math.MaxUint64))
-		if len(sessions) == 0 || !r.polls() || !r.mayGoWrong() {
+		if len(sessions) == 0 || r.state.Version() < version.Floor || !r.mayGoWrong() {
 			return
 		}
 		sess := pick(f.rng, sessions...)

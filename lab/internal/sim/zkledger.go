@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/zkpacket"
 )
@@ -187,7 +186,7 @@ func (l *ledger) zkEnd(c *pb.Command, reply *pb.Reply) {
 		l.reach(ZKFenced)
 		return
 	}
-	if isOvertaken && l.state.Version() >= state.FencedCloseVersion {
+	if isOvertaken {
 		l.fail("Z2", "session %d is closed by a connection that an attach has overtaken", id)
 	}
 	if !c.Expire && l.zk.session(id).staysOpen {

@@ -80,7 +80,7 @@ func mayFillCache(call *pb.Call) bool {
 	return call.Request.GetRead().GetInterest() != 0 || call.Request.GetRevalidate() != nil
 }
 
-// DueRoster returns a roster for the caller to log, or nil. The caller need never ask, and below cell version 4 must not.
+// DueRoster returns a roster for the caller to log, or nil. The caller need never ask.
 func (t *Table) DueRoster(now clock.Instant) *pb.ProxyRoster {
 	if now < t.roster.declareAt {
 		return nil
