@@ -144,7 +144,7 @@ inline renewLate(via) { keepAlive(via); restarted = true }
 /* Table.NoteUnread. A proxy has left the client's frames unread, within its lease. */
 inline leaveUnread() { owed = true; troubled = true; cutOff = cutOff || !broken(VouchesUnread) }
 
-/* streakTable.compareClocks. The master was away with its clock stopped, within the lease, and its proxy's next answer says so. */
+/* Table.verifyTime. The master was away with its clock stopped, within the lease, and learns so in time: see timekeepers.pml. */
 inline stopClock() { owed = true; troubled = true; cutOff = cutOff || !broken(OwnClockOnly) }
 
 /* contacts.hear, or its absence, for proxy p. */

@@ -476,6 +476,8 @@ type HandoverState struct {
 	Delays          []*HandoverState_Delay   `protobuf:"bytes,5,rep,name=delays,proto3" json:"delays,omitempty"`
 	UnlistedGrace   int64                    `protobuf:"varint,6,opt,name=unlisted_grace,json=unlistedGrace,proto3" json:"unlisted_grace,omitempty"`       // the end of the grace periods of sessions for which there was no room
 	ExpirySuspended int64                    `protobuf:"varint,7,opt,name=expiry_suspended,json=expirySuspended,proto3" json:"expiry_suspended,omitempty"` // until when no session is expired, after a stall (L5)
+	Clocks          []*HandoverState_Clock   `protobuf:"bytes,8,rep,name=clocks,proto3" json:"clocks,omitempty"`                                           // the writer's and its followers'
+	ShortestLease   int64                    `protobuf:"varint,9,opt,name=shortest_lease,json=shortestLease,proto3" json:"shortest_lease,omitempty"`       // that a session which chose none may have been granted; zero if that is not known
 	Basis           uint64                   `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`                                          // as in a Batch: a note from a state that the successor has not had counts as none
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -556,6 +558,20 @@ func (x *HandoverState) GetUnlistedGrace() int64 {
 func (x *HandoverState) GetExpirySuspended() int64 {
 	if x != nil {
 		return x.ExpirySuspended
+	}
+	return 0
+}
+
+func (x *HandoverState) GetClocks() []*HandoverState_Clock {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+func (x *HandoverState) GetShortestLease() int64 {
+	if x != nil {
+		return x.ShortestLease
 	}
 	return 0
 }
@@ -1811,6 +1827,59 @@ func (x *HandoverState_Delay) GetLeft() int64 {
 	return 0
 }
 
+// What one replica's clock should read as the note is written, if the writer's has not stopped.
+type HandoverState_Clock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Reading       int64                  `protobuf:"varint,2,opt,name=reading,proto3" json:"reading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverState_Clock) Reset() {
+	*x = HandoverState_Clock{}
+	mi := &file_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverState_Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverState_Clock) ProtoMessage() {}
+
+func (x *HandoverState_Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverState_Clock.ProtoReflect.Descriptor instead.
+func (*HandoverState_Clock) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{5, 4}
+}
+
+func (x *HandoverState_Clock) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *HandoverState_Clock) GetReading() int64 {
+	if x != nil {
+		return x.Reading
+	}
+	return 0
+}
+
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
@@ -1848,7 +1917,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
 	"\x05Audit\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xdb\x05\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xf0\x06\n" +
 	"\rHandoverState\x12\x14\n" +
 	"\x05grace\x18\x01 \x01(\x03R\x05grace\x12>\n" +
 	"\bfailover\x18\x02 \x01(\v2\".bastion.v1.HandoverState.FailoverR\bfailover\x129\n" +
@@ -1856,7 +1925,9 @@ const file_log_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x03(\v2!.bastion.v1.HandoverState.SessionR\bsessions\x127\n" +
 	"\x06delays\x18\x05 \x03(\v2\x1f.bastion.v1.HandoverState.DelayR\x06delays\x12%\n" +
 	"\x0eunlisted_grace\x18\x06 \x01(\x03R\runlistedGrace\x12)\n" +
-	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x12\x14\n" +
+	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x127\n" +
+	"\x06clocks\x18\b \x03(\v2\x1f.bastion.v1.HandoverState.ClockR\x06clocks\x12%\n" +
+	"\x0eshortest_lease\x18\t \x01(\x03R\rshortestLease\x12\x14\n" +
 	"\x05basis\x18P \x01(\x06R\x05basis\x1aY\n" +
 	"\bFailover\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x12\x14\n" +
@@ -1874,7 +1945,10 @@ const file_log_proto_rawDesc = "" +
 	"\rearlier_grace\x18\x05 \x01(\x03R\fearlierGrace\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\xf4\x04\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\x1a3\n" +
+	"\x05Clock\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
+	"\areading\x18\x02 \x01(\x03R\areading\"\xf4\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -2001,7 +2075,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0),      // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),                  // 1: bastion.v1.Batch
@@ -2023,53 +2097,55 @@ var file_log_proto_goTypes = []any{
 	(*HandoverState_Proxy)(nil),    // 17: bastion.v1.HandoverState.Proxy
 	(*HandoverState_Session)(nil),  // 18: bastion.v1.HandoverState.Session
 	(*HandoverState_Delay)(nil),    // 19: bastion.v1.HandoverState.Delay
-	(*Interest)(nil),               // 20: bastion.v1.Interest
-	(*Inventory)(nil),              // 21: bastion.v1.Inventory
-	(*Error)(nil),                  // 22: bastion.v1.Error
-	(*Change)(nil),                 // 23: bastion.v1.Change
-	(*Open)(nil),                   // 24: bastion.v1.Open
-	(*Sequencer)(nil),              // 25: bastion.v1.Sequencer
-	(*Leases)(nil),                 // 26: bastion.v1.Leases
-	(*Reply)(nil),                  // 27: bastion.v1.Reply
-	(*Principal)(nil),              // 28: bastion.v1.Principal
-	(*ACL)(nil),                    // 29: bastion.v1.ACL
-	(*ZKNodeRecord)(nil),           // 30: bastion.v1.ZKNodeRecord
+	(*HandoverState_Clock)(nil),    // 20: bastion.v1.HandoverState.Clock
+	(*Interest)(nil),               // 21: bastion.v1.Interest
+	(*Inventory)(nil),              // 22: bastion.v1.Inventory
+	(*Error)(nil),                  // 23: bastion.v1.Error
+	(*Change)(nil),                 // 24: bastion.v1.Change
+	(*Open)(nil),                   // 25: bastion.v1.Open
+	(*Sequencer)(nil),              // 26: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 27: bastion.v1.Leases
+	(*Reply)(nil),                  // 28: bastion.v1.Reply
+	(*Principal)(nil),              // 29: bastion.v1.Principal
+	(*ACL)(nil),                    // 30: bastion.v1.ACL
+	(*ZKNodeRecord)(nil),           // 31: bastion.v1.ZKNodeRecord
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	20, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
-	20, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
+	21, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
+	21, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
 	5,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
 	15, // 4: bastion.v1.Batch.roster:type_name -> bastion.v1.ProxyRoster
 	4,  // 5: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
 	3,  // 6: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
-	21, // 7: bastion.v1.Batch.inventory:type_name -> bastion.v1.Inventory
+	22, // 7: bastion.v1.Batch.inventory:type_name -> bastion.v1.Inventory
 	2,  // 8: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
 	16, // 9: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
 	17, // 10: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
 	18, // 11: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
 	19, // 12: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
-	22, // 13: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	23, // 14: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	24, // 15: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	25, // 16: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	26, // 17: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	26, // 18: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	4,  // 19: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
-	3,  // 20: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
-	27, // 21: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	28, // 22: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 23: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	29, // 24: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	30, // 25: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
-	13, // 26: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	14, // 27: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	14, // 28: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 13: bastion.v1.HandoverState.clocks:type_name -> bastion.v1.HandoverState.Clock
+	23, // 14: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	24, // 15: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	25, // 16: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	26, // 17: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	27, // 18: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	27, // 19: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	4,  // 20: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	3,  // 21: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
+	28, // 22: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	29, // 23: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 24: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	30, // 25: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	31, // 26: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
+	13, // 27: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	14, // 28: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	14, // 29: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2087,7 +2163,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

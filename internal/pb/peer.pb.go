@@ -292,6 +292,9 @@ type PeerMessage struct {
 	MembersFlushed uint64 `protobuf:"varint,80,opt,name=members_flushed,json=membersFlushed,proto3" json:"members_flushed,omitempty"`
 	// On POLL: its number, which rises within a term. The reply echoes it.
 	Poll uint64 `protobuf:"varint,110,opt,name=poll,proto3" json:"poll,omitempty"`
+	// On POLL and HEARTBEAT: the master's clock. The reply echoes it, and adds the follower's. So a master can tell if its own has stopped.
+	AskedAt    int64 `protobuf:"varint,112,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	AnsweredAt int64 `protobuf:"varint,113,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
 	// On POLL_REPLY: the sender's, unless it may be wrong. On HEARTBEAT: the latest that a majority has confirmed.
 	Sum *StateSum `protobuf:"bytes,111,opt,name=sum,proto3" json:"sum,omitempty"`
 	// On HEARTBEAT: the members for which the master keeps old entries. The receiver keeps them too, since it may be the next.
@@ -671,6 +674,20 @@ func (x *PeerMessage) GetMembersFlushed() uint64 {
 func (x *PeerMessage) GetPoll() uint64 {
 	if x != nil {
 		return x.Poll
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetAnsweredAt() int64 {
+	if x != nil {
+		return x.AnsweredAt
 	}
 	return 0
 }
@@ -1908,7 +1925,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xfe\x11\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xba\x12\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1969,7 +1986,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06narrow\x18C \x01(\bR\x06narrow\x12\x16\n" +
 	"\x06master\x18B \x01(\tR\x06master\x12'\n" +
 	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12\x12\n" +
-	"\x04poll\x18n \x01(\x04R\x04poll\x12&\n" +
+	"\x04poll\x18n \x01(\x04R\x04poll\x12\x19\n" +
+	"\basked_at\x18p \x01(\x03R\aaskedAt\x12\x1f\n" +
+	"\vanswered_at\x18q \x01(\x03R\n" +
+	"answeredAt\x12&\n" +
 	"\x03sum\x18o \x01(\v2\x14.bastion.v1.StateSumR\x03sum\x124\n" +
 	"\blaggards\x18\x96\x01 \x03(\v2\x17.bastion.v1.PeerLaggardR\blaggards\x12\x1b\n" +
 	"\bapplying\x18\x97\x01 \x01(\bR\bapplying\x12\x1b\n" +

@@ -1,6 +1,6 @@
 # A brief handover gave a dead client a grace period
 
-This bug is open.
+This bug stayed open for the reasons below, and [was fixed later](../timekeepers.md#a-slow-handover) by a form of the third option.
 
 **Found by** the simulator, in seed 250091392 at `9b38422a`, and in seed 1402 at `300a891c`, where the gap was 301 ms.
 
@@ -22,4 +22,4 @@ No other test in `master/lease` noticed that; `TestBriefStopJustBeforeAHandoverE
 - To send one more heartbeat as the handover begins would shorten the gap by up to 0.1 s. But its answer would come after the note, and so hide just such a pause from both masters.
 - To judge each gap by each session's own lease takes a record of gaps, in the handover's note too. For seed 1402 the note would also need the shortest lease that was granted, since the log has only the longest. That is a new rule for ending sessions sooner, and it would help only where the shortest lease has been lowered, or a handover is very slow.
 
-**Test.** `TestKnownIssueHandoverThatOutlastsHalfTheShortestLeaseEarnsAGracePeriod` is expected to fail.
+**Test.** `TestSlowHandoverEarnsAGracePeriodOnlyForLeasesThatItTookHalfOf`.

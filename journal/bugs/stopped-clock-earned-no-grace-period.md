@@ -1,5 +1,7 @@
 # A master's stopped clock earned its sessions no grace period
 
+The fix below left a gap, and [has been replaced](../timekeepers.md).
+
 ## How it showed
 
 Found by the simulator, which was then made to overlook it.

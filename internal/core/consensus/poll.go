@@ -43,6 +43,9 @@ func (n *Node) Polls() (begun, answered uint64) {
 // MajorityRoundTrip returns how long a majority lately took to answer pings, or zero if that is not known.
 func (n *Node) MajorityRoundTrip() time.Duration { return n.peers.roundTrip }
 
+// FollowersInMajority returns how many followers make a majority of the voters with their master.
+func (n *Node) FollowersInMajority() int { return n.log.position.members.majority() - 1 }
+
 // Poll begins a poll of all the voters, or of the fewest that will do, and returns the messages to send.
 // It does nothing unless this replica is Serving.
 func (n *Node) Poll(now clock.Instant, everyone bool) (requests []*pb.PeerMessage) {
@@ -60,6 +63,7 @@ func (n *Node) Poll(now clock.Instant, everyone bool) (requests []*pb.PeerMessag
 		}
 		msg := n.self.message(pb.PeerMessage_POLL, f.peer(), ld.term)
 		msg.Poll = ld.polls.begun
+		msg.AskedAt = int64(now)
 		msg.Commit = min(n.log.commit, f.match)
 		requests = append(requests, msg)
 	}
@@ -137,6 +141,7 @@ func (n *Node) AnswerPoll() *pb.PeerMessage {
 	n.follower.poll = nil
 	answer := n.self.reply(pb.PeerMessage_POLL_REPLY, poll, poll.Term)
 	answer.Poll = poll.Poll
+	answer.AskedAt = poll.AskedAt
 	return answer
 }
 

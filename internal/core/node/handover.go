@@ -73,5 +73,6 @@ func (n *Node) HandOver(now clock.Instant, to string) error {
 func (n *Node) noteForSuccessor(now clock.Instant) []byte {
 	note := n.master.HandoverState(now)
 	note.Basis = n.sum()
+	note.Clocks = append(note.Clocks, &pb.HandoverState_Clock{Run: n.consensus.Run(), Reading: int64(now)})
 	return pb.Encode(note)
 }

@@ -50,7 +50,9 @@ func (e *expiry) judge(now clock.Instant, sess *state.Session, c contact) (v ver
 		v.grace = min(e.unlistedGrace, latest) // mutant:handover-judge-2
 	}
 	switch heardAt := e.heardAt(c.streak); {
+	case heardAt == clock.Never: // the last master left no streak
 	case heardAt >= c.leaseEnd:
+		v.undecided = e.verifiedUntil < c.leaseEnd // mutant:verified-judge
 	case e.streaks.isBroken(now, heardAt):
 		v.grace = latest // mutant:contact-judge
 	default:
@@ -93,11 +95,18 @@ func (e *expiry) noteContact(now clock.Instant, sess *state.Session, lease *Reco
 	}
 }
 
-// noteUnread breaks the contact of sessions whose frames a proxy has left unread. An evicted one would not be renewed anyway.
+// noteUnread breaks the contact of sessions whose frames a proxy has left unread.
 func (t *Table) noteUnread(now clock.Instant, tokens []uint64) {
 	for _, token := range tokens {
-		if sess := t.state.Session(token); sess != nil && !sess.Evicted {
-			t.putBehind(now, sess, brokenBefore(min(now, t.expiry.leaseEnd(sess, t.Of(sess)))))
+		if sess := t.state.Session(token); sess != nil {
+			t.cutOff(now, sess)
 		}
+	}
+}
+
+// cutOff breaks the contact of one session. An evicted one would not be renewed anyway.
+func (t *Table) cutOff(now clock.Instant, sess *state.Session) {
+	if !sess.Evicted {
+		t.putBehind(now, sess, brokenBefore(min(now, t.expiry.leaseEnd(sess, t.Of(sess)))))
 	}
 }

@@ -9,6 +9,8 @@ package lease
 //     answering, without a break, until after the lease has ended. If not, the
 //     session has a grace period, counted from the end of its lease. So has one that a proxy has left unread.
 //     No KeepAlive takes that away, since any may be an old one (contact.go).
+//   - verified: other machines' clocks must show that the master's did not stop
+//     within the lease. If they cannot, that is such a break (timekeepers.go).
 //   - L5: a master that stalled waits a while for the KeepAlives that it missed.
 //
 // The period is the cell's, or a shorter one that the session chose.
@@ -49,7 +51,7 @@ type expiry struct {
 	streaks streakTable
 	// inheritedHeardAt stands for the streak of a session that has none. It is brought up to date at each Tick.
 	inheritedHeardAt clock.Instant
-	twoHeardAt       clock.Instant // likewise: see stoppedclock.go
+	verifiedUntil    clock.Instant // likewise: see timekeepers.go
 	// unlistedGrace is the end of the grace periods for which the last handover had no room.
 	unlistedGrace clock.Instant
 
@@ -97,8 +99,8 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *Record
 	earned := e.judge(now, sess, contact{lease.streak, d.lease}).and(e.judgeEarlier(now, sess, lease.earlier))
 	d.grace = max(d.grace, earned.grace)
 	wait := max(d.lease, e.suspendedUntil)
-	if earned.undecided || e.twoHeardAt < d.lease {
-		wait = max(wait, now+1) // for the proxy's next answer // mutant:contact-deadlines
+	if earned.undecided {
+		wait = max(wait, now+1) // for the next answers // mutant:contact-deadlines
 	}
 	d.expire = max(d.grace, min(wait, d.latest)) // mutant:contact-deadlines-2
 	return d

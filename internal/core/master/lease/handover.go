@@ -16,6 +16,7 @@ package lease
 // and one allowance covers any number of clocks that count it in turn.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,10 +33,10 @@ const MaxHandedOver = 1024
 func (t *Table) HandOver(now clock.Instant) *pb.HandoverState {
 	e := &t.expiry
 	e.pauses = e.pauses.with(t.sweptAt, now)
-	e.inheritedHeardAt = e.streaks.inheritedHeardAt()
+	t.verifyTime(now)
 	n := handoverWriter{now: now, expiry: e, unlistedGrace: e.unlistedGrace}
 	for _, c := range e.streaks.current {
-		if c.heardAt < c.lastLeaseEnd() && !e.streaks.isBroken(now, c.heardAt) {
+		if min(c.heardAt, e.verifiedUntil) < c.lastLeaseEnd() && !e.streaks.isBroken(now, c.heardAt) {
 			n.proxyNumber(c)
 		}
 	}
@@ -53,7 +54,10 @@ func (t *Table) HandOver(now clock.Instant) *pb.HandoverState {
 	start := int(now % clock.Instant(max(len(slots), 1)))
 	scan(start, len(slots))
 	scan(0, start)
-	return n.finish()
+	note := n.finish()
+	note.Clocks = t.clocks.handOver(now)
+	note.ShortestLease = int64(t.shortestLease)
+	return note
 }
 
 // A handoverWriter chooses the sessions of a note.
@@ -156,6 +160,7 @@ func (t *Table) inherit(now clock.Instant, note *pb.HandoverState) {
 	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)   // mutant:F2-inherit
 	e.failoverAt = at(note.Failover.Began)                                               // mutant:own-grace-inherit
 	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended) // mutant:handover-inherit-2
+	t.shortestLease = min(t.shortestLease, time.Duration(note.ShortestLease))
 	for _, p := range note.Proxies {
 		c := &Streak{proxy: link.ProxyKey{ID: p.Id}, heardAt: at(p.Heard)}
 		c.noteLease(at(p.Leases))
@@ -179,4 +184,23 @@ func (t *Table) inherit(now clock.Instant, note *pb.HandoverState) {
 			listed.streak = e.streaks.inherited[s.Proxy-1]
 		}
 	}
+}
+
+// noteHandoverGap takes a time, on any clock, for which the cell was out of reach around the handover.
+// A planned handover should earn no grace period, so each session's own lease says whether that was a break, and
+// not the shortest that the cell allows. It cuts off those for which it was, or else reports that it was for all.
+func (t *Table) noteHandoverGap(now clock.Instant, gap time.Duration) (breaksAll bool) {
+	if gap > maxStreakTimeout {
+		return true
+	}
+	if gap <= max(t.expiry.streaks.timeout, t.handoverGap) {
+		return false
+	}
+	t.handoverGap = gap
+	for _, sess := range t.state.Sessions.Slots() {
+		if sess != nil && sess.ID <= t.expiry.inheritedID && gap > cmp.Or(sess.Lease, t.shortestLease)/2 { // mutant:handover-noteHandoverGap
+			t.cutOff(now, sess)
+		}
+	}
+	return false
 }

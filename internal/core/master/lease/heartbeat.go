@@ -26,7 +26,7 @@ type Streak struct {
 	proxy       link.ProxyKey
 	heardAt     clock.Instant // its last answer
 	leasesUntil atomic.Int64  // the end of the last session lease that was granted through it
-	lastEcho    echoTimes
+	answeredAt  clock.Instant // its last answer, on its own clock; zero in an inherited streak until the first
 }
 
 // noteLease takes the end of a session lease that was granted through the streak. Shards call it side by side.
@@ -85,24 +85,60 @@ func (t *streakTable) hear(now clock.Instant, proxy link.ProxyKey) *Streak {
 		c.heardAt = now
 		return c
 	}
-	t.current = slices.DeleteFunc(t.current, func(c *Streak) bool { return t.isBroken(now, c.heardAt) })
 	t.current = append(t.current, &Streak{proxy: proxy, heardAt: now})
 	return t.current[len(t.current)-1]
 }
 
-// receive takes any batch from a link, and returns its proxy's streak if the batch has KeepAlives.
+// forgetBroken drops those that breakAll can no longer have to cut short.
+func (t *streakTable) forgetBroken(now, verifiedUntil clock.Instant) {
+	t.current = slices.DeleteFunc(t.current, func(c *Streak) bool { return t.isBroken(now, c.heardAt) && c.heardAt <= verifiedUntil })
+}
+
+// breakAll breaks every streak, no later than at the time given.
+func (t *streakTable) breakAll(now, at clock.Instant) {
+	for _, c := range t.current {
+		t.breakAt(now, c, at)
+	}
+}
+
+func (t *streakTable) breakAt(now clock.Instant, c *Streak, at clock.Instant) {
+	c.heardAt = min(c.heardAt, at, now.Add(-t.timeout-1))
+}
+
+// hearEcho takes an answer with its readings. A gap on the proxy's clock breaks its streak too.
+func (t *Table) hearEcho(now clock.Instant, proxy link.ProxyKey, up *pb.Uplink) {
+	streaks, answeredAt := &t.expiry.streaks, clock.Instant(up.EchoedAt)
+	switch c := streaks.unbroken(now, proxy); {
+	case c == nil:
+	case c.answeredAt != 0:
+		if streaks.isBroken(answeredAt, c.answeredAt) { // mutant:contact-hearEcho
+			streaks.breakAt(now, c, now)
+		}
+	case up.LastEchoedAt != 0: // to our predecessor
+		if t.noteHandoverGap(now, answeredAt.Sub(clock.Instant(up.LastEchoedAt))) {
+			streaks.breakAt(now, c, now)
+		}
+	}
+	streaks.hear(now, proxy).answeredAt = answeredAt
+	if answeredAt != 0 {
+		t.clocks.proxies = t.clocks.hear(now, t.clocks.proxies, Reading{From: proxy.ID, AskedAt: clock.Instant(up.ReportSentAt), AnsweredAt: answeredAt})
+	}
+}
+
+// Receive takes any batch from a link, and returns its proxy's streak if the batch has KeepAlives.
 // A proxy of an earlier release answers no heartbeats, so whatever it sends must do.
-func (t *streakTable) receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
+func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
+	t.noteUnread(now, up.Unread)
+	streaks := &t.expiry.streaks
 	if up.ProxyId != 0 && up.ProxyId != l.ProxyID {
-		nameless := t.unbroken(now, l.Proxy())
+		nameless := streaks.unbroken(now, l.Proxy())
 		l.ProxyID = up.ProxyId
-		if nameless != nil && nameless.proxy.ID == 0 && t.unbroken(now, l.Proxy()) == nil {
+		if nameless != nil && nameless.proxy.ID == 0 && streaks.unbroken(now, l.Proxy()) == nil {
 			nameless.proxy = l.Proxy() // it is the same proxy, and has not gone silent
 		}
 	}
 	if up.Echo || l.ProxyID == 0 { // mutant:contact-receive
-		t.compareClocks(now, l.Proxy(), up)
-		t.hear(now, l.Proxy()).lastEcho = echoTimes{clock.Instant(up.ReportSentAt), clock.Instant(up.EchoedAt)}
+		t.hearEcho(now, l.Proxy(), up)
 	}
 	if len(up.KeepAlives.GetSessions()) == 0 {
 		return nil
@@ -110,7 +146,7 @@ func (t *streakTable) receive(now clock.Instant, l *link.Link, up *pb.Uplink) *S
 	if !l.Renews { // to write it each time would take the link out of its shard's cache
 		l.Renews = true
 	}
-	return t.with(now, l.Proxy())
+	return streaks.with(now, l.Proxy())
 }
 
 // inheritedHeardAt returns the time by which every inherited streak had last been heard.
@@ -120,10 +156,4 @@ func (t *streakTable) inheritedHeardAt() clock.Instant {
 		at = min(at, c.heardAt) // mutant:handover-inheritedHeardAt
 	}
 	return at
-}
-
-// Receive takes any batch from a link, and returns the streak through which its KeepAlives come.
-func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
-	t.noteUnread(now, up.Unread)
-	return t.expiry.streaks.receive(now, l, up)
 }

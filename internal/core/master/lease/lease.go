@@ -65,6 +65,11 @@ type Table struct {
 
 	inheritedCache clock.Instant // the cache leases of earlier masters may run until then (F1)
 	expiry         expiry
+	clocks         timekeepers
+
+	// For noteHandoverGap.
+	shortestLease time.Duration // that a session which chose none may have been granted since the last failover
+	handoverGap   time.Duration // the longest so far
 
 	sweepSlot   int // the last that the sweep looked at
 	holdersSlot int // likewise, for the sweep that goes ahead of it
@@ -146,7 +151,7 @@ func (t *Table) Left(now clock.Instant, sess *state.Session) time.Duration {
 func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds, handover *pb.HandoverState) *Table {
 	old := st.Leases()
 	t := &Table{
-		state: st, configured: want, bounds: bounds, sweptAt: now,
+		state: st, configured: want, bounds: bounds, sweptAt: now, shortestLease: time.Duration(want.Session),
 		inheritedCache: now.Add(time.Duration(old.GetCache())), // mutant:L1-newSessionTable
 		expiry: expiry{
 			inheritedID: st.Revision(), inheritedLease: time.Duration(old.GetSession()), masterSince: now,
@@ -159,7 +164,7 @@ func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds
 		t.inherit(now, handover)
 	}
 	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
-	t.expiry.twoHeardAt = clock.Never
+	t.clocks.timeout = t.expiry.streaks.timeout
 	t.AdoptLengths()
 	return t
 }
@@ -235,6 +240,9 @@ func (t *Table) AdoptLengths() {
 		Grace:   min(want.Grace, committed.GetGrace()),
 	}
 	t.expiry.grace = time.Duration(committed.GetGrace())
+	if t.granted.Session != 0 {
+		t.shortestLease = min(t.shortestLease, time.Duration(t.granted.Session))
+	}
 }
 
 // LongestCacheLease bounds those that are running, and those that this master will grant.

@@ -15,9 +15,10 @@ const sweepEvery = 100 * time.Millisecond
 // A sweeper is a master's table with one proxy, which answers every heartbeat.
 type sweeper struct {
 	*Table
-	now     clock.Instant
-	link    *link.Link
-	expired map[uint64]bool // by token
+	now       clock.Instant
+	link      *link.Link
+	expired   map[uint64]bool // by token
+	followers []*follower
 }
 
 func newSweeper() *sweeper {
@@ -46,7 +47,8 @@ func (s *sweeper) pause(d time.Duration) { s.now = s.now.Add(d) }
 func (s *sweeper) run(d time.Duration) {
 	for range d / sweepEvery {
 		s.now = s.now.Add(sweepEvery)
-		s.Receive(s.now, s.link, &pb.Uplink{ProxyId: 1, Echo: true})
+		s.hearFollowers()
+		s.Receive(s.now, s.link, &pb.Uplink{ProxyId: 1, Echo: true, ReportSentAt: int64(s.now), EchoedAt: int64(s.now)})
 		for _, e := range s.Sweep(s.now, 0) {
 			s.expired[e.Command.Session] = true
 		}
@@ -115,7 +117,6 @@ func TestOnlyTheSessionThatWasLeftUnreadHasAGracePeriod(t *testing.T) {
 	s.wantEndIn(t, unread, 4500*time.Millisecond)
 }
 
-// The proxy gives no readings of its clock, as under an earlier release, so only the master can tell of the break.
 func TestKeepAliveDuringABreakDoesNotEndIt(t *testing.T) {
 	s := newSweeper()
 	s.pause(2 * pb.MaxEchoGap)

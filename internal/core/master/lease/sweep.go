@@ -41,8 +41,7 @@ func (t *Table) Sweep(now clock.Instant, logged int) []expiration {
 	t.Lagged(now, now.Sub(t.sweptAt)) // mutant:L5-sweep
 	t.expiry.pauses = t.expiry.pauses.with(t.sweptAt, now)
 	t.sweptAt = now
-	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
-	t.expiry.twoHeardAt = t.expiry.streaks.twoHeardAt(now)
+	t.verifyTime(now)
 
 	due, isBehind := t.sweepOn(now, &t.sweepSlot, t.window.Of(expiryWindow)-logged, false)
 	if !isBehind {
