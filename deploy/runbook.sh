@@ -2,6 +2,7 @@
 #
 # An operator's shell goes on after a command has failed, so each joins its steps with &&.
 # Whatever is sent to a machine is synced, and then renamed into place, so that a power cut leaves either the old file or the new.
+# A file of settings is read and changed only by 'bastion config', and a unit that somebody has changed is left alone.
 
 declare -gA IP ZONE
 
@@ -22,13 +23,18 @@ each() { # COMMAND MACHINE...; tries them all, and fails if any did
 send() { # MACHINE FOLDER OWNER; unpacks the archive on standard input
   on $1 "cd $2 && rm -rf .new && mkdir .new && tar -xo -C .new && chown $3: .new/* && sync .new/* && mv .new/* . && sync ."
 }
-send_text() { on $1 "cat >$2.new && sync $2.new && mv $2.new $2 && sync ${2%/*}"; } # MACHINE FILE
-send_unit() { # MACHINE UNIT; keeps the environment that was added to it there
-  local had own
-  had=$(on $1 "test ! -e /etc/systemd/system/$2 || cat /etc/systemd/system/$2") || return
-  had=$(sed -E 's/^\s+|\r$//g; /^[#;]/d' <<<$had) # systemd does this before it joins lines
-  own=$(sed -E ':a; /(^|[^\\])(\\\\)*\\$/ { $s/\\$//; N; s/\\\n/ /; ba }' <<<$had | grep ^Environment | grep -vxFf deploy/$2) || true
-  { cat deploy/$2; [[ -z $own ]] || printf '\n[Service]\n%s\n' "$own"; } | send_text $1 /etc/systemd/system/$2
+send_text() { # MACHINE FILE; one that is there keeps its owner and mode, and any link to it
+  on $1 "f=\$(realpath -m $2) && { test ! -e \"\$f\" || cp -p \"\$f\" \"\$f.new\"; } &&
+    cat >\"\$f.new\" && sync \"\$f.new\" && mv \"\$f.new\" \"\$f\" && sync \"\${f%/*}\""
+}
+send_unit() { # MACHINE UNIT; UNIT.shipped is as it was last sent, which shows whether it has been changed there
+  local unit=/etc/systemd/system/$2 changed
+  changed=$(on $1 "test ! -e $unit || cmp -s $unit $unit.shipped || cmp -s - $unit || echo yes" <deploy/$2) || return
+  if [[ -z $changed ]]
+  then send_text $1 $unit <deploy/$2 || return
+  else echo "$1:$unit has been changed there, so it stays as it is; this release's is beside it, as $2.shipped" >&2
+  fi
+  send_text $1 $unit.shipped <deploy/$2
 }
 send_program() { # where the package's program runs, it replaces that: any other would hide the next package's
   local packaged
@@ -48,15 +54,36 @@ stem() { sed -E 's/\.[0-9]+$//' <<<$1; } # CELL_NAME; prints it without its inca
 certified() { # prints the cell's name in the certificates, which a restore does not change
   grep -v ^- certs/admin/tls.crt | base64 -d | LC_ALL=C grep -aom1 'bastion://[^/]*' | sed -n '1s,.*/,,p' | grep .
 }
-config_of() { # MACHINE; prints its settings, if it has any, as plain lines
-  local text
-  text=$(on $1 'test ! -e /etc/bastion/replica.yaml || cat /etc/bastion/replica.yaml') || return
-  text=$(LC_ALL=C sed -E '1s/^\xef\xbb\xbf//; s/\r$//; /^(---|\.\.\.|%)/d; s/^["\x27]([a-z-]+)["\x27]/\1/
-    s/^cell-name *:\s*["\x27]?([^"\x27[:space:]]+).*/cell-name: \1/' <<<$text)
-  [[ -z $text ]] || grep -q '^cell-name: .' <<<$text ||
-    { echo "in $1:/etc/bastion/replica.yaml, begin a line with each setting, as in 'cell-name: $CELL'" >&2; return 1; }
-  echo "$text"
+config_of() { on $1 "test ! -e /etc/bastion/$2.yaml || base64 /etc/bastion/$2.yaml"; } # MACHINE ROLE; in base64, since a variable cannot hold every file
+setting() { # MACHINE ROLE NAME; prints it, if the machine's file has it
+  local config
+  config=$(config_of $1 $2) || return
+  base64 -d <<<$config | bastion config get - $3 || { echo "that is in $1:/etc/bastion/$2.yaml" >&2; false; }
 }
+edited() { # CONFIG NAME=VALUE...; prints it with those changes, in base64 too
+  (set -o pipefail && base64 -d <<<$1 | bastion config edit - "${@:2}" | base64)
+}
+configure() { # MACHINE ROLE NAME=VALUE...; changes only those
+  local had config
+  had=$(config_of $1 $2) && config=$(edited "$had" "${@:3}") || { echo "$1:/etc/bastion/$2.yaml cannot be changed" >&2; return 1; }
+  [[ $config == "$had" ]] || base64 -d <<<$config | send_text $1 /etc/bastion/$2.yaml
+}
+of_process() { # MACHINE ROLE COMMANDS; runs them on $process, the server's folder in /proc, unless it is stopped
+  on $1 "pid=\$(systemctl show --property MainPID --value bastion-$2) && process=/proc/\$pid && { test ! -e \$process/exe || { $3; }; }"
+}
+heeds_file() { # MACHINE ROLE NAME...; fails if its server runs, and a flag or a variable takes the place of the file for one of those
+  local given name variable
+  given=$(of_process $1 $2 'echo runs; cat $process/{cmdline,environ} | tr "\0" "\n" | grep -aE "^(--|BASTION_)|[.]yaml$" || true') || return
+  [[ -n $given ]] || return 0
+  grep -qE "/etc/bastion/$2[.]yaml$" <<<$given || { echo "on $1, run bastion-$2 with --config /etc/bastion/$2.yaml" >&2; return 1; }
+  for name in "${@:3}"; do
+    variable=BASTION_$(tr a-z- A-Z_ <<<$name)
+    ! grep -qE -- "^(--$name(=|$)|$variable=.)" <<<$given ||
+      { echo "on $1, bastion-$2 is given --$name or $variable: move that from its unit to /etc/bastion/$2.yaml, and restart it" >&2; return 1; }
+  done
+}
+replica_heeds_file() { heeds_file $1 replica cell-name name members data; }
+proxy_heeds_file() { heeds_file $1 proxy cell; }
 cells_of() { # MACHINE...; prints the cells that they have had, and those that were founded from here, each with where it was found
   local machine folders configured name
   for machine; do
@@ -64,7 +91,7 @@ cells_of() { # MACHINE...; prints the cells that they have had, and those that w
       cd /var/lib/bastion && names=$(ls) && for name in $names; do # a link to an empty directory is a place for the next
         test -L "$name" && test -n "$(find "./$name/" -maxdepth 0 -empty)" || echo "$name"
       done') &&
-      configured=$(config_of $machine) && configured=$(sed -n 's/^cell-name: //p' <<<$configured) ||
+      configured=$(setting $machine replica cell-name) ||
       { echo "$machine does not answer, or its settings cannot be read" >&2; return 1; }
     for name in $(grep -xE "$(stem $CELL)(\.[0-9]+){0,2}" <<<$folders); do echo "$name in $machine:/var/lib/bastion"; done
     [[ -z $configured ]] || echo "$configured in $machine:/etc/bastion/replica.yaml"
@@ -72,31 +99,24 @@ cells_of() { # MACHINE...; prints the cells that they have had, and those that w
   [[ ! -e founded ]] || sed 's/$/ in founded/' founded
 }
 incarnation() { printf '%s\n' .0 "$@" | sed -nE 's/.*\.(0|[1-9][0-9]{0,4})$/\1/p' | awk '$1 <= 32767' | sort -n | tail -1; } # WORD...; the highest
-without() { awk -v keys="^($1) *:" '/^[^-# \t\r]/ { drop = $0 ~ keys } !drop && NF'; } # KEY|KEY...; filters settings, with their indented values
-settings_for() { # MACHINE; prints its own settings, or if it is new those of another replica
-  local other settings
-  settings=$(config_of $1) || return
-  [[ -z $settings ]] || { echo "$settings"; return; }
-  for other in $REPLICAS; do settings=$(config_of $other) && [[ -n $settings ]] && break; done
-  [[ -n ${ZONE[$1]} ]] || ! grep -q ^zone: <<<$settings || { echo "$other has a zone, so give $1 one: ZONE[$1]=NAME" >&2; return 1; }
-  without 'zone|data|witness-dir|certs' <<<$settings | sed -E "s/\b${IP[$other]//./\\.}\b/${IP[$1]}/g"
-  [[ -z ${ZONE[$1]} ]] || echo "zone: ${ZONE[$1]}"
+copy_config() { # MACHINE; gives a new replica another's settings, with its own address and zone
+  local other config
+  for other in $REPLICAS; do config=$(config_of $other replica) && [[ -n $config ]] && break; done
+  [[ -z $config || -n ${ZONE[$1]} || -z $(setting $other replica zone) ]] || { echo "$other has a zone, so give $1 one: ZONE[$1]=NAME" >&2; return 1; }
+  config=$(edited "$config" members= witness-dir=) &&
+    config=$(base64 -d <<<$config | sed -E "s/\b${IP[$other]//./\\.}\b/${IP[$1]}/g" | base64) &&
+    config=$(edited "$config" cell-name=$CELL name=$1 members=$(members) data=/var/lib/bastion/$CELL certs=/etc/bastion/certs "zone=${ZONE[$1]}") &&
+    base64 -d <<<$config | send_text $1 /etc/bastion/replica.yaml
 }
 send_config() { # changes only the cell and its members, and never takes a machine back to an earlier cell
-  local had settings default
-  had=$(cells_of $1) && settings=$(settings_for $1) || return
+  local had config cell http changes=(cell-name=$CELL name=$1 members=$(members))
+  had=$(cells_of $1) && config=$(config_of $1 replica) && heeds_file $1 replica cell-name name members || return
   (( $(incarnation $had) <= $(incarnation $CELL) )) ||
     { printf '%s\n' "$had" "one of those is a later cell than $CELL; correct CELL, or move away what is no cell's" >&2; return 1; }
-  grep -qxF "cell-name: $CELL" <<<$settings || settings=$(without data <<<$settings)
-  for default in "data: /var/lib/bastion/$CELL" "certs: /etc/bastion/certs" "http: ${IP[$1]}:7410"; do
-    grep -q "^${default%%:*} *:" <<<$settings || settings+=$'\n'$default
-  done
-  send_text $1 /etc/bastion/replica.yaml <<END
-cell-name: $CELL
-name: $1
-members: $(members)
-$(without 'cell-name|name|members' <<<$settings)
-END
+  { [[ -n $config ]] || copy_config $1; } && cell=$(setting $1 replica cell-name) && http=$(setting $1 replica http) || return
+  [[ $cell == "$CELL" ]] || changes+=(data=/var/lib/bastion/$CELL)
+  [[ -n $http ]] || changes+=(http=${IP[$1]}:7410)
+  configure $1 replica "${changes[@]}"
 }
 enable_unit() { on $1 "systemctl enable --now $2 && sync /etc/systemd/system/{,multi-user.target.wants}"; } # MACHINE UNIT
 AS_REPLICA='runuser -u bastion -- bastion --config /etc/bastion/replica.yaml'
@@ -121,10 +141,10 @@ unused() { # CELL_NAME [FOLDER...]; fails if an earlier job has used any of thes
     { printf '%s\n' "$had" "there has been a cell called $1, or a later one; only a restore with a number above $last may follow it" >&2; false; }
 }
 data_of() { # MACHINE; prints where in /var/lib/bastion its data is, since the jobs that found a cell look nowhere else
-  local settings dir
-  settings=$(config_of $1) || return
-  dir=$(sed -nE '/^data *:/ { s/^data *:|\s#.*|["\x27]//g; s/^\s+|\s+$//g; s/^$/?/; p }' <<<$settings)
-  [[ -n $dir ]] || { echo $CELL; return; }
+  local config dir
+  config=$(config_of $1 replica) && replica_heeds_file $1 && dir=$(setting $1 replica data) || return
+  [[ -n $config ]] || { echo $CELL; return; }
+  [[ -n $dir ]] || { echo "say where the data is in $1:/etc/bastion/replica.yaml, as in 'data: /var/lib/bastion/$CELL'" >&2; return 1; }
   dir=$(on $1 'realpath -sm --relative-base=/var/lib/bastion -- "$(cat)"' <<<$dir) || return
   [[ $dir == "$CELL" || $dir != /* && $dir != . && $dir == "$(printf %q "$dir")" ]] && echo $dir ||
     { echo "mount or link $dir at /var/lib/bastion/$CELL on $1, and put 'data: /var/lib/bastion/$CELL' in its replica.yaml" >&2; false; }
@@ -161,21 +181,19 @@ restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
 }
 start_replica() { enable_unit $1 bastion-replica; }
 redirect_proxy() { # gives it the members' addresses in place of any earlier ones; the cell's id, host names and tunnels stay
-  local settings had identity others
-  settings=$(on $1 'test ! -e /etc/bastion/proxy.yaml || cat /etc/bastion/proxy.yaml') || return
-  had=$(awk '/^[^-# \t\r]/ { keep = /^cell *:/ } keep' <<<$settings | sed -E 's/^cell *:|#.*//g; s/@/@ /; s/(^|\s)\[|\](\s|$)/ /g' | tr -s ' ,\t\r\42\47' '\n')
-  [[ -n $had ]] || return 0
-  identity=$(sed -nE "/^[0-9a-fA-F]{16}@/!s/.*@/$CELL@/; /@/p" <<<$had)
-  others=$(grep -vxF "$(addresses | tr , '\n')" <<<$had | sed -nE '/^[0-9.]+:7400$/d; /^[^:]+:[0-9]+$/s/^/,/p' | tr -d '\n')
-  awk -v line="cell: $identity$(addresses)$others" '/^[^-# \t\r]/ { drop = /^cell *:/; if (drop) print line } !drop' <<<$settings |
-    send_text $1 /etc/bastion/proxy.yaml
+  local had identity others
+  proxy_heeds_file $1 && had=$(setting $1 proxy cell) || return
+  [[ $had != *@* ]] || identity=${had%@*}@
+  [[ -z $identity || $identity =~ ^[0-9a-fA-F]{16}@$ ]] || identity=$CELL@
+  others=$(tr , '\n' <<<${had#*@} | grep -vxF "$(addresses | tr , '\n')" | sed -E '/^([0-9.]+|\[.*\]):7400$|^$/d; s/^/,/' | tr -d '\n')
+  configure $1 proxy "cell=$identity$(addresses)$others"
 }
 restart_proxy() { on $1 'systemctl restart bastion-proxy'; }
 only_finish() { echo "$(<unfinished) may have taken writes, so do not restore again: mend what failed, and run finish_restore" >&2; false; }
 finish_restore() { # starts the cell that restore_all has founded; it is safe to repeat
   [[ -s unfinished ]] && CELL=$(<unfinished) || { echo "no restore has come as far as starting its cell, or it is finished" >&2; return 1; }
   each start_replica $REPLICAS && each redirect_proxy $PROXIES && each restart_proxy $PROXIES &&
-    each ready $REPLICAS $PROXIES && cell_answers ||
+    each ready $REPLICAS $PROXIES && each replica_heeds_file $REPLICAS && each proxy_heeds_file $PROXIES && cell_answers ||
     { only_finish; return; }
   rm unfinished && sync .
 }
@@ -188,9 +206,9 @@ salvage_copy() { # MACHINE DIRECTORY FOLDER [EARLIER_FOLDER]; a copy that can ne
   grep -qE "; try (another replica's directory|the data that it set aside)" $3/$copy.txt || { echo "$copy was not saved" >&2; false; }
 }
 data_to_salvage() { # MACHINE; is data_of, for a machine that has no other cell
-  local settings
-  settings=$(config_of $1) || return
-  ! grep ^cell-name: <<<$settings | grep -qvxF "cell-name: $CELL" || { echo "the cell of $1 is not $CELL" >&2; return 1; }
+  local cell
+  cell=$(setting $1 replica cell-name) || return
+  [[ ${cell:-$CELL} == "$CELL" ]] || { echo "the cell of $1 is not $CELL" >&2; return 1; }
   data_of $1
 }
 may_salvage() { each data_to_salvage $REPLICAS >/dev/null; } # fails if salvage_all would skip a machine
@@ -220,7 +238,8 @@ install_replica() {
 }
 replace_disk() { # MACHINE; sets its data aside, on the disk that it is on, and starts it on an empty directory
   local data
-  on $1 "grep -qxF 'cell-name: $CELL' /etc/bastion/replica.yaml || { echo 'its cell is not $CELL' >&2; exit 1; }" && data=$(data_of $1) &&
+  [[ $(setting $1 replica cell-name) == "$CELL" ]] || { echo "the cell of $1 is not $CELL" >&2; return 1; }
+  data=$(data_of $1) &&
     on $1 "cd /var/lib/bastion && dir=\$(realpath -e $data) && bad=bad.$(date +%s) || exit
       ! mountpoint -q \$dir || { echo \"\$dir is a whole disk: stop the replica, mount an empty one there for the user bastion, and start it\" >&2; exit 1; }
       systemctl stop bastion-replica && if test -L $data -o $data != ${data%%/*}
@@ -241,7 +260,13 @@ replace_member() { # OLD NEW [FLAG...]; it looks for itself whether that is done
     [[ $(bastion member remove $1 --timeout 10m 2>&1) == *"has no member \"$1\""* ]] || # which waits until the swap is durable
     bastion member replace $1 $2=${IP[$2]}:7400 --timeout 10m "${@:3}"
 }
-upgrade_server() { send_program $BASTION_SERVER_HOST && on $BASTION_SERVER_HOST "systemctl restart bastion-$BASTION_SERVER_ROLE"; } # for bastion roll
+upgrade_server() { # for bastion roll
+  local machine=$BASTION_SERVER_HOST role=$BASTION_SERVER_ROLE runs
+  send_program $machine && runs=$(of_process $machine $role 'readlink $process/exe') || return
+  [[ -z $runs || $runs == */bastion\ \(deleted\) ]] ||
+    { echo "on $machine, bastion-$role runs $runs, which is not the program that was replaced; correct its unit" >&2; return 1; }
+  on $machine "systemctl restart bastion-$role"
+}
 
 share() { bastion certs share && each send_certs $REPLICAS $PROXIES && sleep 2; }
 trust_both() {

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,23 +14,54 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// readConfig returns the settings in a YAML file, by name.
-func readConfig(file string) (settings map[string]yaml.Node, _ error) {
-	f, err := os.Open(file)
+// A settingsFile is a YAML file of settings that has been read.
+type settingsFile struct {
+	name     string
+	text     []byte
+	flags    map[string]*pflag.Flag // what it may set
+	table    *yaml.Node
+	settings map[string]setting
+}
+
+func parseSettings(name string, text []byte, flags map[string]*pflag.Flag) (settingsFile, error) {
+	table, nodes, err := readTable(name, text)
 	if err != nil {
-		return nil, fmt.Errorf("--config: %w", err)
+		return settingsFile{}, err
 	}
-	defer f.Close()
-	for documents := yaml.NewDecoder(f); ; {
+	f := settingsFile{name: name, text: text, flags: flags, table: table, settings: map[string]setting{}}
+	for _, key := range slices.Sorted(maps.Keys(nodes)) {
+		place := fmt.Sprintf("%s:%d", name, nodes[key].Line)
+		if flags[key] == nil {
+			return settingsFile{}, fmt.Errorf("%s: there is no setting %q; there are %s", place, key, strings.Join(slices.Sorted(maps.Keys(flags)), ", "))
+		}
+		value, err := flagText(flags[key], nodes[key])
+		if err != nil {
+			return settingsFile{}, fmt.Errorf("%s: %s: %w", place, key, err)
+		}
+		f.settings[key] = setting{value, place + ": " + key}
+	}
+	return f, nil
+}
+
+// readTable returns the one document that has settings, and those by name.
+func readTable(file string, text []byte) (table *yaml.Node, settings map[string]yaml.Node, _ error) {
+	table = &yaml.Node{}
+	for documents := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document yaml.Node
 		var next map[string]yaml.Node
-		switch err := documents.Decode(&next); {
+		err := documents.Decode(&document)
+		if err == nil {
+			err = document.Decode(&next)
+		}
+		switch {
 		case errors.Is(err, io.EOF):
-			return settings, nil
+			return table, settings, nil
 		case err != nil:
-			return nil, fmt.Errorf("%s must be lines of the form 'flag-name: value': %w", file, err)
+			return nil, nil, fmt.Errorf("%s must be lines of the form 'flag-name: value': %w", file, err)
 		case len(next) > 0 && settings != nil:
-			return nil, fmt.Errorf("%s has settings in a second YAML document; remove the --- line between them", file)
+			return nil, nil, fmt.Errorf("%s has settings in a second YAML document; remove the --- line between them", file)
 		case len(next) > 0:
+			table = document.Content[0]
 			settings = next
 		}
 	}

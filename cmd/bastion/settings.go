@@ -112,23 +112,12 @@ func (g *globals) fileSettings(cmd *cobra.Command, flags map[string]*pflag.Flag)
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := readConfig(file)
+	text, err := os.ReadFile(file)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("--config: %w", err)
 	}
-	settings := map[string]setting{}
-	for _, name := range slices.Sorted(maps.Keys(nodes)) {
-		place := fmt.Sprintf("%s:%d", g.config, nodes[name].Line)
-		if flags[name] == nil {
-			return nil, fmt.Errorf("%s: there is no setting %q; there are %s", place, name, strings.Join(slices.Sorted(maps.Keys(flags)), ", "))
-		}
-		text, err := flagText(flags[name], nodes[name])
-		if err != nil {
-			return nil, fmt.Errorf("%s: %s: %w", place, name, err)
-		}
-		settings[name] = setting{text, place + ": " + name}
-	}
-	return settings, nil
+	parsed, err := parseSettings(g.config, text, flags)
+	return parsed.settings, err
 }
 
 func fillFlag(f *pflag.Flag, variable, inFile setting) error {

@@ -20,10 +20,11 @@ const standIns = `
 	export DONE=$PWD/done FAIL=nothing
 	did() { [[ ! "$*" =~ $FAIL ]] && echo "$*" >>$DONE; }
 	make() { did make; }; sleep() { :; }; ready() { :; }; runuser() { did "${@:7}"; }
-	eval "plain_$(declare -f systemctl)"; systemctl() { { [[ $1 == is-active ]] || did systemctl "$@"; } && plain_systemctl "$@"; }
+	eval "plain_$(declare -f systemctl)"; systemctl() { { [[ $1 == is-active || $1 == show ]] || did systemctl "$@"; } && plain_systemctl "$@"; }
 	running() { [[ -L $1 ]]; }; stop_process() { rm -f $1; }
 	start_process() { ln -s "cell $(sed -n 's/^cell\(-name\)\?: //p' $ROOT/etc/bastion/${1#bastion-}.yaml)" $2; }
 	bastion() {
+		[[ $1 != config ]] || { "$PROGRAM" "$@"; return; }
 		did "$@" || return
 		case $1 in
 		status) echo "${ANSWERS:-$(readlink machines/r1/bastion-replica.pid || echo cell prod)}: master r1" ;;
@@ -68,6 +69,7 @@ func typeIn(t *testing.T, script string) string {
 		root+"/deploy", root+"/lab/snippets/testdata/machines.sh")
 	cmd := exec.Command(testcell.Tool(t, "bash"), "-c", start+"\n"+noSync+standIns+script)
 	cmd.Dir = dir
+	cmd.Env = append(os.Environ(), "PROGRAM="+filepath.Join(bin, "bastion"))
 	out, _ := cmd.CombinedOutput() // most of these jobs are meant to fail
 	t.Logf("%s", out)
 	done, err := os.ReadFile(filepath.Join(dir, "done"))

@@ -30,8 +30,8 @@ func TestRunbookKeepsAReplicasOwnSettings(t *testing.T) {
 	done := typeIn(t, ownSettings+`ZONE[r6]=west; job Replace a replica
 		for r in r1 r6; do on $r 'cat /etc/bastion/replica.yaml' | sed "s/^/$r has /" >>$DONE; done`)
 	wantDone(t, done, map[string]bool{
-		"r1 has zone: east": true, "r1 has data: /mnt/prod": true, "r1 has zookeeper: 10.0.0.1:2181\n": true, "r1 has members: r1=": true, "stale": false, "has ---": false,
-		"r6 has zone: west": true, "r6 has zone: east": false, "r6 has zookeeper: 10.0.0.6:2181\n": true, "r6 has data: /mnt": false,
+		"r1 has zone: east": true, "r1 has data: /mnt/prod": true, "r1 has zookeeper: 10.0.0.1:2181\r\n": true, "r1 has members: r1=": true, "stale": false, "r1 has cell-name: \"prod\" # ours": true,
+		"r6 has zone: west": true, "r6 has zone: east": false, "r6 has zookeeper: 10.0.0.6:2181\r\n": true, "r6 has data: /mnt": false,
 	})
 }
 
@@ -52,37 +52,73 @@ func TestRunbookUpgradesThePackagesProgramWhereThatRuns(t *testing.T) {
 	wantDone(t, done, map[string]bool{"usr/bin/bastion": true, "usr/local/bin/bastion": false, "etc/systemd/system/bastion": false})
 }
 
-func TestUpgradeKeepsTheEnvironmentOfAUnit(t *testing.T) {
+func TestUpgradeLeavesAChangedUnitAsItIs(t *testing.T) {
+	t.Parallel()
+	for _, added := range []string{`Environment=BASTION_RAISE_AFTER=never\n`, `ReadWritePaths=/srv/fast\n`, `Environment=A=1\\\r\n#  A=2\\\n  B=2`, `# ours\n`} {
+		done := typeIn(t, `install; unit=machines/r1/etc/systemd/system/bastion-replica.service
+			printf '`+added+`' >>$unit; cp $unit had; job Upgrade; job Upgrade 2>>$DONE; cmp had $unit && cmp deploy/bastion-replica.service $unit.shipped && did kept`)
+		wantDone(t, done, map[string]bool{"stays as it is": true, "systemctl restart bastion-replica": true, "kept": true})
+	}
+}
+
+func TestUpgradeReplacesAUnitThatNobodyHasChanged(t *testing.T) {
 	t.Parallel()
 	done := typeIn(t, `install; unit=machines/r1/etc/systemd/system/bastion-replica.service
-		sed -i '/^Type=/a Environment=BASTION_RAISE_AFTER=never' $unit; job Upgrade; job Upgrade; cp $unit $DONE`)
-	if want := readText(t, "deploy/bastion-replica.service") + "\n[Service]\nEnvironment=BASTION_RAISE_AFTER=never\n"; done != want {
+		echo 'of the last release' | tee $unit >$unit.shipped; job Upgrade; cp $unit $DONE`)
+	if done != readText(t, "deploy/bastion-replica.service") {
 		t.Errorf("the unit is:\n%s", done)
 	}
 }
 
-func TestUpgradeKeepsAContinuedLineOfAUnit(t *testing.T) {
+// runsWith stands a real process in for a server, so that it has a command line and an environment.
+const runsWith = `runs_with() { # MACHINE ROLE VARIABLE FLAG...
+		mkfifo $1.in $1.up; env "$3" bash -c 'exec 3<>$0.in; echo >$0.up; read -t 60 <&3' $1 "${@:4}" >&- 2>&- &
+		read <$1.up; trap "kill $!" EXIT
+		eval "unseen_$(declare -f of_process)"
+		eval "of_process() { [[ \$1 != $1 ]] || { process=/proc/$! bash -c \"\$3\"; return; }; unseen_of_process \"\$@\"; }"
+	}
+	install; echo >prod.backup
+	`
+
+func TestRestoreFailsWhereAServerDoesNotGoByItsFile(t *testing.T) {
 	t.Parallel()
-	done := typeIn(t, `send_program r1; unit=machines/r1/etc/systemd/system/bastion-replica.service
-		printf '%s\n' 'Environment=A=1\' B=2 >>$unit; send_program r1; cp $unit $DONE`)
-	wantDone(t, done, map[string]bool{"Environment=A=1 B=2\n": true})
+	const replica, proxy = " --config /etc/bastion/replica.yaml", " --config=/etc/bastion/proxy.yaml"
+	for server, want := range map[string]struct{ stops, succeeds bool }{
+		"r2 replica BASTION_RAISE_AFTER=never" + replica:          {true, true},
+		"r2 replica BASTION_CONFIG=/etc/bastion/replica.yaml":     {true, true},
+		"r2 replica BASTION_DATA=/mnt/prod" + replica:             {false, false},
+		"r2 replica A=1 --members r2=old:7400" + replica:          {false, false},
+		"r2 replica A=1 --config /etc/ours.yaml":                  {false, false},
+		"p1 proxy BASTION_CELL= --cell-name prod" + proxy:         {true, true},
+		"p1 proxy BASTION_CELL=10.9.9.9:7400" + proxy:             {true, false},
+		"p1 proxy A=1 --cell=10.9.9.9:7400,10.0.0.1:7400" + proxy: {true, false},
+	} {
+		t.Run(server, func(t *testing.T) {
+			t.Parallel()
+			done := typeIn(t, runsWith+"runs_with "+server+"; job Restore && did succeeded")
+			wantDone(t, done, map[string]bool{"systemctl stop": want.stops, "succeeded": want.succeeds})
+		})
+	}
 }
 
-func TestUpgradeReadsAUnitAsSystemdDoes(t *testing.T) {
+func TestUpgradeFailsWhereAServerRunsAnotherProgram(t *testing.T) {
 	t.Parallel()
-	for had, want := range map[string]string{
-		`Environment=A=1\\\n#  A=2\\\n  B=2\n`: `A=1 B=2`,
-		`# old \\\nEnvironment=A=1\n`:          `A=1`,
-		`\t Environment=A=1\n`:                 `A=1`,
-		`Environment=A=1\\\r\nB=2\r\n`:         `A=1 B=2`,
-		`Environment=A=1\\\\\nNice=1\n`:        `A=1\\`,
-		`Environment=A=1\\\n`:                  `A=1`,
-	} {
-		done := typeIn(t, `send_program r1; unit=machines/r1/etc/systemd/system/bastion-replica.service
-			printf '`+had+`' >>$unit; send_program r1; cp $unit $DONE`)
-		if kept := strings.TrimPrefix(done, readText(t, "deploy/bastion-replica.service")); kept != "\n[Service]\nEnvironment="+want+"\n" {
-			t.Errorf("%s has become %q", had, kept)
-		}
+	done := typeIn(t, runsWith+"runs_with r1 replica A=1; BASTION_SERVER_HOST=r1 BASTION_SERVER_ROLE=replica upgrade_server 2>>$DONE")
+	wantDone(t, done, map[string]bool{"correct its unit": true, "systemctl restart": false})
+}
+
+func TestRestoreChangesOnlyTheLinesThatNameTheCell(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, `REPLICAS=r1; each send_program r1 p1; echo >prod.backup; cd machines
+		printf '# ours\r\n"cell-name": prod # main\r\n\r\nname: r1\r\nmembers: {r1: "10.0.0.1:7400"}\r\ndata: >\r\n  %s\r\nhttp:   :7410\r\n' $PWD/r1/var/lib/bastion/prod >r1/own.yaml
+		chmod 640 r1/own.yaml; ln -s ../../own.yaml r1/etc/bastion/replica.yaml
+		printf '\xef\xbb\xbf"cell" :\r\n- 10.9.9.9:7400\r\nzone: east\r\n' >p1/etc/bastion/proxy.yaml
+		cd ..; moved() { [[ -f /dev/stdin ]] && cat || sed -E "\\#$ROOT#!s#(^|[ =>])/(etc|var|usr)/#\1$ROOT/\2/#g"; }
+		ANSWERS='cell prod.1'; job Restore && { stat -c %a machines/r1/own.yaml; cat machines/r1/etc/bastion/replica.yaml machines/p1/etc/bastion/proxy.yaml; } >$DONE`)
+	const want = "640\n# ours\r\ncell-name: prod.1 # main\r\n\r\nname: r1\r\nmembers: {r1: \"10.0.0.1:7400\"}\r\ndata: /var/lib/bastion/prod.1\r\nhttp:   :7410\r\n" +
+		"\ufeffcell: 10.0.0.1:7400\r\nzone: east\r\n"
+	if done != want {
+		t.Errorf("the files are %q", done)
 	}
 }
 
@@ -95,7 +131,7 @@ func TestRestoreLeadsTheProxiesToTheNewCell(t *testing.T) {
 	} {
 		done := typeIn(t, `REPLICAS=r1; each send_program r1 p1; printf 'cell:`+had+`\nzone: east\n' | send_text p1 /etc/bastion/proxy.yaml
 			echo >prod.backup; job Restore; cp machines/p1/etc/bastion/proxy.yaml $DONE`)
-		if done != "cell: "+want+"10.0.0.1:7400,lb:7400\nzone: east\n" {
+		if strings.Replace(done, " # ours", "", 1) != "cell: "+want+"10.0.0.1:7400,lb:7400\nzone: east\n" {
 			t.Errorf("%s has become:\n%s", had, done)
 		}
 	}

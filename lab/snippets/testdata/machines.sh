@@ -35,6 +35,7 @@ systemctl() {
 	case $1 in
 	enable) ln -sf "../$unit.service" "$link" ;;
 	disable) rm -f "$link" ;;
+	show) [[ -f $pid ]] && cat "$pid" || echo 0 ;;
 	esac
 	case ${*:1:$#-1} in
 	start | "enable --now") running "$pid" || start_process "$unit" "$pid" ;;
