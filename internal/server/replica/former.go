@@ -7,10 +7,10 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/address"
@@ -25,68 +25,59 @@ const (
 	oldCellLifetime = 8 * 24 * time.Hour
 	// rareCallPause is used after that, and at an address that has passed to somebody else.
 	rareCallPause = time.Minute
-	// lookUpPause is how long a host name is taken to lead where it did, while a member answers there.
-	lookUpPause = time.Second
+	// longestLookUpPause bounds the back-off while a name leads where it did. The replicas do not keep in step, so one of them looks sooner.
+	longestLookUpPause = 4 * time.Second
 )
 
 // callFormerAddrs returns at once. The calls go on until the replica stops.
 func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
-	pause := func(isTaken bool) time.Duration { return pauseAfterLookUp(isTaken, time.Since(restoredAt)) }
+	pause := func(unchangedFor time.Duration) time.Duration {
+		return pauseAfterLookUp(unchangedFor, time.Since(restoredAt))
+	}
 	for _, addr := range addrs {
 		r.running.Go(func() {
-			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, m *formerMachine) { r.keepCalling(ctx, addr, m, restoredAt) })
+			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, machine string) { r.keepCalling(ctx, addr, machine, restoredAt) })
 		})
 	}
 }
 
-// pauseAfterLookUp is given whether the name leads only to machines where members answer.
-func pauseAfterLookUp(isTaken bool, sinceRestore time.Duration) time.Duration {
-	switch {
-	case sinceRestore > oldCellLifetime:
+// pauseAfterLookUp is given for how long the name has had one answer. A look-up of a name that is gone can be eight queries.
+func pauseAfterLookUp(unchangedFor, sinceRestore time.Duration) time.Duration {
+	if sinceRestore > oldCellLifetime {
 		return rareCallPause
-	case isTaken:
-		return lookUpPause
 	}
-	return pb.Heartbeat // a container's name may appear, or move, only as its replica starts
-}
-
-// A formerMachine is a place to which an old address leads.
-type formerMachine struct {
-	addr    string
-	stop    context.CancelFunc
-	isTaken atomic.Bool // by a member; a stranger could leave unnoticed
+	longest := min(max(unchangedFor, pb.Heartbeat), longestLookUpPause)
+	return longest - rand.N(longest/2)
 }
 
 // atEachMachine runs call for each machine to which an address leads, for as long as it does. It returns when ctx has ended, and they have.
 // A name may pass from a member's machine to an old replica's, or lead to both. A look-up with no answer ends no call.
-func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func(isTaken bool) time.Duration, call func(context.Context, *formerMachine)) {
+func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func(unchangedFor time.Duration) time.Duration, call func(context.Context, string)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	machines := map[string]*formerMachine{}
-	isTaken := false
-	for isLive := true; isLive; isLive = clock.Sleep(ctx, pause(isTaken)) {
+	stops := map[string]context.CancelFunc{} // by machine
+	changedAt := time.Now()
+	for isLive := true; isLive; isLive = clock.Sleep(ctx, pause(time.Since(changedAt))) {
 		found := lookUp(ctx, addr)
-		isTaken = len(found) > 0
 		if len(found) == 0 {
 			continue
 		}
-		for _, left := range without(slices.Collect(maps.Keys(machines)), found) {
-			machines[left].stop()
-			delete(machines, left)
+		for _, left := range without(slices.Collect(maps.Keys(stops)), found) {
+			stops[left]()
+			delete(stops, left)
 		}
-		for _, place := range found {
-			if machines[place] == nil {
+		for _, machine := range found {
+			if stops[machine] == nil {
 				wanted, stop := context.WithCancel(ctx)
-				m := &formerMachine{addr: place, stop: stop}
-				machines[place] = m
-				calls.Go(func() { call(wanted, m) })
+				stops[machine] = stop
+				changedAt = time.Now()
+				calls.Go(func() { call(wanted, machine) })
 			}
-			isTaken = isTaken && machines[place].isTaken.Load()
 		}
 	}
 }
 
-func (r *Replica) keepCalling(ctx context.Context, addr string, machine *formerMachine, restoredAt time.Time) {
+func (r *Replica) keepCalling(ctx context.Context, addr, machine string, restoredAt time.Time) {
 	wasOldCell := false
 	var member string       // who last answered, if it was of this cell
 	var toMember *wire.Conn // our connection to it then: while that lasts, so does its process
@@ -101,14 +92,12 @@ func (r *Replica) keepCalling(ctx context.Context, addr string, machine *formerM
 		if isMemberThere && time.Since(calledAt) < rareCallPause {
 			continue
 		}
-		machine.isTaken.Store(false) // a call to a machine that is off is slow to fail
-		other, err := r.showLineage(addr, machine.addr, own)
+		other, err := r.showLineage(addr, machine, own)
 		member, calledAt = "", time.Now()
 		if other.GetCellId() == own.CellId {
 			member = other.GetReplica()
 		}
 		toMember = r.peers.control.Conn(member)
-		machine.isTaken.Store(member != "")
 		isOldCell := other.GetCellId() != 0 && address.Supersedes(own, other)
 		if isOldCell && !wasOldCell { // one of an earlier release does not halt
 			r.cfg.Logger.Error("the cell that this one was restored from is running: stop it for good", "addr", addr)

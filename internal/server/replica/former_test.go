@@ -45,8 +45,7 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 			return machines
 		}
 		var called sync.Map
-		go atEachMachine(ctx, "old:7400", lookUp, justRestored, func(ctx context.Context, m *formerMachine) {
-			machine := m.addr
+		go atEachMachine(ctx, "old:7400", lookUp, justRestored, func(ctx context.Context, machine string) {
 			if _, isTwice := called.LoadOrStore(machine, true); isTwice {
 				t.Errorf("%s has two callers", machine)
 			}
@@ -70,9 +69,9 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 	})
 }
 
-func justRestored(isTaken bool) time.Duration { return pauseAfterLookUp(isTaken, 0) }
+func justRestored(unchangedFor time.Duration) time.Duration { return pauseAfterLookUp(unchangedFor, 0) }
 
-func TestANameWhereNobodyAnswersIsFollowedWithinAHeartbeat(t *testing.T) {
+func TestANameWhereNobodyAnswersIsStillFollowed(t *testing.T) {
 	for name, before := range map[string][]string{"it appears": nil, "it moves": {"off"}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
@@ -84,11 +83,11 @@ func TestANameWhereNobodyAnswersIsFollowedWithinAHeartbeat(t *testing.T) {
 				}
 				return []string{"on"}
 			}
-			atEachMachine(ctx, "old:7400", lookUp, justRestored, func(_ context.Context, m *formerMachine) {
-				if m.addr != "on" {
+			atEachMachine(ctx, "old:7400", lookUp, justRestored, func(_ context.Context, machine string) {
+				if machine != "on" {
 					return
 				}
-				if late := time.Since(changes); late > pb.Heartbeat {
+				if late := time.Since(changes); late > 4*time.Second {
 					t.Errorf("%s, and is called after %v", name, late)
 				}
 				stop()
@@ -97,18 +96,20 @@ func TestANameWhereNobodyAnswersIsFollowedWithinAHeartbeat(t *testing.T) {
 	}
 }
 
-func TestANameThatLeadsToAMemberIsLookedUpEachSecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
-		defer stop()
-		lookUps := 0
-		lookUp := func(context.Context, string) []string {
-			lookUps++
-			return []string{"member"}
-		}
-		atEachMachine(ctx, "old:7400", lookUp, justRestored, func(_ context.Context, m *formerMachine) { m.isTaken.Store(true) })
-		if lookUps < 10 || lookUps > 11 {
-			t.Errorf("it was looked up %d times", lookUps)
-		}
-	})
+func TestANameThatDoesNotChangeIsSeldomLookedUp(t *testing.T) {
+	for name, answer := range map[string][]string{"it is gone": nil, "it stays": {"machine"}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+			defer stop()
+			lookUps := 0
+			lookUp := func(context.Context, string) []string {
+				lookUps++
+				return answer
+			}
+			atEachMachine(ctx, "old:7400", lookUp, justRestored, func(context.Context, string) {})
+			if lookUps < 3600/4 || lookUps > 3600/2 {
+				t.Errorf("%s, and was looked up %d times in an hour", name, lookUps)
+			}
+		})
+	}
 }
