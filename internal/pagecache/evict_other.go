@@ -4,3 +4,6 @@ package pagecache
 
 // Evict does nothing. Only Linux is known to keep what it could not write as if it had.
 func Evict(uintptr) (gone bool, err error) { return true, nil }
+
+// Bypass does nothing, so reads may come from the cache.
+func Bypass(uintptr) error { return nil }

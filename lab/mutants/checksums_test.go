@@ -71,4 +71,6 @@ var checksumMutants = []mutant{
 		edit("S5-receiver", "st.Restored(), ", "")},
 	{"S5", "the sender of a corrupt snapshot goes on", catcher{"replica", "TestSnapshotThatLacksAFileIsRefusedAndItsSenderRepaired"},
 		edit("S5-sender", "sum, err =", "sum, _ =")},
+	{"S5", "a check reads the page cache", catcher{"storage", "TestChecksReadEveryFilePastThePageCache"},
+		edit("S5-direct", "pagecache.Bypass(file.Fd())", "error(nil)")},
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pagecache"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
@@ -181,8 +182,11 @@ func saveFile(file string, backup io.Reader, progress Progress) (Summary, error)
 	return summary, errors.Join(dir.Sync(), dir.Close())
 }
 
-// readBack checks a file's checksums. Its records were checked as they arrived.
+// readBack checks a synced file's checksums, as the disk has it. Its records were checked as they arrived.
 func readBack(f *os.File, progress Progress) error {
+	if _, err := pagecache.Evict(f.Fd()); err != nil {
+		return err
+	}
 	size := sizeOf(f)
 	_, err := read(progress.count("verifying", io.NewSectionReader(f, 0, size), size), nil)
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pagecache"
 	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -24,6 +25,7 @@ func Verify(file string, progress Progress) (Summary, error) {
 		return Summary{}, err
 	}
 	defer f.Close()
+	_, _ = pagecache.Evict(f.Fd()) // so that it is the disk's copy that is verified; a pipe has no other
 	summary, _, err := load(progress.count("verifying", f, sizeOf(f)))
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file, err)

@@ -91,7 +91,7 @@ func (r *Replica) CheckState() error { return r.checkState() }
 func (r *Replica) CheckStoreSoon() { r.checkStoreSoon() }
 
 // CheckStore makes one such check.
-func (r *Replica) CheckStore() error { return errors.Join(r.checkStore(), r.checkSoleLog()) }
+func (r *Replica) CheckStore() error { return errors.Join(r.checkStore(func() {}), r.checkSoleLog()) }
 
 // FlushUntilStopped keeps making the store durable.
 func (r *Replica) FlushUntilStopped(ctx context.Context) {

@@ -26,6 +26,8 @@ const (
 	// least. It adds up to a quarter, so that the replicas do not all check at once.
 	minCheckRest    = time.Minute
 	checkRestFactor = 100
+	// checkPause follows each read of 256 KiB. At full speed a check would queue ahead of the log's syncs.
+	checkPause = 8 * time.Millisecond
 )
 
 // keepCheckingStore stops the replica if it finds the store damaged, or the log or a label of a sole voter.
@@ -38,8 +40,13 @@ func (r *Replica) keepCheckingStore() {
 			return
 		}
 		began := clock.Now()
+		pause := func() {
+			pausedAt := clock.Now()
+			clock.Sleep(r.ctx, checkPause)
+			began = began.Add(clock.Now().Sub(pausedAt)) // that is no work to rest from
+		}
 		// Any other error has only cut the check short, or has stopped the store, which the next Save reports.
-		if err := r.checkStore(); errors.Is(err, storage.ErrDamaged) {
+		if err := r.checkStore(pause); errors.Is(err, storage.ErrDamaged) {
 			r.stop(fmt.Errorf("a check of the store in %s failed: %w", r.cfg.Dir, err))
 		} else if err := r.checkSoleLog(); errors.Is(err, storage.ErrDamaged) {
 			r.stop(errLogDamaged)
@@ -65,14 +72,17 @@ func (c *canceller) Close() error {
 }
 
 // checkStore reads the store's files, and holds its records to their sum.
-func (r *Replica) checkStore() error {
+func (r *Replica) checkStore(pause func()) error {
 	if err := r.checkState(); err != nil {
 		return err // a replica that has halted keeps its data as it is
+	}
+	if err := r.disk.store.CheckFiles(r.ctx, pause); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	defer r.streams.add(&canceller{cancel})()
-	return r.disk.checkStore(ctx)
+	return r.disk.checkSum(ctx)
 }
 
 // checkSoleStore adds to the cause of a sole voter's stop any damage that its store has. Every goroutine of the replica must have ended.
@@ -88,7 +98,11 @@ func (r *Replica) checkSoleStore(cause error) error {
 
 // checkStoreAtStop also checks a store that a failed call has stopped, since that says nothing of damage elsewhere in it.
 func (d *disk) checkStoreAtStop() error {
-	if err := d.checkStore(context.Background()); errors.Is(err, storage.ErrDamaged) || d.store.Err() == nil {
+	err := d.store.CheckFiles(context.Background(), func() {})
+	if err == nil {
+		err = d.checkSum(context.Background())
+	}
+	if errors.Is(err, storage.ErrDamaged) || d.store.Err() == nil {
 		return err
 	}
 	return d.store.CheckStopped(checkAllRecords)
@@ -112,15 +126,12 @@ func (r *Replica) keepChecking(what string, check func() error) error {
 	}
 }
 
-func (d *disk) checkStore(ctx context.Context) error {
+func (d *disk) checkSum(ctx context.Context) error {
 	view, err := d.store.View()
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	if err := view.CheckFiles(ctx); err != nil {
-		return err
-	}
 	_, err = checkRecords(ctx, view)
 	return err
 }

@@ -33,7 +33,7 @@ func readPrefix(dir folder, path string) (*filePrefix, error) {
 }
 
 func (p *filePrefix) check(dir folder) error {
-	data, err := dir.readOnce(p.name)
+	data, err := dir.direct(noPause).readOnce(p.name)
 	if err == nil && (len(data) < p.length || crc32.Checksum(data[:p.length], castagnoli) != p.sum) {
 		return damaged("%s is not as it was written", p.name)
 	}

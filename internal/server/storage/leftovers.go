@@ -130,15 +130,21 @@ func (h *compactionHold) update(copyFits bool, now time.Time) {
 	}
 }
 
-// unusedFiles returns the names of the tables and blob files that are not among those given, or referred to by them.
-func unusedFiles(names []string, tables []pebble.SSTableInfo) []string {
-	used := map[string]bool{}
+// filesOf returns the names of some tables, and of the blob files that they refer to.
+func filesOf(tables []pebble.SSTableInfo) map[string]bool {
+	names := map[string]bool{}
 	for _, table := range tables {
-		used[tableName(table)] = true
+		names[tableName(table)] = true
 		for _, id := range table.GetBlobReferenceFiles() {
-			used[blobName(uint64(id))] = true
+			names[blobName(uint64(id))] = true
 		}
 	}
+	return names
+}
+
+// unusedFiles returns the names of the tables and blob files that are not among those given, or referred to by them.
+func unusedFiles(names []string, tables []pebble.SSTableInfo) []string {
+	used := filesOf(tables)
 	return slices.DeleteFunc(names, func(name string) bool {
 		return used[name] || !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix)
 	})

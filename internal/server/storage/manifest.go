@@ -70,7 +70,7 @@ func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) 
 	for i, table := range tables {
 		cores <- struct{}{}
 		checks.Go(func() {
-			errs[i] = checkTable(dir, table, o)
+			errs[i] = checkTable(dir, tableName(table), o)
 			<-cores
 		})
 	}
@@ -82,8 +82,8 @@ func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) 
 }
 
 // checkTable reads every block. Loading does not, for a scan has no use for a filter.
-func checkTable(dir folder, table pebble.SSTableInfo, o *pebble.Options) error {
-	readable, err := openReadable(dir.fs, dir.join(tableName(table)))
+func checkTable(dir folder, name string, o *pebble.Options) error {
+	readable, err := openReadable(dir.fs, dir.join(name))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -37,7 +38,8 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 	if err != nil {
 		return err
 	}
-	if err := staged.db.checkView(check); err != nil {
+	checkFiles := func() error { return staged.db.checkFiles(context.Background(), noPause) }
+	if err := inOrder(checkFiles, func() error { return staged.db.checkView(check) }); err != nil {
 		staged.Discard()
 		return err
 	}

@@ -3,23 +3,34 @@ package storage
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
 // CheckFiles reads the Store's files from the disk, and like a Scan stops the Store if it finds damage.
-// It leaves the cache alone, for that may have the last right copy of a block.
-func (v *View) CheckFiles(ctx context.Context) error {
-	err := inOrder(func() error { return v.db.catalog.check(v.db.dir) }, func() error { return v.db.checkTables(ctx) })
+// It leaves the caches alone, for they may have the last right copy of a block. Unlike a View it keeps no old files.
+// It calls pause between reads, by which the caller may leave the disk to the Log.
+func (s *Store) CheckFiles(ctx context.Context, pause func()) error {
+	db, err := s.beginGet()
+	if err != nil {
+		return err
+	}
+	defer db.gets.Done()
+	err = db.checkFiles(ctx, pause)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) {
-		return v.db.fail(err)
+		return db.fail(err)
 	}
 	return err // such as a want of descriptors, which is no reason to stop
+}
+
+func (db *database) checkFiles(ctx context.Context, pause func()) error {
+	return inOrder(func() error { return db.catalog.check(db.dir) }, func() error { return db.checkTables(ctx, pause) })
 }
 
 // CheckStopped checks a Store that a failure has stopped, and that so gives no View. It reads the
@@ -40,40 +51,36 @@ func (s *Store) CheckStopped(check func(*View) error) error {
 		if view.Index < s.Durable() {
 			return damaged("its records have gone back to entry %d", view.Index)
 		}
-		return inOrder(func() error { return db.checkTables(context.Background()) }, func() error { return check(view) })
+		return inOrder(func() error { return db.checkTables(context.Background(), noPause) }, func() error { return check(view) })
 	})
 }
 
-func (db *database) checkTables(ctx context.Context) error {
-	levels, _ := db.pebble.SSTables() // with no options it cannot fail
-	soundBlobs := map[uint64]bool{}
-	for _, table := range slices.Concat(levels...) {
+func (db *database) checkTables(ctx context.Context, pause func()) error {
+	dir := db.dir.direct(pause)
+	for _, name := range db.usedFiles() {
 		if err := inOrder(ctx.Err, db.err); err != nil {
 			return err
 		}
-		// A table that is newer than the View may have been compacted away meanwhile.
-		if err := db.checkFilesOf(table, soundBlobs); err != nil && db.hasTable(table) {
+		var err error
+		if strings.HasSuffix(name, blobSuffix) {
+			err = checkBlob(dir, name)
+		} else {
+			err = checkTable(dir, name, db.options)
+		}
+		if err != nil && slices.Contains(db.usedFiles(), name) { // or else it has been compacted away meanwhile
 			return classifyError(err)
 		}
 	}
 	return nil
 }
 
-func (db *database) checkFilesOf(table pebble.SSTableInfo, soundBlobs map[uint64]bool) error {
-	for _, id := range table.GetBlobReferenceFiles() {
-		if soundBlobs[uint64(id)] {
-			continue
-		}
-		if err := checkBlob(db.dir, uint64(id)); err != nil {
-			return err
-		}
-		soundBlobs[uint64(id)] = true
-	}
-	return checkTable(db.dir, table, db.options)
+func (db *database) usedFiles() []string {
+	levels, _ := db.pebble.SSTables() // with no options it cannot fail
+	return slices.Sorted(maps.Keys(filesOf(slices.Concat(levels...))))
 }
 
-func checkBlob(dir folder, id uint64) error {
-	readable, err := openReadable(dir.fs, dir.join(blobName(id)))
+func checkBlob(dir folder, name string) error {
+	readable, err := openReadable(dir.fs, dir.join(name))
 	if err != nil {
 		return err
 	}
@@ -100,9 +107,4 @@ func checkBlob(dir folder, id uint64) error {
 		values.Release()
 	}
 	return nil
-}
-
-func (db *database) hasTable(table pebble.SSTableInfo) bool {
-	levels, _ := db.pebble.SSTables() // with no options it cannot fail
-	return slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return tableName(t) == tableName(table) })
 }

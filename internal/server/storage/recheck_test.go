@@ -18,8 +18,7 @@ func TestCheckFindsRotInEachKindOfFileAndKeepsWhatIsCached(t *testing.T) {
 		s := openTestStore(fs)
 		check(errors.Join(s.Save(nil, 1, []Record{{Key: []byte("k"), Value: value}}), s.Sync()))
 		must(s.Get("k"))
-		view := must(s.View())
-		check(view.CheckFiles(t.Context()))
+		check(s.CheckFiles(t.Context(), noPause))
 		for _, path := range filesIn(fs, storeName(firstStore)) {
 			if strings.Contains(path, kind) {
 				f := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
@@ -27,13 +26,12 @@ func TestCheckFindsRotInEachKindOfFileAndKeepsWhatIsCached(t *testing.T) {
 				check(f.Close())
 			}
 		}
-		if err := view.CheckFiles(t.Context()); !errors.Is(err, ErrDamaged) {
+		if err := s.CheckFiles(t.Context(), noPause); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with rot in %s the check gave %v", kind, err)
 		}
 		if got, err := valueAt(must(s.current().stopForRebuild()), "k"); !bytes.Equal(got, value) {
 			t.Errorf("with rot in %s the check lost a cached value: %v", kind, err)
 		}
-		check(view.Close())
 		_ = s.Close() // it has stopped
 	}
 }
@@ -51,11 +49,9 @@ func TestCheckFindsDamageToWhatPebbleReadsOnlyAtAStart(t *testing.T) {
 					writeFile(fs, path, data[:len(data)-1])
 				}
 			}
-			view := must(s.View())
-			if err := view.CheckFiles(t.Context()); !errors.Is(err, ErrDamaged) {
+			if err := s.CheckFiles(t.Context(), noPause); !errors.Is(err, ErrDamaged) {
 				t.Errorf("with damage to %s (missing: %v) the check gave %v", kind, isMissing, err)
 			}
-			check(view.Close())
 			_ = s.Close() // it has stopped
 		}
 	}

@@ -10,10 +10,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tallowmere/bastion/internal/pagecache"
 )
 
 // A logExtent is what a Log has made durable: the segments from first to last, and so many bytes of the last.
@@ -38,7 +35,7 @@ func (l *Log) noteExtent() {
 // Check reads the Log's files from the disk, and fails with ErrDamaged if they lack anything that was synced.
 // It may be called beside any other method, and after Close.
 func (l *Log) Check(ctx context.Context) error {
-	r, extent := recovery{dir: l.recycler.dir, secret: l.secret}, l.durableExtent()
+	r, extent := recovery{dir: l.recycler.dir.direct(noPause), secret: l.secret}, l.durableExtent()
 	if err := r.list(); err != nil {
 		return err
 	}
@@ -53,25 +50,12 @@ func (l *Log) Check(ctx context.Context) error {
 
 // checkSegment asks of a spare only that it can be read, as a start does.
 func (r *recovery) checkSegment(id segmentID, extent logExtent) error {
-	r.dir.uncache(id.name())
 	s := r.parse(id)
 	isShort := id < extent.last || id == extent.last && s.end < extent.synced
 	if s.err == nil && !s.ended && isShort {
 		return damaged("%s is corrupt at offset %d", r.dir.join(id.name()), s.end)
 	}
 	return s.err
-}
-
-// uncache asks the kernel to take the next read of a file from the disk. That read reports any failure.
-func (f folder) uncache(name string) {
-	file, err := f.fs.Open(f.join(name))
-	if err != nil {
-		return
-	}
-	if file.Fd() != vfs.InvalidFd {
-		_, _ = pagecache.Evict(file.Fd())
-	}
-	_ = file.Close() // only read
 }
 
 // Rewrite replaces all the files of a Log that has been closed. The new Log has the same hard state, meta and last
@@ -126,8 +110,7 @@ func (d *Dir) checkLabel(name string) error {
 	if _, err := d.root.fs.Stat(d.root.join(name)); isOptional && errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	d.root.uncache(name)
-	return d.root.readLabel(name, new(any))
+	return d.root.direct(noPause).readLabel(name, new(any))
 }
 
 // RewriteLabels writes those again that are damaged, but for the one that MarkWitness writes. Nothing else may use the Store meanwhile.
