@@ -39,6 +39,9 @@ var (
 	// ErrOverloaded means that the cell is too far behind to make a change by the
 	// context's deadline, and has not made it. Without a deadline a change waits its turn.
 	ErrOverloaded error = session.ErrOverloaded
+	// ErrDamaged means that a file is there, but that the only disk of a cell of one cannot read its
+	// contents. The cell keeps trying. The file's Stat can be read, and it can be written again or deleted.
+	ErrDamaged = kind(pb.Code_DAMAGED, "the contents cannot be read")
 	// ErrUnknownOutcome means that a change was sent, and the context or the
 	// session ended before its answer came. It may have taken effect, or may
 	// yet, but not twice.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/server/replica"
@@ -59,32 +60,41 @@ this on every replica, and restore the backup with the highest term, and of thos
 				return errors.New("a backup is not text; name a file, or redirect standard output")
 			case limited && (!fromDisk || upTo == 0):
 				return errors.New("--up-to needs --data, and an index above 0")
-			case skipsDamage && (!fromDisk || limited):
-				return errors.New("--without-damaged-files needs --data, and cannot go with --up-to")
+			case skipsDamage && limited:
+				return errors.New("--without-damaged-files cannot go with --up-to")
 			case fromDisk:
 				return g.backUpDirectory(dir, upTo, skipsDamage, args[0])
 			}
-			return g.backUpCell(args[0])
+			return g.backUpCell(skipsDamage, args[0])
 		},
 	}
 	cmd.Flags().StringVar(&dir, "data", "", "read this stopped replica's data `directory`, and not the cell")
 	cmd.Flags().Uint64Var(&upTo, "up-to", 0, "with --data, apply no log entry after this `index`")
-	// This saves the other files of a store that has lost some contents. It is off because another replica's copy may be
-	// whole. Use it when none is. See journal/bugs/lost-contents-cost-a-cell-of-one-its-other-files.md.
-	cmd.Flags().BoolVar(&skipsDamage, "without-damaged-files", false, "with --data, leave out the files whose contents are damaged, and name them")
+	// This saves the other files of a store that has lost some contents. It is off because another replica's copy, or an older
+	// backup, may be whole. Use it when none is. See journal/bugs/lost-contents-cost-a-cell-of-one-its-other-files.md.
+	cmd.Flags().BoolVar(&skipsDamage, "without-damaged-files", false, "leave out the files whose contents are damaged, and name them")
 	return cmd
 }
 
-func (g *globals) backUpCell(file string) error {
+func (g *globals) backUpCell(skipsDamage bool, file string) error {
 	return g.conn.operate(func(start context.Context, cell admin.Cell) error {
 		summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) {
 			cell.Progress = p
+			if skipsDamage {
+				return cell.BackupSoundFiles(untilStopped(), start, file)
+			}
 			return cell.Backup(untilStopped(), start, file)
 		})
-		if err != nil {
+		if errors.Is(err, bastion.ErrDamaged) {
+			return fmt.Errorf("%w; --without-damaged-files saves the other files", err)
+		} else if err != nil {
 			return err
 		}
-		return g.out.printBeside(file, summary, describeBackup(file, summary))
+		text := describeBackup(file, summary)
+		for _, line := range describeLeftOut(summary) {
+			text += line + "\n"
+		}
+		return g.out.printBeside(file, summary, text)
 	})
 }
 
@@ -97,12 +107,23 @@ func (g *globals) backUpDirectory(dir string, upTo uint64, skipsDamage bool, fil
 	})
 	if bad, ok := errors.AsType[*admin.EntryError](err); ok {
 		return fmt.Errorf("%w; to save what came before the fault, add --up-to %d", err, bad.UpTo)
-	} else if errors.Is(err, storage.ErrDamaged) && !skipsDamage {
+	} else if (errors.Is(err, storage.ErrDamaged) || errors.Is(err, bastion.ErrDamaged)) && !skipsDamage {
 		return fmt.Errorf("%w; if no copy is whole, --without-damaged-files may save the other files", err)
 	} else if err != nil {
 		return err
 	}
 	return g.out.printBeside(file, s, describeBackup(file, s.Summary)+describeSalvage(s, upTo))
+}
+
+func describeLeftOut(s admin.Summary) (lines []string) {
+	for _, f := range s.LeftOut {
+		effect := "The backup does not have it"
+		if f.IsEmptied {
+			effect = "The backup keeps it and its ACL, with no data"
+		}
+		lines = append(lines, fmt.Sprintf("LEFT OUT: %q has lost its contents. %s.", f.Path, effect))
+	}
+	return lines
 }
 
 // describeSalvage says how far a backup from one replica goes, and what it may lack.
@@ -112,13 +133,7 @@ func describeSalvage(s admin.Salvaged, upTo uint64) string {
 		lines = append(lines, fmt.Sprintf("The cell's id is %s. Compare it only with backups that have the same id.", s.CellID))
 	}
 	lines = append(lines, s.Warnings...)
-	for _, f := range s.LeftOut {
-		effect := "The backup does not have it"
-		if f.IsEmptied {
-			effect = "The backup keeps it and its ACL, with no data"
-		}
-		lines = append(lines, fmt.Sprintf("LEFT OUT: %q has lost its contents. %s.", f.Path, effect))
-	}
+	lines = append(lines, describeLeftOut(s.Summary)...)
 	if s.LogIndex > s.Index {
 		why := "do not certainly follow from it, since part of the log is lost"
 		if s.Index == upTo {

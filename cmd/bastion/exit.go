@@ -39,6 +39,7 @@ var exitKinds = []struct {
 	{exitLockLost, []error{guard.ErrLost}},
 	{exitUnreachable, []error{
 		bastion.ErrUnknownOutcome, bastion.ErrUnavailable, bastion.ErrOverloaded, bastion.ErrJeopardy, bastion.ErrExpired, bastion.ErrClosed,
+		bastion.ErrDamaged,
 	}},
 	{exitForbidden, []error{bastion.ErrPermission, bastion.ErrLimit}},
 	{exitNo, []error{

@@ -44,6 +44,7 @@ const (
 	Code_UNKNOWN_OUTCOME Code = 15
 	Code_EXPIRED         Code = 16
 	Code_MISSED          Code = 21 // a feed cannot go on from that revision; read the subtree again
+	Code_DAMAGED         Code = 30 // the file is there, but the only disk of a cell of one cannot read its contents; that may pass
 	// These arise in the client, and never travel.
 	Code_UNAVAILABLE Code = 17
 	Code_JEOPARDY    Code = 18
@@ -72,6 +73,7 @@ var (
 		15: "UNKNOWN_OUTCOME",
 		16: "EXPIRED",
 		21: "MISSED",
+		30: "DAMAGED",
 		17: "UNAVAILABLE",
 		18: "JEOPARDY",
 		19: "CLOSED",
@@ -96,6 +98,7 @@ var (
 		"UNKNOWN_OUTCOME": 15,
 		"EXPIRED":         16,
 		"MISSED":          21,
+		"DAMAGED":         30,
 		"UNAVAILABLE":     17,
 		"JEOPARDY":        18,
 		"CLOSED":          19,
@@ -3913,7 +3916,7 @@ const file_request_proto_rawDesc = "" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
-	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion*\xb5\x02\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion*\xc2\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\n" +
@@ -3938,7 +3941,8 @@ const file_request_proto_rawDesc = "" +
 	"\x0fUNKNOWN_OUTCOME\x10\x0f\x12\v\n" +
 	"\aEXPIRED\x10\x10\x12\n" +
 	"\n" +
-	"\x06MISSED\x10\x15\x12\x0f\n" +
+	"\x06MISSED\x10\x15\x12\v\n" +
+	"\aDAMAGED\x10\x1e\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x11\x12\f\n" +
 	"\bJEOPARDY\x10\x12\x12\n" +
 	"\n" +

@@ -29,6 +29,7 @@ type ZKCode int32
 const (
 	ZKCode_ZK_OK                         ZKCode = 0 // in a multi that failed, each write before the one at fault
 	ZKCode_ZK_RUNTIME_INCONSISTENCY      ZKCode = 2 // and each write after it
+	ZKCode_ZK_DATA_INCONSISTENCY         ZKCode = 3 // DAMAGED
 	ZKCode_ZK_MARSHALLING_ERROR          ZKCode = 5
 	ZKCode_ZK_UNIMPLEMENTED              ZKCode = 6
 	ZKCode_ZK_BAD_ARGUMENTS              ZKCode = 8
@@ -47,6 +48,7 @@ var (
 	ZKCode_name = map[int32]string{
 		0:   "ZK_OK",
 		2:   "ZK_RUNTIME_INCONSISTENCY",
+		3:   "ZK_DATA_INCONSISTENCY",
 		5:   "ZK_MARSHALLING_ERROR",
 		6:   "ZK_UNIMPLEMENTED",
 		8:   "ZK_BAD_ARGUMENTS",
@@ -62,6 +64,7 @@ var (
 	ZKCode_value = map[string]int32{
 		"ZK_OK":                         0,
 		"ZK_RUNTIME_INCONSISTENCY":      2,
+		"ZK_DATA_INCONSISTENCY":         3,
 		"ZK_MARSHALLING_ERROR":          5,
 		"ZK_UNIMPLEMENTED":              6,
 		"ZK_BAD_ARGUMENTS":              8,
@@ -1794,10 +1797,11 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\aawaited\x18\v \x01(\rR\aawaited\x12\x16\n" +
 	"\x06origin\x18\f \x01(\rR\x06origin\x12\x1b\n" +
 	"\tidle_from\x18\r \x01(\x04R\bidleFrom\x12\x16\n" +
-	"\x06copied\x18\x0e \x01(\x05R\x06copied*\x9f\x02\n" +
+	"\x06copied\x18\x0e \x01(\x05R\x06copied*\xba\x02\n" +
 	"\x06ZKCode\x12\t\n" +
 	"\x05ZK_OK\x10\x00\x12\x1c\n" +
-	"\x18ZK_RUNTIME_INCONSISTENCY\x10\x02\x12\x18\n" +
+	"\x18ZK_RUNTIME_INCONSISTENCY\x10\x02\x12\x19\n" +
+	"\x15ZK_DATA_INCONSISTENCY\x10\x03\x12\x18\n" +
 	"\x14ZK_MARSHALLING_ERROR\x10\x05\x12\x14\n" +
 	"\x10ZK_UNIMPLEMENTED\x10\x06\x12\x14\n" +
 	"\x10ZK_BAD_ARGUMENTS\x10\b\x12\x0e\n" +

@@ -53,7 +53,8 @@ func (v View[T]) follow(ctx context.Context, c *bastion.Client, emit func(T, err
 	for {
 		_, _, leaseChanged := c.Lease()
 		err := v.watchAndRead(ctx, c, emit)
-		mayPass := errors.Is(err, bastion.ErrJeopardy) || errors.Is(err, bastion.ErrPermission) || errors.Is(err, bastion.ErrLimit)
+		mayPass := errors.Is(err, bastion.ErrJeopardy) || errors.Is(err, bastion.ErrPermission) || errors.Is(err, bastion.ErrLimit) ||
+			errors.Is(err, bastion.ErrDamaged)
 		if !mayPass {
 			return err
 		}

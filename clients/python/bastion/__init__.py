@@ -19,6 +19,7 @@ from .errors import (
     Busy,
     Closed,
     Conflict,
+    Damaged,
     Error,
     Exists,
     Expired,
@@ -50,7 +51,7 @@ __all__ = [
     "connect", "coord", "election", "follow", "op", "MAX_FILE_SIZE", "Client", "Guard", "Lock", "Placement", "State", "Watcher",
     "ACL", "Claimant", "Entry", "Event", "File", "Lease", "Listing", "LockInfo", "Results", "Sequencer", "Stat", "Stats",
     "Change", "ChangeKind", "Commit", "Feed", "Mirror", "Missed", "Tree",
-    "Busy", "Closed", "Conflict", "Error", "Exists", "Expired", "Forked", "Gone", "Invalid", "IsDir", "Jeopardy",
+    "Busy", "Closed", "Conflict", "Damaged", "Error", "Exists", "Expired", "Forked", "Gone", "Invalid", "IsDir", "Jeopardy",
     "LimitExceeded", "NotDir", "NotEmpty", "NotFound", "Overloaded", "PermissionDenied", "Released", "Stale",
     "TooLarge", "Unavailable", "UnknownOutcome",
 ]  # fmt: skip

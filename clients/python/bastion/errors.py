@@ -48,6 +48,10 @@ class Missed(Error):
     """A feed cannot give the next change: it is too far behind, or the caller's rights have changed. Read the subtree again."""
 
 
+class Damaged(Error):
+    """The file is there, but the only disk of a cell of one cannot read its contents. The cell keeps trying."""
+
+
 class PermissionDenied(Error):
     """An ACL forbids the call, or one end does not trust the other's certificate."""
 

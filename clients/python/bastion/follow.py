@@ -45,12 +45,12 @@ def _reads(client: Client, path: str, name: str, read: Callable[[str], T]) -> It
     def state() -> T | errors.Error:
         try:
             return read(path)
-        except (errors.NotFound, errors.IsDir, errors.NotDir, errors.Conflict, errors.Jeopardy, errors.PermissionDenied) as e:
+        except (errors.NotFound, errors.IsDir, errors.NotDir, errors.Conflict, errors.Jeopardy, errors.PermissionDenied, errors.Damaged) as e:
             return e
 
     check_path(path)
     while True:
-        with contextlib.suppress(errors.LimitExceeded, errors.PermissionDenied), Watcher(client._driver, path, name) as watcher:
+        with contextlib.suppress(errors.LimitExceeded, errors.PermissionDenied, errors.Damaged), Watcher(client._driver, path, name) as watcher:
             watcher._begin()  # client.watch would wait in silence for an outage to end
             while True:
                 before = lease()

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // fetchCost makes principals take turns, whatever the sizes of their files.
@@ -26,6 +27,10 @@ type fetchQueue struct {
 }
 
 func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
+	if rd.state.Contents.IsUnread(r.Name) { // mutant:S6-awaitContents
+		r.Caller.Fail(pb.Errorf(pb.Code_DAMAGED, "the cell's only disk cannot read the contents of %s; it keeps trying, until the file is written again or deleted", r.Name))
+		return
+	}
 	f, pool := rd.fetches, rd.admission.pools.fetches
 	f.mu.Lock()
 	defer f.mu.Unlock()

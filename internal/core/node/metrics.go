@@ -21,6 +21,7 @@ type Metrics struct {
 	SessionPools state.Footprint // zero unless it is master
 
 	Disagreements uint64 // audits in which it received a hash other than its own
+	UnreadFiles   int    // see state/unread.go
 	AwaitsVouch   bool   // see consensus.Status
 
 	Succession consensus.Succession
@@ -33,6 +34,7 @@ func (n *Node) Metrics(now clock.Instant) Metrics {
 	n.stopShards()
 	v := Metrics{Term: status.Term, ElectionsWon: n.electionsWon, Size: n.state.Size(), Stats: n.masterStats, Disagreements: n.audits.disagreements}
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
+	v.UnreadFiles = n.state.Contents.CountUnread()
 	v.Succession, v.RoundTrips = status.Succession, n.consensus.RoundTrips(now)
 	v.Cap = n.state.FileCap(n.spaces.ofCell(n.consensus, n.state).Cap)
 	if n.master != nil {

@@ -8,9 +8,10 @@ import (
 )
 
 // Export visits every record that a store of this state would hold, in no certain order. A key may come again, and then the later counts.
-// It is for when the store is damaged. Only contents that have left memory are asked of stored, which need not be trusted:
-// CheckRecords checks them. Afterwards the state can only be exported again, since its interest log no longer continues the old store's.
-func (s *State) Export(stored func(key string) ([]byte, error), visit func(Record) error) error {
+// It is for when the store is damaged. Only contents that have left memory are asked of stored, which need not be trusted.
+// Those that it does not give are left unread, and the result says whether any of them was not unread already.
+// Afterwards the state can only be exported again, since its interest log no longer continues the old store's.
+func (s *State) Export(stored func(key string) []byte, visit func(Record) error) (hasNewUnread bool, _ error) {
 	s.TakeChanges() // and drop them: they continue the old store, and their pages of interests would be stale in the new
 	e := &exporter{State: s, visit: visit}
 	s.changes.mark(cellKey)
@@ -26,7 +27,7 @@ func (s *State) Export(stored func(key string) ([]byte, error), visit func(Recor
 		}
 		return e.err == nil
 	})
-	return cmp.Or(e.err, s.Damage())
+	return e.hasNewUnread, cmp.Or(e.err, s.Damage())
 }
 
 // An exporter marks every record as changed, and takes the changes a few at a time, so that it needs little memory.
@@ -35,6 +36,8 @@ type exporter struct {
 	visit  func(Record) error
 	marked int   // since the last flush
 	err    error // the first that visit returned; it is not called again
+
+	hasNewUnread bool
 }
 
 // exportStep is about how many records, or interests, are taken at once.
@@ -115,12 +118,15 @@ func (e *exporter) markQuotas() {
 	}
 }
 
-func (e *exporter) visitContents(path string, n *node, stored func(key string) ([]byte, error)) (err error) {
+func (e *exporter) visitContents(path string, n *node, stored func(key string) []byte) error {
 	r := Record{Key: []byte(contentsKey(path)), Value: n.sharedContents()}
-	if n.spilled() {
-		if r.Value, err = stored(contentsKey(path)); err != nil {
-			return err
-		}
+	if !n.spilled() {
+		return e.visit(r)
+	}
+	r.Value = stored(contentsKey(path))
+	if IDOfContents(r.Value) != n.contentsID() { // mutant:S6-export
+		r.Value = nil
+		e.hasNewUnread = e.hasNewUnread || !e.Contents.IsUnread(path)
 	}
 	return e.visit(r)
 }

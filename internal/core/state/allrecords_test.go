@@ -22,10 +22,10 @@ func TestExportNeedsNothingButContentsOfTheOldStore(t *testing.T) {
 			p.reload(t) // so the last export can also be added to
 			p.applyRandom(p.rand.IntN(20))
 			old := p.disk
-			_ = p.Export(nil, func(Record) error { return errors.New("the disk is full") })
+			_, _ = p.Export(nil, func(Record) error { return errors.New("the disk is full") })
 			p.disk = map[string][]byte{}
-			err := p.Export(
-				func(key string) ([]byte, error) { return old[key], nil },
+			_, err := p.Export(
+				func(key string) []byte { return old[key] },
 				func(r Record) error { p.disk[string(r.Key)] = r.Value; return nil },
 			)
 			loaded := p.reload(t)
@@ -62,8 +62,8 @@ func (p *randomDriver) anyBatch() *pb.Batch {
 
 func (p *randomDriver) export(t *testing.T) map[string][]byte {
 	records := map[string][]byte{}
-	err := p.Export(
-		func(key string) ([]byte, error) { return p.disk[key], nil },
+	_, err := p.Export(
+		func(key string) []byte { return p.disk[key] },
 		func(r Record) error { records[string(r.Key)] = r.Value; return nil },
 	)
 	if err != nil {

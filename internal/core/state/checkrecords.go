@@ -19,17 +19,23 @@ import (
 // interestPasses is how often the interest log is read. Each pass holds the interests of only its share of the sessions.
 const interestPasses = 16
 
-var errPastInterests = errors.New("the scan has passed the interest log")
+var (
+	errPastInterests = errors.New("the scan has passed the interest log")
+	errPastUnread    = errors.New("the scan has passed the unread files")
+)
 
 // A Scan visits saved records in key order, and stops at the first error, which it returns. Each call visits the same.
 type Scan func(visit func(key, value []byte) error) error
 
 // CheckRecords returns the Sum of the state that some records hold, and fails as a load of them would.
 func CheckRecords(scan Scan) (sum uint64, err error) {
-	c := recordChecker{rest: New(), accounts: newAccountTable(nil, nil), locksInNodes: map[uint64]uint64{}}
+	c := recordChecker{rest: New(), accounts: newAccountTable(nil, nil), locksInNodes: map[uint64]uint64{}, unread: map[string]bool{}}
 	err = scan(func(key, value []byte) error { return inRecord(asString(key), c.add(asString(key), value)) })
 	for pass := uint64(0); pass < interestPasses && c.hasPages && err == nil; pass++ {
 		err = c.addInterests(scan, pass)
+	}
+	if err == nil && len(c.unread) > 0 {
+		err = c.addUnread(scan)
 	}
 	if err != nil {
 		return 0, err
@@ -46,6 +52,8 @@ type recordChecker struct {
 
 	lockPath     string            // of the last lock, which its claims follow
 	locksInNodes map[uint64]uint64 // their generations, by a hash of the path
+
+	unread map[string]bool // the keys of the nodes whose contents are
 
 	hasNodes, hasPages bool
 }
@@ -66,11 +74,34 @@ func (c *recordChecker) add(key string, value []byte) error {
 		return c.addClaimRecord(rest, value)
 	case kind == kindLock:
 		return c.addLock(rest, value)
+	case kind == kindContents && len(value) == 0:
+		c.unread[nodeKey(rest)] = true
+		return nil
 	case kind == kindContents:
 		c.rest.Contents.hashBalance -= contentsHash(rest, xxhash.Sum64(value))
 		return nil
 	}
 	return c.rest.restore(strings.Clone(key), value)
+}
+
+// addUnread is balanceUnread. It reads the nodes again for their checksums.
+func (c *recordChecker) addUnread(scan Scan) error {
+	err := scan(func(key, value []byte) error {
+		if !c.unread[string(key)] {
+			return nil
+		}
+		var r pb.NodeRecord
+		err := decode(&r, value)
+		c.rest.Contents.hashBalance -= contentsHash(string(key[1:]), r.Checksum)
+		if delete(c.unread, string(key)); err == nil && len(c.unread) == 0 {
+			return errPastUnread
+		}
+		return err
+	})
+	if errors.Is(err, errPastUnread) {
+		return nil
+	}
+	return cmp.Or(err, ErrBadContents)
 }
 
 func (c *recordChecker) checkSession(token uint64) error {

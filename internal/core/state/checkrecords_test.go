@@ -51,7 +51,7 @@ func TestRebuildNeedsLittleMemory(t *testing.T) {
 	c.save()
 	size := c.Size().Footprint.Memory + c.Size().SessionMemory
 	exported := map[string][]byte{}
-	if err := c.Export(nil, func(r Record) error { exported[string(r.Key)] = r.Value; return nil }); err != nil {
+	if _, err := c.Export(nil, func(r Record) error { exported[string(r.Key)] = r.Value; return nil }); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := load(exported); err != nil {
@@ -64,7 +64,7 @@ func TestRebuildNeedsLittleMemory(t *testing.T) {
 			t.Fatalf("the %s of a state of %d bytes takes %d more", step, size, heap()-before)
 		}
 	}
-	_ = c.Export(nil, func(Record) error { sample("export"); return nil })
+	_, _ = c.Export(nil, func(Record) error { sample("export"); return nil })
 	sum, err := CheckRecords(func(visit func(key, value []byte) error) error {
 		return scan(func(key, value []byte) error { sample("check"); return visit(key, value) })
 	})

@@ -62,6 +62,9 @@ type ContentStore struct {
 	takenRevision uint64 // the state's, at the last TakeChanges
 	savedRevision uint64 // the store's; never above takenRevision
 
+	unread      map[string]bool // by path; see unread.go
+	unreadOrder []string        // those, in order, among others that were
+
 	scrubCursor string // the path at which the scrub goes on
 	// hashBalance is the sum of the hashes that the restored nodes expect,
 	// less those of the restored contents. It ends at zero if they match.
@@ -91,6 +94,9 @@ func (n *node) spilled() bool    { return n.isExternal() && n.contents == "" }
 func (cs *ContentStore) markEdit(e edit) {
 	path, old, n := e.path, e.old, e.next // mutant:S1-markEdit
 	keepsContents := old != nil && n != nil && old.generation == n.generation
+	if !keepsContents { // mutant:S6-markEdit
+		delete(cs.unread, path)
+	}
 	cs.changes.markNode(cs.tree, changedNode{path: path, node: n, withContents: !keepsContents && (old.isExternal() || n.isExternal())})
 }
 

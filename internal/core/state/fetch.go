@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
@@ -62,7 +60,7 @@ func (cs *ContentStore) IsSpilled(path string) bool { return cs.tree.get(path).s
 func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {
 	cs.scrubCursor = cs.tree.walk(cs.scrubCursor, func(path string, n *node) bool {
 		bytes -= scrubOverhead
-		if n.isExternal() && n.generation <= cs.savedRevision {
+		if n.isExternal() && n.generation <= cs.savedRevision && !cs.unread[path] {
 			fetches, bytes = append(fetches, &Fetch{Path: path, generation: n.generation}), bytes-n.size()
 		}
 		return bytes > 0
@@ -80,7 +78,7 @@ func (cs *ContentStore) fetchedNode(f *Fetch) *node {
 
 // Verify fails with ErrBadContents if what a Fetch found shows that the store is damaged.
 func (cs *ContentStore) Verify(f *Fetch) error {
-	if n := cs.fetchedNode(f); n != nil && (len(f.Found) != n.size() || xxhash.Sum64(f.Found) != n.checksum) { // mutant:S1-Verify
+	if n := cs.fetchedNode(f); n != nil && IDOfContents(f.Found) != n.contentsID() { // mutant:S1-Verify
 		return fmt.Errorf("%w, for %s at generation %d", ErrBadContents, f.Path, n.generation)
 	}
 	return nil

@@ -1,6 +1,6 @@
 package state
 
-// These let a salvage do without the contents that a store has lost. No running replica uses them.
+// These let a salvage, a backup or a sole voter's start do without the contents that a store has lost. No running replica uses them.
 
 import (
 	"slices"
@@ -29,6 +29,11 @@ func (cs *ContentStore) Spilled() (paths []string) {
 	})
 	slices.Sort(paths)
 	return paths
+}
+
+// FindUnread follows RestoredWithoutContents, and asks whether each of the Spilled files has an empty record.
+func (cs *ContentStore) FindUnread(isEmpty func(key string) bool) {
+	cs.addUnread(slices.DeleteFunc(cs.Spilled(), func(path string) bool { return !isEmpty(contentsKey(path)) }))
 }
 
 // LeaveOut deletes a file, outside the log. One that must stay is given no data, at its next version.

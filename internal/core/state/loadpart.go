@@ -20,10 +20,11 @@ type LoadPart struct {
 	accounts    AccountTable
 	locks       LockTable // only its count and sum of those that are in the nodes
 	children    runBuilder
-	bytes       int    // as in a tree
-	sum         uint64 // likewise
-	hashBalance uint64 // as in a ContentStore
-	hasReapable bool   // see reapIndex
+	bytes       int      // as in a tree
+	sum         uint64   // likewise
+	hashBalance uint64   // as in a ContentStore
+	unread      []string // likewise
+	hasReapable bool     // see reapIndex
 
 	zkReaders map[string]uint64 // the readers of ZooKeeper's nodes, each with its highest ACL generation
 
@@ -71,6 +72,9 @@ func (p *LoadPart) add(key, value []byte) error {
 	switch kind, rest := key[0], asString(key[1:]); {
 	case kind == kindNode && name.CheckLong(rest) == nil:
 		return p.addNode(rest, value)
+	case kind == kindContents && len(value) == 0:
+		p.unread = append(p.unread, strings.Clone(rest))
+		return nil
 	case kind == kindContents:
 		p.hashBalance -= contentsHash(rest, xxhash.Sum64(value))
 		return nil

@@ -51,10 +51,13 @@ func (s *State) Restore(key, value []byte) error {
 }
 
 // Restored ends a series of Restores, or follows Assemble. It fails with ErrBadContents unless every
-// file had its contents among the records, and there were no others. It fails with ErrCorrupt
+// file had its contents among the records, or was unread, and there were no others. It fails with ErrCorrupt
 // unless the rest add up to the sum that was saved with them.
 func (s *State) Restored() error {
 	if err := s.assembleRestores(); err != nil {
+		return err
+	}
+	if err := s.Contents.balanceUnread(); err != nil {
 		return err
 	}
 	return s.verifyLoaded(s.Sum(), s.tree.nodes.len() == 1 && s.Sessions.Len() == 0)
@@ -129,6 +132,7 @@ func (s *State) Assemble(parts []*LoadPart, parallel Parallel) error {
 func (s *State) AddContents(parts []*LoadPart) {
 	for _, p := range parts {
 		s.Contents.hashBalance += p.hashBalance
+		s.Contents.addUnread(p.unread)
 	}
 }
 

@@ -234,6 +234,7 @@ var refusals = map[pb.Code]pb.ZKCode{
 	pb.Code_PERMISSION: pb.ZKCode_ZK_NO_AUTH,
 	pb.Code_LIMIT:      pb.ZKCode_ZK_QUOTA_EXCEEDED,
 	pb.Code_TOO_LARGE:  pb.ZKCode_ZK_BAD_ARGUMENTS,
+	pb.Code_DAMAGED:    pb.ZKCode_ZK_DATA_INCONSISTENCY,
 }
 
 // takeError takes the failure of a whole call. To ZooKeeper's clients a lost connection means that the outcome is unknown.

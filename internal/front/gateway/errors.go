@@ -33,6 +33,7 @@ var codes = map[pb.Code]connect.Code{
 	pb.Code_TOO_LARGE:       connect.CodeInvalidArgument,
 	pb.Code_PERMISSION:      connect.CodePermissionDenied,
 	pb.Code_MISSED:          connect.CodeOutOfRange,
+	pb.Code_DAMAGED:         connect.CodeDataLoss,
 	pb.Code_LIMIT:           connect.CodeResourceExhausted,
 	pb.Code_OVERLOADED:      connect.CodeUnavailable,
 	pb.Code_UNAVAILABLE:     connect.CodeUnavailable,

@@ -144,6 +144,7 @@ func (out scrape) budget(callers string, b wire.Budget) {
 func (out scrape) replica(v *replica.Metrics) {
 	gauge(out, "replica_is_master", "Whether this replica is master.", oneIf(v.Master))
 	gauge(out, "replica_awaits_vouch", "Whether this replica finds that the cell must wait for missing replicas, or for 'bastion vouch'.", oneIf(v.AwaitsVouch))
+	gauge(out, "replica_unread_files", "Files whose contents this replica, a cell's only voter, cannot read from its disk.", v.UnreadFiles)
 	gauge(out, "replica_term", "This replica's term. It rises with each election, won or not.", v.Term)
 	gauge(out, "replica_vitals_age_seconds", "Since this replica's loop last reported; 0.1 at most, unless it is stalled.", clock.Now().Sub(v.Taken).Seconds())
 	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.ElectionsWon)

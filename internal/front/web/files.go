@@ -216,6 +216,7 @@ func statusOf(err error) int {
 		{caller.ErrUnknown, http.StatusUnauthorized},
 		{bastion.ErrPermission, http.StatusForbidden},
 		{bastion.ErrLimit, http.StatusTooManyRequests},
+		{bastion.ErrDamaged, http.StatusInternalServerError},
 	} {
 		if errors.Is(err, kind.err) {
 			return kind.status

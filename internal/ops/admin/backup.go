@@ -37,6 +37,8 @@ type Summary struct {
 	Revision    uint64 `json:"revision"`
 	Nodes       int    `json:"nodes"`
 	Bytes       int    `json:"bytes"`
+	// LeftOut lists the files that BackupSoundFiles or SalvageSoundFiles could not save.
+	LeftOut []LostFile `json:"left_out,omitempty"`
 
 	position string // in the log, as it was marshalled
 }
@@ -48,6 +50,19 @@ func (s Summary) Lineage() []uint64 { return consensus.Lineage([]byte(s.position
 // The file appears whole and verified, or not at all, unless it is Standard. Only the wait for the
 // first byte is bounded by start; the rest ends with ctx or a stalled stream.
 func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
+	return c.backup(ctx, start, file, save)
+}
+
+// BackupSoundFiles is Backup, but leaves out the files that are unread, and lists them.
+func (c Cell) BackupSoundFiles(ctx, start context.Context, file string) (Summary, error) {
+	return c.backup(ctx, start, file, func(file, cell string, snapshot io.Reader, progress Progress) (Summary, error) {
+		return saveSoundFiles(ctx, file, cell, snapshot, progress)
+	})
+}
+
+type saveFunc func(file, cell string, snapshot io.Reader, progress Progress) (Summary, error)
+
+func (c Cell) backup(ctx, start context.Context, file string, save saveFunc) (Summary, error) {
 	start, cancel := context.WithCancel(start)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
@@ -74,7 +89,7 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	summary, err := receive(file, cell.Cell, wire.WithIdleTimeout(source.Conn), c.Progress)
+	summary, err := receive(save, file, cell.Cell, wire.WithIdleTimeout(source.Conn), c.Progress)
 	if err == nil {
 		c.reportSaved(ctx, cell, from)
 	}
@@ -91,7 +106,7 @@ func (c Cell) reportSaved(ctx context.Context, status bastion.Status, replica st
 }
 
 // receive is save for a snapshot that a replica sends. If that fails or ends early, the cell is at fault, and not the caller's input.
-func receive(file, cell string, source io.Reader, progress Progress) (Summary, error) {
+func receive(save saveFunc, file, cell string, source io.Reader, progress Progress) (Summary, error) {
 	stream := &watchedReader{Reader: source}
 	summary, err := save(file, cell, progress.count("receiving", stream, 0), progress)
 	if err != nil && (stream.failed || errors.Is(err, storage.ErrBadSnapshot)) {

@@ -34,12 +34,12 @@ func TestBackupWhoseSourceFailsBlamesTheCell(t *testing.T) {
 	for _, end := range []error{io.EOF, syscall.ECONNRESET, os.ErrDeadlineExceeded} {
 		for _, length := range []int{0, len(snapshot) / 2, len(snapshot) - 1} {
 			source := io.MultiReader(bytes.NewReader(snapshot[:length]), iotest.ErrReader(end))
-			if _, err := receive(file, summary.Cell, source, nil); !errors.Is(err, bastion.ErrUnavailable) {
+			if _, err := receive(save, file, summary.Cell, source, nil); !errors.Is(err, bastion.ErrUnavailable) {
 				t.Errorf("after %d bytes and %v, the error is %v", length, end, err)
 			}
 		}
 	}
-	_, err = receive(filepath.Join(file, "no", "folder"), summary.Cell, bytes.NewReader(snapshot), nil)
+	_, err = receive(save, filepath.Join(file, "no", "folder"), summary.Cell, bytes.NewReader(snapshot), nil)
 	if err == nil || errors.Is(err, bastion.ErrUnavailable) {
 		t.Errorf("for a file that cannot be made, the error is %v", err)
 	}

@@ -139,6 +139,9 @@ func load(backup io.Reader) (Summary, *state.State, error) {
 	if err := st.Restored(); err != nil {
 		return Summary{}, nil, fmt.Errorf("%w: %w", storage.ErrBadSnapshot, err)
 	}
+	if err := refuseUnread(st); err != nil {
+		return Summary{}, nil, err
+	}
 	size := st.Size()
 	return Summary{Cell: from.cell, position: string(from.position), Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
 }

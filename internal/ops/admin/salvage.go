@@ -39,8 +39,6 @@ type Salvaged struct {
 	Warnings []string `json:"warnings"`
 	// SetAside lists the earlier copies of this replica's data that its directory holds.
 	SetAside []string `json:"set_aside"`
-	// LeftOut lists the files that SalvageSoundFiles could not save.
-	LeftOut []LostFile `json:"left_out,omitempty"`
 }
 
 // An EntryError says that a log entry could not be applied.
@@ -131,10 +129,15 @@ func (s salvager) salvage(ctx context.Context, dir string, upTo uint64, file str
 	if last.GetTerm() > result.Term && result.Index != upTo {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(laterTermWarning, last.GetTerm(), last.GetIndex()))
 	}
-	if result.LeftOut, err = r.leaveOutDamage(ctx, source); err != nil {
+	if err := r.searchForUnread(ctx, source); err != nil {
 		return Salvaged{}, err
 	}
-	result.Summary, err = r.save(ctx, source, file, progress)
+	lost, err := r.leaveOutDamage(ctx, source)
+	if err != nil {
+		return Salvaged{}, err
+	}
+	result.Summary, err = saveWritten(file, source.Cell, progress, func(w io.Writer) error { return r.writeSnapshot(ctx, w, source) })
+	result.LeftOut = lost
 	if err == nil && r.isContradictedBy(leftOut) {
 		result.Warnings = append(result.Warnings, contradictedWarning)
 	}
@@ -189,6 +192,8 @@ type replay struct {
 	early bool // see storage.Salvage.IsEarly
 	// omitted is the keys in the store that the backup leaves out.
 	omitted [][]byte
+	// found has the contents that were unread and have been found, by their keys.
+	found map[string][]byte
 
 	storedIndex    uint64          // where it began
 	sums           map[uint64]bool // all that the state has had since
@@ -213,7 +218,7 @@ func (s salvager) loadStore(ctx context.Context, source *storage.Salvage) (*repl
 	scan, restored := store.Scan, r.state.Restored
 	if s.skipsDamage {
 		scan = func(visit func(key, value []byte) error) error {
-			return source.ScanBefore(state.FirstContentsKey, visit)
+			return store.ScanBefore(state.FirstContentsKey, visit)
 		}
 		restored = r.state.RestoredWithoutContents
 	}
@@ -293,14 +298,15 @@ func (r *replay) changes() []storage.Record {
 	return changes
 }
 
-func (r *replay) save(ctx context.Context, source *storage.Salvage, file string, progress Progress) (Summary, error) {
+// saveWritten is save for the snapshot that write gives.
+func saveWritten(file, cell string, progress Progress, write func(io.Writer) error) (Summary, error) {
 	snapshot, w := io.Pipe()
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		w.CloseWithError(r.writeSnapshot(ctx, w, source))
+		w.CloseWithError(write(w))
 	}()
-	summary, err := save(file, source.Cell, progress.count("writing", snapshot, 0), progress)
+	summary, err := save(file, cell, progress.count("writing", snapshot, 0), progress)
 	snapshot.CloseWithError(err)
 	<-written
 	return summary, err

@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
-// A LostFile is one whose contents a salvage has left out.
+// A LostFile is one whose contents a backup or a salvage has left out.
 type LostFile struct {
 	Path string `json:"path"`
 	// IsEmptied says that the backup has the node, with no data: it has an ACL of its own, or is ZooKeeper's and has children or is a mount's root.
@@ -39,10 +39,7 @@ func (r *replay) leaveOutDamage(ctx context.Context, source *storage.Salvage) (l
 		}
 		return err
 	})
-	for _, path := range paths {
-		lost = append(lost, LostFile{Path: path, IsEmptied: !r.state.LeaveOut(path)})
-	}
-	return lost, err
+	return leaveOut(r.state, paths), err
 }
 
 // fetch reads a file's contents, and holds them to its node's checksum.
@@ -50,6 +47,9 @@ func (r *replay) fetch(source *storage.Salvage, path string) (f *state.Fetch, er
 	f = r.state.Contents.Fetch(path)
 	if f.Found, err = source.Get(f.Key()); err != nil {
 		return nil, err
+	}
+	if len(f.Found) == 0 {
+		f.Found = r.found[f.Key()]
 	}
 	return f, r.state.Contents.Verify(f)
 }
@@ -59,13 +59,13 @@ func (r *replay) writeSnapshot(ctx context.Context, w io.Writer, source *storage
 	if r.skipsDamage {
 		return storage.WriteSnapshotOf(ctx, w, at, r.soundRecords(source), r.changes())
 	}
-	return source.WriteSnapshot(ctx, w, at, r.changes())
+	return storage.WriteSnapshotOf(ctx, w, at, r.withFound(source.Store.Scan), r.changes())
 }
 
 // soundRecords returns a scan of the store that reads only those contents which the backup needs.
 func (r *replay) soundRecords(source *storage.Salvage) state.Scan {
 	return func(visit func(key, value []byte) error) error {
-		if err := source.ScanBefore(state.FirstContentsKey, visit); err != nil {
+		if err := source.Store.ScanBefore(state.FirstContentsKey, visit); err != nil {
 			return err
 		}
 		for _, path := range r.state.Contents.Spilled() {

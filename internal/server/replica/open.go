@@ -15,6 +15,7 @@ type disk struct {
 	dir            *storage.Dir
 	log            *storage.Log
 	store          *storage.Store
+	logBase        *uint64 // as the last load found it; nil if that could not open the log
 	contentsLimits state.ContentsLimits
 	logger         *slog.Logger
 
@@ -44,7 +45,7 @@ func lockDisk(cfg Config) (*disk, error) {
 // recoverWitnessed is recover, with the witness. Opening the data writes and syncs, so a failure costs the proof.
 func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.State, err error) {
 	if err = d.openWitness(cfg); err == nil {
-		found, st, err = d.recover()
+		found, st, err = d.recover(cfg)
 	}
 	if err != nil {
 		d.witness.voidAfter(err)
@@ -54,14 +55,19 @@ func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.Sta
 }
 
 // recover loads the disk. If it is damaged, recover sets it aside and starts
-// empty, to catch up from the other replicas (P7).
-func (d *disk) recover() (found consensus.Disk, st *state.State, err error) {
+// empty, to catch up from the other replicas (P7). A sole voter first tries to repair it.
+func (d *disk) recover(cfg Config) (found consensus.Disk, st *state.State, err error) {
 	defer d.warnOfQuarantine()
 	err = storage.RetryBadReads(func() error { // the store does not try again by itself
 		_ = d.unload() // what is loaded has failed already
 		found, st, err = d.load()
 		return err
 	})
+	if errors.Is(err, storage.ErrDamaged) {
+		if err = d.repairAtStart(err, cfg.Name, len(cfg.Members) == 1); err == nil {
+			return d.load()
+		}
+	}
 	if !errors.Is(err, storage.ErrDamaged) {
 		return found, st, err
 	}
@@ -101,12 +107,14 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 		}
 	}
 	var log *storage.Recovered
+	d.logBase = nil
 	if d.log, log, err = d.dir.OpenLog(); err != nil {
 		return found, nil, err
 	}
 	if log.TornTail {
 		d.logger.Info("cut an unfinished write off the end of the log")
 	}
+	d.logBase = new(log.BaseIndex)
 	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
 		return found, nil, err
 	}

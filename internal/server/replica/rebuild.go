@@ -2,10 +2,9 @@ package replica
 
 // A replica whose store is damaged sets its data aside, and is repaired by the others. A cell's only voter has
 // no others. But its memory is still right, so as it stops it writes a new store from that (S5).
-// It does the same for its log and its labels.
+// It does the same for its log and its labels. Contents that it can find in neither are left unread: see unread.go.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,14 +24,12 @@ func (r *Replica) rebuildStore(cause error) bool {
 	}
 	r.cfg.Logger.Error("this replica's store is damaged, and no other can repair it, so it is writing a new one from its memory; look at its disk", "error", cause)
 	position := storage.Position{Index: at.Index, Data: at.Marshal()}
-	export := givingUpOnBadSectors(st.Export)
-	mustWait := func(err error) bool { return isRefusedByDisk(err) && !errors.Is(err, errBadSector) }
+	mustWait := isRefusedByDisk
 	if !errors.Is(cause, storage.ErrDamaged) { // the disk has failed, and the old store may well be sound
-		export = st.Export
 		mustWait = storage.IsFull
 	}
 	return r.keepWriting("a new store", mustWait, func() error {
-		err := r.writeNewStore(st, position, export)
+		err := r.disk.writeNewStore(r.disk.store, st, position)
 		if err == nil || storage.IsFull(err) {
 			return err
 		}
@@ -42,80 +39,6 @@ func (r *Replica) rebuildStore(cause error) bool {
 		}
 		return err
 	})
-}
-
-// writeStoreForSalvage follows a rebuild that has failed, since the damage may have taken records that only memory still has.
-// Its store has nothing in place of the contents that are lost, so no start accepts it. The caller sets it aside with the old one.
-func (r *Replica) writeStoreForSalvage() {
-	st, at := r.node.SoleCopy()
-	if st == nil {
-		return
-	}
-	export := withoutLostContents(st.Export)
-	sum := st.Sum()
-	check := func(view *storage.View) error {
-		if written, err := checkRecords(context.Background(), view); written != sum {
-			return cmp.Or(err, state.ErrWrongSum)
-		}
-		return nil
-	}
-	r.keepWriting("a store for a salvage", isRefusedByDisk, func() error {
-		return r.disk.store.Rebuild(storage.Position{Index: at.Index, Data: at.Marshal()}, export, check)
-	})
-}
-
-var errBadSector = errors.New("the disk keeps failing to read the old store")
-
-// givingUpOnBadSectors fails with errBadSector once a read has failed for so long that a start would take it for damage.
-func givingUpOnBadSectors(export storage.Exporter) storage.Exporter {
-	return func(stored func(string) ([]byte, error), add func(storage.Record) error) error {
-		return export(func(key string) (value []byte, err error) {
-			err = storage.RetryBadReads(func() (err error) {
-				value, err = stored(key)
-				return err
-			})
-			if storage.IsBadRead(err) {
-				return nil, fmt.Errorf("%w: %w", errBadSector, err)
-			}
-			return value, err
-		}, add)
-	}
-}
-
-// withoutLostContents puts nothing in place of contents that are damaged. An export in which the disk fails
-// some reads is refused, but first finds which of them keep failing. The next does without those.
-func withoutLostContents(export storage.Exporter) storage.Exporter {
-	isLost := map[string]bool{}
-	return func(stored func(string) ([]byte, error), add func(storage.Record) error) error {
-		var unread []string
-		var badRead error
-		err := export(func(key string) ([]byte, error) {
-			if isLost[key] {
-				return nil, nil
-			}
-			value, err := stored(key)
-			if storage.IsBadRead(err) {
-				unread = append(unread, key)
-				badRead = err
-			} else if isRefusedByDisk(err) {
-				return nil, err
-			}
-			return value, nil
-		}, add)
-		if err != nil || badRead == nil {
-			return err
-		}
-		lost, _ := storage.ReadEach(unread, func(key string) error {
-			if _, err := stored(key); storage.IsBadRead(err) {
-				return err
-			}
-			return nil // the next export meets any other failure
-		})
-		for _, key := range lost {
-			isLost[key] = true
-		}
-		return badRead
-	}
 }
 
 // errLogDamaged stops a replica for rebuildLog.
@@ -181,13 +104,13 @@ func (r *Replica) keepWriting(what string, mustWait func(error) bool, write func
 }
 
 // writeNewStore first frees the garbage, since the new store's buffers may lie outside Go's heap.
-func (r *Replica) writeNewStore(st *state.State, at storage.Position, export storage.Exporter) error {
-	if err := r.disk.dir.RaiseVersion(st.Version()); err != nil {
+func (d *disk) writeNewStore(old *storage.Store, st *state.State, at storage.Position) error {
+	if err := d.dir.RaiseVersion(st.Version()); err != nil {
 		return err
 	}
 	sum := st.Sum()
 	debug.FreeOSMemory()
-	return r.disk.store.Rebuild(at, export, func(view *storage.View) error {
+	return old.Rebuild(at, st.Export, func(view *storage.View) error {
 		written, err := checkRecords(context.Background(), view)
 		if err == nil && written != sum {
 			return fmt.Errorf("in the new store %w", state.ErrWrongSum)

@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -131,58 +130,6 @@ func rot(t *testing.T, dir, text string) {
 		}
 	}
 	t.Fatalf("no table has %q", text)
-}
-
-func TestCellOfOneKeepsItsOldStoreIfMemoryLacksWhatWasLost(t *testing.T) {
-	ctx, cell, c := startWithFiles(t, 1)
-	must(t, cell.Replicas[0].Close())
-	must(t, cell.Restart(0)) // with no contents in memory
-	_, err := c.Fetch(ctx, "/small")
-	must(t, errors.Join(err, c.Close()))
-	must(t, cell.Replicas[0].Forge(storage.Record{Key: contentsKey, Value: []byte("other contents")}))
-	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
-	if _, err := os.Stat(filepath.Join(cell.Configs[0].Dir, "quarantine", "1", "store-1")); err != nil {
-		t.Fatal(err)
-	}
-	must(t, cell.Restart(0))
-}
-
-func TestKnownIssueLostContentsCostACellOfOneItsOtherFiles(t *testing.T) {
-	ctx, cell, c := startWithFiles(t, 1)
-	must(t, cell.Replicas[0].Close())
-	must(t, cell.Restart(0)) // with no contents in memory
-	_, err := c.Fetch(ctx, "/small")
-	must(t, errors.Join(err, c.Close()))
-	must(t, cell.Replicas[0].Forge(storage.Record{Key: contentsKey, Value: []byte("other contents")}))
-	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
-	knownbug.Expect(t, func() error {
-		if err := cell.Replicas[0].Err(); !errors.Is(err, replica.ErrStartAgain) {
-			return fmt.Errorf("it saved none of what its memory had: %w", err)
-		}
-		return nil
-	})
-	must(t, cell.Restart(0))
-}
-
-func TestCellOfOneThatHasLostContentsLeavesItsOtherFilesToASalvage(t *testing.T) {
-	ctx, cell, c := startWithFiles(t, 1)
-	must(t, cell.Replicas[0].Close())
-	must(t, cell.Restart(0)) // with no contents in memory
-	_, err := c.Fetch(ctx, "/small")
-	must(t, errors.Join(err, c.Close()))
-	must(t, cell.Replicas[0].Forge(dropSmall)) // so that only memory has it
-	must(t, cell.Replicas[0].Forge(storage.Record{Key: contentsKey, Delete: true}))
-	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
-	must(t, cell.Restart(0))
-
-	file := filepath.Join(t.TempDir(), "backup")
-	salvaged, err := admin.SalvageSoundFiles(ctx, filepath.Join(cell.Configs[0].Dir, "quarantine", "1"), file, nil)
-	must(t, err)
-	backup, err := os.ReadFile(file)
-	must(t, err)
-	if !slices.Equal(salvaged.LeftOut, []admin.LostFile{{Path: "/f"}}) || !bytes.Contains(backup, []byte(smallContents)) {
-		t.Errorf("the salvage left out %v, or lacks /small", salvaged.LeftOut)
-	}
 }
 
 func TestChecksFindNothingInAStoreThatIsBeingWritten(t *testing.T) {
@@ -303,26 +250,6 @@ func TestCellOfOneOutlivesARebuildThatFailsOrComesAtAStop(t *testing.T) {
 			must(t, err)
 		})
 	}
-}
-
-func TestKnownIssueCellOfOneThatIsKilledBeforeItsRebuildIsLost(t *testing.T) {
-	killed := filepath.Join(t.TempDir(), "data") // as a process leaves it that is killed when it begins a new store
-	ctx, cell, c := startWithRottenManifest(t, func(string) error { return nil })
-	dir := cell.Configs[0].Dir
-	must(t, c.Close())
-	for os.CopyFS(killed, os.DirFS(dir)) != nil { // a file may be renamed meanwhile
-		must(t, errors.Join(ctx.Err(), os.RemoveAll(killed)))
-	}
-	cell.Replicas[0].CheckStoreSoon()
-	awaitStop(ctx, t, cell.Replicas[0], storage.ErrDamaged)
-	must(t, errors.Join(os.RemoveAll(dir), os.Rename(killed, dir)))
-	must(t, cell.Restart(0))
-	knownbug.Expect(t, func() error {
-		if _, err := os.Stat(filepath.Join(cell.Configs[0].Dir, "quarantine")); err == nil {
-			return errors.New("the cell's only data has been set aside")
-		}
-		return nil
-	})
 }
 
 // A brieflyFullDisk has no room for the first new store.

@@ -167,6 +167,10 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (acc
 		staged.Discard()
 		return false, err
 	}
+	if st.Contents.CountUnread() > 0 { // the sender's store was behind its state (S6)
+		staged.Discard()
+		return false, fmt.Errorf("its sender %s", st.Contents.DescribeUnread())
+	}
 	r.inputs.ask(func(now clock.Instant) {
 		if accepted = r.node.OfferSnapshot(now, header, at, st); accepted {
 			r.writer.staged <- staged // for the Write that installs it

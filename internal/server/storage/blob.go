@@ -13,7 +13,10 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -64,3 +67,60 @@ func (fs blobCheckingFS) checkFooter(name string) error {
 	_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	return err
 }
+
+// A blobReader reads a blob file by itself, with no table that refers to it. Pebble exports no decoder for that.
+type blobReader struct {
+	readable objstorage.Readable
+	file     *blob.FileReader
+	blocks   []block.Handle
+}
+
+func openBlob(dir folder, name string) (*blobReader, error) {
+	readable, err := openReadable(dir.fs, dir.join(name))
+	if err != nil {
+		return nil, err
+	}
+	r := &blobReader{readable: readable}
+	if err := r.readIndex(); err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *blobReader) readIndex() (err error) {
+	if r.file, err = blob.NewFileReader(context.Background(), r.readable, blob.FileReaderOptions{}); err != nil {
+		return err
+	}
+	index, err := r.file.ReadIndexBlock(context.Background(), block.NoReadEnv, nil)
+	if err != nil {
+		return err
+	}
+	defer index.Release()
+	// An index has a row for each block, and one offset more.
+	const headerSize, offsetsColumn = 4, 1
+	rows := colblk.DecodeBlock(index.BlockData(), headerSize)
+	offsets := colblk.DecodeColumn(&rows, offsetsColumn, rows.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
+	for i := range rows.Rows() {
+		r.blocks = append(r.blocks, block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen})
+	}
+	return nil
+}
+
+// visitBlock visits the values in a block, if that passes its checksum.
+func (r *blobReader) visitBlock(i int, visit func(value []byte)) error {
+	data, err := r.file.ReadValueBlock(context.Background(), block.NoReadEnv, nil, r.blocks[i])
+	if err != nil {
+		return err
+	}
+	defer data.Release()
+	const headerSize, valuesColumn = 0, 0
+	rows := colblk.DecodeBlock(data.BlockData(), headerSize)
+	values := rows.RawBytes(valuesColumn)
+	for row := range rows.Rows() {
+		visit(values.At(row))
+	}
+	return nil
+}
+
+func (r *blobReader) close() { _ = r.readable.Close() } // only read

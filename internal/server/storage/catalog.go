@@ -92,7 +92,7 @@ func (fs catalogFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs catalogFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(path, category)
-	if name := fs.PathBase(path); err == nil && strings.HasPrefix(name, "MANIFEST-") {
+	if name := fs.PathBase(path); err == nil && strings.HasPrefix(name, manifestPrefix) {
 		return &manifestFile{file, fs.catalog, filePrefix{name: name}}, nil
 	}
 	return file, err

@@ -40,9 +40,6 @@ type database struct {
 	flusher       sync.WaitGroup
 	gets          sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
 
-	pinning sync.Once
-	pinned  *pebble.Iterator // see pinSoundFiles
-
 	committing sync.Mutex // held for each commit, and by saveAgain and saveEndsAgain from their read to their commit
 
 	mu             sync.Mutex
@@ -63,9 +60,9 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		dir: dir, latch: newFailureLatch(), flushSize: opts.FlushSize, fullDisk: opts.fullDisk,
 		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
-	db.latch.beforeFalseSync = db.pinSoundFiles
 	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
 	opts.FS = catalogFS{compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}, &db.catalog}
+	opts.FS = sparingFS{opts.FS}
 	o := pebbleOptions(opts, db.latch, db.throttleBackground)
 	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
@@ -74,9 +71,13 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	case create:
 		err = dir.create()
 	case opts.mayBeDamaged:
+		o.DisableConsistencyCheck = true // a table that is missing may have held only contents
 		_, err = readManifest(dir, o)
 	default:
 		_, err = checkManifest(dir, o)
+	}
+	if err == nil && opts.logBase > 0 {
+		err = checkPosition(dir, o, opts.logBase)
 	}
 	if err != nil {
 		return nil, db.fail(err)
@@ -285,6 +286,5 @@ func (db *database) release() error {
 	if db.users.Add(-1) > 0 {
 		return nil
 	}
-	db.unpin()
 	return db.pebble.Close()
 }

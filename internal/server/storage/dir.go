@@ -64,8 +64,9 @@ type Options struct {
 	// then wait for that work. Turn it on only in tests. journal/storage.md says why that work is done beside the log.
 	InlineMaintenance bool
 
-	readOnly     bool // for a Salvage
-	mayBeDamaged bool // see OpenDamagedSalvage
+	readOnly     bool   // for a Salvage
+	mayBeDamaged bool   // see OpenDamagedSalvage
+	logBase      uint64 // see OpenStore
 	fullDisk     *fullDisk
 
 	tunePebble func(*pebble.Options) // lets a test give a small store the shape of a large one
@@ -186,7 +187,7 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 func isReplicaData(name string) bool {
 	_, isStore := parseStoreName(name)
 	label := strings.TrimSuffix(name, tempSuffix)
-	return isStore || name == identityName || name == logName || label == liveStoreName || label == marksName
+	return isStore || isKept(name) || name == identityName || name == logName || label == liveStoreName || label == marksName
 }
 
 // isForeign reports whether name shows that some other program uses the directory.

@@ -14,6 +14,7 @@
 //	raft-log/    the Log's segments
 //	STORE        names the live store-N
 //	store-N/     a Pebble database: the Store, or a snapshot being staged
+//	unread-N/    what was store-N, while a cell's only voter still wants contents from it
 //	MARKS        from earlier releases: whether a state below cell version 4 is in doubt
 //	quarantine/  a numbered copy of the contents for each time that they were found damaged
 //

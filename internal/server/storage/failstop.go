@@ -6,12 +6,17 @@ package storage
 // then on nothing on disk changes, just as if the process had died there. Pebble
 // is told that every change succeeds, so that it can still be closed; the Store
 // asks the latch before it believes that anything is durable.
+//
+// Only a new table does fail then. Otherwise Pebble would go over to files that were never written whole, and drop
+// the memtable that a Rebuild still needs. A table is synced after its blob file, whose own failure would cause a panic.
 
 import (
 	"errors"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,13 +26,16 @@ import (
 // when the latch trips until the database is closed.
 const retryDelay = time.Millisecond
 
+// maxFailedReads is how long a stopped database waits in all for reads that fail. It then does without the disk,
+// since a Rebuild must be durable before anybody kills it. What it leaves unread is searched for later (kept.go).
+const maxFailedReads = 5 * time.Second
+
 // A failureLatch remembers the first failure.
 type failureLatch struct {
-	once    sync.Once
-	cause   error
-	tripped chan struct{}
-	// beforeFalseSync, unless nil, is called before Pebble is told of a sync that was not made.
-	beforeFalseSync func()
+	once        sync.Once
+	cause       error
+	tripped     chan struct{}
+	failedReads atomic.Int64 // the time that they have taken since it tripped
 }
 
 func newFailureLatch() *failureLatch { return &failureLatch{tripped: make(chan struct{})} }
@@ -52,14 +60,6 @@ func (l *failureLatch) err() error {
 func (l *failureLatch) guard(change func() error) {
 	if l.err() == nil {
 		l.trip(change())
-	}
-}
-
-// guardSync is guard for the sync of a file.
-func (l *failureLatch) guardSync(sync func() error) {
-	l.guard(sync)
-	if l.err() != nil && l.beforeFalseSync != nil {
-		l.beforeFalseSync()
 	}
 }
 
@@ -93,7 +93,43 @@ func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		}
 		return err
 	})
-	return &failStopFile{file, fs.latch, fs.pause}, nil
+	isTable := strings.HasSuffix(name, tableSuffix)
+	if isTable && fs.latch.err() != nil {
+		return nil, errors.Join(errStopped, file.Close())
+	}
+	return &failStopFile{file, fs.latch, fs.pause, isTable}, nil
+}
+
+var errStopped = errors.New("the database has stopped")
+
+func (fs failStopFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return impatientFile{file, name, fs.latch}, nil
+}
+
+// An impatientFile keeps to maxFailedReads.
+type impatientFile struct {
+	vfs.File
+	name  string
+	latch *failureLatch
+}
+
+func (f impatientFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.latch.err() == nil {
+		return f.File.ReadAt(p, offset)
+	}
+	if time.Duration(f.latch.failedReads.Load()) >= maxFailedReads { // mutant:S6-impatient
+		return 0, &os.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
+	began := time.Now()
+	n, err := f.File.ReadAt(p, offset)
+	if err != nil {
+		f.latch.failedReads.Add(int64(time.Since(began)))
+	}
+	return n, err
 }
 
 func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -101,7 +137,7 @@ func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &failStopFile{dir, fs.latch, fs.pause}, nil
+	return &failStopFile{dir, fs.latch, fs.pause, false}, nil
 }
 
 func (fs failStopFS) Rename(from, to string) error {
@@ -122,8 +158,9 @@ func (fs failStopFS) Remove(name string) error {
 
 type failStopFile struct {
 	vfs.File
-	latch *failureLatch
-	pause func()
+	latch   *failureLatch
+	pause   func()
+	isTable bool
 }
 
 func (f *failStopFile) Write(p []byte) (int, error) {
@@ -134,13 +171,14 @@ func (f *failStopFile) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (f *failStopFile) Sync() error {
-	f.latch.guardSync(f.File.Sync)
-	return nil
-}
+func (f *failStopFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f *failStopFile) SyncData() error { return f.sync(f.File.SyncData) }
 
-func (f *failStopFile) SyncData() error {
-	f.latch.guardSync(f.File.SyncData)
+func (f *failStopFile) sync(sync func() error) error {
+	f.latch.guard(sync)
+	if f.isTable && f.latch.err() != nil {
+		return errStopped
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,16 +62,19 @@ func TestRebuildReadsNoFileThatWasCutShortByTheStop(t *testing.T) {
 			return nil
 		})
 		check(db.pebble.Set([]byte{recordPrefix, 'k'}, value, pebble.NoSync))
-		check(db.pebble.Flush())
+		flushes := db.pebble.Metrics().Flush.Count // which counts those that fail too
+		must(db.pebble.AsyncFlush())
+		for db.pebble.Metrics().Flush.Count < flushes+2 && db.pebble.Metrics().Levels[0].TablesFlushed == 0 {
+			time.Sleep(time.Millisecond)
+		}
 		if db.err() == nil {
 			t.Fatalf("the flush wrote no %s file", kind)
 		}
-		err := s.Rebuild(Position{Index: 1}, func(stored func(string) ([]byte, error), _ func(Record) error) error {
-			got, err := stored("k")
-			if err == nil && !bytes.Equal(got, value) {
-				t.Errorf("%s: it read another value", kind)
+		err := s.Rebuild(Position{Index: 1}, func(stored func(string) []byte, _ func(Record) error) (bool, error) {
+			if !bytes.Equal(stored("k"), value) {
+				t.Errorf("%s: it did not read the value", kind)
 			}
-			return err
+			return false, nil
 		}, func(*View) error { return nil })
 		if err != nil {
 			t.Errorf("%s: %v", kind, err)

@@ -78,6 +78,9 @@ func (d *Dir) RemoveLeftovers() error {
 	if err := d.root.readLabel(liveStoreName, &label); err != nil {
 		return err
 	}
+	if err := label.keepOld(d.root); err != nil {
+		return err
+	}
 	dir, latch := d.root.sub(storeName(label.ID)), newFailureLatch()
 	o := pebbleOptions(d.opts, latch, func() {})
 	o.ErrorIfNotExists = true
@@ -146,11 +149,15 @@ func filesOf(tables []pebble.SSTableInfo) map[string]bool {
 func unusedFiles(names []string, tables []pebble.SSTableInfo) []string {
 	used := filesOf(tables)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return used[name] || !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix)
+		return used[name] || !isDataFile(name)
 	})
 }
 
 const tableSuffix = ".sst"
+
+func isDataFile(name string) bool {
+	return strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)
+}
 
 func tableName(table pebble.SSTableInfo) string {
 	return fmt.Sprintf("%06d%s", uint64(table.BackingSSTNum), tableSuffix)

@@ -22,7 +22,7 @@ func settleManifests(dir folder) error {
 		return err
 	}
 	for _, name := range names {
-		if !strings.HasPrefix(name, "MANIFEST-") {
+		if !strings.HasPrefix(name, manifestPrefix) {
 			continue
 		}
 		if err := dir.settle(name); err != nil {
@@ -79,6 +79,35 @@ func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) 
 		return nil, err
 	}
 	return tables, checkBlobsExist(dir, tables)
+}
+
+// checkPosition fails if a database has not reached the log. It must come before the database is opened for
+// writing: if the manifest has lost its end, that would remove the tables which only its spare still lists.
+func checkPosition(dir folder, o *pebble.Options, logBase uint64) error {
+	o = o.Clone()
+	o.ReadOnly = true
+	o.EnsureDefaults()
+	db, err := pebble.Open(dir.path, o)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = db.Close() }() // only read
+	iter, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	view := View{iter: iter}
+	if err := errors.Join(view.readPosition(), iter.Close()); err != nil {
+		return err
+	}
+	return checkReach(dir, view.Index, logBase)
+}
+
+func checkReach(dir folder, index, logBase uint64) error {
+	if index < logBase {
+		return damaged("%s ends at index %d, but the log begins after %d", dir.path, index, logBase)
+	}
+	return nil
 }
 
 // checkTable reads every block. Loading does not, for a scan has no use for a filter.

@@ -6,26 +6,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-// An Exporter passes every record of a state to add. It may ask stored for those that only the old Store has.
-type Exporter func(stored func(key string) ([]byte, error), add func(Record) error) error
+// An Exporter passes every record of a state to add. It may ask stored for those that only the old Store has,
+// which gives nil for one that it cannot read. It reports whether the old Store's files must be kept for a Search.
+type Exporter func(stored func(key string) []byte, add func(Record) error) (keepOld bool, _ error)
 
 // Rebuild replaces a Store that is damaged, even one that has stopped for that, with the records of a position no older
 // than its last Save. They take its place atomically, and only once they are durable and check has accepted them.
-// Nothing else may use the Store meanwhile. Afterwards it can only be closed, and the next OpenStore removes the old records.
+// Nothing else may use the Store meanwhile. Afterwards it can only be closed, and the next OpenStore removes the old records, or keeps them.
 func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) error {
-	old, err := s.current().stopForRebuild()
-	if err != nil {
-		return err
+	old := s.current()
+	old.latch.trip(ErrClosed)
+	stored := func(key string) []byte {
+		value, _ := old.getDespiteDamage(key) // a Search tries again, and says why it fails
+		return value
 	}
-	stored := func(key string) ([]byte, error) { return valueAt(old, key) }
+	var keepOld bool
 	staged, err := s.stage(func(add func([]Record) error) (Position, error) {
 		var batch []Record
 		size := 0
-		err := export(stored, func(r Record) (err error) {
+		var err error
+		keepOld, err = export(stored, func(r Record) (err error) {
 			batch = append(batch, r)
 			if size += len(r.Key) + len(r.Value); size >= chunkTarget {
 				err = add(batch)
@@ -43,15 +45,27 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 		staged.Discard()
 		return err
 	}
-	return inOrder(staged.db.close, func() error { return makeLive(s.root, staged.id) })
+	label := liveStoreLabel{ID: staged.id}
+	if keepOld {
+		label.Keeps = s.label().ID
+	}
+	writeLabel := func() error { return s.root.writeLabel(liveStoreName, label) }
+	if err := inOrder(staged.db.close, writeLabel); err != nil {
+		return err
+	}
+	_ = label.keepOld(s.root) // or else the next OpenStore does, but an earlier release would not
+	return nil
 }
 
 // Recopy is Rebuild with the records that the Store can still read. Damage to a manifest, or to a block that is cached, costs none.
 func (s *Store) Recopy(check func(*View) error) error {
-	iter, err := s.current().stopForRebuild()
+	old := s.current()
+	old.latch.trip(ErrClosed)
+	iter, err := old.pebble.NewIter(nil)
 	if err != nil {
 		return err
 	}
+	defer func() { _ = iter.Close() }() // repeats the error that a read has reported
 	view := View{iter: iter}
 	if err := view.readPosition(); err != nil {
 		return err
@@ -59,56 +73,40 @@ func (s *Store) Recopy(check func(*View) error) error {
 	if view.Index < s.Durable() {
 		return damaged("its records have gone back to entry %d", view.Index)
 	}
-	return s.Rebuild(view.Position, func(_ func(string) ([]byte, error), add func(Record) error) error {
-		for ok := iter.SeekGE([]byte{recordPrefix}); ok; ok = iter.Next() {
-			value, err := iter.ValueAndErr()
-			if err == nil {
-				err = add(Record{Key: bytes.Clone(iter.Key()[1:]), Value: bytes.Clone(value)})
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return iter.Error()
+	return s.Rebuild(view.Position, func(_ func(string) []byte, add func(Record) error) (bool, error) {
+		return false, view.ScanBefore("", func(key, value []byte) error {
+			return add(Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		})
 	}, check)
 }
 
-// pinSoundFiles keeps a reader of the records as they are now. Once the latch has tripped, a flush or compaction
-// that is under way seems to finish, and Pebble goes over to files that were never written whole.
-func (db *database) pinSoundFiles() {
-	if db.users.Load() > 0 { // or else Pebble is opening or closing
-		db.pinning.Do(func() { db.pinned, _ = db.pebble.NewIter(nil) }) // stopForRebuild reports a failure
-	}
-}
-
-func (db *database) unpin() {
-	db.pinning.Do(func() {}) // so that none is pinned later
-	if db.pinned != nil {
-		_ = db.pinned.Close() // repeats the error that a read has reported
-	}
-}
-
-// stopForRebuild stops the database, and returns its one reader of every record that was saved. The caller must not close that.
-func (db *database) stopForRebuild() (*pebble.Iterator, error) {
-	db.latch.trip(ErrClosed)
-	db.pinSoundFiles()
-	if db.pinned == nil {
-		return nil, db.err()
-	}
-	return db.pinned, nil
-}
-
-func valueAt(iter *pebble.Iterator, key string) ([]byte, error) {
+// getDespiteDamage returns a record's value, even from a database that has stopped.
+func (db *database) getDespiteDamage(key string) ([]byte, error) {
 	stored := append([]byte{recordPrefix}, key...)
-	if !iter.SeekGE(stored) || !bytes.Equal(iter.Key(), stored) {
-		return nil, fmt.Errorf("record %q: %w", key, cmp.Or(iter.Error(), pebble.ErrNotFound))
+	if db.options.ReadOnly { // then it may have been opened without one of its blob files, and Pebble would panic (blob.go)
+		if err := db.checkBlobOf(stored); err != nil {
+			return nil, err
+		}
 	}
-	value, err := iter.ValueAndErr()
+	// Unlike an iterator, this reads no table for a record that is in a memtable.
+	value, closer, err := db.pebble.Get(stored)
 	if err != nil {
-		iter.First() // or Pebble would take the iterator for exhausted, and find no later key
 		return nil, fmt.Errorf("record %q: %w", key, err)
 	}
-	return bytes.Clone(value), nil
+	return bytes.Clone(value), closer.Close()
+}
+
+func (db *database) checkBlobOf(stored []byte) error {
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	if iter.SeekGE(stored) && bytes.Equal(iter.Key(), stored) {
+		if id, _ := blobOf(iter); id != 0 {
+			_, err = db.dir.fs.Stat(db.dir.join(blobName(id)))
+		}
+	}
+	return cmp.Or(err, iter.Close())
 }
 
 func (db *database) checkView(check func(*View) error) error {

@@ -25,13 +25,13 @@ func TestRebuildReadsTheValuesAfterOneThatIsDamaged(t *testing.T) {
 
 	s = must(d.OpenStore(1))
 	var lost []string
-	export := func(stored func(string) ([]byte, error), _ func(Record) error) error {
+	export := func(stored func(string) []byte, _ func(Record) error) (bool, error) {
 		for _, key := range keys {
-			if _, err := stored(key); err != nil {
+			if stored(key) == nil {
 				lost = append(lost, key)
 			}
 		}
-		return nil
+		return false, nil
 	}
 	check(s.Rebuild(Position{Index: 1}, export, func(*View) error { return nil }))
 	_ = s.Close() // it repeats why it has stopped

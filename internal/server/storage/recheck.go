@@ -7,10 +7,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/sstable/blob"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
 // CheckFiles reads the Store's files from the disk, and like a Scan stops the Store if it finds damage.
@@ -80,31 +76,13 @@ func (db *database) usedFiles() []string {
 }
 
 func checkBlob(dir folder, name string) error {
-	readable, err := openReadable(dir.fs, dir.join(name))
+	r, err := openBlob(dir, name)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = readable.Close() }() // only read
-	r, err := blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
-	if err != nil {
-		return err
+	defer r.close()
+	for i := 0; i < len(r.blocks) && err == nil; i++ {
+		err = r.visitBlock(i, func([]byte) {})
 	}
-	index, err := r.ReadIndexBlock(context.Background(), block.NoReadEnv, nil)
-	if err != nil {
-		return err
-	}
-	defer index.Release()
-	// Pebble does not export the decoder of an index. That has a row for each block, and one offset more.
-	const headerSize, offsetsColumn = 4, 1
-	rows := colblk.DecodeBlock(index.BlockData(), headerSize)
-	offsets := colblk.DecodeColumn(&rows, offsetsColumn, rows.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
-	for i := range rows.Rows() {
-		at := block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen}
-		values, err := r.ReadValueBlock(context.Background(), block.NoReadEnv, nil, at)
-		if err != nil {
-			return err
-		}
-		values.Release()
-	}
-	return nil
+	return err
 }

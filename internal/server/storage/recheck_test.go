@@ -29,7 +29,7 @@ func TestCheckFindsRotInEachKindOfFileAndKeepsWhatIsCached(t *testing.T) {
 		if err := s.CheckFiles(t.Context(), noPause); !errors.Is(err, ErrDamaged) {
 			t.Errorf("with rot in %s the check gave %v", kind, err)
 		}
-		if got, err := valueAt(must(s.current().stopForRebuild()), "k"); !bytes.Equal(got, value) {
+		if got, err := s.current().getDespiteDamage("k"); !bytes.Equal(got, value) {
 			t.Errorf("with rot in %s the check lost a cached value: %v", kind, err)
 		}
 		_ = s.Close() // it has stopped

@@ -130,7 +130,7 @@ func (d *Dir) RewriteLabels(s *Store) (err error) {
 
 func (s *Store) label() liveStoreLabel {
 	id, _ := parseStoreName(s.root.fs.PathBase(s.current().dir.path))
-	return liveStoreLabel{id}
+	return liveStoreLabel{ID: id}
 }
 
 // IsStillLocked reports false if the lock file has been deleted or replaced. The path may then be another replica's.

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -182,12 +181,6 @@ func (s *Salvage) EntriesAfter(index, term uint64) []*raftpb.Entry { return s.lo
 // LastEntry returns the last entry written to the Log that can still be read,
 // whether or not those before it can. It is nil if there is none.
 func (s *Salvage) LastEntry() *raftpb.Entry { return s.log.last() }
-
-// WriteSnapshot streams a snapshot of the Store as it would be after a Save of
-// changes, which must be in key order.
-func (s *Salvage) WriteSnapshot(ctx context.Context, w io.Writer, at Position, changes []Record) error {
-	return WriteSnapshotOf(ctx, w, at, s.Store.Scan, changes)
-}
 
 func scanWithChanges(scan func(visit func(key, value []byte) error) error, changes []Record, visit func(key, value []byte) error) error {
 	visitChange := func() error {

@@ -161,7 +161,7 @@ func TestSalvagedSnapshotHasTheStoreWithItsChanges(t *testing.T) {
 	s := must(OpenSalvage(testPath, testOptions(fs)))
 	var snapshot bytes.Buffer
 	changes := []Record{set("a", "new"), set("b", "new"), remove("c"), remove("d"), set("g", "new"), remove("h")}
-	check(errors.Join(s.WriteSnapshot(t.Context(), &snapshot, Position{Index: 9}, changes), s.Close()))
+	check(errors.Join(WriteSnapshotOf(t.Context(), &snapshot, Position{Index: 9}, s.Store.Scan, changes), s.Close()))
 	var got []string
 	at := must(ReadSnapshot(&snapshot, func(key, value []byte) error {
 		got = append(got, fmt.Sprintf("%s=%s", key, value))

@@ -6,15 +6,15 @@ import (
 )
 
 // OpenDamagedSalvage is OpenSalvage for a Store of which some blocks may be unreadable.
-// Read it by ScanBefore and Get, which go on after damage, as its View does not.
+// Read it by View.ScanBefore and Get, which go on after damage.
 func OpenDamagedSalvage(path string, opts Options) (*Salvage, error) {
 	opts.mayBeDamaged = true
 	return OpenSalvage(path, opts)
 }
 
-// ScanBefore is View.Scan for the records before a key.
-func (s *Salvage) ScanBefore(end string, visit func(key, value []byte) error) error {
-	iter := s.Store.iter
+// ScanBefore is Scan for the records before a key, or for all if that is empty. It works in a Store that has stopped.
+func (v *View) ScanBefore(end string, visit func(key, value []byte) error) error {
+	iter := v.iter
 	iter.SetBounds(Range{To: end}.bounds())
 	defer iter.SetBounds(nil, nil)
 	for ok := iter.First(); ok; ok = iter.Next() {
@@ -32,23 +32,11 @@ func (s *Salvage) ScanBefore(end string, visit func(key, value []byte) error) er
 // Get returns a record's value. It fails with ErrDamaged if that is missing or corrupt.
 // A read that the disk fails may succeed later: see ReadEach.
 func (s *Salvage) Get(key string) ([]byte, error) {
-	iter, err := s.db.pebble.NewIter(nil) // a new one, since one that has failed may keep part of what it read
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = iter.Close() }() // repeats the error that a read has reported
-	if iter.SeekGE(append([]byte{recordPrefix}, key...)) {
-		if id, _ := blobOf(iter); id != 0 { // Pebble would panic if that is missing (blob.go)
-			if _, err := s.db.dir.fs.Stat(s.db.dir.join(blobName(id))); err != nil {
-				return nil, classifyError(err)
-			}
-		}
-	}
-	value, err := valueAt(iter, key)
+	value, err := s.db.getDespiteDamage(key)
 	return value, classifyError(err)
 }
 
-// WriteSnapshotOf is Salvage.WriteSnapshot for the records that scan visits, in key order.
+// WriteSnapshotOf streams a snapshot of the records that scan visits, as they would be after a Save of changes. Both must be in key order.
 func WriteSnapshotOf(ctx context.Context, w io.Writer, at Position, scan func(visit func(key, value []byte) error) error, changes []Record) error {
 	return writeSnapshot(ctx, w, 0, at, func(visit func(key, value []byte) error) error {
 		return scanWithChanges(scan, changes, visit)

@@ -127,11 +127,11 @@ func TestInstallIsAtomicUnderPowerCuts(t *testing.T) {
 
 func TestRebuildIsAtomicUnderPowerCuts(t *testing.T) {
 	stream, disk := snapshotAt(30), newTestDisk(vfs.NewCrashableMem())
-	export := func(_ func(string) ([]byte, error), add func(Record) error) error {
+	export := func(_ func(string) []byte, add func(Record) error) (bool, error) {
 		_, err := ReadSnapshot(bytes.NewReader(stream), func(key, value []byte) error {
 			return add(Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		})
-		return err
+		return false, err
 	}
 	at := Position{Index: 30, Data: []byte(positionAt(30))}
 	s := openTestStore(disk)

@@ -59,7 +59,7 @@ func (d *Dir) NewSpaceMeter() *SpaceMeter { return &SpaceMeter{root: d.root} }
 
 // Measure looks at the size of every file in the Log and the Store.
 func (m *SpaceMeter) Measure() (Space, error) {
-	own, err := m.root.roundedSize(diskBlock, isReplicaData)
+	own, err := m.root.roundedSize(diskBlock, func(name string) bool { return isReplicaData(name) && !isKept(name) })
 	if err != nil {
 		return Space{}, err
 	}

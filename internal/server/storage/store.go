@@ -53,7 +53,8 @@ type Store struct {
 }
 
 type liveStoreLabel struct {
-	ID uint64 `json:"id"`
+	ID    uint64 `json:"id"`
+	Keeps uint64 `json:"keeps,omitzero"` // the store that it has replaced, if that is to be kept: see kept.go
 }
 
 const firstStore = 1
@@ -65,9 +66,18 @@ func parseStoreName(name string) (id uint64, ok bool) {
 	return id, err == nil && storeName(id) == name
 }
 
+func newestStore(names []string) (newest uint64) {
+	for _, name := range names {
+		if id, ok := parseStoreName(name); ok {
+			newest = max(newest, id)
+		}
+	}
+	return newest
+}
+
 // makeLive is the atomic step that makes a folder the Store.
 func makeLive(root folder, id uint64) error {
-	return root.writeLabel(liveStoreName, liveStoreLabel{id})
+	return root.writeLabel(liveStoreName, liveStoreLabel{ID: id})
 }
 
 // createStore makes an empty Store.
@@ -90,6 +100,9 @@ func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 	if err := d.root.readLabel(liveStoreName, &label); err != nil {
 		return nil, err
 	}
+	if err := label.keepOld(d.root); err != nil { // mutant:S6-keepOld
+		return nil, err
+	}
 	names, err := d.root.fs.List(d.root.path)
 	if err != nil {
 		return nil, err
@@ -98,7 +111,9 @@ func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 	if err := settleManifests(dir); err != nil {
 		return nil, classifyError(err)
 	}
-	db, err := openDatabase(dir, d.opts, false)
+	opts := d.opts
+	opts.logBase = logBase
+	db, err := openDatabase(dir, opts, false)
 	if err != nil {
 		return nil, err
 	}
@@ -107,16 +122,9 @@ func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 		db.hold.begin(time.Now())
 	}
 	s := &Store{root: d.root, opts: d.opts, live: db}
-	if at := s.Durable(); at < logBase {
-		return nil, errors.Join(damaged("%s ends at index %d, but the log begins after %d", db.dir.path, at, logBase), db.close())
-	}
+	s.lastID.Store(newestStore(names))
 	for _, name := range names {
-		id, ok := parseStoreName(name)
-		if !ok {
-			continue
-		}
-		s.lastID.Store(max(s.lastID.Load(), id))
-		if id != label.ID {
+		if id, ok := parseStoreName(name); ok && id != label.ID {
 			s.removals.Go(func() { s.remove(d.root.sub(name)) })
 		}
 	}

@@ -51,7 +51,8 @@ func TestCheckOfTheStorePassesWhatEachVersionSavesOrExports(t *testing.T) {
 			}
 		}
 		exported := savedRecords{}
-		check(t, s.Export(func(key string) ([]byte, error) { return saved[key], nil }, exported.put))
+		_, exportErr := s.Export(func(key string) []byte { return saved[key] }, exported.put)
+		check(t, exportErr)
 		exported.expectSum(t, s.Sum())
 	})
 }

@@ -63,6 +63,7 @@ class Code(enum.IntEnum):
     UNKNOWN_OUTCOME = 15
     EXPIRED = 16
     MISSED = 21
+    DAMAGED = 30
 
 
 _ERRORS: dict[int, Callable[[str], errors.Error]] = {
@@ -83,6 +84,7 @@ _ERRORS: dict[int, Callable[[str], errors.Error]] = {
     Code.UNKNOWN_OUTCOME: errors.UnknownOutcome,
     Code.EXPIRED: errors.Expired,
     Code.MISSED: errors.Missed,
+    Code.DAMAGED: errors.Damaged,
 }
 
 
