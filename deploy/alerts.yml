@@ -173,6 +173,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has set damaged data aside. Check its disk, and delete the copy once it is not needed."
 
+      - alert: BastionUnreadFiles
+        expr: bastion_replica_unread_files > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read some files from its cell's only disk. Its log names them."
+
       - alert: BastionCellNearlyFull
         expr: max by (job, resource) (bastion_footprint_bytes / bastion_cap_bytes) > 0.8
         for: 5m

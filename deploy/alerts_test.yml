@@ -216,6 +216,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'bastion_replica_unread_files{job="c", instance="a"}', values: 0x30 2x29}
+    alert_rule_test:
+      - {alertname: BastionUnreadFiles, eval_time: 20m}
+      - alertname: BastionUnreadFiles
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: page}
+            exp_annotations: {summary: "a cannot read some files from its cell's only disk. Its log names them."}
+
+  - interval: 1m
+    input_series:
       - {series: 'bastion_replica_quarantine_bytes{job="c", instance="a"}', values: 0x30 5000x29}
     alert_rule_test:
       - {alertname: BastionDataSetAside, eval_time: 20m}

@@ -38,3 +38,5 @@ A rebuild is slower, as above. A new kind of record must be added to the check a
 A cell of one that is killed between the damage and the end of its rebuild is lost: `TestKnownIssueCellOfOneThatIsKilledBeforeItsRebuildIsLost`.
 No order of writes can help. From the moment of the damage only memory has the record, and a kill just then leaves the same disk as damage to a stopped replica.
 A start could adopt a new store that was whole but not yet checked, which would spare only the last part of that time. To close it takes a second copy of everything, which is what a second replica is.
+
+**Later:** [unread contents](../unread-contents.md) ended most of what this page leaves open, and replaced its tests of that.

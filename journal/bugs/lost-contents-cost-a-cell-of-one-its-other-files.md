@@ -24,3 +24,5 @@ Our first version passed those, but on the real program it left out 484 of 621 f
 - The cell does not go on by itself, since to say that a lost file is absent would be a wrong answer: `TestKnownIssueLostContentsCostACellOfOneItsOtherFiles`.
 - All the contents that share a damaged block are lost, as are those that it refers to.
 - If the replica was not running, and the block also holds nodes, as in a small store, the salvage still fails. It could not name what is missing.
+
+**Later:** [unread contents](../unread-contents.md) ended most of what this page leaves open, and replaced its tests of that.

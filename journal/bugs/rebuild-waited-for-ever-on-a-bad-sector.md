@@ -15,3 +15,5 @@ Only SIGKILL would have ended that, and lost the only copy of what its memory ha
 
 **A test of the fix** showed that cost on the real program: reads that failed for 45 s cost 116 files of 240, where the build before lost none. We kept the fix, since that build never ends on a sector that stays bad, and then loses every file.
 It also found that with reads that each take a second to fail, giving up took 98 s, so a unit's SIGKILL at 60 s came first. And with corrupt contents, and one read in 20 failing, it had not ended after 120 s: each export is refused for any failed read. None of these was mended.
+
+**Later:** [unread contents](../unread-contents.md) ended most of what this page leaves open, and replaced its tests of that.

@@ -2,6 +2,8 @@ package mutants
 
 func init() {
 	noHole := catcher{"storage", "TestLogHasNoHoleAfterAFailedSync"}
+	served := catcher{"replica", "TestCellOfOneServesItsOtherFilesAndNamesTheUnread"}
+	unread := catcher{"storage", "TestNoPowerCutLosesAValueThatIsUnread"}
 	gaps := catcher{"state", "TestStateRemembersWhatItsLatestMastersSkipped"}
 	past := catcher{"relay", "TestRelayFollowsNoMasterThatLacksWhatItHasSeen"}
 	lostPast := catcher{"relay", "TestRelayPassesOnNothingForAClientThatSawALostPast"}
@@ -14,6 +16,26 @@ func init() {
 			edit("S3-copy", "!gone", "!gone && false")},
 		{"S3", "files are removed on the word of a cached manifest", catcher{"storage", "TestStoreKeepsWhatItReadsAfterAFailedSync"},
 			edit("S3-leftovers", "settleManifests(dir)", "dir.sync()")},
+
+		{"S6", "wrong contents go into the new store", catcher{"replica", "TestRunningCellOfOneOutlivesContentsThatAreWrongOrMissing"},
+			never("S6-export")},
+		{"S6", "an unread file is fetched", served, never("S6-awaitContents")},
+		{"S6", "a file stays unread when it is written", served, never("S6-markEdit")},
+		{"S6", "the old store goes while a file is unread", served, edit("S6-keepSearching", "isWhole &&", "(isWhole || true) &&")},
+		{"S6", "status names a hidden file", catcher{"replica", "TestStatusNamesNoUnreadFileThatAnACLHides"},
+			edit("S6-hidden", "cs.isHidden", "func(string) bool { return false }")},
+		{"S6", "what is found undoes a write", catcher{"storage", "TestRefillUndoesNoSave"}, edit("S6-Refill", "len(old) > 0", "false")},
+		{"S6", "the old store goes before what was found is durable", unread, edit("S6-RemoveKept", "s.current().sync()", "s.Err()")},
+		{"S6", "a crash keeps the old store from being kept", unread, edit("S6-keepOld", "label.keepOld(d.root)", "error(nil)")},
+		{"S6", "a rebuild waits for every read that fails", catcher{"storage", "TestRebuildDoesWithoutADiskThatIsSlowToFail"},
+			never("S6-impatient")},
+		{"S6", "a manifest has no spare", catcher{"storage", "TestManifestThatHasLostItsEndCostsNoTable"},
+			edit("S6-spare", "slices.Clone(p)", "slices.Clone(p[:0])")},
+		{"S6", "a sole voter sets aside what it cannot read", catcher{"replica", "TestCellOfOneThatCannotReadAtItsStartKeepsItsDataInPlace"},
+			never("S6-start")},
+		{"S6", "a backup passes for whole", catcher{"replica", "TestNoBackupPassesForWholeWithoutTheUnreadFiles"}, always("S6-backup")},
+		{"S6", "one of several voters keeps unread files", catcher{"replica", "TestReplicaWithUnreadFilesIsRepairedOnceThereAreOtherVoters"},
+			never("S6-diverge")},
 
 		{"S2", "a segment is ended before the next is begun", catcher{"storage", "TestSalvageSaysMissingAfterNoPowerCut"},
 			always("S2-begin")},

@@ -39,9 +39,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if tunnels := n.proxies.describeTunnels(); tunnels != "" {
 		status.Detail = addDetail(status.Detail, tunnels)
 	}
-	if unread := n.checkUnread(); unread != nil {
-		status.Detail = addDetail(status.Detail, unread.Error())
-	}
+	status.Detail = addDetail(status.Detail, n.describeUnread())
 	n.spaces.describeOwn(status, n.halted)
 	if n.master != nil {
 		status.Detail = addDetail(status.Detail, describeCell(n.state, n.spaces.ofCell(n.consensus, n.state)))

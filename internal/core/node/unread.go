@@ -21,13 +21,15 @@ func (n *Node) Refilled(key string) {
 	n.state.Contents.Refilled(key)
 }
 
-// checkUnread returns an error, which names some, if any file is unread.
-func (n *Node) checkUnread() error {
+// describeUnread is for a status, which any client may see. It is empty if no file is unread.
+func (n *Node) describeUnread() string {
 	if n.state.Contents.CountUnread() == 0 {
-		return nil
+		return ""
 	}
-	return fmt.Errorf(`replica %s %s; see "Unread files" in docs/runbook.md`, n.cfg.Consensus.Name, n.state.Contents.DescribeUnread())
+	return "it " + n.state.Contents.DescribeUnreadToAnybody() + seeUnread
 }
+
+const seeUnread = `; see "Unread files" in docs/runbook.md`
 
 func (n *Node) othersHaveUnread() bool { return n.state.Contents.CountUnread() > 0 && !n.IsSoleVoter() }
 
@@ -44,6 +46,6 @@ func (n *Node) divergeIfUnread(now clock.Instant) {
 		return
 	}
 	if master := n.consensus.Status(now).Master; master != "" && master != n.cfg.Consensus.Name { // mutant:S6-diverge
-		n.diverge(now, fmt.Errorf("%w: %w", state.ErrBadContents, n.checkUnread()))
+		n.diverge(now, fmt.Errorf("%w: %s", state.ErrBadContents, n.describeUnread()))
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A ContentsID tells some contents from all others.
@@ -48,8 +51,35 @@ func (cs *ContentStore) UnreadKeys() map[ContentsID][]string {
 // Refilled reports that one of UnreadKeys has its contents in the store again, unless the file has changed.
 func (cs *ContentStore) Refilled(key string) { delete(cs.unread, key[len(FirstContentsKey):]) }
 
-// DescribeUnread names the first few unread files, for a person. It is empty if there are none.
-func (cs *ContentStore) DescribeUnread() string {
+// DescribeUnread names the first few unread files, for somebody who may know of every file. There must be some.
+func (cs *ContentStore) DescribeUnread() string { return cs.describe(cs.firstUnread()) }
+
+// DescribeUnreadToAnybody leaves out the names that an ACL hides from some principal.
+func (cs *ContentStore) DescribeUnreadToAnybody() string {
+	return cs.describe(slices.DeleteFunc(cs.firstUnread(), cs.isHidden)) // mutant:S6-hidden
+}
+
+func (cs *ContentStore) isHidden(path string) bool {
+	for path != name.Root {
+		path, _ = name.Split(path)
+		if dir := cs.tree.get(path); dir.acl.GetRead() != pb.Everyone || dir.isZK() && dir.zk.acl != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func (cs *ContentStore) describe(named []string) string {
+	switch rest := len(cs.unread) - len(named); {
+	case len(named) == 0:
+		return fmt.Sprintf("cannot read the contents of %d of its files, which its log names", rest)
+	case rest > 0:
+		return fmt.Sprintf("cannot read the contents of %q and %d more, which its log names", named, rest)
+	}
+	return fmt.Sprintf("cannot read the contents of %q", named)
+}
+
+func (cs *ContentStore) firstUnread() (first []string) {
 	const named = 10
 	// A status asks many times a second, so the paths that have been found are not passed over again and again.
 	if len(cs.unreadOrder) > 2*len(cs.unread) {
@@ -58,7 +88,6 @@ func (cs *ContentStore) DescribeUnread() string {
 	for len(cs.unreadOrder) > 0 && !cs.unread[cs.unreadOrder[0]] {
 		cs.unreadOrder = cs.unreadOrder[1:]
 	}
-	var first []string
 	for _, path := range cs.unreadOrder {
 		if cs.unread[path] {
 			first = append(first, path)
@@ -67,13 +96,7 @@ func (cs *ContentStore) DescribeUnread() string {
 			break
 		}
 	}
-	switch rest := len(cs.unread) - len(first); {
-	case len(first) == 0:
-		return ""
-	case rest > 0:
-		return fmt.Sprintf("cannot read the contents of %q and %d more", first, rest)
-	}
-	return fmt.Sprintf("cannot read the contents of %q", first)
+	return first
 }
 
 // addUnread takes the paths of records that were loaded empty.
