@@ -26,6 +26,9 @@ func (n *Node) describeUnread() string {
 	if n.state.Contents.CountUnread() == 0 {
 		return ""
 	}
+	if n.cfg.InTheClear {
+		return "it " + n.state.Contents.DescribeUnread() + seeUnread
+	}
 	return "it " + n.state.Contents.DescribeUnreadToAnybody() + seeUnread
 }
 

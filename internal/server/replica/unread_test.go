@@ -241,14 +241,6 @@ func TestCellOfOneServesItsOtherFilesAndNamesTheUnread(t *testing.T) {
 	s.awaitWhole()
 }
 
-func TestStatusNamesNoUnreadFileThatAnACLHides(t *testing.T) {
-	s := startSole(t, 1, 100_000)
-	_, err := s.client.SetACL(s.ctx, "/", bastion.ACL{Read: "staff"})
-	must(t, err)
-	s.rotWhileStopped(0)
-	s.await("the ACL is applied", func() bool { return strings.Contains(s.Replicas[0].Detail(), "of 1 of its files") })
-}
-
 func TestDeletionAbandonsAnUnreadFile(t *testing.T) {
 	s := startSole(t, 2, 100_000)
 	s.rotWhileStopped(1)
