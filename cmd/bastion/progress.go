@@ -31,15 +31,6 @@ func showsProgress() bool {
 	return term.IsTerminal(int(os.Stderr.Fd())) && os.Getenv("TERM") != "dumb"
 }
 
-// sayDuringProgress prints a line that stays.
-func sayDuringProgress(text string) {
-	text = "bastion: " + text
-	if showsProgress() {
-		text = eraseLine + text
-	}
-	fmt.Fprintln(os.Stderr, text)
-}
-
 type progressLine struct {
 	began time.Time
 

@@ -6,12 +6,14 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func (g *globals) export() *cobra.Command {
@@ -52,12 +54,16 @@ the rest, and then fails.`,
 func (g *globals) importCommand() *cobra.Command {
 	var options transfer.Options
 	var zooKeeper zooKeeperSource
+	var list, abort bool
 	cmd := &cobra.Command{
 		Use:   "import PATH [FILE]",
 		Short: "Put an exported subtree at PATH, from stdin without FILE",
 		Long: `Put an exported subtree at PATH, with its ACLs. It deletes nothing, and writes nothing
-until it has checked all of the export against what is there. It may take many
-transactions: if it stops, run it again.
+until it has checked all of the export against what is there. New directories appear
+whole, in one step, or not at all. Plain files are merged into directories that exist.
+
+If it stops, run it again: that takes the place of any unfinished import to PATH.
+Until then nobody else can make PATH. --list finds such imports, and --abort removes them.
 
 With --from-zookeeper it copies a live ZooKeeper's persistent nodes instead, with their
 ACLs, times and versions, and the counters of their sequential names.`,
@@ -66,6 +72,15 @@ ACLs, times and versions, and the counters of their sequential names.`,
   bastion import /zookeeper --from-zookeeper zk1:2181`,
 		Args: pathArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if (list || abort) && (list == abort || len(args) > 1 || zooKeeper.connect != "") {
+				return usageError(cmd, "give either --list or --abort, with a PATH and nothing to import")
+			}
+			if list {
+				return g.listImports(args[0])
+			}
+			if abort {
+				return g.abortImports(args[0])
+			}
 			if zooKeeper.connect != "" || zooKeeper.digestsFile != "" {
 				return g.importZooKeeper(cmd, args, zooKeeper, options)
 			}
@@ -86,6 +101,8 @@ ACLs, times and versions, and the counters of their sequential names.`,
 	// It gains a queue's order in a cell whose revisions are lower. It is off because it breaks paths that have been
 	// written down. Turn it on when an import is refused, and asks for it. See journal/sequential-names.md.
 	cmd.Flags().BoolVar(&options.RenameSequential, "rename-sequential", false, "put zeros before the numbers of sequential files, so that they sort before any that this cell makes")
+	cmd.Flags().BoolVar(&list, "list", false, "list the unfinished imports at or below PATH: yours, or everyone's for an administrator")
+	cmd.Flags().BoolVar(&abort, "abort", false, "remove those imports, and so stop any that is still running")
 	zooKeeper.addFlags(cmd)
 	return cmd
 }
@@ -106,9 +123,6 @@ func readExport(file string) (_ *transfer.Export, err error) {
 }
 
 func (g *globals) importTree(root string, export *transfer.Export, options transfer.Options) error {
-	options.OnWhole = func(note string) {
-		sayDuringProgress("every node is imported, so do not import again; deleting " + note)
-	}
 	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (written int, _ error) {
 		return export.Import(ctx, c, root, options, progress)
 	})
@@ -121,4 +135,33 @@ func (g *globals) importTree(root string, export *transfer.Export, options trans
 		}
 	}
 	return g.out.print(map[string]any{"path": root, "written": written}, "")
+}
+
+func (g *globals) listImports(within string) error {
+	staged, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, _ reportStep) ([]*pb.StagedTree, error) {
+		return transfer.Unfinished(ctx, c, within)
+	})
+	if err != nil {
+		return err
+	}
+	imports := []map[string]string{}
+	var text strings.Builder
+	for _, tree := range staged {
+		imports = append(imports, map[string]string{"path": tree.Path, "principal": tree.Principal})
+		fmt.Fprintf(&text, "%s\t%s\n", tree.Path, tree.Principal)
+	}
+	return g.out.print(map[string]any{"imports": imports}, text.String())
+}
+
+func (g *globals) abortImports(within string) error {
+	roots, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) ([]string, error) {
+		return transfer.Abort(ctx, c, within, func(string) bool { return true }, progress)
+	})
+	if err != nil {
+		return err
+	}
+	if len(roots) == 0 {
+		return pb.Errorf(pb.Code_NOT_FOUND, "there is no unfinished import at or below %s that you may abort", within)
+	}
+	return g.out.print(map[string]any{"aborted": roots}, "")
 }

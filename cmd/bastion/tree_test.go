@@ -45,17 +45,3 @@ func TestRemovalThatLeavesAHiddenNodeSaysSo(t *testing.T) {
 	c.bastion("acl", "set", "/t/hidden", "--read", "").wantExit(0)
 	c.bastion("rm", "-r", "/t", "--as", "alice").wantFailure(exitNo, "part of /t may have been deleted; nodes that you may not read: 1")
 }
-
-// Nothing records an import once its note has gone, and the command may be killed just then.
-func TestImportSaysThatItIsWholeBeforeItDeletesItsNote(t *testing.T) {
-	t.Parallel()
-	c := startCell(t)
-	c.bastion("put", "--sequential", "/from/item-", "x").wantExit(0)
-	export := c.bastion("export", "/from").wantExit(0)
-	p := c.bastion("import", "/to")
-	if _, err := p.stdin.Write([]byte(export)); err != nil {
-		t.Fatal(err)
-	}
-	p.stdin.Close()
-	p.wantFailure(0, "do not import again")
-}

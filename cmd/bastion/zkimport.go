@@ -15,7 +15,6 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/ops/zkimport"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A zooKeeperSource is the flags by which import names a live ZooKeeper.
@@ -75,21 +74,13 @@ func (g *globals) importZooKeeper(cmd *cobra.Command, args []string, from zooKee
 		return err
 	}
 	written, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (int, error) {
-		var txns []*pb.Txn
-		to, err := zkimport.Survey(ctx, c, from.mount, root, func(nodes int) { progress("read %d nodes", nodes) })
-		if err == nil {
-			txns, err = tree.Plan(to, options)
-		}
-		if err != nil {
-			return 0, fmt.Errorf("nothing was imported: %w", err)
-		}
-		return zkimport.Commit(txns, func(ops []*pb.Op) (uint64, error) { return transfer.Commit(ctx, c, ops) }, progress)
+		return tree.Import(ctx, c, zkimport.Destination{Options: options, Mount: from.mount, Root: root}, progress)
 	})
 	if err != nil {
 		return err
 	}
 	if tree.Ephemerals+changed > 0 {
-		fmt.Fprintf(os.Stderr, "bastion: the ZooKeeper is still in use (ephemeral nodes left out: %d; nodes that changed meanwhile: %d); once its clients have stopped, import again with --overwrite\n", tree.Ephemerals, changed)
+		fmt.Fprintf(os.Stderr, "bastion: the ZooKeeper is still in use (ephemeral nodes left out: %d; nodes that changed meanwhile: %d); once its clients have stopped, delete the copy and import again\n", tree.Ephemerals, changed)
 	}
 	return g.out.print(map[string]any{"path": root, "written": written, "ephemeral": tree.Ephemerals, "changed": changed}, "")
 }

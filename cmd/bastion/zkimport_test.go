@@ -52,23 +52,9 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 	command := []string{"import", "/zookeeper", "--from-zookeeper", from, "--zookeeper-digests", digests}
 	run(4, "does not let us read /secret", command[:4]...)
 	run(0, "ephemeral nodes left out: 1", command...)
-	run(0, `"written":0`, append(command, "--json")...)
-	must(old.Set("/secret", []byte("t"), -1))
-	run(1, "give --overwrite", command...)
+	run(1, "never merged", append(command, "--overwrite")...)
 
 	moved := connectAsAlice(t, c.ZooKeeper)
-	must(old.Create("/jobs", nil, 0, open))
-	for _, test := range []struct {
-		flags         int32
-		first, second *zk.Conn
-		refusal       string
-	}{{0, old, moved, "deleted in the ZooKeeper"}, {zk.FlagSequence, old, moved, "deleted in the ZooKeeper"}, {zk.FlagSequence, moved, old, "deleted here"}} {
-		job := must(old.Create("/jobs/job", nil, test.flags, open))
-		run(0, "", append(command, "--overwrite")...)
-		must(0, test.first.Delete(job, -1))
-		run(1, test.refusal, append(command, "--overwrite")...)
-		must(0, test.second.Delete(job, -1))
-	}
 	describe := func(conn *zk.Conn, path string) []any {
 		data, stat, err := conn.Get(path)
 		acl, _, _ := conn.GetACL(path)
@@ -80,13 +66,11 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 			t.Errorf("%s is %+v, and was %+v", path, got[0], want[0])
 		}
 	}
-	must(0, old.Delete(long, -1))
 	must(0, moved.Delete(long, -1))
 	for _, want := range []string{"/q/n-0000000003", "/q/n-0000000004"} {
 		if got := must(moved.Create("/q/n-", nil, zk.FlagSequence, open)); got != want {
 			t.Errorf("the next name is %s, not %s", got, want)
 		}
-		run(0, "", append(command, "--overwrite")...)
 	}
 
 	run(0, string(large), "get", "/zookeeper/q/n-0000000001")
@@ -99,22 +83,5 @@ func TestAZooKeeperIsImportedAndThenReadBothWays(t *testing.T) {
 	for _, child := range []string{"first", "second"} {
 		must(moved.Create("/q/"+child, nil, 0, open))
 		eventually(t, "the watcher is told", func() bool { return strings.Contains(watch.stdout.String(), child) })
-	}
-}
-
-func TestAChrootThatWasMadeAgainIsKnownAtAnotherAddress(t *testing.T) {
-	t.Parallel()
-	from := realzk.Start(t)
-	source, open := connectAsAlice(t, from), zk.WorldACL(zk.PermAll)
-	must(source.Create("/app", nil, 0, open))
-	must(source.Create("/app/finished", nil, 0, open))
-	c := startCell(t, "--replicas=1")
-	c.bastion("import", "/zookeeper/app", "--from-zookeeper", from+"/app").wantExit(0)
-
-	must(source.Multi(&zk.DeleteRequest{Path: "/app/finished"}, &zk.DeleteRequest{Path: "/app"}))
-	must(source.Create("/app", nil, 0, open))
-	again := c.bastion("import", "/zookeeper/app", "--overwrite", "--from-zookeeper", from+","+from+"/app")
-	if again.wantExit(1); !strings.Contains(again.stderr.String(), "/app/finished") {
-		t.Errorf("it said %q", again.stderr.String())
 	}
 }

@@ -74,7 +74,7 @@ func (r *Request) Validate() *Error {
 	case r.Open != nil:
 		err = checkPrincipal(r.Open.Principal.GetName())
 	case r.Usage != nil:
-		err = checkPrincipal(r.Usage.Principal)
+		err = cmp.Or(checkPrincipal(r.Usage.Principal), CheckPath(cmp.Or(r.Usage.StagedWithin, name.Root)))
 	case r.Read != nil:
 		err = r.Read.validate()
 	case r.Feed != nil:
@@ -172,6 +172,7 @@ func (c *Change) validate() *Error {
 				return err
 			}
 		}
+		return c.Txn.validateStaging()
 	}
 	return nil
 }
@@ -200,7 +201,7 @@ func (op *Op) validate() *Error {
 	switch {
 	case op.Kind == Op_IMPORT_ZK:
 		return op.validateImport()
-	case op.Kind < Op_CHECK || op.Kind > Op_ADD:
+	case op.Kind < Op_CHECK || op.Kind > Op_DISCARD:
 		return Errorf(Code_INVALID, "%s: operation %d is unknown to this cell", op.Path, op.Kind)
 	case len(op.Contents) > MaxFile:
 		return Errorf(Code_TOO_LARGE, "%s: %d bytes is over the limit of %d for a file", op.Path, len(op.Contents), MaxFile)

@@ -1461,6 +1461,14 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Stage != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stage))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.Author != nil {
 		i -= len(*m.Author)
 		copy(dAtA[i:], *m.Author)
@@ -2370,6 +2378,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.Author != nil {
 		l = len(*m.Author)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stage != 0 {
+		n += 10
 	}
 	if m.Zk != nil {
 		l = m.Zk.SizeVT()
@@ -6334,6 +6345,16 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.Author = &s
 			iNdEx = postIndex
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
+			}
+			m.Stage = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 48:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zk", wireType)

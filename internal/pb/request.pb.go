@@ -251,6 +251,8 @@ const (
 	Op_SET_ACL   Op_Kind = 5
 	Op_ADD       Op_Kind = 6 // adds delta to the decimal number in a file; an absent or empty one has 0. From cell version 5.
 	Op_IMPORT_ZK Op_Kind = 7 // from cell version 5, for administrators: the contents are an encoded ZKImport
+	Op_PUBLISH   Op_Kind = 8 // from cell version 8: makes a subtree that this import has staged an ordinary one
+	Op_DISCARD   Op_Kind = 9 // likewise: deletes some of any import's staged subtree, which can then never be published. Repeat it until GONE.
 )
 
 // Enum value maps for Op_Kind.
@@ -264,6 +266,8 @@ var (
 		5: "SET_ACL",
 		6: "ADD",
 		7: "IMPORT_ZK",
+		8: "PUBLISH",
+		9: "DISCARD",
 	}
 	Op_Kind_value = map[string]int32{
 		"CHECK":     0,
@@ -274,6 +278,8 @@ var (
 		"SET_ACL":   5,
 		"ADD":       6,
 		"IMPORT_ZK": 7,
+		"PUBLISH":   8,
+		"DISCARD":   9,
 	}
 )
 
@@ -2294,8 +2300,10 @@ func (x *Change) GetCancel() bool {
 
 // A Txn does all of its operations, in order, or none.
 type Txn struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ops           []*Op                  `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ops   []*Op                  `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
+	// From cell version 8: a random number that all of one import's transactions have. They may change the subtrees that it stages, and nothing else.
+	ImportNumber  uint64 `protobuf:"fixed64,2,opt,name=import_number,json=importNumber,proto3" json:"import_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2345,13 @@ func (x *Txn) GetOps() []*Op {
 	return nil
 }
 
+func (x *Txn) GetImportNumber() uint64 {
+	if x != nil {
+		return x.ImportNumber
+	}
+	return 0
+}
+
 type Op struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Kind            Op_Kind                `protobuf:"varint,1,opt,name=kind,proto3,enum=bastion.v1.Op_Kind" json:"kind,omitempty"`
@@ -2350,8 +2365,10 @@ type Op struct {
 	Acl             *ACL                   `protobuf:"bytes,9,opt,name=acl,proto3" json:"acl,omitempty"`                                                          // for SET_ACL
 	IfAclGeneration *uint64                `protobuf:"varint,10,opt,name=if_acl_generation,json=ifAclGeneration,proto3,oneof" json:"if_acl_generation,omitempty"` // 0 is refused
 	// For CREATE, from cell version 5: path is a prefix, to which the cell appends up to 32 bytes. Later suffixes sort later.
-	Sequential    bool  `protobuf:"varint,20,opt,name=sequential,proto3" json:"sequential,omitempty"`
-	Delta         int64 `protobuf:"varint,21,opt,name=delta,proto3" json:"delta,omitempty"`
+	Sequential bool  `protobuf:"varint,20,opt,name=sequential,proto3" json:"sequential,omitempty"`
+	Delta      int64 `protobuf:"varint,21,opt,name=delta,proto3" json:"delta,omitempty"`
+	// For an import's MKDIR or IMPORT_ZK: the node must be new. It and all below it seem absent until it is published.
+	Stage         bool `protobuf:"varint,22,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2468,6 +2485,13 @@ func (x *Op) GetDelta() int64 {
 		return x.Delta
 	}
 	return 0
+}
+
+func (x *Op) GetStage() bool {
+	if x != nil {
+		return x.Stage
+	}
+	return false
 }
 
 type Acquire struct {
@@ -2876,7 +2900,8 @@ func (x *Quota) GetWrites() uint64 {
 
 type UsageQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"` // empty: the caller or, for an administrator, all with a quota
+	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`                           // empty: the caller or, for an administrator, all with a quota
+	StagedWithin  string                 `protobuf:"bytes,2,opt,name=staged_within,json=stagedWithin,proto3" json:"staged_within,omitempty"` // a path: the reply is to have one Usage, with only staged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2918,6 +2943,74 @@ func (x *UsageQuery) GetPrincipal() string {
 	return ""
 }
 
+func (x *UsageQuery) GetStagedWithin() string {
+	if x != nil {
+		return x.StagedWithin
+	}
+	return ""
+}
+
+// A StagedTree is a subtree that an import has not yet published. Only its principal and administrators are told of it.
+type StagedTree struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Instance      uint64                 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	Principal     string                 `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedTree) Reset() {
+	*x = StagedTree{}
+	mi := &file_request_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedTree) ProtoMessage() {}
+
+func (x *StagedTree) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedTree.ProtoReflect.Descriptor instead.
+func (*StagedTree) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *StagedTree) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *StagedTree) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *StagedTree) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
@@ -2926,13 +3019,14 @@ type Usage struct {
 	Files         uint64                 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
 	Sessions      uint64                 `protobuf:"varint,5,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Interests     uint64                 `protobuf:"varint,6,opt,name=interests,proto3" json:"interests,omitempty"`
+	Staged        []*StagedTree          `protobuf:"bytes,7,rep,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3038,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3051,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{32}
+	return file_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -3002,6 +3096,13 @@ func (x *Usage) GetInterests() uint64 {
 	return 0
 }
 
+func (x *Usage) GetStaged() []*StagedTree {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
 type CellStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Master           string                 `protobuf:"bytes,1,opt,name=master,proto3" json:"master,omitempty"`
@@ -3022,7 +3123,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[33]
+	mi := &file_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3135,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[33]
+	mi := &file_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3148,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{33}
+	return file_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -3149,7 +3250,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[34]
+	mi := &file_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3262,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[34]
+	mi := &file_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3275,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{34}
+	return file_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -3245,7 +3346,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[35]
+	mi := &file_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3358,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[35]
+	mi := &file_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3371,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{35}
+	return file_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -3404,7 +3505,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3517,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3530,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{36}
+	return file_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Program) GetRelease() string {
@@ -3464,7 +3565,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3577,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3626,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3638,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,9 +3886,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05quota\x18\x06 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\x12\"\n" +
 	"\x02zk\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x02zk\x12 \n" +
 	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x12\x16\n" +
-	"\x06cancel\x18) \x01(\bR\x06cancel\"'\n" +
+	"\x06cancel\x18) \x01(\bR\x06cancel\"L\n" +
 	"\x03Txn\x12 \n" +
-	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xbd\x04\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\x12#\n" +
+	"\rimport_number\x18\x02 \x01(\x06R\fimportNumber\"\xed\x04\n" +
 	"\x02Op\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.bastion.v1.Op.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -3804,7 +3906,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"sequential\x18\x14 \x01(\bR\n" +
 	"sequential\x12\x14\n" +
-	"\x05delta\x18\x15 \x01(\x03R\x05delta\"d\n" +
+	"\x05delta\x18\x15 \x01(\x03R\x05delta\x12\x14\n" +
+	"\x05stage\x18\x16 \x01(\bR\x05stage\"~\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\n" +
@@ -3815,7 +3918,9 @@ const file_request_proto_rawDesc = "" +
 	"\x06DELETE\x10\x04\x12\v\n" +
 	"\aSET_ACL\x10\x05\x12\a\n" +
 	"\x03ADD\x10\x06\x12\r\n" +
-	"\tIMPORT_ZK\x10\aB\x10\n" +
+	"\tIMPORT_ZK\x10\a\x12\v\n" +
+	"\aPUBLISH\x10\b\x12\v\n" +
+	"\aDISCARD\x10\tB\x10\n" +
 	"\x0e_if_generationB\x0e\n" +
 	"\f_if_instanceB\x14\n" +
 	"\x12_if_acl_generation\"\xb6\x01\n" +
@@ -3857,17 +3962,24 @@ const file_request_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x04 \x01(\x04R\bsessions\x12\x1c\n" +
 	"\tinterests\x18\x05 \x01(\x04R\tinterests\x12\x16\n" +
-	"\x06writes\x18\x06 \x01(\x04R\x06writes\"*\n" +
+	"\x06writes\x18\x06 \x01(\x04R\x06writes\"O\n" +
 	"\n" +
 	"UsageQuery\x12\x1c\n" +
-	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xb4\x01\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12#\n" +
+	"\rstaged_within\x18\x02 \x01(\tR\fstagedWithin\"Z\n" +
+	"\n" +
+	"StagedTree\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x1c\n" +
+	"\tprincipal\x18\x03 \x01(\tR\tprincipal\"\xe4\x01\n" +
 	"\x05Usage\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12'\n" +
 	"\x05quota\x18\x02 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xba\x03\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\x12.\n" +
+	"\x06staged\x18\a \x03(\v2\x16.bastion.v1.StagedTreeR\x06staged\"\xba\x03\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -3962,7 +4074,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -4000,17 +4112,18 @@ var file_request_proto_goTypes = []any{
 	(*LockInfo)(nil),         // 33: bastion.v1.LockInfo
 	(*Quota)(nil),            // 34: bastion.v1.Quota
 	(*UsageQuery)(nil),       // 35: bastion.v1.UsageQuery
-	(*Usage)(nil),            // 36: bastion.v1.Usage
-	(*CellStatus)(nil),       // 37: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 38: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 39: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 40: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 41: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 42: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 43: bastion.v1.Question
-	(*ZKCall)(nil),           // 44: bastion.v1.ZKCall
-	(*Diagnostics)(nil),      // 45: bastion.v1.Diagnostics
-	(*ZKReply)(nil),          // 46: bastion.v1.ZKReply
+	(*StagedTree)(nil),       // 36: bastion.v1.StagedTree
+	(*Usage)(nil),            // 37: bastion.v1.Usage
+	(*CellStatus)(nil),       // 38: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 39: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 40: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 41: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 42: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 43: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 44: bastion.v1.Question
+	(*ZKCall)(nil),           // 45: bastion.v1.ZKCall
+	(*Diagnostics)(nil),      // 46: bastion.v1.Diagnostics
+	(*ZKReply)(nil),          // 47: bastion.v1.ZKReply
 }
 var file_request_proto_depIdxs = []int32{
 	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -4019,23 +4132,23 @@ var file_request_proto_depIdxs = []int32{
 	30, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
 	31, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
 	32, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	43, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	44, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
 	35, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
 	20, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
 	22, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	15, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
-	44, // 11: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
+	45, // 11: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
 	6,  // 12: bastion.v1.Reply.error:type_name -> bastion.v1.Error
 	9,  // 13: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
 	12, // 14: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
 	31, // 15: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
 	33, // 16: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	37, // 17: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	45, // 18: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
-	36, // 19: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	38, // 17: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	46, // 18: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	37, // 19: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
 	21, // 20: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
 	16, // 21: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
-	46, // 22: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
+	47, // 22: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
 	17, // 23: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
 	23, // 24: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
 	0,  // 25: bastion.v1.Error.code:type_name -> bastion.v1.Code
@@ -4052,28 +4165,29 @@ var file_request_proto_depIdxs = []int32{
 	19, // 36: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
 	2,  // 37: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
 	23, // 38: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	41, // 39: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	42, // 39: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
 	24, // 40: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
 	27, // 41: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
 	29, // 42: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
 	34, // 43: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	44, // 44: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	45, // 44: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
 	28, // 45: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
 	3,  // 46: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
 	31, // 47: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
 	24, // 48: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	42, // 49: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	42, // 50: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	43, // 49: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	43, // 50: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
 	34, // 51: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	39, // 52: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	38, // 53: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	38, // 54: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
-	40, // 55: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	36, // 52: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
+	40, // 53: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	39, // 54: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	39, // 55: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
+	41, // 56: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -4092,7 +4206,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,7 +68,7 @@ func (op *Op) validateTarget() *Error {
 		return Errorf(Code_INVALID, "only an ADD has a delta")
 	case op.Kind == Op_ADD && name.IsWithin(op.Path, ListDir):
 		return Errorf(Code_INVALID, "%s is for lists of principals, and cannot hold a counter", ListDir)
-	case (op.Kind == Op_IMPORT_ZK || op.Kind == Op_SET_ACL) && !op.Sequential:
+	case (op.Kind >= Op_IMPORT_ZK || op.Kind == Op_SET_ACL) && !op.Sequential:
 		return checkLongPath(op.Path)
 	case !op.Sequential:
 		return CheckPath(op.Path)

@@ -1294,8 +1294,11 @@ type ZKEvent struct {
 	IsHidden       bool   `protobuf:"varint,6,opt,name=is_hidden,json=isHidden,proto3" json:"is_hidden,omitempty"`
 	IsParentHidden bool   `protobuf:"varint,7,opt,name=is_parent_hidden,json=isParentHidden,proto3" json:"is_parent_hidden,omitempty"`
 	HiddenAbove    uint32 `protobuf:"varint,8,opt,name=hidden_above,json=hiddenAbove,proto3" json:"hidden_above,omitempty"` // the length of the path of the nearest hidden node above, or zero
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With NONE and no path: an import has published nodes below this one, which have no events of their own.
+	// A server that ignores this takes the event for a gain of rights, and so looks at all its watches again.
+	Published     string `protobuf:"bytes,20,opt,name=published,proto3" json:"published,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ZKEvent) Reset() {
@@ -1384,8 +1387,15 @@ func (x *ZKEvent) GetHiddenAbove() uint32 {
 	return 0
 }
 
-// A ZKImport is a persistent node of another ZooKeeper's. It takes the place of any such node
-// at its path, but never lowers the counter of that one's sequential names. A missing mount is made.
+func (x *ZKEvent) GetPublished() string {
+	if x != nil {
+		return x.Published
+	}
+	return ""
+}
+
+// A ZKImport is a persistent node of another ZooKeeper's. It takes the place of any such node at its path, but never lowers the counter
+// of that one's sequential names. A missing mount is made. From cell version 8 it must be in a staged subtree, or be the mount itself.
 type ZKImport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mount string                 `protobuf:"bytes,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1394,8 +1404,8 @@ type ZKImport struct {
 	Stat  *ZKStat                `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"` // only its times and versions are kept, and the counter, which follows from cversion and num_children
 	// These are ignored below cell version 7.
 	IfAversion    *int32 `protobuf:"varint,5,opt,name=if_aversion,json=ifAversion,proto3,oneof" json:"if_aversion,omitempty"` // a guard, like those of the Op, on a node that is there
-	Awaited       uint32 `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`                               // how many children the import will go on to give it
-	Origin        uint32 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`                                 // stands for where it came from, so that a later import can know its own copies
+	Awaited       uint32 `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`                               // at version 7 only: how many children the import will go on to give it
+	Origin        uint32 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`                                 // likewise: stands for where it came from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,7 +1763,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x13.bastion.v1.ZKEventR\x06events\x12\x1f\n" +
 	"\vjoined_list\x18\x02 \x01(\x04R\n" +
 	"joinedList\x12\x1b\n" +
-	"\tleft_list\x18\x03 \x01(\x04R\bleftList\"\xd9\x02\n" +
+	"\tleft_list\x18\x03 \x01(\x04R\bleftList\"\xf7\x02\n" +
 	"\aZKEvent\x12\x12\n" +
 	"\x04zxid\x18\x01 \x01(\x04R\x04zxid\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.bastion.v1.ZKEvent.KindR\x04kind\x12\x12\n" +
@@ -1763,7 +1773,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	"parent_acl\x18\x05 \x01(\fH\x01R\tparentAcl\x88\x01\x01\x12\x1b\n" +
 	"\tis_hidden\x18\x06 \x01(\bR\bisHidden\x12(\n" +
 	"\x10is_parent_hidden\x18\a \x01(\bR\x0eisParentHidden\x12!\n" +
-	"\fhidden_above\x18\b \x01(\rR\vhiddenAbove\"<\n" +
+	"\fhidden_above\x18\b \x01(\rR\vhiddenAbove\x12\x1c\n" +
+	"\tpublished\x18\x14 \x01(\tR\tpublished\"<\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aCREATED\x10\x01\x12\v\n" +

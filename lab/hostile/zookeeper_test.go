@@ -27,8 +27,15 @@ var largestZnode = noise(jute.MaxPacket - 64)
 // mount makes ZooKeeper's tree with one large node, and gives both the ACL.
 func (c *cell) mount(acl bastion.ACL) {
 	node := pb.Encode(&pb.ZKImport{Mount: zk.DefaultMount, Data: largestZnode, Acl: []*pb.ZKGrant{{Perms: 31, Scheme: "world", Id: "anyone"}}})
-	for _, path := range []string{zk.DefaultMount, zk.DefaultMount + "/large"} {
-		must(wire.Forward(c.ctx, c.root, change(1, func(int) *pb.Op { return &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: path, Contents: node} })))
+	const large = zk.DefaultMount + "/large"
+	for _, op := range []*pb.Op{
+		{Kind: pb.Op_IMPORT_ZK, Path: zk.DefaultMount, Contents: node},
+		{Kind: pb.Op_IMPORT_ZK, Path: large, Contents: node, Stage: true},
+		{Kind: pb.Op_PUBLISH, Path: large},
+	} {
+		must(wire.Forward(c.ctx, c.root, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{ImportNumber: 1, Ops: []*pb.Op{op}}}}))
+	}
+	for _, path := range []string{zk.DefaultMount, large} {
 		must(c.root.SetACL(c.ctx, path, acl))
 	}
 }

@@ -9,6 +9,7 @@ package master
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -53,6 +54,15 @@ func (iv *invalidator) wakePath(now clock.Instant, path string) {
 			iv.wake(now, w)
 		}
 		iv.wakeAbsent(now, of)
+	}
+}
+
+// wakeAbsentWithin is for subtrees that an import has published. Until then none of their names could be cached.
+func (iv *invalidator) wakeAbsentWithin(now clock.Instant, roots []string) {
+	for _, waiting := range iv.absent.due {
+		if slices.ContainsFunc(roots, func(root string) bool { return name.IsWithin(waiting.name, root) }) {
+			iv.wakeAbsent(now, waiting.name)
+		}
 	}
 }
 

@@ -88,12 +88,24 @@ func (d *diagnostics) mayAnswer() bool {
 }
 
 // usage says what a principal has. An administrator who names none is told of thousands, so that is a question.
-func (d *diagnostics) usage(sess *state.Session, principal string) *pb.Reply {
+func (d *diagnostics) usage(sess *state.Session, q *pb.UsageQuery) *pb.Reply {
+	if q.StagedWithin != "" {
+		return d.staged(sess, q.StagedWithin)
+	}
+	principal := q.Principal
 	if sess.Admin() && principal == "" && !d.mayAnswer() {
 		return &pb.Reply{Error: errOverloaded}
 	}
 	usage, err := d.state.Accounts.Usage(sess, principal)
 	return &pb.Reply{Usage: usage, Error: err}
+}
+
+// staged lists unfinished imports. There may be thousands, so that is a question.
+func (d *diagnostics) staged(sess *state.Session, within string) *pb.Reply {
+	if !d.mayAnswer() {
+		return &pb.Reply{Error: errOverloaded}
+	}
+	return &pb.Reply{Usage: []*pb.Usage{{Staged: d.state.StagedWithin(sess, within)}}}
 }
 
 func (d *diagnostics) cellStats() *pb.CellStats {

@@ -99,7 +99,7 @@ func (ac *AccessControl) DescribeUnreadable(sess *Session, of Lookup) *pb.Stat {
 // permitLock is permit for the lock of a path. A lock can outlive its node,
 // and is then guarded by the nearest node above.
 func (ac *AccessControl) permitLock(sess *Session, r permission, path string) *pb.Error {
-	for !ac.tree.has(path) {
+	for !ac.tree.has(path) || ac.tree.isStaged(path) {
 		path, _ = name.Split(path)
 	}
 	return ac.permit(sess, r, path, ac.tree.find(path))
@@ -188,12 +188,15 @@ func sameACL(a, b *pb.ACL) bool {
 	return a.GetRead() == b.GetRead() && a.GetWrite() == b.GetWrite() && a.GetChange() == b.GetChange()
 }
 
-// MayReadNear reports whether a session may read a name or, if that is absent, the nearest node above it.
+// MayReadNear reports whether a session may read a name or, if that is absent, the nearest node above it. Nobody may if that is staged.
 func (ac *AccessControl) MayReadNear(sess *Session, of string) bool {
+	path, _ := name.Parse(of)
+	if ac.tree.isStaged(path) {
+		return false
+	}
 	if sess.Admin() {
 		return true
 	}
-	path, _ := name.Parse(of)
 	for !ac.tree.has(path) && len(path) > len(name.Root) {
 		path, _ = name.Split(path)
 	}

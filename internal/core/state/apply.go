@@ -29,6 +29,8 @@ type Outcome struct {
 	KeptWriters bool
 	// Unannounced has the paths that may have changed with no invalidation, since nobody had an interest. Reads may be parked on them all the same.
 	Unannounced []string
+	// Published has the roots of subtrees in which likewise any path may have come.
+	Published []string
 }
 
 // Apply applies the entry that was committed in the given term, and returns
@@ -142,6 +144,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		if d != nil {
 			out.Reply.Results = d.results
 			out.Unannounced = d.sequential
+			out.Published = d.published
 		}
 	}
 	s.Sessions.finish(sess, c, out.Reply)

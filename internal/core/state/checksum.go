@@ -146,6 +146,9 @@ func (n *node) computeSum(path string) uint64 {
 	if n.zk != nil {
 		h = h.znode(n.zk)
 	}
+	if n.stage != 0 {
+		h = h.number(n.stage)
+	}
 	return h.text(n.writer.name).end()
 }
 

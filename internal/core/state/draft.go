@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -23,6 +24,9 @@ type draft struct {
 	ephemerals int      // that the session would own
 	results    []string // as in a Reply
 	sequential []string // the paths that it has chosen
+	published  []string // the roots of staged subtrees
+
+	importNumber uint64 // as in a Txn: see staging.go
 
 	keepsWriters bool // see Outcome
 	changesZK    bool // it changes a ZooKeeper node
@@ -47,6 +51,7 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 		}
 	}
 	d := s.newDraft(sess)
+	d.importNumber = c.Change.Txn.GetImportNumber()
 	for _, op := range ops {
 		if err := d.do(op); err != nil {
 			d.verify(true)
@@ -137,11 +142,20 @@ func (d *draft) peek(path string) *node {
 }
 
 func (d *draft) do(op *pb.Op) *pb.Error {
-	if op.Kind == pb.Op_IMPORT_ZK {
-		return d.importZK(op)
-	}
 	if op.Sequential {
 		return d.createSequential(op)
+	}
+	if op.Kind == pb.Op_DISCARD {
+		return d.discard(op)
+	}
+	if err := d.permitStaged(op); err != nil {
+		return err
+	}
+	if op.Kind == pb.Op_PUBLISH {
+		return d.publish(op.Path)
+	}
+	if op.Kind == pb.Op_IMPORT_ZK {
+		return d.importZK(op)
 	}
 	n := d.at(op.Path)
 	if err := d.permit(op, n); err != nil {
@@ -159,6 +173,8 @@ func (d *draft) do(op *pb.Op) *pb.Error {
 		return d.setACL(op, n)
 	case op.Kind == pb.Op_ADD:
 		return d.add(op, n)
+	case n == nil && op.Stage:
+		return d.stageDirectory(op)
 	case n == nil:
 		return d.create(op)
 	case op.Kind == pb.Op_WRITE:
@@ -241,7 +257,7 @@ func (d *draft) delete(path string, n *node) *pb.Error {
 	case n.dir && n.count > 0:
 		return pb.Errorf(pb.Code_NOT_EMPTY, "%s is not empty", path)
 	}
-	if err := d.checkOwner(path, n); err != nil {
+	if err := cmp.Or(d.checkOwner(path, n), d.state.tree.checkNoneStagedBelow(path)); err != nil {
 		return err
 	}
 	if n.owner != 0 {

@@ -9,7 +9,7 @@ type edit struct {
 	path      string
 	old, next *node
 
-	isUncached bool // it is a new path that no cache can know of, so it needs no invalidation: see sequential.go
+	isUncached bool // no cache can know of its path, so it needs no invalidation: see sequential.go and staging.go
 }
 
 // edits are those of one draft, in the order of its first look at each.

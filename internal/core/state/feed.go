@@ -24,6 +24,7 @@ func missed(f *pb.Feed, why string) *pb.Error {
 
 const (
 	rightsChanged = "the right to read them has changed"
+	cameIntoView  = "an import has been published, or the right to read them has changed"
 	tooLarge      = "a transaction is too large to send"
 )
 
@@ -62,6 +63,8 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 		return nil, 0, missed(f, "the subscriber is too far behind")
 	case s.feed.rights.listsChangedAfter(sess, page.Since):
 		return nil, 0, missed(f, rightsChanged)
+	case s.feed.published.hasAbove(f.Path, page.Since): // mutant:import-feed-below
+		return nil, 0, missed(f, "an import has been published")
 	}
 	p := feedPager{subscriber: subscriber{access: &s.Access, session: sess, root: f.Path, record: &s.feed}, state: s, feed: f, page: page}
 	addChanges := p.addChanges
@@ -133,7 +136,7 @@ func (p *feedPager) addRevision(r sealedRevision) *pb.Error {
 	for e := range r.entries {
 		p.work++
 		if name.IsWithin(e.path, p.root) && !p.addChange(r.number(), e) {
-			return missed(p.feed, rightsChanged)
+			return missed(p.feed, cameIntoView)
 		}
 	}
 	return nil

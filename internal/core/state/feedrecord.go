@@ -31,6 +31,7 @@ type feedRecord struct {
 	scratch      []byte
 	linksScratch []byte
 	rights       rightsHistory
+	published    publicationHistory
 }
 
 // A feedBlock is whole revisions, end to end.
@@ -181,7 +182,7 @@ func (s *State) recordForFeeds(d *draft) {
 	b := beginField(s.feed.scratch[:0])
 	emptyLen := len(b)
 	w := newGuardWriter(d, s.feed.linksScratch)
-	for e := range d.edits.made {
+	for e := range d.shownEdits {
 		kind := pb.FeedChange_ACL_SET
 		switch {
 		case e.next == nil:
@@ -196,6 +197,9 @@ func (s *State) recordForFeeds(d *draft) {
 		if e.old.sameInstance(e.next) && e.next.aclGeneration == d.revision && e.old.readers() != e.next.readers() {
 			s.feed.rights.readersSet = d.revision
 		}
+		if e.old.isStagedRoot() { // to a subscriber, it and all below it have become visible // mutant:import-feed
+			e.old = nil
+		}
 		b = append(appendText(b, e.path), byte(kind))
 		before, after := w.guards(e)
 		b = appendNumbers(b, uint64(before)<<32|uint64(after))
@@ -205,6 +209,9 @@ func (s *State) recordForFeeds(d *draft) {
 		b = append(endField(b, 0), w.links...)
 		s.feed.add(d.revision, b)
 		s.feed.indexLatest(&s.tree)
+	}
+	for _, root := range d.published {
+		s.feed.published.add(root, d.revision, s.feed.floor)
 	}
 	s.feed.scratch = b
 	s.feed.linksScratch = w.links

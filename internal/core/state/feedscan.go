@@ -25,6 +25,9 @@ func placeIn(dir, base string) childKey {
 // addNodes goes on with the scan.
 func (p *feedPager) addNodes() {
 	p.page.Next = ""
+	if p.state.tree.isStaged(p.root) {
+		return
+	}
 	from := childAt(p.feed.Scan)
 	if p.feed.Scan == p.root {
 		if !p.addNode(p.root) {
@@ -115,7 +118,7 @@ func (p *feedPager) resume(dir string, from childKey) (next childKey, unfinished
 // listsChildren reports whether the subscriber may read a node, and that has children.
 func (p *feedPager) listsChildren(path string) bool {
 	var found node
-	n := p.state.tree.findInto(path, &found)
+	n := p.state.tree.findPublished(path, &found)
 	p.work += lookupWork*(1+len(path)/lookupBytes) + len(found.zkACL())/feedBytesPerWork
 	if n == nil || !p.mayRead(n.readers()) { // mutant:A1-feed-next
 		return false
@@ -170,7 +173,7 @@ func (p *feedPager) addNode(path string) (more bool) {
 	}
 	p.work += scannedNodeWork + len(path)/feedBytesPerWork
 	var found node
-	n := p.state.tree.findInto(path, &found)
+	n := p.state.tree.findPublished(path, &found)
 	p.work += found.zk.packedSize() / feedBytesPerWork
 	if !p.sees(path, n) { // mutant:A1-feed-scan
 		if n != nil {

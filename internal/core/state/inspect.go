@@ -10,7 +10,7 @@ const maxInspected = 10_000 // holders, and waiters, that Inspect lists
 
 // PermitInspect refuses a session that may not see who holds the lock of a path.
 func (lt *LockTable) PermitInspect(sess *Session, path string) *pb.Error {
-	if lt.byPath[path] == nil && !lt.tree.has(path) {
+	if lt.byPath[path] == nil && lt.tree.findPublished(path, new(node)) == nil {
 		return nil
 	}
 	return lt.access.permitLock(sess, toRead, path)
@@ -25,7 +25,7 @@ func (lt *LockTable) Inspect(path string) (*pb.LockInfo, *pb.Error) {
 			Waiters: describe(lt.verifiedHead(&l.waiters, maxInspected)), WaiterCount: uint32(l.waiters.len),
 		}, nil
 	}
-	if lt.tree.find(path) == nil {
+	if lt.tree.findPublished(path, new(node)) == nil {
 		return nil, notFound(path)
 	}
 	return &pb.LockInfo{}, nil
@@ -43,7 +43,7 @@ func describe(claims []*Claim) []*pb.LockInfo_Claim {
 // Of their sessions it gives only the IDs.
 func (lt *LockTable) Claims(path string, limit int) (*pb.LockClaims, *pb.Error) {
 	l := lt.find(path)
-	if l == nil && lt.tree.find(path) == nil {
+	if l == nil && lt.tree.findPublished(path, new(node)) == nil {
 		return nil, notFound(path)
 	}
 	l = cmp.Or(l, &lock{})

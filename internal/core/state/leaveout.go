@@ -43,7 +43,7 @@ func (s *State) LeaveOut(path string) (isDeleted bool) {
 	d := s.newDraft(&Session{account: s.tree.get(path).writer})
 	parent, _ := name.Split(path)
 	n := d.at(path)
-	isDeleted = !mustStay(n, d.at(parent))
+	isDeleted = !mustStay(n, d.at(parent)) && !n.isStagedRoot()
 	switch {
 	case isDeleted:
 		d.unlink(path)

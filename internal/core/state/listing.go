@@ -87,7 +87,7 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 	const usualSize = 32
 	p.Page = make([]byte, 0, min(int(l.node().childCount())*usualSize, pageBytes))
 	listed := 0
-	for e := range s.tree.index.after(l.path, after) {
+	for e := range s.tree.publishedChildren(l.path, after) {
 		if isLongName(e.Name) {
 			return nil, listed / packedPerEntry
 		}
@@ -112,7 +112,7 @@ func (s *State) plainPage(l Lookup, after string, version uint64, changes []chil
 	for len(changes) > 0 && changes[0].name <= after {
 		changes = changes[1:]
 	}
-	for e := range undone(s.tree.index.after(l.path, after), changes) {
+	for e := range undone(s.tree.publishedChildren(l.path, after), changes) {
 		if isLongName(e.Name) {
 			return nil, len(a.Entries)
 		}

@@ -121,7 +121,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 		return err
 	}
 	_, isList := listName(path)
-	if isRare := isList || path == name.Root || len(r.Contents) > maxPackedContents; isRare {
+	if isRare := isList || path == name.Root || r.Stage != 0 || len(r.Contents) > maxPackedContents; isRare {
 		p.others = append(p.others, keyed[[]byte]{nodeKey(path), bytes.Clone(value)})
 		return nil
 	}
@@ -153,7 +153,7 @@ func nodeOf(r *pb.NodeRecord, accounts *AccountTable) node {
 	n := node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
 		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum, writer: accounts.account(r.Writer),
-		stamps: stamps{stamp(r.Created), stamp(r.Modified)}, zk: znodeOf(r.Zk),
+		stamps: stamps{stamp(r.Created), stamp(r.Modified)}, zk: znodeOf(r.Zk), stage: r.Stage,
 	}
 	if r.Author != nil {
 		n.author = accounts.account(*r.Author)

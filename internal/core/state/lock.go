@@ -137,7 +137,10 @@ func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creati
 	if sess.Evicted { // mutant:L4-permitClaim
 		return ErrEvicted
 	}
-	n := lt.tree.find(a.Path)
+	if root := lt.tree.nodes.stages.rootOf(a.Path); root != "" && a.Create {
+		return errStaged(root)
+	}
+	n := lt.tree.findPublished(a.Path, new(node))
 	if n != nil {
 		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil { // mutant:A1-permitClaim
 			return err

@@ -15,9 +15,12 @@ import (
 
 func drawOne[T any](z *zkCell, among ...T) T { return among[z.rand.IntN(len(among))] }
 
+// lastMixedKind is the last that can be in a commit without an import's number. staging_test.go mixes the others.
+const lastMixedKind = pb.Op_IMPORT_ZK
+
 // mixedOp draws an operation of any kind. Most are of a kind that suits their node, so that long commits succeed too.
 func (z *zkCell) mixedOp() *pb.Op {
-	op := &pb.Op{Kind: pb.Op_Kind(z.rand.IntN(len(pb.Op_Kind_name))), Parents: z.rand.IntN(4) > 0}
+	op := &pb.Op{Kind: pb.Op_Kind(z.rand.IntN(int(lastMixedKind) + 1)), Parents: z.rand.IntN(4) > 0}
 	mount := drawOne(z, testMount, testMount, testMount, testMount+"/a", "/b/m")
 	ordinary := drawOne(z, z.path(), z.path(), z.path(), listPath("x"))
 	mounted := mount + drawOne(z, "", "/a", "/b", "/a/a")
@@ -66,7 +69,11 @@ func TestNoMixOfOperationsDamagesTheState(t *testing.T) {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprintf("version %d seed %d", v, seed), func(t *testing.T) { mixOperations(t, v, seed, committed) })
 		}
-		if kinds := len(pb.Op_Kind_name); len(committed) != kinds*kinds {
+		kinds := int(lastMixedKind) + 1
+		if v >= StagingVersion {
+			kinds-- // IMPORT_ZK needs a number too
+		}
+		if len(committed) != kinds*kinds {
 			t.Errorf("at version %d only %d of %d ordered pairs of operations were in a commit that succeeded", v, len(committed), kinds*kinds)
 		}
 	}

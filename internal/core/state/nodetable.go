@@ -17,6 +17,8 @@ type nodeTable struct {
 	writers *slotTable[*account]
 	acls    aclTable
 	held    slotTable[string] // contents
+
+	stages stageTable
 }
 
 func (t *nodeTable) len() int { return t.byPath.len }
@@ -59,6 +61,10 @@ func (t *nodeTable) unpack(p packedNode, n *node) *node {
 	n.owner, n.aclGeneration, n.listing = extras.owner, extras.aclGeneration, extras.listing
 	n.stamps = p.stamps()
 	n.author = t.writers.at(extras.author)
+	n.stage = 0
+	if len(t.stages.numbers) > 0 {
+		n.stage = t.stages.numbers[p.path()]
+	}
 	n.zk = nil
 	if extras.zkLen > 0 {
 		n.zk = unpackZnode(p.znode())

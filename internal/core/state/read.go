@@ -10,17 +10,20 @@ import (
 type Lookup struct {
 	interests *InterestTable
 
-	path    string
-	listing bool
-	found   node  // zero if the path is absent
-	topic   int32 // or noTopic
+	path     string
+	listing  bool
+	isStaged bool  // so it seems absent, and may not be cached
+	found    node  // zero if the path is absent
+	topic    int32 // or noTopic
 }
 
 // Lookup finds a name.
 func (s *State) Lookup(of string) Lookup {
 	l := Lookup{interests: &s.Interests, topic: s.Interests.topics.find(of)}
 	l.path, l.listing = name.Parse(of)
-	s.tree.findInto(l.path, &l.found)
+	if l.isStaged = s.tree.isStaged(l.path); !l.isStaged {
+		s.tree.findInto(l.path, &l.found)
+	}
 	return l
 }
 
@@ -47,8 +50,11 @@ func (l Lookup) Version() uint64 {
 func (l Lookup) Spilled() bool { return !l.listing && l.node().spilled() }
 
 // HasInterest reports whether the session's interest of that number, or a
-// later one, is committed.
+// later one, is committed. None counts in a staged subtree, whose publication does not invalidate each name.
 func (l Lookup) HasInterest(sess *Session, number uint64) bool {
+	if l.isStaged { // mutant:import-uncached
+		return false
+	}
 	i, ok := sess.findTopic(l.topic)
 	return ok && l.interests.verifyInterest(sess, sess.interests[i]) && sess.interests[i].number >= number
 }

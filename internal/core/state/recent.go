@@ -65,14 +65,17 @@ func (q *recentChanges) at(number uint64) *recentChange {
 
 // record takes a draft that is about to be made.
 func (q *recentChanges) record(d *draft) {
-	for e := range d.edits.made {
+	for e := range d.shownEdits {
+		if e.old.isStagedRoot() {
+			e.old = nil
+		}
 		if !e.old.sameInstance(e.next) {
 			dir, _ := name.Split(e.path)
 			since := d.edits.at(&d.state.tree, dir).old.listingVersion()
 			q.add(recentChange{path: e.path, since: since, revision: d.revision, before: e.old.entryFlags(), after: e.next.entryFlags()})
 		}
 	}
-	for e := range d.edits.made { // a transaction may make a child and delete it again
+	for e := range d.shownEdits { // a transaction may make a child and delete it again
 		if e.old.sameInstance(e.next) && e.next.hasListing() && e.next.listing != e.old.listing && !q.reaches(e.path, d.revision) {
 			q.add(recentChange{path: strings.TrimSuffix(e.path, "/") + "/", since: e.old.listing, revision: d.revision})
 		}

@@ -30,6 +30,7 @@ type node struct {
 
 	listing uint64 // when a child last came or went, or the ACL was set
 	zk      *znode // nil unless it is a ZooKeeper node
+	stage   uint64 // in the root of a staged subtree, its import's number
 
 	checksum uint64
 	contents string // empty if they have spilled; with a slice's capacity, a node would take 16 bytes more
@@ -139,6 +140,7 @@ func (t *tree) findInto(path string, n *node) *node {
 func (t *tree) replace(path string, old, n *node) {
 	t.bytes += n.size() - old.size()
 	t.readers.noteReplaced(path, old, n)
+	t.nodes.stages.replace(path, old, n)
 	if old != nil {
 		t.sum -= t.verify(path, old)
 	}
@@ -181,7 +183,7 @@ func (n *node) record() *pb.NodeRecord {
 	r := &pb.NodeRecord{
 		Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
 		Listing: n.listing, Checksum: n.checksum, Acl: n.acl, Writer: n.writer.name,
-		Created: uint64(n.created), Modified: uint64(n.modified),
+		Created: uint64(n.created), Modified: uint64(n.modified), Stage: n.stage,
 	}
 	if n.author != nil {
 		r.Author = &n.author.name

@@ -81,6 +81,9 @@ func (s *State) TouchWork(c *pb.Command) int {
 			return min(sess.ephemerals.len(), maxEphemerals)
 		}
 	}
+	if c.Change.GetTxn().Discards() {
+		return 2 * maxDiscarded
+	}
 	ops := s.tree.operations(c.Change)
 	work := max(len(ops)+len(c.Change.GetZk().GetOps())-fewOps, 0) + zkClimbWork(c.Change.GetZk())
 	for _, op := range ops {

@@ -65,6 +65,10 @@ func (rd *zkReader) amend(op *pb.ZKOp, path string, r *pb.ZKResult) (ok bool) {
 		rd.work += len(revision) / feedBytesPerWork
 		for e := range revision.zkEvents {
 			rd.work++
+			if e.kind == zkSubtreeCame && op.Kind == pb.ZKOp_COUNT_DESCENDANTS && name.IsWithin(e.path, path) {
+				r.AmendedCount = 0
+				return false
+			}
 			listed, ok := rd.inEarlierPages(op, path, e)
 			switch {
 			case !ok:

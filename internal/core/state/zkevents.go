@@ -55,12 +55,18 @@ const (
 	mixedReaders
 )
 
+// zkSubtreeCame is, in the record alone, the kind of event that stands for all the nodes below the root of a published import.
+const zkSubtreeCame pb.ZKEvent_Kind = 0x7f
+
 // sameZKACL stands for that of the revision's event before. No ACL is so short.
 const sameZKACL = "="
 
 // noteZKEvent adds an event, for those who may read either of two nodes.
 // For one of the kind NONE they are the same node, after and before either of its ACLs was set.
 func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) {
+	if d.hides(path) { // mutant:import-events
+		return
+	}
 	e := &d.state.draftEvents
 	if !d.hasZKEvents {
 		guards := guardWriter{draft: d, links: e.guards.links[:0], isUnmade: true}
@@ -174,6 +180,10 @@ func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Sessio
 		if !maySee || !name.IsWithin(e.path, mount) { // mutant:A1-zkEvents
 			continue
 		}
+		if e.kind == zkSubtreeCame {
+			page.Changes = (&pb.ZKEvent{Zxid: r.number(), Published: unmounted(mount, e.path)}).AppendTo(page.Changes)
+			continue
+		}
 		event := pb.ZKEvent{
 			Zxid: r.number(), Kind: e.kind, Path: unmounted(mount, e.path),
 			IsHidden: hidden[0], IsParentHidden: hidden[1], HiddenAbove: s.hiddenAbove(sess, e, mount),
@@ -228,7 +238,7 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 	for r := range s.zkEventsAfter(page.Since) {
 		if r.number() <= moves.LeftList {
 			work += len(r) / aclNameBytesPerWork
-			if s.mayHaveHadRight(sess, r) { // mutant:Z6-had
+			if s.mayHaveHadRight(sess, r, f.Path) { // mutant:Z6-had
 				return nil, work, missed(f, rightsChanged)
 			}
 		}

@@ -89,7 +89,7 @@ func (d *zkDraft) find(zkPath string, right int32) (path string, n *node, code p
 
 func (d *zkDraft) lookUp(zkPath string) (path string, n *node) {
 	path = mounted(d.call.Mount, zkPath)
-	if n = d.at(path); !n.isZK() {
+	if n = d.at(path); !n.isZK() || d.state.tree.isStaged(path) {
 		return path, nil
 	}
 	if d.state.meta.version < zkSharedACLVersion {
@@ -174,6 +174,8 @@ func (d *zkDraft) create(op *pb.ZKOp) (made string, n *node, code pb.ZKCode) {
 		return "", nil, pb.ZKCode_ZK_BAD_ARGUMENTS
 	case existing != nil:
 		return "", nil, pb.ZKCode_ZK_NODE_EXISTS
+	case d.state.tree.isStaged(path):
+		return "", nil, pb.ZKCode_ZK_NO_AUTH
 	case parent.owner != 0:
 		return "", nil, pb.ZKCode_ZK_NO_CHILDREN_FOR_EPHEMERALS
 	case op.IsEphemeral() && d.ephemerals >= maxEphemerals && d.hasOrdinaryLimits():
@@ -210,7 +212,7 @@ func (d *zkDraft) delete(op *pb.ZKOp) pb.ZKCode {
 		return pb.ZKCode_ZK_NO_AUTH
 	case !isVersion(op.Version, n.zk.version):
 		return pb.ZKCode_ZK_BAD_VERSION
-	case n.zk.children > 0:
+	case n.zk.children > 0, d.state.tree.checkNoneStagedBelow(path) != nil:
 		return pb.ZKCode_ZK_NOT_EMPTY
 	}
 	if n.owner == d.session.Token {
@@ -327,6 +329,9 @@ func (d *draft) unlinkZnode(path string) {
 
 // mount makes a ZooKeeper's first nodes, unless they are there. It never touches an ordinary node at that path.
 func (d *draft) mount(mount string) *pb.Error {
+	if root := d.stagedRootOf(mount); root != "" {
+		return errStaged(root)
+	}
 	if root := d.at(mount); root != nil {
 		return checkMount(mount, root)
 	}

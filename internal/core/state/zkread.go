@@ -61,7 +61,7 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 	payload := 0
 	for i, op := range call.Ops {
 		path := mounted(call.Mount, op.Path)
-		n := s.tree.findInto(path, &found)
+		n := s.tree.findPublished(path, &found)
 		r := pb.ZKResult{Code: rd.refuse(op, n), RightsRevision: rights, SpareInterests: spare}
 		if r.Code == pb.ZKCode_ZK_NO_AUTH && s.Access.allows(sess, n.acl.GetRead()) { // so exists would tell it as much
 			r.RefusedBy = n.zkACLTag()
@@ -195,7 +195,7 @@ func (rd *zkReader) children(path string, n *node, after string, r *pb.ZKResult)
 	if n.zk.children == 0 {
 		return
 	}
-	for child := range rd.state.tree.index.after(path, after) {
+	for child := range rd.state.tree.publishedChildren(path, after) {
 		r.AddName(child.Name)
 		if len(r.Names) >= zkNamesBytes {
 			r.Next = strings.Clone(child.Name)
@@ -255,7 +255,9 @@ func (rd *zkReader) countDescendants(path string, n *node, after string, r *pb.Z
 			r.Next = strings.Clone(k.path)
 			return false
 		}
-		r.Count++
+		if !rd.state.tree.isStaged(k.path) {
+			r.Count++
+		}
 		return true
 	})
 	rd.work += visited / packedPerEntry

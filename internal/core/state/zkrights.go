@@ -99,10 +99,16 @@ func (s *State) zkRightsRevision(sess *Session) uint64 {
 }
 
 // mayHaveHadRight reports whether today's lists hide an event of a revision that those of its own time may have shown.
-func (s *State) mayHaveHadRight(sess *Session, r sealedRevision) bool {
+func (s *State) mayHaveHadRight(sess *Session, r sealedRevision, mount string) bool {
+	mayHaveLost := func(readers string) bool {
+		return !s.Access.allows(sess, readers) && s.listChangedAt(readers) >= r.number()
+	}
 	for e := range r.zkEvents {
-		for _, readers := range e.readers {
-			if !s.Access.allows(sess, readers) && s.listChangedAt(readers) >= r.number() {
+		if mayHaveLost(e.readers[0]) || mayHaveLost(e.readers[1]) {
+			return true
+		}
+		for length, readers := range e.above.all { // each of which can hide it from a recursive watch
+			if length >= len(mount) && mayHaveLost(readers) {
 				return true
 			}
 		}

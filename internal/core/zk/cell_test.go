@@ -24,8 +24,11 @@ type cell struct {
 
 type attachedSession struct{ token, attachment uint64 }
 
-func newCell(t testing.TB) *cell {
+func newCell(t testing.TB) *cell { return newCellAt(t, version.Cell.Newest) }
+
+func newCellAt(t testing.TB, cellVersion uint32) *cell {
 	z := &cell{rig: newRig(t), state: state.New()}
+	z.state.BeginAtLeastAt(cellVersion)
 	z.front = zk.New(z.rig, zk.DefaultMount, budget.Proxy(4<<30), func() uint64 { return 7 })
 	z.admin = z.openSession(&pb.Principal{Name: "root", Role: pb.Principal_ADMIN})
 	z.setReaders(pb.Everyone, "")
@@ -34,7 +37,7 @@ func newCell(t testing.TB) *cell {
 }
 
 func (z *cell) log(c *pb.Command) state.Outcome {
-	return z.state.Apply(0, &pb.Batch{Version: version.Cell.Newest, Epoch: z.state.Epoch(0), Time: 1, Commands: []*pb.Command{c}})[0]
+	return z.state.Apply(0, &pb.Batch{Version: z.state.Version(), Epoch: z.state.Epoch(0), Time: 1, Commands: []*pb.Command{c}})[0]
 }
 
 func (z *cell) change(token uint64, change *pb.Change) *pb.Reply {

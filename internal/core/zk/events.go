@@ -196,6 +196,9 @@ func (s *stream) offerSome() (caughtUp bool) {
 
 // offer finds the watches that a change may fire, and counts them. ZooKeeper tells of the node before its parent.
 func (s *stream) offer(e *pb.ZKEvent) (hits int) {
+	if e.Published != "" {
+		return s.offerPublished(e)
+	}
 	if e.Kind == pb.ZKEvent_NONE {
 		return s.offerRight(e)
 	}

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/core/zk"
 	"github.com/tallowmere/bastion/internal/core/zk/jute"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 var modelPaths = []string{"/t", "/t/a", "/t/b", "/t/a/x", "/t/a/y", "/t/a/x/z"}
@@ -106,7 +108,7 @@ func (m *rightsModel) changeSomething() {
 		}
 	case choice == 10 && p != "/t":
 		m.remake(p)
-	case choice == 11:
+	case choice == 11 && m.state.Version() < state.StagingVersion:
 		m.importAndSetReaders(p, []string{"", "team", pb.Everyone, pb.Everyone}[m.IntN(4)])
 	case choice < 6 && p != "/t" && len(m.subtree(p)) == 1:
 		m.multi(m.admin, deleting(p))
@@ -339,8 +341,13 @@ func (w *modelWatcher) watchSomething() {
 
 // The tenant never has the right to the mount's root.
 func TestFeedsAndWatchesUnderRandomChangesOfRights(t *testing.T) {
+	changeRightsAtRandom(t, state.StagingVersion-1) // where an import can replace a node
+	changeRightsAtRandom(t, version.Cell.Newest)
+}
+
+func changeRightsAtRandom(t *testing.T, cellVersion uint32) {
 	for seed := range uint64(1500) {
-		m := &rightsModel{cell: newCell(t), Rand: rand.New(rand.NewPCG(seed, 0)), nodes: map[string]*modelNode{"/t": {readers: pb.Everyone}}}
+		m := &rightsModel{cell: newCellAt(t, cellVersion), Rand: rand.New(rand.NewPCG(seed, 0)), nodes: map[string]*modelNode{"/t": {readers: pb.Everyone}}}
 		m.multi(m.admin, making("/t"))
 		m.setReaders("", "")
 		watcher := &modelWatcher{rightsModel: m, conn: m.open(named("alice")), watches: map[modelWatch]int{}, blind: map[modelWatch]bool{}}

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,14 +25,14 @@ const (
 
 // A Batch is one transaction of an import. A node gets its ACL in the same one as its contents.
 type Batch struct {
-	Ops   []*pb.Op
-	Nodes int
-	bytes int
+	Ops    []*pb.Op
+	Nodes  int
+	Number uint64 // the import's, if it builds or publishes staged subtrees
+	bytes  int
 
-	newNodes, newBytes int    // what it adds to the tree
-	goesAlone          bool   // see NextRound
-	claim              *claim // if it makes the note
-	onlyTidies         bool   // the import is whole without it
+	newNodes, newBytes int  // what it adds to the tree
+	goesAlone          bool // see NextRound
+	publishes          bool
 
 	revision  uint64             // once it is committed
 	aclGuards map[*pb.Op]*uint64 // see planned
@@ -61,7 +60,7 @@ func (b *Batch) guardDirectory(path string, aclGeneration *uint64) {
 }
 
 // NextRound returns how many of the first batches may be committed together, in any order. One that changes a directory
-// or a list of principals goes alone, since later nodes take their ACLs from it. So does one with items of a queue, which must come in order,
+// or a list of principals goes alone, since later nodes take their ACLs from it. So does a publication,
 // one that makes room in the importer's quota, and one that shrinks another's file for which the quota has no room: any sooner, it would take the room of others.
 func NextRound(batches []*Batch) int {
 	bytes := 0
@@ -73,9 +72,9 @@ func NextRound(batches []*Batch) int {
 	return len(batches)
 }
 
-// CommitRound commits some batches at once, and returns how many nodes are known to be written.
+// CommitRound commits some batches at once, and returns how many nodes are known to be written, where clients can see them.
 // If any outcome is unknown, so is the error.
-func CommitRound(round []*Batch, commit func([]*pb.Op) (revision uint64, _ error)) (written int, err error) {
+func CommitRound(round []*Batch, commit func(*pb.Txn) (revision uint64, _ error)) (written int, err error) {
 	errs := make([]error, len(round))
 	var commits sync.WaitGroup
 	for i, b := range round {
@@ -83,7 +82,7 @@ func CommitRound(round []*Batch, commit func([]*pb.Op) (revision uint64, _ error
 			op.IfAclGeneration = pb.GuardUnlessZero(*generation)
 		}
 		commits.Go(func() {
-			revision, err := commit(b.Ops)
+			revision, err := commit(&pb.Txn{Ops: b.Ops, ImportNumber: b.Number})
 			if errs[i] = err; err == nil {
 				b.revision = revision
 			}
@@ -100,12 +99,12 @@ func CommitRound(round []*Batch, commit func([]*pb.Op) (revision uint64, _ error
 	return written, err
 }
 
-func change(ops []*pb.Op) *pb.Request { return &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}} }
+func change(txn *pb.Txn) *pb.Request { return &pb.Request{Change: &pb.Change{Txn: txn}} }
 
 // Commit makes one transaction, as soon as the caller's quota of writes allows.
-func Commit(ctx context.Context, c *bastion.Client, ops []*pb.Op) (revision uint64, _ error) {
+func Commit(ctx context.Context, c *bastion.Client, txn *pb.Txn) (revision uint64, _ error) {
 	return WithinQuota(ctx, func() (uint64, error) {
-		reply, err := wire.Forward(ctx, c, change(ops))
+		reply, err := wire.Forward(ctx, c, change(txn))
 		return reply.GetRevision(), err
 	})
 }
@@ -125,76 +124,71 @@ func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, err
 	}
 }
 
-// Import puts the export at a root, and returns how many nodes it has written. It reports each answer of the cell's as progress.
-func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress func(format string, args ...any)) (written int, err error) {
-	var note uint64 // the instance that this run has found or made. Without it, a new plan would bring finished items back.
-	var began uint64
+// Progress is told of each answer of the cell's.
+type Progress = func(format string, args ...any)
+
+// Import puts the export at a root, and returns how many nodes it has written.
+func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress Progress) (written int, err error) {
+	if _, err := Abort(ctx, c, root, func(staged string) bool { return e.has(root, staged) }, progress); err != nil {
+		return 0, stopped(0, err)
+	}
 	for range maxPlans {
 		var to *Destination
 		var batches []*Batch
 		if to, err = Survey(ctx, c, root, func(nodes int) { progress("read %d nodes", nodes) }); err == nil {
-			_, found := to.findNote()
-			if note != 0 && found.Instance != note {
-				return 0, pb.Errorf(pb.Code_CONFLICT, "the note of this import has gone, as when another run has finished it; to import again would bring back items that have been served")
-			}
-			note = found.Instance
-			began = cmp.Or(began, to.began)
-			to.began = began
 			batches, err = e.Plan(to, o)
 		}
 		if err != nil {
-			return 0, fmt.Errorf("nothing was imported: %w", err)
+			return 0, stopped(0, err)
 		}
-		written, err = to.commitAll(batches, func(ops []*pb.Op) (uint64, error) {
-			if o.OnWhole != nil && ops[0].Kind == pb.Op_DELETE { // an import deletes nothing but its note
-				o.OnWhole(ops[0].Path)
+		if to.tenant != nil && to.tenant.Quota.Writes != 0 {
+			for _, b := range batches {
+				b.goesAlone = true
 			}
-			return Commit(ctx, c, ops)
-		}, progress)
-		if written > 0 || !errors.Is(err, bastion.ErrConflict) || errors.As(err, new(rivalError)) {
+		}
+		written, err = CommitAll(ctx, c, batches, progress)
+		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
 			break
-		}
-		for _, b := range batches {
-			if b.claim != nil {
-				note = b.claim.madeAt
-			}
 		}
 	}
 	return written, err
 }
 
-func (d *Destination) commitAll(batches []*Batch, commit func([]*pb.Op) (uint64, error), progress func(string, ...any)) (written int, _ error) {
-	if d.foundNote != nil {
-		if err := d.confirm(d.foundNote); err != nil {
-			return 0, Stopped(0, err)
+// CommitAll makes a plan's transactions, and returns how many nodes it has written. If one fails, it discards what they have staged.
+func CommitAll(ctx context.Context, c *bastion.Client, batches []*Batch, progress Progress) (written int, _ error) {
+	// A cell that cannot stage must refuse before anything is merged.
+	if i := slices.IndexFunc(batches, func(b *Batch) bool { return b.Number != 0 }); i > 0 {
+		if err := rehearse(ctx, c, batches[i].Number, nil); err != nil {
+			return 0, stopped(0, err)
 		}
 	}
 	for i := 0; i < len(batches); {
-		progress("wrote %d nodes, %d%%", written, 100*i/len(batches))
+		progress("wrote %d%%", 100*i/len(batches))
 		round := batches[i : i+NextRound(batches[i:])]
-		if d.tenant != nil && d.tenant.Quota.Writes != 0 {
-			round = round[:1]
-		}
-		nodes, err := CommitRound(round, commit)
+		nodes, err := CommitRound(round, func(txn *pb.Txn) (uint64, error) { return Commit(ctx, c, txn) })
 		written += nodes
-		if err == nil && round[0].claim != nil {
-			err = d.confirm(round[0])
+		if err == nil {
+			i += len(round)
+			continue
 		}
-		if err != nil && round[0].onlyTidies {
-			return written, fmt.Errorf("every node is imported, so do not import again, but delete %s if it is still there: %w", round[0].Ops[0].Path, err)
+		if round[0].publishes && errors.Is(err, bastion.ErrUnknownOutcome) {
+			return written, fmt.Errorf("the import was either published whole or not at all, so look before you repeat it: %w", err)
 		}
-		if err != nil {
-			return written, Stopped(written, err)
+		if root := discardOwn(ctx, c, batches, progress); root != "" {
+			err = fmt.Errorf("%w; what was staged stays hidden until you repeat the import, or run 'bastion import --abort %s'", err, root)
 		}
-		i += len(round)
+		return written, stopped(written, err)
 	}
 	return written, nil
 }
 
-// Stopped explains the failure of one of an import's transactions.
-func Stopped(written int, err error) error {
-	if errors.Is(err, bastion.ErrConflict) {
-		return fmt.Errorf("after importing %d nodes: the tree has changed since it was checked: %w", written, err)
+// stopped explains the failure of an import.
+func stopped(written int, err error) error {
+	if errors.Is(err, bastion.ErrConflict) && written > 0 {
+		err = fmt.Errorf("the tree has changed since it was checked: %w", err)
+	}
+	if written == 0 && !errors.Is(err, bastion.ErrUnknownOutcome) {
+		return fmt.Errorf("nothing was imported: %w", err)
 	}
 	return fmt.Errorf("after importing %d nodes: %w", written, err)
 }

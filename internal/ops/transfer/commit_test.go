@@ -18,7 +18,7 @@ func TestOnlyPlainFilesShareARound(t *testing.T) {
 		nodes int // in each of two directories, with itself
 		want  []int
 	}{
-		{"/to", 20 * (pb.MaxOps - maxNodeOps + 1), []int{1, 16, 3, 1, 16, 3}},
+		{"/to", 24 * (pb.MaxOps - maxNodeOps + 1), []int{1, 20, 3, 1, 20, 3, 1}},
 		{bastion.ListDir, 3, []int{1, 1, 1, 1, 1, 1}},
 	} {
 		e := &Export{root: "/from"}
@@ -48,10 +48,10 @@ func TestARoundIsSentAtOnceAndHidesNoDoubt(t *testing.T) {
 		}
 		var sent sync.WaitGroup
 		sent.Add(len(round))
-		written, err := CommitRound(round, func(ops []*pb.Op) (uint64, error) {
+		written, err := CommitRound(round, func(txn *pb.Txn) (uint64, error) {
 			sent.Done()
 			sent.Wait()
-			return 0, outcomes[len(ops)]
+			return 0, outcomes[len(txn.Ops)]
 		})
 		if written != 1+4 || !errors.Is(err, bastion.ErrUnknownOutcome) {
 			t.Errorf("wrote %d: %v", written, err)

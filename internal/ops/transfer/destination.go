@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,50 +19,29 @@ type Destination struct {
 	Root string
 	Tree bastion.Tree
 
-	base      string // the nearest directory above the root
-	baseNode  planned
-	mounts    map[string]bool // ZooKeeper's nodes that have children
-	tenant    *bastion.Usage  // the importer's, or nil for an administrator
-	rehearse  func([]*pb.Op) error
-	exists    func(path string) (bool, error) // asks the cell, which tells anybody
-	confirm   func(note *Batch) error         // see confirmClaim
-	began     uint64                          // a revision from before this run first read the tree
-	foundNote *Batch                          // stands for the making of an earlier run's note, if the plan has the first items under it
-	admitted  map[string]bool                 // whether an ACL name admits the importer, if that is known
-	hasLeft   map[string]bool                 // the lists from which the steps so far will have dropped the importer
+	base     string // the nearest directory above the root
+	baseNode planned
+	mounts   map[string]bool // ZooKeeper's nodes that have children
+	tenant   *bastion.Usage  // the importer's, or nil for an administrator
+	rehearse func([]*pb.Op) error
+	admitted map[string]bool // whether an ACL name admits the importer, if that is known
+	hasLeft  map[string]bool // the lists from which the steps so far will have dropped the importer
 }
 
 // Survey reads a Destination. The context bounds the planning too.
 func Survey(ctx context.Context, c *bastion.Client, root string, progress func(nodes int)) (*Destination, error) {
-	// A tree has the revision at which its reading ends, and one of nothing ends at once.
-	start, err := c.ReadTree(ctx, absentPath())
-	if err != nil && !errors.Is(err, bastion.ErrPermission) {
-		return nil, err
-	}
 	tree, err := c.ReadTree(ctx, root, bastion.WithProgress(progress))
 	if err != nil {
 		return nil, err
 	}
-	d := &Destination{Root: root, Tree: tree, began: cmp.Or(start.Revision, tree.Revision), mounts: map[string]bool{}, admitted: map[string]bool{bastion.Everyone: true}}
+	d := &Destination{Root: root, Tree: tree, mounts: map[string]bool{}, admitted: map[string]bool{bastion.Everyone: true}}
 	for mount := range filesWithChildren(tree) {
 		d.mounts[mount] = true
 	}
 	d.rehearse = func(ops []*pb.Op) error {
 		progress(tree.Len())
-		return Rehearse(ctx, c, ops)
+		return rehearse(ctx, c, 0, ops)
 	}
-	d.exists = func(path string) (bool, error) {
-		progress(tree.Len())
-		_, err := c.Fetch(ctx, path)
-		switch {
-		case err == nil, errors.Is(err, bastion.ErrPermission):
-			return true, nil
-		case errors.Is(err, bastion.ErrNotFound):
-			return false, nil
-		}
-		return false, err
-	}
-	d.confirm = func(note *Batch) error { return d.confirmClaim(ctx, c, note, progress) }
 	if _, err = c.Usage(ctx, bastion.Everyone); errors.Is(err, bastion.ErrPermission) {
 		var own []bastion.Usage
 		if own, err = c.Usage(ctx, ""); len(own) == 1 {
@@ -95,9 +73,9 @@ func (d *Destination) findBase(ctx context.Context, c *bastion.Client) error {
 	return nil
 }
 
-// Rehearse has the cell judge some steps, and take none of them.
-func Rehearse(ctx context.Context, c *bastion.Client, ops []*pb.Op) error {
-	_, err := Commit(ctx, c, append(slices.Clip(ops), surelyFails(absentPath())))
+// rehearse has the cell judge some steps, and take none of them.
+func rehearse(ctx context.Context, c *bastion.Client, number uint64, ops []*pb.Op) error {
+	_, err := Commit(ctx, c, &pb.Txn{ImportNumber: number, Ops: append(slices.Clip(ops), surelyFails(absentPath()))})
 	if errors.Is(err, bastion.ErrGone) {
 		return nil
 	}

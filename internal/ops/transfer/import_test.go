@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/tallowmere/bastion"
@@ -75,16 +73,15 @@ func (s site) stepThrough(c *bastion.Client, e *Export, root string, o Options, 
 	if err != nil {
 		return err, nil
 	}
-	var turn sync.Mutex
-	_, err = to.commitAll(batches, func(ops []*pb.Op) (uint64, error) {
-		turn.Lock()
-		defer turn.Unlock()
+	for _, b := range batches {
 		if !goesOn() {
-			return 0, errKilled
+			return nil, errKilled
 		}
-		return Commit(s.ctx, c, ops)
-	}, quiet)
-	return nil, err
+		if _, err := CommitRound([]*Batch{b}, func(txn *pb.Txn) (uint64, error) { return Commit(s.ctx, c, txn) }); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 func randomTree(r *rand.Rand, at string, depth int) (ops []bastion.Op) {
@@ -250,53 +247,6 @@ func TestATeamCopiesWithinItsDirectoryAndItsQuota(t *testing.T) {
 	}
 }
 
-func TestAQueueServesEachItemOnceAndInOrderThoughItsImportKeepsStopping(t *testing.T) {
-	s := newSite(t)
-	var want, served []string
-	for range 5 {
-		var puts []bastion.Op
-		for range 100 {
-			want = append(want, fmt.Sprint(len(want)))
-			puts = append(puts, bastion.OpCreateSequential("/from/item-", []byte(want[len(want)-1]), bastion.Parents()))
-		}
-		s.do(puts...)
-	}
-	e := s.export("/from")
-	if batches := must(e.Plan(must(Survey(s.ctx, s.admin, "/to", func(int) {})), Options{})); NextRound(batches[1:]) > 1 {
-		t.Error("the items may come in any order")
-	}
-	for runs, failure := 0, errKilled; failure != nil && runs < 10; runs++ {
-		left := 1
-		_, failure = s.stepThrough(s.admin, e, "/to", Options{}, func() bool { left--; return left >= 0 })
-		done := []bastion.Op{bastion.OpCheck("/to")}
-		for at, f := range must(s.admin.ReadTree(s.ctx, "/to")).All() {
-			if strings.HasPrefix(path.Base(at), "item-") {
-				served = append(served, f.Data)
-				done = append(done, bastion.OpDelete(at))
-			}
-		}
-		s.do(done...)
-	}
-	if left := s.read("/to"); !slices.Equal(served, want) || len(left) != 1 {
-		t.Errorf("it served %v, and left %d nodes", served, len(left))
-	}
-
-	s.do(bastion.OpDelete(e.nodes[1].Path))
-	if _, err := e.Import(s.ctx, s.admin, "/from", Options{}, quiet); !errors.Is(err, bastion.ErrConflict) {
-		t.Errorf("an import over the queue, once its first item was done, gave %v", err)
-	}
-}
-
-func TestANewItemOfAnotherPrefixIsNotTakenForAFinishedOne(t *testing.T) {
-	s := newSite(t)
-	for i, prefix := range []string{"/from/low-", "/from/high-"} {
-		s.do(bastion.OpCreateSequential(prefix, nil, bastion.Parents()))
-		if _, err := s.export("/from").Import(s.ctx, s.admin, "/to", Options{}, quiet); err != nil || len(s.read("/to")) != 2+i {
-			t.Fatalf("with %s: %v", prefix, err)
-		}
-	}
-}
-
 func TestTheDirectoryOfListsGetsTheExportsACL(t *testing.T) {
 	s, open := newSite(t), bastion.ACL{Read: bastion.Everyone}
 	s.do(bastion.OpSetACL("/", open), bastion.OpSetACL("/acl", open), bastion.OpSetACL("/acl/team", open))
@@ -388,7 +338,7 @@ func TestShrunkenFilesOfAnothersDoNotTakeTheRoomOfEarlierOnes(t *testing.T) {
 	for len(batches) > 0 {
 		round := batches[:NextRound(batches)]
 		for _, b := range slices.Backward(round) {
-			if _, err := Commit(s.ctx, s.alice, b.Ops); err != nil {
+			if _, err := Commit(s.ctx, s.alice, &pb.Txn{Ops: b.Ops}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -428,88 +378,6 @@ func TestAShrunkenFileOfAnothersDoesNotTakeTheRoomThatAnImportMade(t *testing.T)
 		t.Fatal(err)
 	}
 	s.checkNodes("/team", s.read("/from"), before, o, true)
-}
-
-// stopAfterNote leaves an import to /app that has made its note and the team's /app/q, and not its item.
-func (s site) stopAfterNote() (note string) {
-	for _, queue := range []string{"/from/q", "/app/q"} {
-		s.do(bastion.OpMkdir(queue, bastion.Parents()), bastion.OpSetACL(queue, bastion.ACL{Read: "team", Write: "team"}))
-	}
-	s.do(bastion.OpCreateSequential("/from/q/item-", nil))
-	left := 1
-	refusal, failure := s.stepThrough(s.admin, s.export("/from"), "/app", Options{}, func() bool { left--; return left >= 0 })
-	if !errors.Is(failure, errKilled) {
-		s.Fatal(refusal, failure)
-	}
-	note = "/app/" + noteName("/app")
-	must(s.admin.Fetch(s.ctx, note))
-	return note
-}
-
-func TestAnImportWithNoItemsLeavesAnothersNote(t *testing.T) {
-	s := newSite(t)
-	note := s.stopAfterNote()
-	s.do(write("/other/z", "z"))
-	must(s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet))
-	if _, err := s.admin.Fetch(s.ctx, note); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAnImportOfOtherItemsLeavesANoteThatCountsNone(t *testing.T) {
-	s := newSite(t)
-	s.do(bastion.OpCreateSequential("/other/job-", nil, bastion.Parents()))
-	note := s.stopAfterNote()
-	if _, err := s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet); !errors.Is(err, bastion.ErrConflict) {
-		t.Errorf("the other import gave %v", err)
-	}
-	if _, err := s.admin.Fetch(s.ctx, note); err != nil {
-		t.Fatal(err)
-	}
-	must(s.export("/from").Import(s.ctx, s.admin, "/app", Options{}, quiet))
-	if _, err := s.admin.Fetch(s.ctx, note); !errors.Is(err, bastion.ErrNotFound) || len(s.read("/app/q")) != 2 {
-		t.Errorf("after the repeat the note gives %v, and the queue has %v", err, s.read("/app/q"))
-	}
-}
-
-func TestAnImportWhoseItemsAreAllThereLeavesAnothersNote(t *testing.T) {
-	s := newSite(t)
-	s.do(bastion.OpCreateSequential("/other/job-", nil, bastion.Parents()))
-	must(s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet))
-	note := s.stopAfterNote()
-	must(s.export("/other").Import(s.ctx, s.admin, "/app", Options{}, quiet))
-	if _, err := s.admin.Fetch(s.ctx, note); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAnImportTakesTheNoteOfAnEarlierReleaseThatCountsNone(t *testing.T) {
-	s := newSite(t)
-	note := s.stopAfterNote()
-	s.do(write(note, "An unfinished 'bastion import' has made 0 sequential files (e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855).\n"))
-	must(s.export("/from").Import(s.ctx, s.admin, "/app", Options{}, quiet))
-	if got := s.read("/app"); len(got) != 3 {
-		t.Errorf("it left %v", got)
-	}
-}
-
-func TestATenantsImportStopsAtANoteThatItMayNotRead(t *testing.T) {
-	s := newSite(t)
-	note := s.stopAfterNote()
-	e := s.export("/from/q")
-	refuse := func(where string) {
-		if _, err := e.Import(s.ctx, s.alice, "/app/q", Options{}, quiet); !errors.Is(err, bastion.ErrConflict) {
-			t.Fatalf("with the note %s its root, it gave %v", where, err)
-		}
-	}
-	refuse("above")
-	within := "/app/q/" + path.Base(note)
-	s.do(bastion.OpDelete(note), write(within, ""), bastion.OpSetACL(within, bastion.ACL{}))
-	refuse("within")
-	s.do(bastion.OpDelete(within))
-	if written, err := e.Import(s.ctx, s.alice, "/app/q", Options{}, quiet); written != 1 || err != nil {
-		t.Errorf("with no note it wrote %d nodes, and gave %v", written, err)
-	}
 }
 
 func TestATenantImportsItemsThatItMayNotRead(t *testing.T) {

@@ -43,18 +43,16 @@ func (p *planner) dropsImporter(l line) bool {
 	return p.tenant != nil && admits(old.Data) && !admits(l.contents())
 }
 
-// putLists gives the lists their final contents. Those that drop the importer go last.
-func (p *planner) putLists(lists []line, put func(line) error) error {
-	for _, drops := range []bool{false, true} {
-		for _, l := range lists {
-			if p.dropsImporter(l) != drops {
-				continue
-			}
-			if err := put(l); err != nil {
-				return err
-			}
-			p.hasLeft[strings.TrimPrefix(l.Path, bastion.ListDir+"/")] = drops
+// putLists gives their final contents to the lists that drop the importer, or to the others.
+func (p *planner) putLists(lists []line, drops bool) error {
+	for _, l := range lists {
+		if p.dropsImporter(l) != drops {
+			continue
 		}
+		if err := p.put(l); err != nil {
+			return err
+		}
+		p.hasLeft[strings.TrimPrefix(l.Path, bastion.ListDir+"/")] = drops
 	}
 	return nil
 }

@@ -19,10 +19,6 @@ type Options struct {
 	Overwrite        bool // contents and ACLs that differ
 	IgnoreACLs       bool
 	RenameSequential bool // files, so that they sort before all that any cell makes
-
-	// OnWhole, if set, is called when only the note is left to delete. After that nothing in the cell
-	// keeps another run from serving items twice, so the operator must be told first.
-	OnWhole func(note string)
 }
 
 // A planned node is one as the steps so far will leave it.
@@ -40,13 +36,13 @@ type planner struct {
 	Options
 	nodes   map[string]*planned // the directories and lists that have been looked at, and the files that are put early or late
 	batches []*Batch
+	staged  map[string]bool // the roots
+	number  uint64          // of the import, if it stages any
 }
 
 // Plan returns the transactions that put the export at a destination.
 // They delete nothing, and leave out what is right already, so an import that stopped can be run again.
 func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
-	p := &planner{Destination: to, Options: o, nodes: map[string]*planned{}}
-	p.hasLeft = map[string]bool{}
 	var nodes, lists []line
 	for _, l := range e.nodes {
 		below, err := e.keepOrder(l, to.Tree.Revision, o.RenameSequential)
@@ -64,33 +60,54 @@ func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
 			nodes = append(nodes, l)
 		}
 	}
-	items, err := p.resume(nodes)
-	if err != nil {
-		return nil, err
-	}
+	p := &planner{Destination: to, Options: o}
 	for _, l := range slices.Concat(nodes, lists) {
 		if err := p.check(l); err != nil {
 			return nil, err
 		}
 	}
+	roots, err := to.rootsToStage(nodes)
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) <= pb.MaxOps { // one transaction is all or nothing as it is, and feeds can give it
+		if batches, err := p.plan(nodes, lists, nil); err != nil || len(batches) <= 1 {
+			return batches, err
+		}
+	}
+	return p.plan(nodes, lists, roots)
+}
+
+// plan begins afresh, and stages the given directories.
+func (p *planner) plan(nodes, lists []line, staged map[string]bool) ([]*Batch, error) {
+	p.nodes = map[string]*planned{}
+	p.hasLeft = map[string]bool{}
+	p.batches = nil
+	p.staged = staged
+	p.number = NewNumber()
 	// A list loses members before any other change and gains them after, so nobody is let in by half of each tree.
-	if err := putEach(p.narrowed(lists), items.put); err != nil {
+	if err := putEach(p.narrowed(lists), p.put); err != nil {
 		return nil, err
 	}
 	if err := putEach(nodes, p.putIfItMakesRoom); err != nil {
 		return nil, err
 	}
 	postponed := p.postponeOthersShrinking(nodes)
-	if err := putEach(nodes, items.put); err != nil {
+	if err := putEach(nodes, p.put); err != nil {
 		return nil, err
 	}
 	if err := putEach(postponed, p.putPostponed); err != nil {
 		return nil, err
 	}
-	if err := p.putLists(lists, items.put); err != nil {
+	if err := p.putLists(lists, false); err != nil {
 		return nil, err
 	}
-	items.finish()
+	if len(staged) > 0 {
+		p.batches = append(p.batches, publication(p.number, p.batches))
+	}
+	if err := p.putLists(lists, true); err != nil { // last, since the importer may need them until then
+		return nil, err
+	}
 	return p.batches, p.checkQuota(p.batches)
 }
 
@@ -118,7 +135,7 @@ func (p *planner) putIfItMakesRoom(l line) error {
 
 // shrinksUnderQuota reports whether an importer that has a quota of bytes is to shrink the file.
 func (p *planner) shrinksUnderQuota(l line) bool {
-	if p.tenant == nil || p.tenant.Quota.Bytes == 0 || path.Base(l.Path) == noteName(p.Root) {
+	if p.tenant == nil || p.tenant.Quota.Bytes == 0 {
 		return false
 	}
 	old := p.at(l.Path)
@@ -250,7 +267,7 @@ func (p *planner) create(l line) error {
 	if inherits && mayGuard {
 		b.guardDirectory(dirPath, dir.aclGeneration)
 	}
-	op := &pb.Op{Kind: pb.Op_MKDIR, Path: l.Path, IfGeneration: new(uint64)}
+	op := &pb.Op{Kind: pb.Op_MKDIR, Path: l.Path, IfGeneration: new(uint64), Stage: p.staged[l.Path]}
 	if !l.Dir {
 		op.Kind = pb.Op_WRITE
 		op.Contents = []byte(l.contents())
@@ -272,7 +289,7 @@ func (l *line) withACL(ops []*pb.Op, isNeeded bool) []*pb.Op {
 
 // add takes a node's steps, and the node whose ACL must allow them: itself or, if it is new, its directory.
 func (p *planner) add(b *Batch, l line, judge *planned, ops []*pb.Op) error {
-	if err := change(ops).Validate(); err != nil {
+	if err := change(&pb.Txn{Ops: ops, ImportNumber: b.Number}).Validate(); err != nil {
 		return fmt.Errorf("%s: %w", l.Path, err)
 	}
 	if err := p.permit(judge, ops); err != nil {
@@ -283,7 +300,7 @@ func (p *planner) add(b *Batch, l line, judge *planned, ops []*pb.Op) error {
 		b.Nodes++
 	}
 	b.bytes += l.weight()
-	b.goesAlone = b.goesAlone || l.Dir || l.isList() || l.isItem
+	b.goesAlone = b.goesAlone || l.Dir || l.isList()
 	if !l.Dir && !l.isList() {
 		return nil
 	}
@@ -305,12 +322,16 @@ func (p *planner) add(b *Batch, l line, judge *planned, ops []*pb.Op) error {
 	return p.checkList(l)
 }
 
-// maxNodeOps is the most steps that a node takes, with the guard of its directory and the note of the import's progress.
-const maxNodeOps = 4
+// maxNodeOps is the most steps that a node takes, with the guard of its directory.
+const maxNodeOps = 3
 
 func (p *planner) batchFor(l line) *Batch {
-	if n := len(p.batches); n == 0 || !p.batches[n-1].hasRoom(maxNodeOps, l.weight()) {
-		p.batches = append(p.batches, &Batch{})
+	var number uint64
+	if p.isStaged(l.Path) {
+		number = p.number
+	}
+	if n := len(p.batches); n == 0 || p.batches[n-1].Number != number || !p.batches[n-1].hasRoom(maxNodeOps, l.weight()) {
+		p.batches = append(p.batches, &Batch{Number: number})
 	}
 	return p.batches[len(p.batches)-1]
 }
@@ -321,4 +342,13 @@ func (l *line) weight() int {
 		return pb.MaxRequest
 	}
 	return len(l.contents()) + (maxNodeOps+1)*name.MaxPath
+}
+
+func (p *planner) isStaged(at string) bool {
+	for ; len(p.staged) > 0 && at != name.Root; at, _ = name.Split(at) {
+		if p.staged[at] {
+			return true
+		}
+	}
+	return false
 }

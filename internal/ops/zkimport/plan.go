@@ -1,207 +1,187 @@
 package zkimport
 
-// An import is planned whole before its first write, so a refusal changes nothing. Each write is guarded by what the plan assumed of its node.
+// An import stages its nodes and publishes them at once, so it never adds to a subtree that is in use.
+// A mount's root is always there. An import to it stages each child, and writes the root as it publishes those.
 
 import (
 	"bytes"
-	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-type planner struct {
-	*Destination
+// A Destination is where an import goes.
+type Destination struct {
 	transfer.Options
-	source  map[string]*node        // by the cell's paths
-	awaited map[string]uint32       // how many children each node is to gain
-	acls    map[string][]byte       // what each node that is planned will have, encoded
-	parents map[string]*pb.ZKImport // what each node that is to gain a child will be
-	marks   []uint32                // see marksOf
-
-	mayReplaceReapable bool // the cell has shown that it can
-	mayRewrite         bool // parents: see guardParents
-	isRootRight        bool // it is written only to stop earlier runs: see Commit
+	Mount, Root string
 }
 
-// Plan returns the transactions that put the tree at a destination.
-// They delete nothing, and leave out what is right already, so an import that stopped can be run again.
-func (t *Tree) Plan(to *Destination, o transfer.Options) ([]*pb.Txn, error) {
-	p := &planner{Destination: to, Options: o, source: map[string]*node{}, awaited: map[string]uint32{}, acls: map[string][]byte{}}
-	p.parents = map[string]*pb.ZKImport{}
-	if parent := to.nodes[path.Dir(to.root)]; parent != nil {
-		p.acls[path.Dir(to.root)] = parent.zk.Acl
+// base returns the path of the node whose children are staged.
+func (d Destination) base() string {
+	if d.Root == d.Mount {
+		return d.Mount
 	}
-	for _, n := range t.nodes {
-		at := path.Join(to.root, n.path)
-		p.source[at] = n
-		if to.nodes[at] == nil {
-			p.awaited[path.Dir(at)]++
-		}
-	}
-	p.marks = p.marksOf(t)
-	if err := p.checkFinished(t); err != nil {
-		return nil, err
-	}
-	var ops []*pb.Op
-	for _, n := range t.nodes {
-		op, err := p.operation(path.Join(to.root, n.path), n, p.originFor(t, n))
-		if err != nil {
-			return nil, err
-		}
-		if op != nil {
-			ops = append(ops, op)
-		}
-	}
-	if len(ops) == 1 && p.isRootRight {
-		return nil, nil
-	}
-	var err error
-	if p.mayRewrite, err = to.guardsACLs(); err != nil {
-		return nil, err
-	}
-	return p.split(ops), nil
+	return path.Dir(d.Root)
 }
 
-// split divides operations among transactions. A parent notes only the number that its import
-// has reached, so names that end in the same one stay together if they fit.
-func (p *planner) split(ops []*pb.Op) (txns []*pb.Txn) {
-	for len(ops) > 0 {
-		fitting := p.fitting(ops)
-		end := fitting
-		for 0 < end && end < len(ops) && p.haveSameNumber(ops[end-1].Path, ops[end].Path) {
-			end--
-		}
-		end = cmp.Or(end, fitting)
-		txns = append(txns, &pb.Txn{Ops: slices.Concat(ops[:end], p.guardParents(ops[:end]))})
-		ops = ops[end:]
-	}
-	return txns
+// An existing node is one of the cell's. The zero existing stands for a mount that has yet to be made.
+type existing struct {
+	stat *pb.Stat
+	zk   *pb.ZKNodeRecord
 }
 
-func (p *planner) haveSameNumber(a, b string) bool {
-	parent := p.source[path.Dir(a)]
-	if parent == nil || path.Dir(a) != path.Dir(b) {
-		return false
+// Import copies the tree, and returns how many nodes it has written.
+func (t *Tree) Import(ctx context.Context, c *bastion.Client, to Destination, progress transfer.Progress) (written int, _ error) {
+	batches, err := t.prepare(ctx, c, to, progress)
+	if err != nil {
+		return 0, fmt.Errorf("nothing was imported: %w", err)
 	}
-	return wasIssued(a, parent.created()) && pb.ZKSequence(a, parent.created()) == pb.ZKSequence(b, parent.created())
+	written, err = transfer.CommitAll(ctx, c, batches, progress)
+	if errors.Is(err, bastion.ErrExists) {
+		err = fmt.Errorf("%w; a ZooKeeper's nodes are never merged with others, so delete it through ZooKeeper's port, or import to a new path", err)
+	}
+	return written, err
 }
 
-// operation returns nil for a node that is right already, unless that is the root.
-func (p *planner) operation(at string, n *node, origin uint32) (*pb.Op, error) {
-	acl, err := p.aclFor(at, n)
+// prepare plans the import, and then clears away any unfinished one that is in its way.
+func (t *Tree) prepare(ctx context.Context, c *bastion.Client, to Destination, progress transfer.Progress) ([]*transfer.Batch, error) {
+	if _, err := c.Usage(ctx, bastion.Everyone); errors.Is(err, bastion.ErrPermission) {
+		return nil, pb.Errorf(pb.Code_PERMISSION, "you may not import a ZooKeeper's nodes: only administrators may")
+	}
+	base, err := readNode(ctx, c, to.base())
 	if err != nil {
 		return nil, err
 	}
-	p.acls[at] = acl
-	imported := &pb.ZKImport{Mount: p.mount, Data: n.data, Acl: state.ZKGrants(acl), Awaited: p.awaited[at], Origin: origin, Stat: &pb.ZKStat{
-		Ctime: n.stat.Ctime, Mtime: n.stat.Mtime, Version: n.stat.Version, Aversion: n.stat.Aversion, Cversion: n.stat.Cversion, NumChildren: n.stat.NumChildren,
-	}}
-	if imported.Awaited > 0 {
-		p.parents[at] = imported
-	}
-	op := &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: at, IfGeneration: new(uint64)}
-	old := p.nodes[at]
-	if old == nil && at == p.mount+systemTree {
-		return nil, fmt.Errorf("%s: %w in every mount, as ZooKeeper's own; import to a path below the mount", at, bastion.ErrExists)
-	}
-	if old != nil {
-		switch isNeeded, err := p.replace(at, old, imported); {
-		case err != nil, !isNeeded && at != p.root:
-			return nil, err
-		case !isNeeded:
-			p.isRootRight = true
-		}
-		op.IfGeneration = &old.stat.Generation
-		imported.IfAversion = &old.zk.Aversion
-	}
-	op.Contents = pb.Encode(imported)
-	if _, err := op.Imported(); err != nil {
+	ops, last, err := t.plan(to, base)
+	if err != nil {
 		return nil, err
 	}
-	if old != nil && old.isReapable() && !p.mayReplaceReapable {
-		if err := p.rehearse(op); err != nil {
-			return nil, fmt.Errorf("%s: %w", at, err)
+	if to.Root == to.Mount && base.stat == nil { // the last operation is guarded by the generation of the mount's root
+		blank := &pb.ZKImport{Mount: to.Mount, Acl: state.ZKGrants(nil)}
+		op := &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: to.Mount, Contents: pb.Encode(blank), IfGeneration: new(uint64)}
+		*last[0].IfGeneration, err = transfer.Commit(ctx, c, &pb.Txn{Ops: []*pb.Op{op}, ImportNumber: transfer.NewNumber()})
+		if errors.Is(err, bastion.ErrConflict) { // a client has just made it
+			return t.prepare(ctx, c, to, progress)
 		}
-		p.mayReplaceReapable = true
+		if err != nil {
+			return nil, err
+		}
 	}
-	return op, name.CheckLong(at)
+	isInTheWay := func(root string) bool {
+		return slices.ContainsFunc(ops, func(op *pb.Op) bool { return op.Stage && op.Path == root })
+	}
+	_, err = transfer.Abort(ctx, c, to.base(), isInTheWay, progress)
+	return transfer.PlanStaged(ops, last...), err
 }
 
-func (p *planner) aclFor(at string, n *node) (encoded []byte, _ error) {
-	if p.IgnoreACLs {
-		if old := p.nodes[at]; old != nil {
-			return old.zk.Acl, nil
-		}
-		return p.acls[path.Dir(at)], nil
+func readNode(ctx context.Context, c *bastion.Client, at string) (existing, error) {
+	reply, err := wire.Forward(ctx, c, &pb.Request{Feed: &pb.Feed{Path: at, Scan: at, StatOnly: true, ZkRecords: true}})
+	if err != nil {
+		return existing{}, err
 	}
-	const otherwise = "With --ignore-acls every new node would get its parent's ACL, which may be open to all"
-	var grants []*pb.ZKGrant
-	for _, grant := range n.acl {
-		if !slices.Contains([]string{"world", "digest", "ip", "x509"}, grant.Scheme) {
-			return nil, fmt.Errorf("the ACL of %s has the scheme %q, which Bastion lacks; change it. %s", n.path, grant.Scheme, otherwise)
-		}
-		if grant.Scheme == "digest" && strings.HasSuffix(grant.ID, ":x") {
-			return nil, fmt.Errorf("the ZooKeeper hides the ACL of %s; give --zookeeper-digests of a user who may change it. %s", n.path, otherwise)
-		}
-		grants = append(grants, &pb.ZKGrant{Perms: grant.Perms, Scheme: grant.Scheme, Id: grant.ID})
+	page, err := (&session.Feed{Path: at}).Take(reply.Feed.GetPages())
+	if err != nil || len(page.Nodes) == 0 {
+		return existing{}, err
 	}
-	encoded, ok := state.ImportedZKACL(grants)
-	if !ok {
-		return nil, fmt.Errorf("the ACL of %s is over %d bytes, or has an id that is not valid here; change it: %.200s", n.path, pb.MaxZKACL, fmt.Sprint(n.acl))
+	n := page.Nodes[0]
+	record := &pb.ZKNodeRecord{}
+	if len(n.ZkRecord) == 0 || record.UnmarshalVT(n.ZkRecord) != nil {
+		return existing{}, pb.Errorf(pb.Code_INVALID, "%s already exists, and is not in a ZooKeeper tree", at)
 	}
-	return encoded, nil
+	return existing{n.Stat, record}, nil
 }
 
-// replace reports whether a node that is there must be written, or refuses that. It raises the
-// import's versions so that none falls, and none that a client has read stands for other data or another ACL.
-func (p *planner) replace(at string, old *existing, imported *pb.ZKImport) (isNeeded bool, _ error) {
-	n, stat := p.source[at], imported.Stat
-	isRoot := at == p.mount
-	sameData := old.has(n.data) && (isRoot || old.zk.NullData == (n.data == nil))
-	sameACL := bytes.Equal(old.zk.Acl, p.acls[at])
-	stat.Version = versionAfter(old.zk.Version, stat.Version, sameData)
-	stat.Aversion = versionAfter(old.zk.Aversion, stat.Aversion, sameACL)
-	if p.IgnoreACLs {
-		stat.Aversion = old.zk.Aversion
+// plan returns the operations that make the staged nodes, and any that comes with their publication.
+func (t *Tree) plan(to Destination, base existing) (ops, last []*pb.Op, _ error) {
+	roots := 0
+	for _, n := range t.nodes {
+		at := path.Join(to.Root, n.path)
+		imported, err := to.importOf(at, n, base)
+		if err != nil {
+			return nil, nil, err
+		}
+		op := &pb.Op{Kind: pb.Op_IMPORT_ZK, Path: at, Stage: path.Dir(at) == to.base()}
+		if at == to.Mount {
+			op.IfGeneration = new(base.stat.GetGeneration())
+			err = to.replaceMount(base, imported)
+			last = append(last, op)
+		} else {
+			ops = append(ops, op)
+		}
+		if op.Stage {
+			roots++
+			err = to.checkRoot(at, t.nodes[0], base)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		op.Contents = pb.Encode(imported)
+		if _, err := op.Imported(); err != nil {
+			return nil, nil, err
+		}
+		if err := name.CheckLong(at); err != nil {
+			return nil, nil, err
+		}
 	}
-	sameTimes := old.isCopyOf(n) && old.stat.Modified == stampOf(stat.Mtime)
-	sameStat := sameTimes && stat.Version == old.zk.Version && stat.Aversion == old.zk.Aversion
-	needsCounting := old.zk.Created < n.created() || old.zk.Awaited != imported.Awaited
+	if roots > transfer.MaxRoots {
+		return nil, nil, pb.Errorf(pb.Code_LIMIT, "one import can add %d children to the mount, and this has %d; import them one by one, or all to a path below the mount", transfer.MaxRoots, roots)
+	}
+	return ops, last, nil
+}
 
-	var difference string
+// checkRoot takes the path of a node that is to be staged, and the root of the source.
+func (d Destination) checkRoot(at string, top *node, base existing) error {
 	switch {
-	case old.stat.Ephemeral:
-		return false, fmt.Errorf("%s: %w, and is ephemeral; stop the client that has it", at, bastion.ErrExists)
-	case !sameData:
-		difference = "with other data"
-	case !sameACL:
-		difference = "with another ACL"
-	case old.isReapable():
-		difference = "as a container, or with a TTL"
-	case !sameStat:
-		difference = "with other times or versions"
-	default:
-		return needsCounting, nil
+	case at == d.Mount+systemTree:
+		return fmt.Errorf("%s: %w in every mount, as ZooKeeper's own; import to a path below the mount", at, bastion.ErrExists)
+	case d.Root == d.Mount && pb.ZKSequence(at, top.created()) >= 0 && base.zk.GetCreated() > 0:
+		return pb.Errorf(pb.Code_CONFLICT, "%s is sequential, and the mount has been in use, so it may have been imported before, and finished; import to a path below the mount", at)
 	}
-	// Every mount has a root, whose times mean nothing. It is in use once it has been changed, or has a child beside ZooKeeper's own.
-	isBlank := old.stat.Size == 0 && len(old.zk.Acl) == 0
-	isUnchanged := old.zk.Version|old.zk.Aversion == 0 && old.zk.Origin == 0
-	isUnused := isBlank && isUnchanged && old.zk.Children <= 1
-	losesNothing := isUnused || sameData && sameACL
-	if p.Overwrite || isRoot && losesNothing {
-		return true, nil
+	return nil
+}
+
+func (d Destination) importOf(at string, n *node, base existing) (_ *pb.ZKImport, err error) {
+	acl := base.zk.GetAcl()
+	if !d.IgnoreACLs {
+		acl, err = encodeACL(at, n.acl)
 	}
-	return false, fmt.Errorf("%s: %w %s; to replace all data and ACLs that differ, give --overwrite", at, bastion.ErrExists, difference)
+	return &pb.ZKImport{Mount: d.Mount, Data: n.data, Acl: state.ZKGrants(acl), Stat: &pb.ZKStat{
+		Ctime: n.stat.Ctime, Mtime: n.stat.Mtime, Version: n.stat.Version, Aversion: n.stat.Aversion, Cversion: n.stat.Cversion, NumChildren: n.stat.NumChildren,
+	}}, err
+}
+
+// replaceMount refuses to lose the data or the ACL of a mount's root. It raises the import's
+// versions so that none falls, and none that a client has read stands for other data or another ACL.
+func (d Destination) replaceMount(old existing, imported *pb.ZKImport) error {
+	imported.IfAversion = new(old.zk.GetAversion())
+	if old.stat == nil {
+		return nil
+	}
+	acl, _ := state.ImportedZKACL(imported.Acl)
+	size := len(imported.Data)
+	sameData := int(old.stat.GetSize()) == size && (size == 0 || old.stat.Checksum == xxhash.Sum64(imported.Data))
+	sameACL := bytes.Equal(old.zk.GetAcl(), acl)
+	imported.Stat.Version = versionAfter(old.zk.Version, imported.Stat.Version, sameData)
+	imported.Stat.Aversion = versionAfter(old.zk.Aversion, imported.Stat.Aversion, sameACL)
+
+	isBlank := old.stat.Size == 0 && len(old.zk.Acl) == 0 && old.zk.Version|old.zk.Aversion == 0
+	isUnused := isBlank && old.zk.Children <= 1 // which is ZooKeeper's own
+	if d.Overwrite || isUnused || sameData && sameACL {
+		return nil
+	}
+	return fmt.Errorf("%s: %w, and is in use with other data or another ACL; to replace those, give --overwrite", d.Mount, bastion.ErrExists)
 }
 
 // versionAfter takes a node's version and the source's. Versions wrap, and so are compared without their signs.
@@ -211,20 +191,6 @@ func versionAfter(old, source int32, isSame bool) int32 {
 	}
 	return int32(max(uint32(old), uint32(source)))
 }
-
-func (e *existing) has(data []byte) bool {
-	return int(e.stat.Size) == len(data) && (len(data) == 0 || e.stat.Checksum == xxhash.Sum64(data))
-}
-
-func (e *existing) isReapable() bool { return e.zk.Container || e.zk.Ttl != 0 }
-
-// isCopyOf reports whether an earlier import wrote a node from one of the source's. Either may be nil.
-func (e *existing) isCopyOf(n *node) bool {
-	return e != nil && n != nil && e.stat.Created == stampOf(n.stat.Ctime)
-}
-
-// stampOf returns what the cell keeps of a time. It has no zero, which is the time of a ZooKeeper's root.
-func stampOf(ms int64) uint64 { return uint64(max(ms, 1)) }
 
 // created returns how many children a node has ever had, which numbers the next sequential one.
 func (n *node) created() int32 {

@@ -36,26 +36,17 @@ var ErrUnreachable = errors.New("no ZooKeeper answers")
 type Source struct {
 	conn    *zk.Conn
 	root    string
-	servers string
 	timeout time.Duration // for each answer
 }
 
 // Connect takes a connect string, which may end with a path, and USER:PASSWORD for each digest to prove.
 func Connect(connect string, digests []string, timeout time.Duration) (*Source, error) {
-	tooLate := time.After(timeout)
 	servers, root, _ := strings.Cut(connect, "/")
-	conn, events, err := zk.Connect(strings.Fields(strings.ReplaceAll(servers, ",", " ")), sessionTimeout, zk.WithLogger(log.New(io.Discard, "", 0)))
+	conn, err := firstSession(strings.Fields(strings.ReplaceAll(servers, ",", " ")), timeout)
 	if err != nil {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, servers, err)
 	}
-	for err == nil && conn.State() != zk.StateHasSession {
-		select {
-		case <-events:
-		case <-tooLate:
-			err = fmt.Errorf("%w at %s", ErrUnreachable, servers)
-		}
-	}
-	s := &Source{conn, path.Join("/", root), servers, timeout}
+	s := &Source{conn, path.Join("/", root), timeout}
 	for _, digest := range digests {
 		if err == nil {
 			err = s.ask(func() error { return conn.AddAuth("digest", []byte(digest)) })
@@ -66,6 +57,48 @@ func Connect(connect string, digests []string, timeout time.Duration) (*Source, 
 		return nil, err
 	}
 	return s, nil
+}
+
+// firstSession asks all the servers at once. Given them together, the library fails if any name does not resolve, and waits minutes for one that is frozen.
+func firstSession(servers []string, timeout time.Duration) (*zk.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	sessions := make(chan *zk.Conn)
+	failures := make(chan error, len(servers))
+	for _, server := range servers {
+		go func() { failures <- offerSession(ctx, server, sessions) }()
+	}
+	err := errors.New("it names no server")
+	for range servers {
+		select {
+		case conn := <-sessions:
+			return conn, nil
+		case err = <-failures:
+		}
+	}
+	return nil, err
+}
+
+// offerSession closes its connection unless that is taken before the context ends.
+func offerSession(ctx context.Context, server string, sessions chan<- *zk.Conn) error {
+	conn, events, err := zk.Connect([]string{server}, sessionTimeout, zk.WithLogger(log.New(io.Discard, "", 0)))
+	if err != nil {
+		return err
+	}
+	for {
+		var ready chan<- *zk.Conn
+		if conn.State() == zk.StateHasSession {
+			ready = sessions
+		}
+		select {
+		case ready <- conn:
+			return nil
+		case <-events:
+		case <-ctx.Done():
+			go conn.Close() // which waits a second for a server that does not answer
+			return errors.New("none gave a session in time")
+		}
+	}
 }
 
 // ask bounds a call, which the library cannot. One that is late goes on until the Source is closed, so what it fills in must not be used.
@@ -97,12 +130,8 @@ func (s *Source) Close() { s.conn.Close() }
 
 // A Tree is what was read of a Source.
 type Tree struct {
-	servers    string
-	chroot     string
 	nodes      []*node // parents first
 	Ephemerals int     // that were left out
-
-	mayBeRemade bool // its root may have been deleted, and made again
 }
 
 type node struct {
@@ -119,7 +148,7 @@ func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
 	if err := s.catchUp(); err != nil {
 		return nil, err
 	}
-	tree := &Tree{servers: s.servers, chroot: s.root}
+	tree := &Tree{}
 	for left := []*node{{path: "/"}}; len(left) > 0; progress(len(tree.nodes)) {
 		part := left[:min(len(left), atOnce*atOnce)]
 		left = left[len(part):]
@@ -140,9 +169,7 @@ func (s *Source) Read(progress func(nodes int)) (*Tree, error) {
 	if len(tree.nodes) == 0 {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "the ZooKeeper has no persistent node at %s", s.root)
 	}
-	var err error
-	tree.mayBeRemade, err = s.mayBeRemade()
-	return tree, err
+	return tree, nil
 }
 
 // takeChildren puts the sequential ones last, in the order of their numbers.

@@ -49,3 +49,16 @@ func TestAReadingBeginsWithASyncAndEndsAtItsTimeout(t *testing.T) {
 		source.Close()
 	}
 }
+
+func TestOneServerThatAnswersIsEnough(t *testing.T) {
+	frozen := must(net.Listen("tcp", "127.0.0.1:0")) // only the kernel answers
+	defer frozen.Close()
+	for range 8 { // the library shuffles its servers
+		addr, _ := hungServer(t)
+		source, err := Connect(frozen.Addr().String()+",not:a:name,"+addr, nil, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go source.Close()
+	}
+}

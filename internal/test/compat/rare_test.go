@@ -67,6 +67,9 @@ func (g *generator) exerciseRareRules() {
 		leavers := []*pb.ListedProxy{{Addr: "p:2", State: pb.ListedProxy_STOPPED}, {Addr: "p:3", State: pb.ListedProxy_RETIRED}}
 		g.propose(&pb.Batch{Inventory: &pb.Inventory{Proxies: leavers}})
 	}
+	if g.version >= state.StagingVersion {
+		g.open(&pb.Principal{Name: "erin"}).stageSubtrees(g.open(principals[0]))
+	}
 }
 
 // lockALongPath has a lock saved in its node's record and in its own by turns, on each side of the length that decides it.

@@ -83,6 +83,9 @@ func (g *generator) exerciseZooKeeper() {
 			}
 			node.Acl = []*pb.ZKGrant{{Perms: 31, Scheme: pick(g, "world", "world", "sasl"), Id: "anyone"}}
 			z.do(&pb.Change{Lane: 1, Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_IMPORT_ZK, Path: zkMount + random.Path(), Contents: pb.Encode(node)}}}})
+			if g.version >= state.StagingVersion {
+				super.importStaged(zkMount+pick(g, "/a", "/b/a", "/c", "/d", "/e"), node)
+			}
 		case g.oneIn(40):
 			z.attach()
 			z.call(&pb.ZKCall{Mount: zkMount, Ops: random.Run()})

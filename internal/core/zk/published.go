@@ -1,0 +1,25 @@
+package zk
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// offerPublished is offer for the nodes below the root of an import, which all come with one event. To a watch that is
+// as if they had been hidden until now (Z6): one on a named path has its node read again, and a recursive one loses its connection.
+func (s *stream) offerPublished(e *pb.ZKEvent) (hits int) {
+	var lists [][]*watch
+	for kind, byPath := range s.watches {
+		hits += len(byPath)
+		for _, path := range slices.Sorted(maps.Keys(byPath)) {
+			isBelow := path != e.Published && name.IsWithin(path, e.Published)
+			if isBelow || watchKind(kind) == recursive && name.IsWithin(e.Published, path) { // mutant:import-watches
+				lists = append(lists, byPath[path])
+			}
+		}
+	}
+	return hits + offerRightTo(lists, e.Zxid, rightGained)
+}

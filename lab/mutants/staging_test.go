@@ -1,0 +1,24 @@
+package mutants
+
+func init() { table = append(table, importMutants...) }
+
+var (
+	importUnseen = catcher{"state", "TestNothingOfAnImportIsSeenUntilAllOfItIs"}
+	importOwn    = catcher{"state", "TestOnlyItsOwnImportChangesAStagedSubtree"}
+)
+
+var importMutants = []mutant{
+	{"import", "a staged subtree can be read", importUnseen, edit("import-hidden", "> 0", "< 0")},
+	{"import", "a staged node has a ZooKeeper event", importUnseen, never("import-events")},
+	{"import", "a feed is not told of a publication", importUnseen, never("import-feed")},
+	{"import", "a feed below the root is not told of it", importUnseen, never("import-feed-below")},
+	{"import", "a ZooKeeper watch below the root is not told of it", catcher{"zk", "TestAnImportIsNewsToWatchesOnlyOnceItIsPublished"}, never("import-watches")},
+	{"import", "an absence in a staged subtree is cached", catcher{"state", "TestNoAbsenceInAStagedSubtreeIsCached"}, never("import-uncached")},
+	{"import", "an import changes another's subtree", importOwn, never("import-number")},
+	{"import", "a late transaction changes a published subtree", importOwn, edit("import-inside", "return errAborted(op.Path)", "return nil")},
+	{"import", "a staged subtree loses its parent", importOwn, edit("import-parent", "> 0", "< 0")},
+	{"import", "ZooKeeper's nodes are merged", importOwn, never("import-zk")},
+	{"import", "a subtree that is half discarded is published", catcher{"state", "TestAHalfDiscardedSubtreeCannotBePublished"}, skip("import-discarding")},
+	{"import", "a subtree escapes a change to its parent's ACL", catcher{"state", "TestAnImportIsNotPublishedUnderAnACLThatHasChanged"}, never("import-parent-acl")},
+	{"V1", "a cell of version 7 logs a staging", catcher{"state", "TestACellThatCannotStageRefusesTo"}, never("V1-staging")},
+}
