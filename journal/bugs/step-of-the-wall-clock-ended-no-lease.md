@@ -19,7 +19,7 @@ If the step uses up the session lease, there were three choices:
 | **That, but whoever asks waits for the answer** | Only a Go lock's context, or a job, runs on for about a second | A wait of one round trip |
 
 An independent test then paused `bastion lock` with its clocks, and woke it with no network. A job without a cgroup ran for 16 s beside its successor, since it runs through jeopardy until a time that was fixed beforehand.
-In jeopardy, steps now come off that time too, and in that test it ran for 1.6 s. So such a job is killed if a large step meets an outage, though the step may only have mended the wall clock.
+In jeopardy, steps now come off that time too, and in that test it ran for 1.6 s. So such a job is killed if a large step meets an outage, though the step may only have mended the wall clock. ([It is now paused.](../job-after-a-step.md))
 That killed 4 and 5 of 30 jobs when a step came just as one replica hung, since an idle session takes over a second to leave its server. A session that awaits confirmation now searches after 0.3 s, as if a call were waiting. One more run then killed none.
 
 **Test.** `TestSessionSearchesAtOnceIfItsServerIsSilentAfterAStepOfTheWallClock`, `TestStepOfTheWallClockEndsAJobOnlyInJeopardy`, `TestClientTrustsNoLeaseThatAStepOfTheWallClockHasPassed`, `TestStepOfTheWallClockCostsNoJeopardyIfTheCellAnswers`, `TestRenewalFromBeforeAStepOfTheWallClockConfirmsNothing`, `TestOnlyForwardStepsOfTheWallClockAreCounted`, and their twins in Python.

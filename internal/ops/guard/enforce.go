@@ -21,6 +21,8 @@ func (g *guardian) enforce() time.Duration {
 		g.keepRunning()
 		return min(g.lease.StopAt-now(), recheck)
 	case !g.running: // the launcher does no harm, and can wait for a renewal
+	case g.cgroup == noCgroup && began < g.lease.KillAt: // mutant:L3-pause
+		g.keepPaused()
 	case g.cgroup == noCgroup:
 		g.killJob("the lease was not renewed in time, so the command was killed")
 	default:
@@ -37,6 +39,11 @@ func (g *guardian) keepRunning() {
 	if g.frozen {
 		g.frozen = !g.job.thaw()
 	}
+	if g.pause != nil {
+		g.pause.end()
+		g.pause = nil
+		g.report(report{Resumed: true})
+	}
 	if !g.running {
 		g.running = true
 		_ = g.launcher.send(g.launchOrder) // its death shows when it is reaped
@@ -50,6 +57,22 @@ func (g *guardian) keepFrozen() {
 		g.killJob(escapeReason(escaped))
 	case done:
 		g.watchdog.disarm()
+	}
+}
+
+func (g *guardian) keepPaused() {
+	isFirst := g.pause == nil
+	if isFirst {
+		g.pause = &pause{}
+		g.awaitsOwnStop = !isSuspended(int(g.group))
+	}
+	if !g.pause.keep(g.job) { // mutant:L3-continued
+		g.killJob("the wall clock was stepped forward, the cell did not answer, and the command could not be kept paused, so it was killed")
+		return
+	}
+	g.watchdog.arm(g.lease.DeadBy)
+	if isFirst {
+		g.report(report{Paused: true})
 	}
 }
 

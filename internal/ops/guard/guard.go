@@ -16,8 +16,8 @@
 //
 //   - With a cgroup, the guardian freezes the job shortly before the lease ends, and thaws
 //     it when it is told of a renewal. If a part of the job has left the cgroup, it kills the job.
-//   - Without one the job is never paused, since anybody can undo a SIGSTOP. It runs on through the
-//     lock-delay of its grant, and the guardian kills it shortly before that could end (see Command.LockDelay).
+//   - Without one the job runs on, since anybody can undo a SIGSTOP. The guardian kills it shortly before the lock-delay of
+//     its grant could end (see Command.LockDelay). A step of the wall clock can only pause it sooner (see pause).
 //   - If the holder dies, the link closes and the guardian kills the job.
 //   - If the lock is lost or the guardian dies, the holder, which is a subreaper
 //     too, kills the job.

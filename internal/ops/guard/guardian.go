@@ -90,6 +90,9 @@ type guardian struct {
 	frozen    bool   // the job's cgroup may have been frozen, by us or the holder
 	killedFor string // why we killed the job
 
+	pause         *pause // nil unless the job is paused
+	awaitsOwnStop bool   // the command has not yet been seen to stop for a pause
+
 	launchOrder  *directive       // nil until the holder has sent it
 	running      bool             // it has been passed on, so the launcher may have become the command
 	launched     <-chan *outcome  // yields when the launcher has become the command or failed; nil afterwards
@@ -242,9 +245,12 @@ func (g *guardian) launchEnded(failed *outcome) {
 
 // commandChanged acts on a stop or the end of the command.
 func (g *guardian) commandChanged(status syscall.WaitStatus) {
-	if status.Stopped() {
+	switch {
+	case status.Stopped() && status.StopSignal() == syscall.SIGSTOP && g.awaitsOwnStop:
+		g.awaitsOwnStop = false
+	case status.Stopped():
 		g.commandStopped(status.StopSignal())
-	} else {
+	default:
 		g.commandEnded(status)
 	}
 }

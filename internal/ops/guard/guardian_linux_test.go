@@ -19,6 +19,9 @@ func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == holderArg {
 		os.Exit(runHolder())
 	}
+	if len(os.Args) == 2 && os.Args[1] == steppedHolderArg {
+		os.Exit(runSteppedHolder())
+	}
 	if len(os.Args) == 2 && os.Args[1] == threadsArg {
 		printSpacePerThread()
 		return

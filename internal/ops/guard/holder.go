@@ -17,8 +17,8 @@ const leftoverNoticeDelay = time.Second
 // stepPoll is how often a holder in jeopardy looks for a step of the wall clock.
 const stepPoll = 100 * time.Millisecond
 
-// wallClockSteps is clock.Stepped as of now.
-func wallClockSteps() time.Duration {
+// wallClockSteps is clock.Stepped as of now. It is a variable for the sake of tests.
+var wallClockSteps = func() time.Duration {
 	clock.Now()
 	return clock.Stepped()
 }
@@ -37,8 +37,9 @@ type holder struct {
 	notices  notices
 
 	runsOn  bool          // the job has been launched without a cgroup, and so runs through jeopardy
-	killAt  time.Duration // when such a job must be dead; otherwise zero
-	stepped time.Duration // wallClockSteps, before the lease from which that comes
+	lease   lease         // such a job's, while we are to enforce it; otherwise zero
+	paused  bool          // the guardian has said that such a job is
+	stepped time.Duration // wallClockSteps, as far as that lease allows for them
 
 	// mayLaunch is sentry.ready while the launcher waits, and otherwise nil. The wait has no
 	// time limit, since a busy machine is no reason to refuse a job. A signal or the loss of the lock ends it.
@@ -63,8 +64,9 @@ func (h *holder) supervise() (Result, error) {
 		case <-changed:
 			changed = h.sendLease()
 		case <-h.overdue():
+			h.heedSteps()
 			if h.timeToRun() <= 0 {
-				h.abort() // the guardian knows of no step, and may be in a state that not even SIGKILL ends
+				h.abort() // the guardian may be in a state that not even SIGKILL ends
 			}
 		case sig := <-h.cmd.Signals:
 			h.forward(sig.(syscall.Signal))
@@ -91,7 +93,7 @@ func (h *holder) supervise() (Result, error) {
 
 // overdue yields when a job that cannot be frozen may have run for long enough.
 func (h *holder) overdue() <-chan time.Time {
-	if h.killAt == 0 {
+	if h.lease == (lease{}) {
 		return nil
 	}
 	if h.state == bastion.Jeopardy {
@@ -100,13 +102,23 @@ func (h *holder) overdue() <-chan time.Time {
 	return time.After(h.timeToRun())
 }
 
-// timeToRun allows, in jeopardy, for clocks that have stood still for as long as the wall clock was then stepped (L2).
+// timeToRun returns how soon such a job must be dead, or else paused.
 func (h *holder) timeToRun() time.Duration {
-	left := h.killAt - now()
-	if h.state == bastion.Jeopardy {
-		left -= wallClockSteps() - h.stepped
+	if h.paused {
+		return max(h.lease.End, h.lease.DeadBy) - now()
 	}
-	return left
+	return h.lease.End - now()
+}
+
+// heedSteps takes new steps of the wall clock off the job's time. While it is safe, the session does that.
+func (h *holder) heedSteps() {
+	stepped := wallClockSteps()
+	if h.state != bastion.Jeopardy || stepped == h.stepped || h.lease == (lease{}) {
+		return
+	}
+	h.lease = h.lease.afterStep(now(), stepped-h.stepped) // mutant:L3-heedSteps
+	h.stepped = stepped
+	h.send(directive{Lease: new(h.lease)})
 }
 
 // whenSafe keeps a job from starting in jeopardy.
@@ -124,8 +136,16 @@ func (h *holder) handle(r report) {
 		h.job.setGroup(h.group)
 	case r.Stopped != 0:
 		h.followStop(r.Stopped)
+	case r.Paused:
+		h.paused = true
+		if h.state == bastion.Jeopardy {
+			h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
+		}
+		h.notices.post("the wall clock was stepped forward, so this machine may have stood still; the command is stopped until the cell answers")
+	case r.Resumed:
+		h.paused = false
 	case r.Unstoppable != nil:
-		h.killAt = 0
+		h.lease = lease{}
 		h.notices.post(fmt.Sprintf("cannot stop %s of another user: the job is running while the lock is in doubt", describe(r.Unstoppable)))
 	case r.Evicted != nil:
 		h.notices.post(fmt.Sprintf("killed %s of another user, left behind in another PID namespace; only a cgroup lets the lock wait for that", describe(r.Evicted)))
@@ -185,8 +205,7 @@ func (h *holder) sendLease() <-chan struct{} {
 		// The job gets the terminal back before it runs: a shell that finds itself without one exits.
 		h.tty.lend(h.borrowed)
 		h.borrowed = 0
-		h.stepped = stepped
-		h.renew(asked, left)
+		h.renew(asked, left, stepped)
 		if previous != state {
 			h.notices.post("the lock is safe again; the command continues")
 		}
@@ -201,18 +220,23 @@ func (h *holder) sendLease() <-chan struct{} {
 	return changed
 }
 
-func (h *holder) renew(asked, left time.Duration) {
+func (h *holder) renew(asked, left, stepped time.Duration) {
 	l := newLease(asked, left)
 	if h.runsOn {
 		l = newLease(asked, left+clock.LessDrift(h.cmd.LockDelay))
-		h.killAt = l.End
+		if stepped > h.stepped || h.lease.DeadBy != 0 {
+			*l = l.keepingKill(h.lease)
+		}
+		h.lease = *l
 	}
+	h.stepped = stepped
 	h.send(directive{Lease: l})
 }
 
 func (h *holder) enterJeopardy() {
 	if h.runsOn {
-		if left := h.timeToRun(); left > 0 {
+		h.heedSteps()
+		if left := max(h.lease.End, h.lease.DeadBy) - now(); left > 0 {
 			h.notices.post(fmt.Sprintf("the lock is in jeopardy; the command will be killed within %v unless the cell answers", left.Round(100*time.Millisecond)))
 		}
 		return
@@ -230,7 +254,7 @@ func (h *holder) enterJeopardy() {
 
 func (h *holder) forward(sig syscall.Signal) {
 	h.gotSIGINT = h.gotSIGINT || sig == syscall.SIGINT
-	frozen := h.state == bastion.Jeopardy && !h.runsOn
+	frozen := h.state == bastion.Jeopardy && (!h.runsOn || h.paused)
 	if frozen && (sig == syscall.SIGINT || sig == syscall.SIGTERM) {
 		// The command may not run its handler now, and the user will not wait.
 		h.abortedBy = sig
@@ -251,7 +275,7 @@ func (h *holder) send(o directive) {
 // death closes the link, and that leads to killJob unless the job had already ended.
 func (h *holder) abort() {
 	h.mayLaunch = nil
-	h.killAt = 0
+	h.lease = lease{}
 	_ = h.guardian.Kill() // first, or it would report the job's death as the command's own
 	h.job.kill()
 }
@@ -268,8 +292,6 @@ func (h *holder) killJob() (Result, error) {
 		return Result{Status: SignalStatus(syscall.SIGINT), interrupted: true}, nil
 	case h.abortedBy != 0:
 		return Result{Status: SignalStatus(syscall.SIGKILL)}, nil
-	case cause == nil && h.state == bastion.Jeopardy && wallClockSteps() > h.stepped:
-		return Result{}, fmt.Errorf("%w: the wall clock was stepped forward and the cell did not answer, so the command was killed, unless it had ended", ErrLost)
 	case cause != nil:
 		return Result{}, fmt.Errorf("%w, so the command was killed, unless it had ended: %w", ErrLost, cause)
 	}

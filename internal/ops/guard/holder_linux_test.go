@@ -54,11 +54,19 @@ func startHeldSentry(t *testing.T, prefix ...string) (holder, sentry *os.Process
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
+	return cmd.Process, awaitHeldSentry(t, cmd), func() (int, string) {
+		cmd.Wait()
+		return cmd.ProcessState.ExitCode(), output.String()
+	}
+}
+
+// awaitHeldSentry returns a holder's sentry, once that has stopped.
+func awaitHeldSentry(t *testing.T, cmd *exec.Cmd) (sentry *os.Process) {
 	for sentry == nil {
 		parent := readProcess(cmd.Process.Pid)
 		if !parent.alive() {
 			cmd.Wait()
-			t.Fatalf("the holder ended before its sentry was ready: %s", &output)
+			t.Fatalf("the holder ended before its sentry was ready: %v", cmd.Stderr)
 		}
 		children := parent.children()
 		if i := slices.IndexFunc(children, func(pid int) bool {
@@ -70,10 +78,7 @@ func startHeldSentry(t *testing.T, prefix ...string) (holder, sentry *os.Process
 		time.Sleep(5 * time.Millisecond)
 	}
 	t.Cleanup(func() { sentry.Kill() })
-	return cmd.Process, sentry, func() (int, string) {
-		cmd.Wait()
-		return cmd.ProcessState.ExitCode(), output.String()
-	}
+	return sentry
 }
 
 func TestJobRunsOnceItsSentryIsReady(t *testing.T) {

@@ -22,6 +22,9 @@ type directive struct {
 
 // A report goes from the guardian to the holder, with one field set.
 type report struct {
+	// Paused and Resumed tell of a job without a cgroup whose time a step of the wall clock has used up.
+	Paused, Resumed bool
+
 	Started      group          // the launcher waits, in this group
 	Stopped      syscall.Signal // the terminal, or somebody else, stopped the command
 	Unstoppable  []int          // these processes should be dead, and we may not kill them

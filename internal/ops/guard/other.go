@@ -74,6 +74,11 @@ func startSentry(cgroup, mark) (sentry, error) {
 	return sentry{ready: ready, dismiss: func() {}}, nil
 }
 
+type pause struct{}
+
+func (*pause) keep(*tree) bool { return false }
+func (*pause) end()            {}
+
 type watchdog struct{}
 
 func newWatchdog(sentryLink) (watchdog, error) { return watchdog{}, nil }
