@@ -40,6 +40,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [python-endings](python-endings.md) | a tooz lock object as the holder, names and options, credentials that are read as in Go, and closing at exit |
 | [tickets](tickets.md) | a ticket serves one change, and a release may arrive first |
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
+| [revoked-and-lists](revoked-and-lists.md) | a serial number and its issuer; lines that are read whole or refused |
 | [work](work.md) | bounding what one entry, save or audit does: steps, and a record for each claim |
 | [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and why a proxy carries no administrator |
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
@@ -70,6 +71,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [shape](shape.md) | where the code doubled back, and what was moved |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
 | [lock-without-a-cgroup](lock-without-a-cgroup.md) | a job that runs under its lock-delay and is never paused, and a holder with no bystanders |
+| [job-after-a-step](job-after-a-step.md) | a job that is paused, and not killed, when a step of the wall clock leaves its lock in doubt |
 | [lock-descendants](lock-descendants.md) | how it reaches every descendant of the command, and why not with a cgroup, a namespace or ptrace |
 
 | evidence | |

@@ -15,6 +15,7 @@ const (
 	Everyone = "*"
 
 	maxPrincipal = 255 // bytes in its name
+	maxCertified = 64  // in one that a certificate has
 	maxACLName   = 255
 )
 
@@ -28,6 +29,17 @@ func (a *ACL) validate() *Error {
 		}
 	}
 	return nil
+}
+
+// IsCertifiable reports whether a certificate may have a name. It also decides which lines a list may get, so a change needs a cell version.
+func IsCertifiable(principal string) bool {
+	for i, c := range []byte(principal) {
+		isWord := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_'
+		if !isWord && (i == 0 || c != '.' && c != '@' && c != '-') {
+			return false
+		}
+	}
+	return principal != "" && len(principal) <= maxCertified
 }
 
 func checkPrincipal(p string) *Error {

@@ -50,6 +50,9 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 			return nil, err
 		}
 	}
+	if err := s.Access.checkListLines(sess, ops); err != nil {
+		return nil, err
+	}
 	d := s.newDraft(sess)
 	d.importNumber = c.Change.Txn.GetImportNumber()
 	for _, op := range ops {

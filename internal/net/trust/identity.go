@@ -16,10 +16,7 @@ import (
 
 const scheme = "bastion"
 
-var (
-	cellPattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
-	namePattern = regexp.MustCompile(`^\w[\w.@-]{0,63}$`)
-)
+var cellPattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
 
 // An Identity is what a certificate says of its holder, in one URI among its
 // subject alternative names: bastion://CELL/ROLE/NAME.
@@ -37,7 +34,7 @@ func NewIdentity(cell, role, name string) (Identity, error) {
 		return Identity{}, fmt.Errorf("a certificate cannot name cell %q; use letters, digits, '-', '_' and '.'", cell)
 	case !known || role != strings.ToLower(role):
 		return Identity{}, fmt.Errorf("there is no role %q; choose client, admin, backup, proxy or replica", role)
-	case !namePattern.MatchString(name):
+	case !pb.IsCertifiable(name):
 		return Identity{}, fmt.Errorf("a certificate cannot name %q; use up to 64 letters, digits, '-', '_', '.' and '@'", name)
 	}
 	return Identity{cell, pb.Principal_Role(number), name}, nil

@@ -1,0 +1,44 @@
+# Lines that must not silently do nothing
+
+Two files take rights away or give them, and people write both by hand: `revoked`, and the lists in `/acl`.
+
+## A serial number and its issuer
+
+An independent test built a root and an intermediate that each count from 1000, as `openssl ca` is usually set up. To revoke the first client, 1000, revoked the intermediate, and so the whole cell.
+
+The file has no issuer, and the old ones must go on working. `bastion certs` draws 159 random bits, so a long number keeps its meaning. A short one alone is ambiguous, and every reading has a price:
+
+| reading of a short number alone | price |
+|---|---|
+| Any certificate in a chain (`1c4515cb`) | The bug. |
+| Any but the authorities in our own chain | With one intermediate for clients and one for servers, each side still shuts out all of the other. |
+| Refuse it wherever there is an intermediate | Nothing is guessed. But the commonest private authority could not start a program with a file that worked. |
+| Spare an authority while running, and refuse it after a start | A restart would change who is trusted. |
+| **Any holder, and no authority; refused if `ca.crt` has several that issue** | A line that was meant for an intermediate needs its issuer. That is an upgrade step, and a server logs each such authority that it admits. |
+
+The refusal comes when a second authority is added to `ca.crt`, and so before a rotation can give an old number to a new holder. Meanwhile a running program heeds the line for all but servers.
+
+**Not closed.** Two intermediates that are not in `ca.crt` may each give a holder the same number, and a server cannot know of one until it is shown. A number alone then revokes both holders. The error names the number and the issuer, and the line can name either.
+
+A fingerprint would name a certificate exactly, but the holder of an ECDSA certificate can negate its signature and so change the fingerprint. A pasted certificate would too, but `tls.crt` has the intermediate in it. Both are refused.
+
+## Spellings in `revoked`
+
+A line's first word was taken, and the rest was a remark. So `A, B` was refused, `A B` revoked only A, bytes with spaces revoked only the first byte, and a long decimal number revoked nothing.
+Now labels, `0x`, colons, dashes, bytes, quotes and invisible characters are read. A long number with no letters is taken in both bases, since the wrong reading names nothing. A short one is hex, as documented.
+Long numbers in a row are all taken. A remark with anything else that looks like a number is refused, and not read: `A replaced by B` must not revoke B.
+
+UTF-16 needed no decoder. Once NUL counts as invisible, and a byte that is not UTF-8 as a blank, its ASCII reads as it is, even when it was appended to a file in UTF-8.
+
+## Lists
+
+Each line was taken whole for a name, so `alice, bob` and `alice # ops` admitted nobody.
+
+| option | |
+|---|---|
+| Read such lines from version 8 | The rise would grant rights that nobody has had, and every form not foreseen would still be silent. |
+| Read them only in lists written since | Each list would need a mark, in the state and in exports. The same bytes would mean two things. |
+| **Refuse a write that adds a line which no certificate could match** | Chosen. It covers every form, and the rise changes nobody's rights. |
+
+A line that a list already has may stay. Otherwise an old mistake would block the urgent removal of another name.
+The rule uses only ASCII, since Unicode's tables differ between releases of Go, and replicas must agree. Its cost is that a cell in the clear can no longer add a name such as `team/a`.
