@@ -84,7 +84,7 @@ func Checked(lock string, cell Checker) *Guard {
 // Durable returns a Guard that keeps, in a directory of its own, the highest
 // sequencers that it has seen, and refuses those that they outrank. It costs a
 // sync for each new holder. Keep dir on the same disk as the guarded data: an
-// empty one admits anybody.
+// empty one admits anybody. It is made if it is absent, with its parents.
 //
 // The cell may be nil, and then the Guard believes what it is shown: one forged
 // high number shuts the real holders out, until dir is deleted. Otherwise it asks

@@ -67,11 +67,22 @@ type markStore struct {
 	lock string
 }
 
-func openMarks(dir, lock string) (*markStore, marks, error) {
-	if err := os.Mkdir(dir, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, marks{}, err
+// makeDurableDir makes a directory and its absent parents, and syncs the name of each. A crash that lost one would lose the marks.
+func makeDurableDir(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != dir {
+		if err := makeDurableDir(parent); err != nil {
+			return err
+		}
 	}
-	if err := syncPath(filepath.Dir(filepath.Clean(dir))); err != nil {
+	if err := os.Mkdir(dir, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncPath(parent)
+}
+
+func openMarks(dir, lock string) (*markStore, marks, error) {
+	if err := makeDurableDir(filepath.Clean(dir)); err != nil {
 		return nil, marks{}, err
 	}
 	f, err := os.Open(dir)
