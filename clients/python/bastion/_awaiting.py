@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import threading
 import weakref
 from collections import deque
 from collections.abc import Callable
@@ -143,6 +144,18 @@ async def call(driver: Driver, outcome: Outcome[T], start: Callable[[], Call | N
             driver.post(cancel)
     await settled(driver, outcome, NEVER)
     return driver.result(outcome, 0)
+
+
+async def cancellable_on_thread(work: Callable[[], T], discard: Callable[[T], None] = lambda _: None) -> T:
+    """Do blocking work, which ends within MAX_WAIT of the task's cancellation. A result that nobody gets is discarded."""
+    cancelled = threading.Event()
+    future = on_thread(lambda: _threads.run_cancellable(work, cancelled))
+    try:
+        return await asyncio.wrap_future(future)
+    except asyncio.CancelledError:
+        cancelled.set()
+        future.add_done_callback(lambda done: None if done.exception() else discard(done.result()))
+        raise
 
 
 def on_thread(work: Callable[[], T]) -> futures.Future[T]:

@@ -235,6 +235,7 @@ class Driver:
             signal.waiters.add(waiter)
             self._on_stop.waiters.add(waiter)
             while (left := self.left_to_wait(ready, deadline)) > 0:
+                _threads.check_cancelled()
                 waiter.acquire(timeout=min(left / SECOND, poll))
         finally:
             signal.waiters.discard(waiter)

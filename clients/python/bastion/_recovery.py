@@ -6,7 +6,6 @@ There is no mutex, since a signal handler may close the client between any two i
 import contextlib
 import random
 import time
-from collections.abc import Callable
 from concurrent import futures
 from typing import TYPE_CHECKING
 
@@ -37,7 +36,7 @@ class Recovery:
         self._resets_at = 0
         self._prompt_until = 0  # current waits for the last attempt until then
 
-    def recover(self, deadline: int, is_cancelled: Callable[[], bool] = lambda: False) -> "Client":
+    def recover(self, deadline: int) -> "Client":
         while True:
             latest = self._latest
             error = latest._driver.error()
@@ -47,11 +46,12 @@ class Recovery:
                 raise errors.Closed("the client is closed")
             if not isinstance(error, errors.Expired):
                 return latest
+            _threads.check_cancelled()
             attempt = self._attempt_to_replace(latest)
             left = (deadline - _clock.now()) / SECOND
             if futures.wait([attempt], max(min(left, POLL), 0)).done:
                 attempt.result()
-            elif left <= 0 or is_cancelled():
+            elif left <= 0:
                 raise errors.Unavailable("the session has expired, and there is no new one within the timeout")
 
     def current(self, deadline: int) -> "Client":

@@ -11,7 +11,9 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+T = TypeVar("T")
 
 # For the whole process. Other releases need none. A call keeps its spare until the cell answers, which may take
 # a new connection. So look-ups and applications' dialers have more in reserve, which no other work can take.
@@ -20,6 +22,13 @@ SPARES, RESERVED = (8, 4) if sys.version_info[:2] == (3, 12) else (0, 0)
 
 class Thread(threading.Thread):
     """One of ours, and not the application's."""
+
+
+class Cancelled(Exception):
+    """Nobody awaits the work of this thread any more."""
+
+
+_work = threading.local()  # has the event of run_cancellable
 
 
 class _Idle(NamedTuple):
@@ -50,6 +59,21 @@ def start(work: Callable[[], None], name: str, *, connecting: bool = False) -> N
                 pool.pop().give(work)
                 return
         raise
+
+
+def run_cancellable(work: Callable[[], T], cancelled: threading.Event) -> T:
+    """Run work that, once the event is set, is interrupted in its next wait, as it would be by a signal's handler."""
+    _work.cancelled = cancelled
+    try:
+        return work()
+    finally:
+        del _work.cancelled  # a spare thread is used again
+
+
+def check_cancelled() -> None:
+    cancelled: threading.Event | None = getattr(_work, "cancelled", None)
+    if cancelled and cancelled.is_set():
+        raise Cancelled
 
 
 def _spares() -> _Idle:

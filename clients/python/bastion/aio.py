@@ -11,15 +11,13 @@ The session is renewed on a thread of its own, so a busy event loop does not end
 import asyncio
 import contextlib
 import functools
-import threading
 from collections.abc import Callable, Iterable
-from concurrent import futures
 from types import TracebackType
 from typing import Any, Generic, TypeVar
 
 from . import _clock, errors, feed, lock, op, watch
 from . import client as blocking
-from ._awaiting import call, on_thread, settled, turn_to_read, wait
+from ._awaiting import call, cancellable_on_thread, on_thread, settled, turn_to_read, wait
 from ._core import messages
 from ._core.cache import Answer
 from ._core.calls import Call
@@ -34,18 +32,12 @@ T = TypeVar("T")
 
 
 async def connect(cell: str | Iterable[str], **options: Any) -> "Client":
-    """Open a session. If the task is cancelled, that is closed as soon as it is open."""
+    """Open a session. If the task is cancelled, the dialling ends, and a session that has been opened is closed."""
 
-    def discard(opened: futures.Future[blocking.Client]) -> None:
-        if not opened.exception():
-            opened.result()._driver.post(opened.result()._session.close)
+    def discard(opened: blocking.Client) -> None:
+        opened._driver.post(opened._session.close)
 
-    opening = on_thread(lambda: blocking.connect(cell, **options))
-    try:
-        return Client(await asyncio.wrap_future(opening))
-    except asyncio.CancelledError:
-        opening.add_done_callback(discard)
-        raise
+    return Client(await cancellable_on_thread(lambda: blocking.connect(cell, **options), discard))
 
 
 class Client:
@@ -96,8 +88,8 @@ class Client:
         return Watcher(watch.Watcher(self._driver, path, name))
 
     async def read_tree(self, path: str, *, contents: bool = True, timeout: float | None = None) -> feed.Tree:
-        """It is read on a thread, since a large one takes long to decode. If the task is cancelled, the result is dropped."""
-        return await asyncio.wrap_future(on_thread(lambda: self.blocking.read_tree(path, contents=contents, timeout=timeout)))
+        """It is read on a thread, since a large one takes long to decode."""
+        return await cancellable_on_thread(lambda: self.blocking.read_tree(path, contents=contents, timeout=timeout))
 
     def follow_tree(self, path: str, after: int, *, contents: bool = True) -> "Feed":
         return Feed(self.blocking.follow_tree(path, after, contents=contents))
@@ -147,11 +139,7 @@ class Client:
         try:
             client = self.blocking.recover(timeout=0)
         except errors.Unavailable:
-            deadline, cancelled = _clock.deadline(timeout), threading.Event()
-            try:
-                client = await asyncio.wrap_future(on_thread(lambda: self.blocking._recovery.recover(deadline, cancelled.is_set)))
-            finally:
-                cancelled.set()
+            client = await cancellable_on_thread(lambda: self.blocking.recover(timeout=timeout))
         return self if client is self.blocking else Client(client)
 
     async def close(self, *, timeout: float | None = 10.0) -> None:

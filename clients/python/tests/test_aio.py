@@ -1,6 +1,8 @@
 import asyncio
+import socket
 import threading
 import unittest
+from unittest import mock
 
 import bastion
 from bastion import aio
@@ -32,6 +34,15 @@ class AsyncTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.Event().wait()
         finally:
             self.assertRaises(bastion.Released, lock.check)
+
+    async def test_a_cancelled_read_of_a_tree_leaves_no_thread(self):
+        before = set(threading.enumerate())
+        with mock.patch.object(self.client._driver, "post") as post:  # so nothing is answered
+            task = asyncio.ensure_future(self.client.read_tree("/"))
+            await asyncio.sleep(0)
+            eventually(lambda: post.called)
+            await self.cancel(task)
+            eventually(lambda: not [t for t in set(threading.enumerate()) - before if t.name == "bastion-aio"])
 
     async def cancel(self, *tasks):
         for task in tasks:
@@ -99,3 +110,16 @@ class AsyncTest(unittest.IsolatedAsyncioTestCase):
             await client.fetch(file + "2")
         await client.close(timeout=PATIENCE)
         self.assertEqual([commit async for commit in feed], [])
+
+
+class CancelledThreadTest(unittest.IsolatedAsyncioTestCase):
+    async def test_a_cancelled_connect_stops_dialling(self):
+        before = set(threading.enumerate())
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            task = asyncio.ensure_future(aio.connect(f"127.0.0.1:{silent.getsockname()[1]}", timeout=None))
+            silent.settimeout(PATIENCE)
+            await asyncio.sleep(0)
+            with silent.accept()[0]:
+                task.cancel()
+                await asyncio.gather(task, return_exceptions=True)
+                eventually(lambda: not [t for t in set(threading.enumerate()) - before if t.name in ("bastion", "bastion-aio")])
