@@ -604,8 +604,13 @@ type Command struct {
 	ReapAsOf          uint64                 `protobuf:"varint,49,opt,name=reap_as_of,json=reapAsOf,proto3" json:"reap_as_of,omitempty"`                          // from cell version 7: the revision at which the master found those due
 	// With a refusal or a release, from cell version 3: the session is given no new lane for the change,
 	// and no record of a claim that it cancels. See state/lanes.go.
-	NoNewLane     bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
-	BriefError    bool `protobuf:"varint,71,opt,name=brief_error,json=briefError,proto3" json:"brief_error,omitempty"` // from cell version 3: if the change fails, its lane remembers only the error's code
+	NoNewLane  bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
+	BriefError bool `protobuf:"varint,71,opt,name=brief_error,json=briefError,proto3" json:"brief_error,omitempty"` // from cell version 3: if the change fails, its lane remembers only the error's code
+	// From cell version 8: the public id of a session that is to keep only its first keep_lanes lanes,
+	// unless the others remember a request above trim_through. See state/trim.go.
+	TrimLanes     uint64 `protobuf:"varint,72,opt,name=trim_lanes,json=trimLanes,proto3" json:"trim_lanes,omitempty"`
+	KeepLanes     uint32 `protobuf:"varint,73,opt,name=keep_lanes,json=keepLanes,proto3" json:"keep_lanes,omitempty"`
+	TrimThrough   uint64 `protobuf:"varint,74,opt,name=trim_through,json=trimThrough,proto3" json:"trim_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +769,27 @@ func (x *Command) GetBriefError() bool {
 		return x.BriefError
 	}
 	return false
+}
+
+func (x *Command) GetTrimLanes() uint64 {
+	if x != nil {
+		return x.TrimLanes
+	}
+	return 0
+}
+
+func (x *Command) GetKeepLanes() uint32 {
+	if x != nil {
+		return x.KeepLanes
+	}
+	return 0
+}
+
+func (x *Command) GetTrimThrough() uint64 {
+	if x != nil {
+		return x.TrimThrough
+	}
+	return 0
 }
 
 type CellRecord struct {
@@ -934,10 +960,11 @@ type SessionRecord struct {
 	Cancelled []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`                         // claims that were released before they were made, in rising order
 	Ending    SessionRecord_Ending   `protobuf:"varint,21,opt,name=ending,proto3,enum=bastion.v1.SessionRecord_Ending" json:"ending,omitempty"` // from cell version 2
 	// From cell version 3: changes up to this number, in lanes from this one on, are refused. See state/lanes.go.
-	BarredThrough  uint64 `protobuf:"varint,70,opt,name=barred_through,json=barredThrough,proto3" json:"barred_through,omitempty"`
-	BarredFromLane uint32 `protobuf:"varint,71,opt,name=barred_from_lane,json=barredFromLane,proto3" json:"barred_from_lane,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	BarredThrough    uint64 `protobuf:"varint,70,opt,name=barred_through,json=barredThrough,proto3" json:"barred_through,omitempty"`
+	BarredFromLane   uint32 `protobuf:"varint,71,opt,name=barred_from_lane,json=barredFromLane,proto3" json:"barred_from_lane,omitempty"`
+	ForgottenThrough uint64 `protobuf:"varint,72,opt,name=forgotten_through,json=forgottenThrough,proto3" json:"forgotten_through,omitempty"` // from cell version 8: the highest request in a lane that has been trimmed
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionRecord) Reset() {
@@ -1036,6 +1063,13 @@ func (x *SessionRecord) GetBarredThrough() uint64 {
 func (x *SessionRecord) GetBarredFromLane() uint32 {
 	if x != nil {
 		return x.BarredFromLane
+	}
+	return 0
+}
+
+func (x *SessionRecord) GetForgottenThrough() uint64 {
+	if x != nil {
+		return x.ForgottenThrough
 	}
 	return 0
 }
@@ -1956,7 +1990,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04left\x18\x02 \x01(\x12R\x04left\x1a3\n" +
 	"\x05Clock\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\areading\x18\x02 \x01(\x03R\areading\"\xf4\x04\n" +
+	"\areading\x18\x02 \x01(\x03R\areading\"\xd5\x05\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1978,7 +2012,12 @@ const file_log_proto_rawDesc = "" +
 	"reap_as_of\x181 \x01(\x04R\breapAsOf\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\x90\x04\n" +
+	"briefError\x12\x1d\n" +
+	"\n" +
+	"trim_lanes\x18H \x01(\x04R\ttrimLanes\x12\x1d\n" +
+	"\n" +
+	"keep_lanes\x18I \x01(\rR\tkeepLanes\x12!\n" +
+	"\ftrim_through\x18J \x01(\x04R\vtrimThrough\"\x90\x04\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1998,7 +2037,7 @@ const file_log_proto_rawDesc = "" +
 	"zkRevision\x12\x10\n" +
 	"\x03age\x181 \x01(\x04R\x03age\x12\x1f\n" +
 	"\vrecent_sums\x18R \x03(\x06R\n" +
-	"recentSums\"\x9f\x03\n" +
+	"recentSums\"\xcc\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -2009,7 +2048,8 @@ const file_log_proto_rawDesc = "" +
 	"\tcancelled\x18( \x03(\x04R\tcancelled\x128\n" +
 	"\x06ending\x18\x15 \x01(\x0e2 .bastion.v1.SessionRecord.EndingR\x06ending\x12%\n" +
 	"\x0ebarred_through\x18F \x01(\x04R\rbarredThrough\x12(\n" +
-	"\x10barred_from_lane\x18G \x01(\rR\x0ebarredFromLane\"1\n" +
+	"\x10barred_from_lane\x18G \x01(\rR\x0ebarredFromLane\x12+\n" +
+	"\x11forgotten_through\x18H \x01(\x04R\x10forgottenThrough\"1\n" +
 	"\x06Ending\x12\x0e\n" +
 	"\n" +
 	"NOT_ENDING\x10\x00\x12\n" +

@@ -803,6 +803,27 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrimThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimThrough))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.KeepLanes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepLanes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.TrimLanes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimLanes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.BriefError {
 		i--
 		if m.BriefError {
@@ -1190,6 +1211,13 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgottenThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenThrough))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.BarredFromLane != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarredFromLane))
@@ -2151,6 +2179,15 @@ func (m *Command) SizeVT() (n int) {
 	if m.BriefError {
 		n += 3
 	}
+	if m.TrimLanes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimLanes))
+	}
+	if m.KeepLanes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepLanes))
+	}
+	if m.TrimThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimThrough))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2263,6 +2300,9 @@ func (m *SessionRecord) SizeVT() (n int) {
 	}
 	if m.BarredFromLane != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarredFromLane))
+	}
+	if m.ForgottenThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4755,6 +4795,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BriefError = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimLanes", wireType)
+			}
+			m.TrimLanes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimLanes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepLanes", wireType)
+			}
+			m.KeepLanes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepLanes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimThrough", wireType)
+			}
+			m.TrimThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5555,6 +5652,25 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BarredFromLane |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenThrough", wireType)
+			}
+			m.ForgottenThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,7 +4,7 @@ Each was gone through again in the code. No fix was built at the time, for the r
 
 **An idle session keeps the memory of its peak.** The cell cannot know that a client has had a lane's result. If it dropped idle lanes by itself, a retry of a change that took effect would be
 told `limit` by the lanes' bar, which is a wrong answer (P8). The design that would work: a client with no change in flight sends one that drops its lanes and raises the bar.
-That takes a new kind of change, a cell version and both libraries, and is in the code that makes retries safe. The harm is only to the principal's own share.
+That takes a new kind of change, a cell version and both libraries, and is in the code that makes retries safe. The harm is only to the principal's own share. [It was fixed later](../lanes.md#giving-lanes-back), with no change to the libraries.
 
 **Greedy principals take session memory first.** [The argument](many-principals-exhaust-session-memory.md) that no rule closes this still holds.
 

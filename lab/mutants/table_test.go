@@ -333,7 +333,7 @@ var table = []mutant{
 		skip("contact-judge")},
 	{"contact", "the proxy need not answer after the lease has ended", script("contact_cut_off"),
 		skip("contact-deadlines")},
-	{"contact", "a proxy that is back has never been away", script("contact_cut_off"),
+	{"contact", "a proxy that is back has never been away", catcher{"master/lease", "TestKeepAliveDuringABreakDoesNotEndIt"},
 		edit("contact-unbroken", "c.proxy == proxy && !t.isBroken(now, c.heardAt)", "c.proxy == proxy")},
 	{"contact", "whatever a proxy sends shows that it can be reached", script("contact_one_way"),
 		always("contact-receive")},

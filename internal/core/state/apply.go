@@ -90,6 +90,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.meta.unblockEphemerals()
 	case c.Evict != 0:
 		s.evict(c.Evict, out)
+	case c.TrimLanes != 0:
+		s.Sessions.trimLanes(c)
 	case c.EndDelay != nil:
 		s.Locks.endDelay(c.EndDelay, out)
 	case len(c.Reap) > 0:

@@ -173,6 +173,9 @@ func (h *auditor) session(sess *Session) {
 	if sess.Grace != 0 {
 		h.numbers(uint64(sess.Grace))
 	}
+	if sess.forgotten != 0 {
+		h.numbers(sess.forgotten)
+	}
 	if sess.bar.through != 0 {
 		h.numbers(sess.bar.through, uint64(sess.bar.fromLane))
 	}

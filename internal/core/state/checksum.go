@@ -156,6 +156,9 @@ func (sess *Session) computeSum() uint64 {
 	h := sessionChecksum.number(sess.Token).number(sess.ID).flags(sess.Evicted).number(uint64(sess.ending))
 	h = h.number(uint64(sess.Lease)).number(uint64(sess.Grace))
 	h = h.text(sess.Principal()).number(uint64(sess.role)).number(sess.bar.through).number(uint64(sess.bar.fromLane))
+	if sess.forgotten != 0 {
+		h = h.flags(true).number(sess.forgotten)
+	}
 	for _, id := range sess.cancelled {
 		h = h.number(id)
 	}

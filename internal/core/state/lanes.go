@@ -103,7 +103,7 @@ func (sess *Session) LaneWork(lane uint32) int {
 	return max(len(sess.lanes[lane].whole.GetZk().GetResults())-freeBytes, 0) / passedBytesPerWork
 }
 
-// Lanes returns the most changes that the session has had in flight.
+// Lanes returns the most changes that the session has had in flight since its lanes were last trimmed.
 func (sess *Session) Lanes() int { return len(sess.lanes) }
 
 var unusedLane = &pb.Reply{Error: errSuperseded}
@@ -217,6 +217,8 @@ func (sess *Session) record(lanes []lane) *pb.SessionRecord {
 		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: repliesOf(lanes), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
 		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
 		Grace: int64(sess.Grace), // mutant:own-grace-record
+
+		ForgottenThrough: sess.forgotten,
 	}
 }
 

@@ -111,6 +111,53 @@ func TestChangesTakeEffectOnceWhicheverCopiesAreDeniedTheirLanes(t *testing.T) {
 	}
 }
 
+// trim may come at any time, and keep any number of lanes.
+func (m *laneModel) trim() {
+	sess := m.Session(m.token)
+	keep := 1 + m.rand.IntN(1+sess.Lanes())
+	m.do(&pb.Command{TrimLanes: sess.ID, KeepLanes: uint32(keep), TrimThrough: m.request})
+	if sess.Lanes() > keep {
+		m.t.Fatalf("it has %d lanes, and was to keep %d", sess.Lanes(), keep)
+	}
+}
+
+func TestChangesTakeEffectOnceWheneverLanesAreTrimmed(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := &laneModel{filler: newFiller(TrimLanesVersion), t: t, rand: rand.New(rand.NewPCG(seed, 0)), lanes: 1}
+			m.token = m.open()
+			m.send()
+			for range 80 {
+				switch m.rand.IntN(12) {
+				case 0:
+					m.save()
+					before := m.Session(m.token)
+					m.State = m.reload(t)
+					if after := m.Session(m.token); after.Lanes() != before.Lanes() || after.charged != before.charged {
+						t.Fatalf("it had %d lanes and weighed %v, but is loaded with %d and %v", before.Lanes(), before.charged, after.Lanes(), after.charged)
+					}
+				case 1, 2, 3:
+					m.send()
+				case 4:
+					m.trim()
+				default:
+					m.log(m.some())
+				}
+				m.check()
+			}
+		})
+	}
+}
+
+func TestTrimSparesLanesThatWereUsedSinceTheMasterLooked(t *testing.T) {
+	f := newFiller(TrimLanesVersion)
+	sess := f.Session(f.open())
+	request := f.change(sess.Token, &pb.Change{Lane: 9, Acquire: &pb.Acquire{Path: "/"}})
+	if f.do(&pb.Command{TrimLanes: sess.ID, TrimThrough: request - 1}); sess.Lanes() != 10 {
+		t.Errorf("it has %d lanes", sess.Lanes())
+	}
+}
+
 func TestALaneRemembersAllOfAReply(t *testing.T) {
 	for _, r := range []*pb.Reply{
 		{Id: 1, Revision: 2, Fingerprint: 3},

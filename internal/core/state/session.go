@@ -44,6 +44,7 @@ type Session struct {
 	accountIndex int32 // account.sessions[accountIndex] is this session
 	account      *account
 	bar          laneBar
+	forgotten    uint64 // the highest request in a lane that has been trimmed: see trim.go
 	cancelled    cancellations
 	sum          uint64 // the checksum of its own record, whose fields are all above so that a check visits little memory
 
@@ -77,6 +78,9 @@ func (st *SessionTable) PriorReply(sess *Session, c *pb.Command) *pb.Reply {
 		return &pb.Reply{Id: c.Request, Error: errFenced}
 	}
 	reply := sess.replyInLane(c)
+	if reply == nil {
+		reply = st.forgottenReply(sess, c) // before the bar, whose error says that the change had no effect
+	}
 	if reply == nil && sess.bar.refuses(c) {
 		return &pb.Reply{Id: c.Request, Error: errBarred}
 	}

@@ -181,6 +181,7 @@ func sessionOf(rest string, r *pb.SessionRecord) *Session {
 	return &Session{
 		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease), // mutant:L4-restore
 		cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane}, Grace: time.Duration(r.Grace),
+		forgotten: r.ForgottenThrough,
 	}
 }
 

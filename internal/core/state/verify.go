@@ -125,9 +125,11 @@ func (lt *LockTable) verifyLock(path string, l *lock) {
 	}
 }
 
-func (lt *LockTable) verifyClaim(c *Claim) {
+func (lt *LockTable) verifyClaim(c *Claim) { c.verify(lt.meta) }
+
+func (c *Claim) verify(meta *cellMeta) {
 	if c.computeSum() != c.sum { // mutant:S5-claim
-		lt.meta.corruption.report("a claim on %q is altered", c.path)
+		meta.corruption.report("a claim on %q is altered", c.path)
 	}
 }
 

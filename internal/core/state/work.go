@@ -61,6 +61,10 @@ func (s *State) Work(c *pb.Command) int {
 		if sess := s.Sessions.ByID(c.Evict); sess != nil {
 			return min(sess.claims.len(), s.meta.stepLimit(s.meta.steps.Claims))
 		}
+	case c.TrimLanes != 0:
+		if sess := s.Sessions.ByID(c.TrimLanes); sess != nil {
+			return len(sess.lanes) / pageLanes
+		}
 	case ends(c):
 		if sess := s.Session(c.Session); sess != nil {
 			return min(sess.ephemerals.len(), maxEphemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.meta.stepLimit(s.meta.steps.Claims)) + min(len(sess.interests), s.meta.stepLimit(s.meta.steps.Interests))

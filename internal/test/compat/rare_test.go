@@ -57,6 +57,9 @@ func (g *generator) exerciseRareRules() {
 		carol.tradeOverTheCap(g.open(&pb.Principal{Name: "dave"}), root)
 		root.lockALongPath()
 	}
+	if g.version >= state.TrimLanesVersion {
+		g.open(principals[0]).haveLanesTrimmed()
+	}
 	if g.version >= state.MemberCapsVersion {
 		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{1: {Disk: 1}, 2: {Disk: 2, Memory: 3}}.Proto()})
 		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{2: {Disk: 4, Memory: 5}, 3: {Memory: 6}}.Proto()})
@@ -101,6 +104,23 @@ func (a testSession) goWithoutLanes() {
 		change := acquire("/rare/laneless")
 		change.Lane = 4 + lane
 		a.doAs(first+uint64(lane), change)
+	}
+}
+
+// haveLanesTrimmed has a trim come too late and then in time, and repeats the changes whose results that has forgotten.
+func (a testSession) haveLanesTrimmed() {
+	changes := []*pb.Change{write(&pb.Op{Path: "/rare/trimmed"}), acquire("/rare/trimmed"), write(&pb.Op{Path: "/rare/trimmed"})}
+	first := a.request + 1
+	for i, change := range changes {
+		change.Lane = uint32(20 * i)
+		a.do(change)
+	}
+	for _, through := range []uint64{first, a.request} {
+		trim := &pb.Command{TrimLanes: a.sess.ID, KeepLanes: 18, TrimThrough: through}
+		a.propose(&pb.Batch{Commands: []*pb.Command{trim}, Audit: &pb.Audit{Sessions: []uint64{a.sess.Token}}})
+	}
+	for i, change := range changes {
+		a.doAs(first+uint64(i), change)
 	}
 }
 

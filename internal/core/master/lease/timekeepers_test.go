@@ -293,12 +293,15 @@ func TestStopThatOnlyAProxyProvesEarnsAGracePeriod(t *testing.T) {
 
 // The first answer was held up on its way, so the master's own clock shows two short gaps.
 func TestGapOnAProxysClockBreaksItsStreak(t *testing.T) {
-	s, p := newSweeperOf(3), &remoteProxy{id: 1, link: new(link.Table).Add(2)}
-	sess := s.open(3*time.Second, 5*time.Second)
-	held := p.echo(s)
-	s.pause(time.Second)
-	s.Receive(s.now, p.link, held)
-	s.pause(time.Second)
+	s, p := newSweeperOf(3), &remoteProxy{id: 2, link: new(link.Table).Add(2)}
 	p.answer(s)
-	s.wantEndIn(t, sess, 6*time.Second)
+	sess := s.open(3*time.Second, 5*time.Second)
+	s.Hear(s.now, sess, p.link)
+	held := p.echo(s)
+	s.run(time.Second)
+	s.Receive(s.now, p.link, held)
+	s.run(time.Second)
+	if s.answerFor(5*time.Second, p); s.expired[sess.Token] {
+		t.Error("it has had no grace period")
+	}
 }

@@ -1,0 +1,131 @@
+package master_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// A burster is a living session that has just had a write in every lane.
+type burster struct {
+	*rig
+	token  uint64
+	before int      // the cell's session memory
+	last   *pb.Call // of the burst
+}
+
+func newBurster(t *testing.T, cellVersion uint32) *burster {
+	b := &burster{rig: newRig(t, cellVersion)}
+	b.living = b.sessions("a", 1)
+	b.token = b.living[0]
+	b.must(b.token, txn(writeOp("/f", nil)))
+	b.before = b.state.Size().SessionMemory
+	for range pb.MaxLanes - 1 {
+		b.last = b.calls[b.send(b.token, &pb.Request{Change: txn(writeOp("/f", nil))})]
+	}
+	b.finish()
+	return b
+}
+
+// idle calls eachSecond, unless that is nil.
+func (b *burster) idle(d time.Duration, eachSecond func()) {
+	for range d / time.Second {
+		for range 10 {
+			b.tick(100 * time.Millisecond)
+		}
+		if eachSecond != nil {
+			eachSecond()
+		}
+	}
+}
+
+func (b *burster) lanes() int { return b.state.Session(b.token).Lanes() }
+
+// repeat sends a call again, and returns its reply.
+func (b *burster) repeat(call *pb.Call) *pb.Reply {
+	b.replies[call.Request.Id] = nil
+	b.unsent = append(b.unsent, call)
+	b.open++
+	b.finish()
+	return b.replies[call.Request.Id]
+}
+
+func (b *burster) doInLane(lane uint32, change *pb.Change) *pb.Call {
+	b.changes[b.token] = lane
+	call := b.calls[b.send(b.token, &pb.Request{Change: change})]
+	b.finish()
+	return call
+}
+
+func TestIdleSessionGivesBackTheMemoryOfItsPeak(t *testing.T) {
+	for _, failsOver := range []bool{false, true} {
+		b := newBurster(t, version.Cell.Newest)
+		if failsOver {
+			b.failover()
+		}
+		b.idle(time.Minute, nil)
+		if after := b.state.Size().SessionMemory; after != b.before {
+			t.Errorf("a minute after its burst it takes %d bytes, where it took %d", after, b.before)
+		}
+		revision := b.state.Revision()
+		if reply := b.repeat(b.last); reply.Error.GetCode() != pb.Code_UNKNOWN_OUTCOME || b.state.Revision() != revision {
+			t.Errorf("a delayed copy got %v, and the revision went from %d to %d", reply, revision, b.state.Revision())
+		}
+		if call := b.doInLane(pb.MaxLanes-1, txn(writeOp("/f", nil))); b.replies[call.Request.Id].Error != nil {
+			t.Errorf("a new change got %v", b.replies[call.Request.Id])
+		}
+	}
+}
+
+func TestSessionThatGoesOnInAFewLanesKeepsOnlyThose(t *testing.T) {
+	b := newBurster(t, version.Cell.Newest)
+	b.idle(time.Minute, func() { b.doInLane(2, txn(writeOp("/f", nil))) })
+	if b.lanes() != 3 {
+		t.Errorf("it has %d lanes", b.lanes())
+	}
+}
+
+func TestLanesAreKeptWhileAnOldChangeIsBeingSent(t *testing.T) {
+	b := newBurster(t, version.Cell.Newest)
+	for _, call := range []*pb.Call{b.last, b.calls[b.last.Request.Id-pb.MaxLanes+2]} {
+		b.idle(time.Minute, func() { b.repeat(call) })
+		if b.lanes() != pb.MaxLanes {
+			t.Errorf("with retries in lane %d it has %d lanes", call.Request.Change.Lane, b.lanes())
+		}
+	}
+}
+
+// The failover gives it a grace period, in the last moments of which it comes back.
+func TestClientThatWasOutOfTouchGetsItsRealResult(t *testing.T) {
+	b := newBurster(t, version.Cell.Newest)
+	first := b.replies[b.last.Request.Id]
+	b.living = nil
+	b.failover()
+	b.idle(50*time.Second, nil)
+	b.living = []uint64{b.token}
+	b.idle(5*time.Second, nil)
+	if reply := b.repeat(b.last); reply.Error != nil || reply.Revision != first.Revision {
+		t.Errorf("it was told %v, and then %v", first, reply)
+	}
+}
+
+// The libraries release no claim whose Acquire has failed.
+func TestRepeatedAcquireFindsItsClaimAfterItsLaneHasGone(t *testing.T) {
+	b := newBurster(t, version.Cell.Newest)
+	acquire := b.doInLane(9, &pb.Change{Acquire: &pb.Acquire{Path: "/f"}})
+	grant := b.replies[acquire.Request.Id].Grant
+	b.idle(time.Minute, nil)
+	if reply := b.repeat(acquire); b.lanes() != 1 || grant == nil || reply.Grant.GetNumber() != grant.Number {
+		t.Errorf("it was granted %v, and with %d lanes is told %v", grant, b.lanes(), reply)
+	}
+}
+
+func TestNoLaneIsTrimmedWhileAReplicaMayBeOfTheLastRelease(t *testing.T) {
+	b := newBurster(t, state.TrimLanesVersion-1)
+	if b.idle(time.Minute, nil); b.lanes() != pb.MaxLanes {
+		t.Errorf("it has %d lanes", b.lanes())
+	}
+}
