@@ -32,7 +32,7 @@ At most nine are greeted, or a dark zone of proxies would cost each new client d
 
 - `unrecorded.go` rebuilt the first state that `b30bd03c` would have made of a backup, to recognise that release's restorations by a hash. It read the backup twice more for each neighbour, and worked only beside the old directory.
 - A running client gave up on its cell when an address answered with a *name* such as `prod.1`. A copy with that name ended it too, and a restoration with another name did not. It now goes by the ids.
-- Each replica looked up each old host name ten times a second, unless a member answered there. With a pod's search list that was 720 queries a second from a cell of three. It now backs off to between 2 and 4 s, which measured 26 a second (77 for five), and the state that told the two cases apart is gone.
+- Each replica looked up each old host name ten times a second, unless a member answered there. With a pod's search list that was 711 queries a second from a cell of three. It now backs off to between 2 and 4 s, which measured 26 a second (77 for five), and the state that told the two cases apart is gone.
   The cost: an old cell whose names have only just come back can serve for up to 4 s before it is called, where that was 0.1 s. Leaving the quick look-ups to the master would have kept that time, and still made 400 queries a second in a cell of five.
 
 **Tests.** Eleven worlds of `TestWhichCellIsMeant`, in Go and Python; `TestCallersPassOverAnOldCellThatHasMoved`; `TestRedialDoesNotTakeACopyForARestoration`; `cmd/bastion/testdata/backup.txt`.
