@@ -240,3 +240,21 @@ func TestStrayBehindAClientsOwnDialerIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowRestorationBeatsTheOldCell(t *testing.T) {
+	restored := serverOf("prod.1", 1<<40, "x:1")
+	restored.Ancestors = []uint64{1, 1 + 1}
+	moved, silent, former := serverOf("prod", 1, "a:1 b:1 c:1"), serverOf("prod", 1, "a:1 b:1 x:1"), serverOf("prod", 1, "a:1 b:1 c:1")
+	silent.SilentReplicas = []string{"x:1"}
+	former.FormerProxies = []string{"x:1"}
+	for _, old := range []*pb.Welcome{moved, silent, former} {
+		for _, identity := range []string{"", ourID + "@"} {
+			for range 10 { // the addresses are shuffled
+				id, _, _ := servers{"a:1": old, "b:1": old}.firstCell(t, identity+"a:1,b:1,x:1", slowly(restored, 900*time.Millisecond))
+				if id != restored.CellId {
+					t.Fatalf("beside %v, %q led to cell %d", old, identity, id)
+				}
+			}
+		}
+	}
+}

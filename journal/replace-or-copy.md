@@ -23,7 +23,7 @@ Inside the program the zero value is now the copy, which harms nobody.
 
 The first idea was to trust all that a cell lists. That is wrong twice: a restoration usually keeps some of the old members' addresses, and its proxies are the old cell's former ones. So a silent member and a former proxy are greeted too, and a proxy now says which members it does not hear.
 
-That would have cost every command a second for as long as one machine was dark. So an address that the cell has itself lost gets 250 ms to take a connection, and the whole second only if it does. An address that the cell has never listed always gets the second.
+That would have cost every command a second for as long as one machine was dark. So an address that the cell has itself lost gets 100 ms and two round trips to take a connection, and the whole second only if it does. (A flat 250 ms, counted from the start of the round, broke the 200 ms of `TestAnOrdinaryStartTakesOneGreeting`.) An address that the cell has never listed always gets the second.
 At most nine are greeted, or a dark zone of proxies would cost each new client dozens of connections.
 
 **What it costs.** A caller with an id now asks for the list of proxies, as the others did. A restoration that is slower than those times, or is beyond the nine, counts as out of reach.

@@ -8,8 +8,6 @@ const (
 	turn = time.Second
 	// stagger is how long a connection has to be made before the next is begun beside it.
 	stagger = turn / 10
-	// darkAfter is how long a new caller waits for a connection to a server that its cell has lost.
-	darkAfter = turn / 4
 	// A caller whose timers are late allows an attempt so many times as much, since each of its steps may be as late.
 	lagFactor = 4
 	// redialAfter is when a silent address is dialled afresh, since TCP's own retries grow too far apart.

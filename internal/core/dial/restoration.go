@@ -68,7 +68,7 @@ func (c *Census) awaited(id uint64) []string {
 	return awaited[:min(len(awaited), max(maxTargets-asked, 0))]
 }
 
-// Dark says that a server has taken no connection within darkAfter. That is time enough for one that the cell has lost too.
+// Dark says that a server has taken no connection in the time that its neighbours need. If the cell has lost it too, it is awaited no longer.
 func (c *Census) Dark(server string) { c.dark[server] = true }
 
 // doubtOfRestore says what to do if the addresses lead to a cell that has been replaced, and otherwise returns "".

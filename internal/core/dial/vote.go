@@ -2,6 +2,7 @@ package dial
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -9,12 +10,12 @@ import (
 // A vote greets a new caller's servers in rounds, so that its Census can tell which cell they mean.
 // Those of a round are greeted side by side, so a hung one delays no other (P10).
 type vote struct {
-	rounds  int
-	redraws int
-	targets []string // of the round that is under way, if any
-	darkAt  clock.Instant
-	endsAt  clock.Instant
-	nextAt  clock.Instant
+	rounds   int
+	redraws  int
+	targets  []string // of the round that is under way, if any
+	endsAt   clock.Instant
+	nextAt   clock.Instant
+	distance time.Duration // of the farthest server that has taken a connection
 	// hasMaster says that some cell which may be meant has one. Until then a session could not be opened anyway.
 	hasMaster bool
 }
@@ -59,13 +60,7 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 
 func (d *Dialer) advanceVote(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
-	if v.targets != nil && e.isDue(now, v.darkAt) {
-		for _, server := range v.targets {
-			if e.attemptAt(server, queued) == nil && e.attemptAt(server, greeting) == nil {
-				d.census.Dark(server)
-			}
-		}
-	}
+	d.noteDark(now)
 	isAwaited := func(a *attempt) bool { return a.stage != held && slices.Contains(v.targets, a.server) }
 	if v.targets != nil && (!slices.ContainsFunc(e.attempts, isAwaited) || e.isDue(now, v.endsAt)) { // mutant:identity-advanceVote
 		d.census.EndRound(v.targets)
@@ -82,6 +77,22 @@ func (d *Dialer) advanceVote(now clock.Instant) {
 	case v.targets != nil:
 	case v.rounds == 0 && !e.isLookingUp(), e.isDue(now, v.nextAt):
 		d.beginRound(now)
+	}
+}
+
+// noteDark tells the census of each target that has had its time to take a connection, and has none.
+func (d *Dialer) noteDark(now clock.Instant) {
+	e, v := d.effort, d.effort.vote
+	for _, a := range e.attempts {
+		v.distance = max(v.distance, a.distance())
+	}
+	for _, server := range v.targets {
+		if e.attemptAt(server, queued) != nil || e.attemptAt(server, greeting) != nil {
+			continue
+		}
+		if a := e.attemptAt(server, connecting); a == nil || e.isDue(now, a.since.Add(stagger+v.distance)) {
+			d.census.Dark(server)
+		}
 	}
 }
 
@@ -107,10 +118,9 @@ func (d *Dialer) beginRound(now clock.Instant) {
 		most = min((v.rounds+1)/2, maxTargets)
 	}
 	v.targets = d.census.BeginRound(most)
-	v.darkAt = now.Add(darkAfter)
 	v.endsAt = now.Add(turn)
 	v.nextAt = now.Add(d.pause(v.rounds+1-v.redraws, longest))
-	e.isDue(now, v.darkAt)
+	e.isDue(now, now.Add(stagger))
 	for _, server := range v.targets {
 		isRecent := func(a *attempt) bool {
 			return a.stage == greeting && a.server == server && now.Sub(a.since) < longestWait

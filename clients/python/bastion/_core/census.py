@@ -90,7 +90,7 @@ class Census:
         self._tried.update(targets)
 
     def dark(self, server: str) -> None:
-        """Note that a server has taken no connection within DARK_AFTER. That is time enough for one that the cell has lost too."""
+        """Note that a server has taken no connection in time. If the cell has lost it too, it is awaited no longer."""
         self._dark.add(server)
 
     # What it needs.

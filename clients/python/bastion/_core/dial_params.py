@@ -4,7 +4,6 @@ from .protocol import SECOND
 
 TURN = SECOND  # how long a server that is well may take to answer
 STAGGER = TURN // 10  # how long a connection has to be made before the next is begun beside it
-DARK_AFTER = TURN // 4  # how long a new client waits for a connection to a server that its cell has lost
 REDIAL_AFTER = 2 * TURN
 
 QUICK_HANDSHAKES = 4  # each holds up the next for a turn, and later ones for half as long again

@@ -2,7 +2,7 @@
 
 from . import messages
 from .census import MAX_TARGETS, Census
-from .dial_params import DARK_AFTER, LONGEST_WAIT, MIN_PAUSE, TURN
+from .dial_params import LONGEST_WAIT, MIN_PAUSE, STAGGER, TURN
 from .pace import Attempt, Effort, Stage
 
 
@@ -12,7 +12,7 @@ class Vote:
         self._effort = effort
         self._rounds = 0
         self._targets: list[str] = []  # of the round that is under way, if any
-        self._dark_at = now
+        self._distance = 0  # of the farthest server that has taken a connection
         self._ends_at = now
         self._next_at = now + 2 * MIN_PAUSE  # look-ups have a head start, since they may spare all greetings
         self._has_master = False  # some cell that may be meant has one; until then no session could be opened anyway
@@ -38,10 +38,7 @@ class Vote:
     def advance(self, now: int) -> bool:
         """Do what is due, and report whether the cell is known."""
         e = self._effort
-        if self._targets and e.is_due(now, self._dark_at):
-            for server in self._targets:
-                if not e.in_stage(Stage.QUEUED, server) and not e.in_stage(Stage.GREETING, server):
-                    self._census.dark(server)
+        self._note_dark(now)
         is_awaited = any(a.stage is not Stage.HELD and a.server in self._targets for a in e.attempts)
         if self._targets and (not is_awaited or e.is_due(now, self._ends_at)):
             self._census.end_round(self._targets)
@@ -54,14 +51,24 @@ class Vote:
             self._begin_round(now)
         return False
 
+    def _note_dark(self, now: int) -> None:
+        """Tell the census of each target that has had its time to take a connection, and has none."""
+        e = self._effort
+        self._distance = max([self._distance, *(a.distance() for a in e.attempts)])
+        for server in self._targets:
+            if e.in_stage(Stage.QUEUED, server) or e.in_stage(Stage.GREETING, server):
+                continue
+            connecting = e.in_stage(Stage.CONNECTING, server)
+            if not connecting or e.is_due(now, connecting[0].since + STAGGER + self._distance):
+                self._census.dark(server)
+
     def _begin_round(self, now: int) -> None:
         e = self._effort
         self._rounds += 1
         self._targets = self._census.begin_round(MAX_TARGETS if self._has_master else min((self._rounds + 1) // 2, MAX_TARGETS))
-        self._dark_at = now + DARK_AFTER
         self._ends_at = now + TURN
         self._next_at = now + e.pause(self._rounds + 1, TURN)
-        e.is_due(now, self._dark_at)
+        e.is_due(now, now + STAGGER)
         for server in self._targets:
             if queued := e.in_stage(Stage.QUEUED, server):
                 e.greet(now, queued[0])
