@@ -85,6 +85,8 @@ type Session struct {
 	calls     callTable
 	feedWaits map[Feed]*feedWait // by the place that each waits at
 	out       *pb.ClientFrame    // all but requests, for the next Flush
+
+	firstAsked [3]keepAlive // the memory of lease.asked, until that has had more
 }
 
 // New starts to open a session.
@@ -104,6 +106,7 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 
 		firstConnected: clock.Never,
 	}
+	s.lease.asked = s.firstAsked[:0]
 	s.calls = newCallTable(&s.lease, cfg.Rand)
 	s.reader = newReader(&s.lease, &s.calls, newCache(cfg.CacheBytes, cfg.Rand))
 	s.calls.enqueue(&Call{

@@ -43,6 +43,10 @@ func (l Locals) Connect(hello *pb.Hello, from netip.AddrPort, deliver func(*pb.S
 // Send takes a client's frame.
 func (l Locals) Send(id relay.ClientID, f *pb.ClientFrame) { l.p.relay.FromClient(l.now, id, f) }
 
+// DeliverAll has the frames for every client given to deliver from now on, which saves a lookup for each. It is for a
+// proxy that has only locals, whose own deliver may then be nil. It is called under the proxy's lock, and must not block.
+func (l Locals) DeliverAll(deliver func(relay.ClientID, *pb.ServerFrame)) { l.p.deliverAll = deliver }
+
 // Handle returns a client's, which is good until Disconnect.
 func (l Locals) Handle(id relay.ClientID) relay.Handle { return l.p.relay.Handle(id) }
 

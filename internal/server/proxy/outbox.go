@@ -16,6 +16,10 @@ func (o outbox) ToReplica(name string, batch *pb.Uplink) { o.p.router.Send(name,
 
 func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
 	p := o.p
+	if p.deliverAll != nil {
+		p.deliverAll(id, f)
+		return
+	}
 	if deliver := p.locals[id]; deliver != nil {
 		deliver(f)
 		return

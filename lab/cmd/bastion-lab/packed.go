@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ func (f *driverFlags) newShard(ctx context.Context) (*driver.Shard, signaller, e
 		return shard, nil, err
 	}
 	var shard atomic.Pointer[driver.Shard] // there is one before any session has sent a frame
-	cfg := packed.Config{Replicas: f.cell, NoteDelay: func(frames int, wait time.Duration) { shard.Load().NoteDelay(frames, wait) }}
+	cfg := packed.Config{Replicas: f.cell, LogDir: filepath.Dir(f.out), NoteDelay: func(frames int, wait time.Duration) { shard.Load().NoteDelay(frames, wait) }}
 	for _, text := range f.packedProxies {
 		fields := strings.Split(text, ",")
 		if len(fields) != 3 {

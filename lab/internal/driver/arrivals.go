@@ -53,6 +53,7 @@ type source struct {
 	*poisson
 	group  *group
 	stream *stream
+	hits   *hitter // nil unless it may put off the stream's hits
 }
 
 // sources returns the streams of some groups that go through the cache, and the others.
@@ -67,7 +68,7 @@ func (sh *Shard) sources(groups []*group) (reads, others []source) {
 				until = min(until, sh.begin.Add(s.Until.Duration))
 			}
 			r := sh.w.Rand("arrivals "+g.name, s.index, sh.Shard)
-			src := source{newPoisson(r, s.Rate*g.share(), from, until), g, s}
+			src := source{newPoisson(r, s.Rate*g.share(), from, until), g, s, nil}
 			if s.cached() {
 				reads = append(reads, src)
 			} else {
@@ -98,6 +99,9 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 			a.session.prefetchHead()
 			batch = append(batch, a)
 		}
+	}
+	if src.hits != nil {
+		batch = batch[:first+len(src.hits.deferHits(batch[first:], now))]
 	}
 	if s.WorkingSet > 0 {
 		s.findWorkingItems(batch[first:])

@@ -5,9 +5,45 @@ package driver
 // is made, just before the cache gives up that answer, and it is checked as a call that began when it would have.
 
 import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
+
+// deferHits takes from a batch of one watched stream the arrivals that are sure to be hits, and returns the rest.
+// Their items are still places in the working set.
+func (h *hitter) deferHits(batch []arrival, now history.Time) (rest []arrival) {
+	for i := range batch {
+		a := &batch[i]
+		a.working = &a.session.working[a.stream.firstWorking+a.item]
+		prefetch.Object(a.working)
+	}
+	rest = batch[:0]
+	for _, a := range batch {
+		if a.session.deferHit(a, now) {
+			h.countDeferred(a, now)
+		} else {
+			rest = append(rest, a)
+		}
+	}
+	return rest
+}
+
+// countDeferred times a hit. Those that were due within deferredTogether share the timing of the first.
+func (h *hitter) countDeferred(a arrival, now history.Time) {
+	const deferredTogether = 250 * time.Microsecond
+	h.deferred++
+	if n := len(h.done); n > 0 {
+		last := &h.done[n-1]
+		if apart := a.due.Sub(last.due); last.end == now && last.op == a.stream.Op && apart >= 0 && apart < deferredTogether {
+			last.repeats++
+			return
+		}
+	}
+	h.done = append(h.done, timing{op: a.stream.Op, due: a.due, began: now, end: now})
+}
 
 // deferHit reports whether a read that begins now is sure to be a hit, and has been put off.
 func (s *session) deferHit(a arrival, now history.Time) bool {
@@ -16,6 +52,12 @@ func (s *session) deferHit(a arrival, now history.Time) bool {
 	}
 	a.working.deferred.Store(int64(now))
 	return true
+}
+
+// hasLapsed reports whether a packed session has nothing invalid in its cache, but no lease for it. No read is then a hit.
+func (s *session) hasLapsed(now history.Time) bool {
+	until := history.Time(s.hitsUntil.Load())
+	return until != 0 && now >= until
 }
 
 // MakeDeferredHits implements system.HitDeferrer.

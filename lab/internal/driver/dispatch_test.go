@@ -30,7 +30,7 @@ func TestADriverThatIsBehindOffersEverythingAsItWasDue(t *testing.T) {
 	until := history.Now()
 	newSource := func() source {
 		p := newPoisson(rand.New(rand.NewPCG(1, 1)), 3*maxHeld, until.Add(-time.Second), until)
-		return source{p, &group{live: []*session{{}}}, &stream{Stream: &workload.Stream{}, distribution: workload.NewDistribution(1, 0, 0)}}
+		return source{poisson: p, group: &group{live: []*session{{}}}, stream: &stream{Stream: &workload.Stream{}, distribution: workload.NewDistribution(1, 0, 0)}}
 	}
 	var punctual, to stalledSink
 	for src := newSource(); src.next != history.Never; {

@@ -1,10 +1,13 @@
 package driver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -24,6 +27,35 @@ func (sh *Shard) finalChecks(ctx context.Context) error {
 	for _, s := range sessions {
 		s.busy.Wait()
 	}
+	err := sh.askLastQuestions(ctx, sessions)
+	isCellGone := errors.Is(err, bastion.ErrUnavailable) || errors.Is(err, bastion.ErrExpired)
+	if ctx.Err() != nil || err != nil && !isCellGone {
+		return cmp.Or(err, ctx.Err())
+	}
+	if isCellGone { // what it did answer is still worth a result
+		sh.meter.problem("the last questions", err)
+		sh.meter.update(func(p *figures.Part) { p.Unfinished = true })
+	}
+	return sh.closeAll(ctx, sessions, isCellGone)
+}
+
+// closeAll closes the sessions and the helpers. Once the cell has left one unanswered, it does not wait for the rest.
+func (sh *Shard) closeAll(ctx context.Context, sessions []*session, isCellGone bool) error {
+	closing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if isCellGone {
+		giveUp()
+	}
+	err := inParallelUpTo(closing, sh.width, len(sessions), func(one context.Context, i int) error {
+		if sessions[i].retire(one); one.Err() != nil {
+			giveUp()
+		}
+		return ctx.Err()
+	})
+	return errors.Join(err, sh.helpers.close(closing))
+}
+
+func (sh *Shard) askLastQuestions(ctx context.Context, sessions []*session) error {
 	latest, err := sh.latestWatched(ctx, sessions)
 	if err != nil {
 		return while("reading the watched files", err)
@@ -43,13 +75,7 @@ func (sh *Shard) finalChecks(ctx context.Context) error {
 		return while("reading the files back", err)
 	}
 	sh.meter.update(func(p *figures.Part) { p.StoredBytes = stored.Load() })
-	if err := sh.inParallel(ctx, len(sessions), func(one context.Context, i int) error {
-		sessions[i].retire(one)
-		return ctx.Err()
-	}); err != nil {
-		return err
-	}
-	return sh.helpers.close(ctx)
+	return nil
 }
 
 func (s *session) readBack(ctx context.Context, quiet history.Time, latest map[string]uint64, stored *atomic.Int64) error {

@@ -40,6 +40,8 @@ func (h *hitter) perform(a arrival) bool {
 	if a.session.deferHit(a, t.began) {
 		t.end = t.began
 		h.deferred++
+	} else if a.session.hasLapsed(t.began) {
+		return false
 	} else if t.end = a.session.hit(a, t.began); t.end == history.Never {
 		return false
 	}

@@ -152,7 +152,7 @@ func TestHitsGoOnBehindManyMisses(t *testing.T) {
 	sh, cached := s.shard, s.group.streams[0]
 	cold := &stream{Stream: &workload.Stream{Op: workload.Read}, distribution: cached.distribution, paths: pathSet{dirs: []string{"/cold"}}}
 	due := func(n float64, of *stream) source {
-		return source{newPoisson(sh.w.Rand(""), n, history.Now().Add(-time.Second), history.Now()), s.group, of}
+		return source{newPoisson(sh.w.Rand(""), n, history.Now().Add(-time.Second), history.Now()), s.group, of, nil}
 	}
 	reads := sh.readLane([]source{due(2*maxHeld, cold)}, newPool(sh.perform), 1)
 	defer sh.giveUp()

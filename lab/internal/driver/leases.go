@@ -51,18 +51,38 @@ func (sh *Shard) watchLeases(ctx context.Context) {
 	byTick := map[int][]watchedLease{} // those to look at, once that leaseTick has begun
 	start := history.Now()
 	for next := 0; sleepUntil(ctx, start.Add(time.Duration(next)*leaseTick)); next++ {
+		lookLater := func(l watchedLease) {
+			tick := max(int(l.lookAt.Sub(start)/leaseTick), next) + 1
+			byTick[tick] = append(byTick[tick], l)
+		}
 		for due := range slices.Chunk(append(byTick[next], sh.leases.takeJoining()...), prefetch.Batch) {
+			due = passOverRenewed(due, lookLater)
 			prefetchLeases(due)
 			for _, l := range due {
 				if l.session.stay.Err() == nil {
 					sh.lookAtLease(ctx, &l)
-					tick := max(int(l.lookAt.Sub(start)/leaseTick), next) + 1
-					byTick[tick] = append(byTick[tick], l)
+					lookLater(l)
 				}
 			}
 		}
 		delete(byTick, next)
 	}
+}
+
+// passOverRenewed returns the leases that need a look. A packed session that is sure of its hits has one that does not.
+func passOverRenewed(leases []watchedLease, lookLater func(watchedLease)) (rest []watchedLease) {
+	for _, l := range leases {
+		l.session.prefetchHead()
+	}
+	now, rest := history.Now(), leases[:0]
+	for _, l := range leases {
+		if until := history.Time(l.session.hitsUntil.Load()); now < until {
+			lookLater(watchedLease{session: l.session, lookAt: until})
+		} else {
+			rest = append(rest, l)
+		}
+	}
+	return rest
 }
 
 func prefetchLeases(leases []watchedLease) {
@@ -114,6 +134,9 @@ func (sh *Shard) Settle(ctx context.Context) {
 	sessions, lease := liveSessions(sh.groups), sh.System.Timeouts(0).Cache
 	if len(sessions) < large {
 		return
+	}
+	if sh.System.Traits().Packed {
+		prepareHeap(float64(sh.Shard) / float64(sh.Shards))
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

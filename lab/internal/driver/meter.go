@@ -51,6 +51,7 @@ type timing struct {
 	due, began, end history.Time // began is Never if its lag does not count
 	path            string       // of a change to a file
 	revision        uint64
+	repeats         int64 // how many more hits had the same
 	err             error
 	failureExpected bool // it went down with a session that we silenced
 }
@@ -86,9 +87,10 @@ func (m *meter) recordEnded(timings ...timing) {
 }
 
 func (m *meter) add(t *timing) {
-	end := t.end
+	end, n := t.end, 1+t.repeats
 	if t.err == nil {
 		m.progress.count(isChange(t.op), end.Sub(t.due))
+		m.progress.Reads += int(t.repeats)
 	}
 	if t.due < m.begin || t.due >= m.end {
 		return
@@ -98,14 +100,14 @@ func (m *meter) add(t *timing) {
 		sum = &opStats{waits: figures.NewHistogram()}
 		m.opStats[t.op] = sum
 	}
-	sum.Offered++
+	sum.Offered += n
 	if t.began != history.Never {
-		observe(m.lag, t.began.Sub(t.due))
+		observe(m.lag, t.began.Sub(t.due), n)
 	}
 	switch {
 	case t.err == nil:
-		sum.Completed++
-		observe(sum.waits, end.Sub(t.due))
+		sum.Completed += n
+		observe(sum.waits, end.Sub(t.due), n)
 	case t.failureExpected:
 		return
 	default:
@@ -115,11 +117,11 @@ func (m *meter) add(t *timing) {
 	if isChange(t.op) {
 		m.part.Changes = append(m.part.Changes, figures.Timing{Path: t.path, Due: t.due, End: end, Revision: t.revision})
 	} else if isRead(t.op) {
-		m.recordRead(t.due, end)
+		m.recordReads(t.due, end, n)
 	}
 }
 
-func (m *meter) recordRead(due, end history.Time) {
+func (m *meter) recordReads(due, end history.Time, n int64) {
 	second := int(due.Sub(m.begin) / time.Second)
 	for len(m.reads) <= second {
 		m.reads = append(m.reads, readSecond{waits: figures.NewCoarseHistogram()})
@@ -127,7 +129,7 @@ func (m *meter) recordRead(due, end history.Time) {
 	if end == history.Never {
 		m.reads[second].failed++
 	} else {
-		observe(m.reads[second].waits, end.Sub(due))
+		observe(m.reads[second].waits, end.Sub(due), n)
 	}
 }
 
@@ -137,7 +139,7 @@ func (m *meter) delay(count int, wait time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now >= m.begin && now.Add(-wait) < m.end {
-		_ = m.delays.RecordValues(min(max(int64(wait), 0), m.delays.HighestTrackableValue()), int64(count)) // it is in range
+		observe(m.delays, wait, int64(count))
 	}
 }
 
@@ -151,8 +153,8 @@ func (m *meter) lapse(at history.Time) {
 	})
 }
 
-func observe(h *hdrhistogram.Histogram, d time.Duration) {
-	_ = h.RecordValue(min(max(int64(d), 0), h.HighestTrackableValue())) // it is in range
+func observe(h *hdrhistogram.Histogram, d time.Duration, n int64) {
+	_ = h.RecordValues(min(max(int64(d), 0), h.HighestTrackableValue()), n) // it is in range
 }
 
 var digits = regexp.MustCompile(`\d+`)

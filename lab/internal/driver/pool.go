@@ -9,7 +9,9 @@ import (
 // backlog, and its wait shows as lag.
 const (
 	maxWorkers = 100_000
-	maxIdle    = 256
+	// Each group of a packed driver has a pool, and an overloaded cell may fill those of every driver.
+	maxPackedWorkers = 10_000
+	maxIdle          = 256
 	// Past this many under way, a new arrival lets whatever else can run go first.
 	// A driver that is short of CPU would otherwise begin more than it finishes,
 	// until its renewals queued for seconds behind the replies.
@@ -21,7 +23,8 @@ const (
 // Only one worker is being woken at a time. One that takes an arrival and
 // leaves others behind wakes the next.
 type pool struct {
-	run func(arrival)
+	run  func(arrival)
+	most int // workers
 
 	mu            sync.Mutex
 	wake          sync.Cond
@@ -34,7 +37,7 @@ type pool struct {
 }
 
 func newPool(run func(arrival)) *pool {
-	p := &pool{run: run}
+	p := &pool{run: run, most: maxWorkers}
 	p.wake.L = &p.mu
 	return p
 }
@@ -66,7 +69,7 @@ func (p *pool) wakeWorker() {
 		p.waking = true
 		p.idle--
 		p.wake.Signal()
-	case p.workers < maxWorkers:
+	case p.workers < p.most:
 		p.waking = true
 		p.workers++
 		p.working.Go(p.work)

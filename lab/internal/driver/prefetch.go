@@ -32,9 +32,7 @@ func (s *stream) findWorkingItems(batch []arrival) {
 	for i := range batch {
 		a := &batch[i]
 		a.item = a.working.item
-		if a.session.hitsUntil.Load() == 0 {
-			prefetch.String(a.working.path)
-		}
+		prefetch.String(a.working.path)
 		if c := a.session.prefetcher; c != nil {
 			c.Prefetch()
 		}

@@ -133,6 +133,9 @@ func (sh *Shard) play(ctx context.Context) error {
 		if len(reads) > 0 {
 			pause = rawSleep
 		}
+		if sh.System.Traits().Packed {
+			workers.most = maxPackedWorkers
+		}
 		stands := sh.standsFor(groups)
 		lanes = append(lanes, &lane{sources: others, sink: workers, room: maxHeld}, sh.readLane(reads, fillers, stands))
 		pools = append(pools, fillers, workers)
@@ -182,6 +185,11 @@ func (sh *Shard) readLane(reads []source, fillers *pool, standsFor int) *lane {
 	if sh.System.Traits().PeerClients() {
 		// A peer's stall is long enough for the misses of one server to take every place.
 		r.unlimited = sh.begin
+	}
+	for i := range reads {
+		if sh.System.Traits().Packed && reads[i].stream.Watch {
+			reads[i].hits = hits
+		}
 	}
 	l := &lane{sources: reads, sink: r, room: maxMissed}
 	var rate float64

@@ -116,6 +116,7 @@ func (r *run) sumCounts(result *Result) {
 		result.Connections += p.Connections
 		result.StoredBytes += p.StoredBytes
 		result.CachesLapsed += p.CachesLapsed
+		result.Unfinished = result.Unfinished || p.Unfinished
 		result.LeadersLost += p.LeadersLost
 		result.StaleWrites.Attempted += p.StaleWrites
 		for problem, n := range p.Errors {

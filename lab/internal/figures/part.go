@@ -46,6 +46,7 @@ type Part struct {
 	StoredBytes           int64
 	StaleWrites           int
 	LeadersLost           int
+	Unfinished            bool // the cell did not answer the last questions
 }
 
 // An OpCounts counts the operations of one kind that were due after the warm-up.

@@ -1,6 +1,7 @@
 package figures
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -42,6 +43,7 @@ type Result struct {
 	SessionsLost      int                `json:"sessions_lost"`
 	LeadersLost       int                `json:"leaders_lost"`
 	StaleWrites       StaleWrites        `json:"stale_writes"`
+	Unfinished        bool               `json:"unfinished,omitempty"`
 
 	Sessions          int     `json:"sessions"`
 	Connections       int     `json:"connections"`
@@ -142,10 +144,14 @@ type StaleWrites struct {
 
 // Err says why the run is a failure, if it is one.
 func (r *Result) Err() error {
-	if r.Violations+r.SessionsLost+r.LeadersLost == 0 {
-		return nil
+	var broken, unfinished error
+	if r.Violations+r.SessionsLost+r.LeadersLost > 0 {
+		broken = fmt.Errorf("%d violations, %d lost sessions and %d lost leaders", r.Violations, r.SessionsLost, r.LeadersLost)
 	}
-	return fmt.Errorf("%d violations, %d lost sessions and %d lost leaders", r.Violations, r.SessionsLost, r.LeadersLost)
+	if r.Unfinished {
+		unfinished = errors.New("the cell stopped answering before all had been read back")
+	}
+	return errors.Join(broken, unfinished)
 }
 
 // Failed counts the operations of live sessions that never succeeded.

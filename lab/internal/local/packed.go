@@ -79,7 +79,14 @@ func (r *run) hostProxies(driver int, s *shard) (args []string) {
 	return args
 }
 
-// packedRuntime is driverRuntime for drivers whose sessions take much of the machine's memory.
+// packedRuntime is driverRuntime for drivers whose sessions take much of the machine's memory. The replicas have their files by now.
+//
+// While it collects, a driver needs about twice its usual CPU, and more for the collector. With too few threads for that its caches lapse.
 func (r *run) packedRuntime() []string {
-	return []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 4)), "GOGC=100"}
+	const threads, memoryShare = 8, 0.6
+	settings := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), threads)), "GOGC=200"}
+	if room := freeMemory() * memoryShare / float64(r.Shards); !math.IsInf(room, 1) {
+		settings = append(settings, fmt.Sprint("GOMEMLIMIT=", int64(room)))
+	}
+	return settings
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/prefetch"
+	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
@@ -23,15 +23,17 @@ const (
 
 // A client runs a session's core. Calls, frames and the alarm each take a step: they change the core under the mutex, and then do what it asks.
 type client struct {
+	alarmAt atomic.Int64 // a clock.Instant; it comes first, for prefetchAlarm
+
 	mu   sync.Mutex
 	link *link         // nil between links
+	run  *run          // the link's, which saves fetching that
 	now  clock.Instant // of the step that is being taken
 
-	alarm   clock.Alarm
-	alarmAt clock.Instant
 	changed chan struct{} // closed at the next renewal or change of state; nil until somebody asks
 
-	hitsUntil *atomic.Int64 // nil until DeferHits
+	hitsUntil atomic.Pointer[atomic.Int64] // nil until DeferHits
+	published history.Time                 // what that holds
 	deferrer  system.HitDeferrer
 
 	search   session.Search // that is under way
@@ -48,14 +50,12 @@ type client struct {
 }
 
 func newClient(s *System, terms system.Terms) *client {
-	c := &client{system: s, principal: s.principal(terms), terms: terms, alarmAt: clock.Never}
+	c := &client{system: s, principal: s.principal(terms), terms: terms}
 	c.core.Init(readClock(), session.Config{
 		CacheBytes: cacheBytes, Lease: terms.Lease, Grace: terms.Grace,
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Notify: c.notify, HasSpareSocket: func() bool { return true },
+		Notify: c.notify, Unread: c.mayHaveUnread, HasSpareSocket: func() bool { return true },
 	})
-	c.alarm.Ring = c.ring
-	c.alarm.Needs = prefetch.RegionOf(c)
 	c.step(func(clock.Instant) {})
 	return c
 }
@@ -85,26 +85,23 @@ func (c *client) finishStep() {
 	}
 	c.publishHitsUntil() // before an acknowledgement can let a write through
 	c.core.Flush(c.sendFrame)
-	if c.link != nil {
-		c.core.AlignKeepAlive(c.link.run.host.phase)
-	}
 	at := c.core.Deadline()
 	if c.needsProxy() && !c.core.Finished() {
 		at = min(at, c.redialAt)
 	}
-	switch {
-	case at == c.alarmAt:
-	case at == clock.Never:
-		c.alarm.Stop()
-	default:
-		c.alarm.Set(at.Sub(now))
+	if was := c.alarmAt.Swap(int64(at)); was != int64(at) && at != clock.Never {
+		c.system.alarms.set(c, at)
 	}
-	c.alarmAt = at
+}
+
+// mayHaveUnread keeps a session from blaming its proxy while this process is behind with their frames.
+func (c *client) mayHaveUnread() bool {
+	return c.run != nil && c.run.answers() && c.run.isBehind(c.now)
 }
 
 func (c *client) ring() {
 	c.step(func(now clock.Instant) {
-		c.alarmAt = clock.Never
+		c.alarmAt.Store(int64(clock.Never))
 		if leave := c.core.Tick(now); leave {
 			c.hangUp()
 		}
@@ -144,7 +141,11 @@ func (c *client) sendFrame(f *pb.ClientFrame, _ bool) {
 	if len(f.Requests) > 0 {
 		f = copyOf(f) // the core keeps its requests, and the relay changes them
 	}
-	c.send(message{link: c.link, toProxy: f})
+	if m := (message{link: c.link, toProxy: f}); c.isSilent {
+		c.send(m)
+	} else {
+		c.run.up.put(m)
+	}
 }
 
 func copyOf(f *pb.ClientFrame) *pb.ClientFrame {
@@ -184,7 +185,11 @@ func (c *client) needsProxy() bool {
 
 // findProxy stands in for core/dial. It takes the servers that a real search would, but is answered at once.
 func (c *client) findProxy() {
-	isPresent := func(r *run) bool { return c.link != nil && r == c.link.run }
+	c.redialAt = c.now.Add(redialAfter/2 + rand.N(redialAfter))
+	if c.awaitsOnlyPong() {
+		return
+	}
+	isPresent := func(r *run) bool { return r == c.run }
 	found := c.system.choose(c.terms.Zone, func(r *run) bool { return r.hasMaster.Load() && !isPresent(r) })
 	takesPresent := c.link == nil || c.search == session.SearchNewConnection || c.search == session.SearchOverdue
 	takesAny := takesPresent || c.search == session.SearchAnyServer
@@ -194,8 +199,17 @@ func (c *client) findProxy() {
 	if !takesAny {
 		c.search = session.NoSearch // the session asks again for as long as its proxy is cut off
 	}
-	c.redialAt = c.now.Add(redialAfter/2 + rand.N(redialAfter))
 	c.connect(found)
+}
+
+// awaitsOnlyPong reports whether the search is for a late pong, from a proxy that has not been struck.
+// The delay is then this process's, and the pong would come before another proxy's welcome.
+func (c *client) awaitsOnlyPong() bool {
+	if c.run == nil || !c.run.answers() {
+		return false
+	}
+	isLastChance := c.core.SafeUntil().Sub(c.now) < c.core.Granted()/4
+	return c.search == session.SearchAnyServer || c.search == session.SearchNewConnection && !isLastChance
 }
 
 // connect moves the session to a proxy, unless that is nil or has just been killed.
@@ -211,6 +225,7 @@ func (c *client) connect(r *run) {
 	r.clients.Add(1)
 	c.hangUp()
 	c.link = l
+	c.run = r
 	c.search = session.NoSearch
 	c.redialAt = 0
 	c.core.Connected(c.now)
@@ -222,6 +237,7 @@ func (c *client) hangUp() {
 		return
 	}
 	c.link = nil
+	c.run = nil
 	c.core.Disconnected()
 	l.run.clients.Add(-1)
 	if c.isSilent && c.core.Finished() { // it has crashed, and will not wake

@@ -14,20 +14,24 @@ import (
 // DeferHits implements system.PackedSession.
 func (c *client) DeferHits(hitsUntil *atomic.Int64, user system.HitDeferrer) {
 	c.step(func(clock.Instant) {
-		c.hitsUntil = hitsUntil
+		c.hitsUntil.Store(hitsUntil)
 		c.deferrer = user
 	})
 }
 
 func (c *client) publishHitsUntil() {
-	if c.hitsUntil == nil {
-		return
-	}
 	var until history.Time
 	if c.core.IsCacheValid() && c.core.SafeUntil() != 0 {
 		until = timeOf(c.core.CacheUntil())
 	}
-	c.hitsUntil.Store(int64(until))
+	c.publish(until)
+}
+
+func (c *client) publish(until history.Time) {
+	if c.deferrer != nil && until != c.published {
+		c.published = until
+		c.hitsUntil.Load().Store(int64(until))
+	}
 }
 
 // makeHitsVoidedBy has the deferred hits made that a frame may leave the cache unable to answer.
@@ -49,7 +53,7 @@ func (c *client) makeHitsVoidedBy(f *pb.ServerFrame) {
 
 func (c *client) makeHits(path string) {
 	if c.deferrer != nil {
-		c.hitsUntil.Store(0) // until the end of the step
+		c.publish(0) // until the end of the step
 		c.deferrer.MakeDeferredHits(path, (*cache)(c))
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +24,6 @@ const lookEvery = 20 * time.Millisecond
 // maxTurnFrames is as many as a real proxy reads from its clients before it sends a batch.
 const maxTurnFrames = 1024
 
-var quiet = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
-
 // somewhere is every session's address, which the master is told and keeps.
 var somewhere = netip.MustParseAddrPort("192.0.2.1:50000")
 
@@ -33,7 +31,7 @@ var somewhere = netip.MustParseAddrPort("192.0.2.1:50000")
 type host struct {
 	Proxy
 	system *System
-	phase  time.Duration // of its sessions' KeepAlives
+	log    *slog.Logger
 	run    atomic.Pointer[run]
 	resume chan struct{} // nil unless it is paused
 }
@@ -50,7 +48,7 @@ type run struct {
 	hasCell, hasMaster, isPaused, isKilled atomic.Bool
 	resumedAt                              atomic.Int64 // the clock.Instant at which its last pause ended
 
-	links   map[*link]struct{} // it belongs to carryUp
+	links   []message // by relay.ClientID, each with no frame, or zero; guarded by the proxy's lock
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -91,12 +89,13 @@ func (h *host) signal(signal cell.Signal) error {
 }
 
 func (h *host) start() error {
-	p, err := proxy.Start(h.system.proxyConfig(h.Proxy))
+	p, err := proxy.Start(proxy.Config{Listen: h.Addr, Cell: h.system.Replicas, Zone: h.Zone, Credentials: h.system.credentials, Logger: h.log})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", h.Name, err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	r := &run{host: h, proxy: p, up: newQueue(), down: newQueue(), links: map[*link]struct{}{}, stop: stop}
+	r := &run{host: h, proxy: p, up: newQueue(), down: newQueue(), stop: stop}
+	p.WithLocals(func(locals proxy.Locals) { locals.DeliverAll(r.deliver) })
 	r.running.Go(func() { r.carryUp(ctx) })
 	r.running.Go(func() { r.carryDown(ctx) })
 	r.running.Go(func() { r.lookForMaster(ctx) })
@@ -120,11 +119,10 @@ func (h *host) kill() {
 	if isSilent {
 		return
 	}
-	for _, m := range unsent {
-		r.links[m.link] = struct{}{}
-	}
-	for l := range r.links {
-		l.client.take(message{link: l}, readClock())
+	for _, m := range slices.Concat(r.links, unsent) {
+		if l := m.link; l != nil {
+			l.client.take(message{link: l}, readClock())
+		}
 	}
 }
 
@@ -180,6 +178,7 @@ func (r *run) carryUp(ctx context.Context) {
 				turn = locals.TurnLength(len(batch))
 			})
 		}
+		r.up.finish()
 		now := readClock()
 		r.noteDelay(len(batch), max(since, restedUntil), now)
 		restedUntil = began.Add(turn)
@@ -202,14 +201,23 @@ func (r *run) passUp(locals proxy.Locals, batch []message) {
 		case m.toProxy != nil:
 			locals.SendFrom(l.handle, m.toProxy)
 		case m.hello != nil:
-			c := l.client
-			l.id = locals.Connect(m.hello, somewhere, func(f *pb.ServerFrame) { r.down.put(message{link: l, client: c, toClient: f}) })
+			l.id = locals.Connect(m.hello, somewhere, nil)
 			l.handle = locals.Handle(l.id)
-			r.links[l] = struct{}{}
+			r.links = append(r.links, make([]message, int(l.id)+1-len(r.links))...)
+			r.links[l.id] = message{link: l, client: l.client}
 		default:
 			locals.Disconnect(l.id)
-			delete(r.links, l)
+			r.links[l.id] = message{}
 		}
+	}
+}
+
+// deliver drops what is for a connection to the proxy's port. Only other proxies come there, to ask if it has a master.
+func (r *run) deliver(id relay.ClientID, f *pb.ServerFrame) {
+	if int(id) < len(r.links) && r.links[id].link != nil {
+		m := r.links[id]
+		m.toClient = f
+		r.down.put(m)
 	}
 }
 
@@ -218,23 +226,24 @@ func (r *run) carryDown(ctx context.Context) {
 	for r.down.await(ctx) {
 		var since clock.Instant
 		batch, since = r.down.take(batch)
-		var now clock.Instant
 		for i, m := range batch {
-			if next := prefetch.Next(batch, i); len(next) > 0 {
-				now = readClock()
-				prefetchClients(next)
+			for _, next := range ahead(batch, i, 3) {
+				next.client.prefetch()
 			}
-			m.client.take(m, now)
+			for _, next := range ahead(batch, i, 1) {
+				prefetch.Object(next.client.hitsUntil.Load())
+			}
+			m.client.take(m, readClock())
 		}
+		r.down.finish()
 		r.noteDelay(len(batch), since, readClock())
 	}
 }
 
-func prefetchClients(batch []message) {
-	for _, m := range batch {
-		prefetch.Object(m.client)
-		prefetch.Object(m.link)
-	}
+// isBehind reports whether a frame has been waiting for long, either way.
+func (r *run) isBehind(now clock.Instant) bool {
+	const long = 50 * time.Millisecond
+	return now.Sub(min(r.up.oldest(), r.down.oldest())) > long
 }
 
 // noteDelay leaves out the time for which the proxy was paused.

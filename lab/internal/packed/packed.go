@@ -9,14 +9,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
@@ -28,6 +29,7 @@ type Proxy struct{ Name, Addr, Zone string }
 type Config struct {
 	Replicas string // their addresses, with commas
 	Proxies  []Proxy
+	LogDir   string
 	// NoteDelay is told how long some frames have waited for this process.
 	NoteDelay func(frames int, wait time.Duration)
 }
@@ -39,6 +41,7 @@ type System struct {
 	credentials *trust.Credentials // of the proxies; nil in the clear
 	principal   func(system.Terms) *pb.Principal
 	hosts       []*host
+	alarms      alarms
 }
 
 // Start starts the proxies, which last as long as the process. The system must be Bastion, with or without TLS.
@@ -53,13 +56,18 @@ func Start(of system.System, cfg Config) (_ *System, err error) {
 		}
 	}
 	for _, p := range cfg.Proxies {
-		s.hosts = append(s.hosts, &host{Proxy: p, system: s, phase: rand.N(time.Second)})
+		log, err := os.Create(filepath.Join(cfg.LogDir, p.Name+".log"))
+		if err != nil {
+			return nil, err
+		}
+		s.hosts = append(s.hosts, &host{Proxy: p, system: s, log: slog.New(slog.NewTextHandler(log, nil))})
 	}
 	for _, h := range s.hosts {
 		if err := h.start(); err != nil {
 			return nil, err
 		}
 	}
+	go s.alarms.run(cfg.NoteDelay)
 	return s, nil
 }
 
@@ -83,10 +91,6 @@ func (s *System) Signal(name string, signal cell.Signal) error {
 		}
 	}
 	return fmt.Errorf("this driver has no proxy %s", name)
-}
-
-func (s *System) proxyConfig(p Proxy) proxy.Config {
-	return proxy.Config{Listen: p.Addr, Cell: s.Replicas, Zone: p.Zone, Credentials: s.credentials, Logger: quiet}
 }
 
 // AwaitMaster returns once every proxy is in touch with a master, or else the first sessions would all go to the first that is.

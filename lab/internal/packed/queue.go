@@ -10,14 +10,15 @@ import (
 // A queue takes messages from any goroutine to one. It needs no bound of its own:
 // a session has few calls in flight, and sends a KeepAlive only every second or two.
 type queue struct {
-	mu       sync.Mutex
-	messages []message
-	since    clock.Instant // when the first of them came
-	isClosed bool
-	ready    chan struct{} // has a value if there are messages
+	mu         sync.Mutex
+	messages   []message
+	since      clock.Instant // when the first of them came
+	takenSince clock.Instant // likewise for the batch that is being worked through, or Never
+	isClosed   bool
+	ready      chan struct{} // has a value if there are messages
 }
 
-func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+func newQueue() *queue { return &queue{takenSince: clock.Never, ready: make(chan struct{}, 1)} }
 
 // put drops the message, and returns false, if the queue has been closed.
 func (q *queue) put(m message) bool {
@@ -50,7 +51,25 @@ func (q *queue) take(last []message) (batch []message, since clock.Instant) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	batch, q.messages = q.messages, last[:0]
+	q.takenSince = q.since
 	return batch, q.since
+}
+
+// finish says that the batch has been worked through.
+func (q *queue) finish() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.takenSince = clock.Never
+}
+
+// oldest returns when the first message came that is not finished with, or Never.
+func (q *queue) oldest() clock.Instant {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.messages) > 0 {
+		return min(q.takenSince, q.since)
+	}
+	return q.takenSince
 }
 
 // close returns the messages that were never taken.

@@ -25,10 +25,14 @@ func (w *Workload) File(fileset string, item int) (size int, exists bool) {
 	return f.Size.Draw(r), r.Float64() >= f.Absent
 }
 
+const guideSteps = 1 << 16
+
 // A Distribution picks items as a stream's zipf and offset say.
 type Distribution struct {
 	items, offset int
 	cumulative    []float64 // of the weights by rank; nil if they are all equal
+	// guide has the rank at each of guideSteps even steps of the total weight. A search of all ten million would miss the cache a dozen times.
+	guide []int
 }
 
 // Distribution returns the distribution of a stream.
@@ -46,6 +50,10 @@ func NewDistribution(items int, zipf float64, offset int) *Distribution {
 		for k := range l.cumulative {
 			sum += math.Pow(float64(k+1), -zipf)
 			l.cumulative[k] = sum
+		}
+		steps := min(items, guideSteps)
+		for step := range steps {
+			l.guide = append(l.guide, sort.SearchFloat64s(l.cumulative, sum*float64(step)/float64(steps)))
 		}
 	}
 	return l
@@ -82,7 +90,17 @@ func (l *Distribution) rank(r *rand.Rand, least int) int {
 		low = l.cumulative[least-1]
 	}
 	point := low + r.Float64()*(l.cumulative[l.items-1]-low)
-	return min(least+sort.SearchFloat64s(l.cumulative[least:], point), l.items-1)
+	return min(max(l.rankAt(point), least), l.items-1)
+}
+
+// rankAt returns the first rank whose cumulative weight is at least point. It looks a step to either side, for the rounding.
+func (l *Distribution) rankAt(point float64) int {
+	step := int(point / l.cumulative[l.items-1] * float64(len(l.guide)))
+	from, to := l.guide[max(step-1, 0)], l.items
+	if step+2 < len(l.guide) {
+		to = l.guide[step+2]
+	}
+	return from + sort.SearchFloat64s(l.cumulative[from:to], point)
 }
 
 func (l *Distribution) item(rank int) int { return (rank + l.offset) % l.items }
