@@ -38,3 +38,10 @@ A new caller could have refused to wait beside an old ticket. But a killed calle
 
 The call has a new argument. Work that counts from the start again at the same path passes at once, so each run needs its own path or higher numbers. Surplus callers pass with their round, where they made up the next.
 A barrier has one more directory.
+
+A call reads the gate before it takes a ticket, which a small round notices. These are four runs of Python parties as threads of one process, with a cell of one, on three busy cores:
+
+| parties | ms a round, `1c4515cb` | now |
+|---|---|---|
+| 3 | 20 to 39 | 29 to 41 |
+| 50 | 964 to 1,216 | 931 to 1,303 |

@@ -28,6 +28,8 @@ Children are continued before their parents, so that a shell with job control se
 
 [The model](../model/job.pml) gained a machine that stands still, and steps of both kinds. It is safe in all its 2.3 million states, and its three new controls fail.
 
+Five jobs of each release were stepped by ten minutes as their cell froze. Those of `1c4515cb` last wrote 1.6 to 3.0 s after the step, and the paused ones 1.3 to 2.6 s after it.
+
 ## Cost
 
 While a job is paused, its guardian walks it every 50 ms. If the guardian is stuck, the holder kills the job a second after the step, where it did so at once.

@@ -30,6 +30,9 @@ Long numbers in a row are all taken. A remark with anything else that looks like
 
 UTF-16 needed no decoder. Once NUL counts as invisible, and a byte that is not UTF-8 as a blank, its ASCII reads as it is, even when it was appended to a file in UTF-8.
 
+With 20,000 lines, `bastion certs list` took 0.57 s of CPU at first, where `1c4515cb` took 0.05. Lines were split by a regular expression, and each number went through a big integer three times. It now takes 0.17 s. Python reads them in 0.27 s.
+Go and Python were compared on 60,000 random lines, and differed on 53. Those that were looked at had a broken URI before a whole one, which is mended, or a Turkish dotted capital I beside an issuer, which Python refuses and Go does not.
+
 ## Lists
 
 Each line was taken whole for a name, so `alice, bob` and `alice # ops` admitted nobody.

@@ -16,7 +16,7 @@ _WORD = re.compile("[^ ,;=|()\\[\\]\"'`\u2018\u2019\u201c\u201d]+")
 _HEX_NUMBER = re.compile(r"(?:0x)?[0-9a-f]+|[0-9a-f]{2}(?::[0-9a-f]{2})+|[0-9a-f]{2}(?:-[0-9a-f]{2}){3,}")
 _ISSUER_LABEL = re.compile(r"\bissuer *[=:] *", re.ASCII)
 _ISSUER_NAME = re.compile(r'(?:(?:.*[ ,/])?cn *= *)?(?:"([ !#-<>-\[\]-~]+)"|([\w.:@-]+)) *(?:$|[,/] *\w+ *=)', re.ASCII)
-_URI = re.compile("bastion://([^ ,;\"')]*)", re.ASCII | re.IGNORECASE)
+_URI = re.compile("bastion:(?://([^ ,;\"')]*))?", re.ASCII | re.IGNORECASE)
 _HOLDER = re.compile(r"[\w-]+(?:\.[\w-]+)*/(?:client|admin|backup|proxy|replica)/\w[\w.@-]{0,63}", re.ASCII)
 
 
@@ -120,7 +120,7 @@ def _refuse_other_serials(first: str, remark: list[str]) -> None:
 
 def _holder(line: str) -> str:
     uri = _URI.search(line)
-    holder = uri[1] if uri else ""
+    holder = uri[1] if uri and uri[1] else ""
     if not _HOLDER.fullmatch(holder):
         raise ValueError("a holder's URI is bastion://CELL/ROLE/NAME")
     return holder

@@ -4,6 +4,7 @@ package trust
 // client's _revoked.py must agree: both are tested with the cases in testdata.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -17,7 +18,9 @@ import (
 const maxSerialDigits = 50
 
 var (
-	lineEnd     = regexp.MustCompile(`\r\n|\r|\n`)
+	lineEnds   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	separators = strings.NewReplacer(":", "", "-", "")
+
 	serialLabel = regexp.MustCompile(`^["']?serial(?:[ _]?number)?["']? *[=:]`)
 	// openssl prints a small number in both bases, and Windows any number as bytes.
 	bothBases   = regexp.MustCompile(`^[0-9]+ *\((0x[0-9a-f]+)\)`)
@@ -25,7 +28,7 @@ var (
 	hexNumber   = regexp.MustCompile(`^(?:(?:0x)?[0-9a-f]+|[0-9a-f]{2}(?::[0-9a-f]{2})+|[0-9a-f]{2}(?:-[0-9a-f]{2}){3,})$`)
 	issuerLabel = regexp.MustCompile(`\bissuer *[=:] *`)
 	issuerName  = regexp.MustCompile(`^(?:(?:.*[ ,/])?cn *= *)?(?:"([ !#-<>-\[\]-~]+)"|([\w.:@-]+)) *(?:$|[,/] *\w+ *=)`)
-	holderURI   = regexp.MustCompile(`(?i:bastion)://([^/ ]*)/([^/ ]*)/([^ ,;"')]*)`)
+	holderURI   = regexp.MustCompile(`(?i:bastion):(?://([^/ ]*)/([^/ ]*)/([^ ,;"')]*))?`)
 )
 
 // ParseRevoked reads the RevokedFile of an authority that draws its serial numbers at random.
@@ -43,7 +46,7 @@ func ParseSerial(text string) (serial string, ok bool) {
 // parseRevoked returns what it could read, even with an error.
 func parseRevoked(text string, severalIssuers bool) (revoked Revocations, failure error) {
 	revoked = Revocations{}
-	for i, line := range lineEnd.Split(strings.Map(asSeen, text), -1) {
+	for i, line := range strings.Split(lineEnds.Replace(strings.Map(asSeen, text)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue
@@ -58,6 +61,7 @@ func parseRevoked(text string, severalIssuers bool) (revoked Revocations, failur
 // asSeen drops what is invisible, and makes every blank a space. ASCII that was saved in UTF-16 differs only by such bytes.
 func asSeen(r rune) rune {
 	switch {
+	case ' ' <= r && r <= '~': // the rest is slow
 	case r == 0 || unicode.Is(unicode.Cf, r):
 		return -1
 	case r == unicode.ReplacementChar || unicode.IsSpace(r) && r != '\r' && r != '\n':
@@ -117,8 +121,7 @@ func serialAndWords(line string) []string {
 
 // canonical spells a hexNumber as Serial does.
 func canonical(number string) string {
-	n, _ := new(big.Int).SetString(strings.NewReplacer("0x", "", ":", "", "-", "").Replace(number), 16)
-	return n.Text(16)
+	return cmp.Or(strings.TrimLeft(separators.Replace(strings.TrimPrefix(number, "0x")), "0"), "0")
 }
 
 func isUniqueNumber(word string) bool {
@@ -153,7 +156,7 @@ func refuseOtherSerials(first string, remark []string) error {
 func issuerAndHolder(line string) (named revocation, _ error) {
 	if words := serialAndWords(line); len(words) > 1 && strings.HasPrefix(words[1], scheme+":") {
 		parts := holderURI.FindStringSubmatch(line)
-		if parts == nil {
+		if parts == nil || parts[1] == "" {
 			return revocation{}, errors.New("a holder's URI is bastion://CELL/ROLE/NAME")
 		}
 		holder, err := NewIdentity(parts[1], parts[2], parts[3])
