@@ -53,6 +53,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [raising](raising.md) | a version that rises by itself, a floor of 3, and which old servers are refused |
 | [storage](storage.md) | our own log, and Pebble |
 | [unread-contents](unread-contents.md) | a cell of one that cannot read some files: an empty record, a search by checksum, and a spare manifest |
+| [no-journal](no-journal.md) | file systems without a journal: why a start moves to new folders, and does not refuse |
 | [direct-checks](direct-checks.md) | checks that read the disk, and not the page cache |
 | [disk-space](disk-space.md) | a cap that suits the disks, and waiting for room instead of dying |
 | [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |

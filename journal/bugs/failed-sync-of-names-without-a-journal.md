@@ -34,3 +34,5 @@ Three empty files at each start.
 The guarantees keep their assumption. No call makes the kernel write a chosen block of a folder: `TestKnownIssueLargeFolderLosesANameAfterAFailedSyncWithoutAJournal`.
 By calculation a log's names fit in a block of 4 KiB up to about 2.5 GiB. By reading, the blocks that map a file's data can be lost in the same way.
 To close both, every start would have to link all files into new folders and copy the last segment. We did not build that: it needs room on a full disk, and such a file system does not make the swap of folders atomic either.
+
+**Later:** [we built that](../no-journal.md), and replaced the test.

@@ -14,6 +14,12 @@ func init() {
 			edit("S3-segments", "== 2", "== 1")},
 		{"S3", "pages that stay in the cache are believed", noHole,
 			edit("S3-copy", "!gone", "!gone && false")},
+		{"S3", "the log stays in its folder", catcher{"storage", "TestLogKeepsItsNamesAfterAFailedSyncWithoutAJournal"},
+			edit("S3-renew-log", "d.root.renew(logName, r.lastUsed()...)", "nil")},
+		{"S3", "the store stays in its folder", catcher{"storage", "TestStoreKeepsItsNamesAfterAFailedSyncWithoutAJournal"},
+			edit("S3-renew-store", "d.root.renew(storeName(label.ID))", "error(nil)")},
+		{"S3", "a folder that was being replaced is removed", catcher{"storage", "TestPowerCutWhileFoldersAreRenewedLosesNothing"},
+			edit("S3-finishRenewals", "name == live+oldSuffix", "false")},
 		{"S3", "files are removed on the word of a cached manifest", catcher{"storage", "TestStoreKeepsWhatItReadsAfterAFailedSync"},
 			edit("S3-leftovers", "settleManifests(dir)", "dir.sync()")},
 

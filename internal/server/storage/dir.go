@@ -126,7 +126,7 @@ func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	}
 	d.lockFile, _ = os.Stat(d.root.join(lockName))
 	// A process that was killed may have left renames that are visible but not durable.
-	if err := inOrder(d.inspect, d.root.settleNames); err != nil {
+	if err := inOrder(d.inspect, d.root.settleNames, d.root.finishRenewals); err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
 	return d, nil
@@ -185,9 +185,9 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 
 // isReplicaData reports whether name is part of a replica's data, its marks included.
 func isReplicaData(name string) bool {
-	_, isStore := parseStoreName(name)
+	_, isStore := parseStoreName(withoutRenewal(name))
 	label := strings.TrimSuffix(name, tempSuffix)
-	return isStore || isKept(name) || name == identityName || name == logName || label == liveStoreName || label == marksName
+	return isStore || isKept(name) || name == identityName || withoutRenewal(name) == logName || label == liveStoreName || label == marksName
 }
 
 // isForeign reports whether name shows that some other program uses the directory.

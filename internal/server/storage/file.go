@@ -45,7 +45,10 @@ func (f folder) create() error {
 	if err := f.fs.MkdirAll(f.path, 0o700); err != nil {
 		return err
 	}
-	return parent.sync()
+	if err := parent.sync(); err != nil { // a later sync may write nothing, unless the name is made again (renew.go)
+		return errors.Join(err, f.fs.Remove(f.path))
+	}
+	return nil
 }
 
 // list returns the names in the folder, sorted. A folder that does not exist has none.

@@ -13,7 +13,7 @@ const formerName = "FORMER"
 // SetFormerAddrs durably records those addresses. Call it before EndFounding.
 func (d *Dir) SetFormerAddrs(addrs []string) error {
 	if len(addrs) == 0 {
-		return d.removeDurably(formerName) // a founding that was cut short may have left one
+		return d.root.removeDurably(formerName) // a founding that was cut short may have left one
 	}
 	if err := d.root.write(formerName, []byte(strings.Join(addrs, "\n")+"\n")); err != nil {
 		return err

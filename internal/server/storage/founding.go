@@ -48,8 +48,8 @@ func (d *Dir) BeginFounding() error {
 	data := slices.DeleteFunc(names, func(name string) bool { return !isReplicaData(name) })
 	d.empty, d.unusable = true, errUnformatted
 	// With only a draft identity the directory counts as empty, however much of the rest a crash leaves.
-	return inOrder(d.writeTempIdentity, func() error { return d.removeDurably(identityName) }, func() error { return d.removeDurably(data...) })
+	return inOrder(d.writeTempIdentity, func() error { return d.root.removeDurably(identityName) }, func() error { return d.root.removeDurably(data...) })
 }
 
 // EndFounding says that the directory is ready. What was saved must be durable.
-func (d *Dir) EndFounding() error { return d.removeDurably(foundingName) }
+func (d *Dir) EndFounding() error { return d.root.removeDurably(foundingName) }

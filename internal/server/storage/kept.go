@@ -72,7 +72,7 @@ func (s *Store) RemoveKept() error {
 	if err := s.current().sync(); err != nil { // mutant:S6-RemoveKept
 		return err
 	}
-	return (&Dir{root: s.root}).removeDurably(names...)
+	return s.root.removeDurably(names...)
 }
 
 // A Search reads the values in the folders that Rebuilds have kept. It is for one goroutine.

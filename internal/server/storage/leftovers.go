@@ -109,7 +109,7 @@ func (d *Dir) removeOtherStores(live uint64) error {
 	if err != nil {
 		return err
 	}
-	return d.removeDurably(slices.DeleteFunc(names, func(name string) bool {
+	return d.root.removeDurably(slices.DeleteFunc(names, func(name string) bool {
 		id, isStore := parseStoreName(name)
 		return !isStore || id == live
 	})...)

@@ -81,7 +81,7 @@ func (d *Dir) MarkWitness(w *WitnessFile) error {
 	case w == nil && !marked:
 		return nil
 	case w == nil:
-		return d.removeDurably(markName)
+		return d.root.removeDurably(markName)
 	case err != nil || !mark.names(w):
 		if err := d.root.writeLabel(markName, w.mark); err != nil {
 			return err

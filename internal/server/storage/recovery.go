@@ -34,7 +34,8 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 	}
 	r := recovery{dir: d.root.sub(logName)}
 	settle := func() error { return r.settle(d.beginsSegments()) }
-	if err := inOrder(r.list, r.dir.settleNames, settle, r.readSecret, r.replay, r.trim); err != nil { // mutant:S3-log
+	renew := func() error { return d.root.renew(logName, r.lastUsed()...) }                                   // mutant:S3-renew-log
+	if err := inOrder(d.root.finishRenewals, r.list, r.dir.settleNames, settle, r.readSecret, r.replay, r.trim, renew); err != nil { // mutant:S3-log
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
 	log, err := r.resume(d.opts, d.beginsSegments)
@@ -100,6 +101,14 @@ func (r *recovery) settle(settledAtEachStart bool) error {
 		}
 	}
 	return nil
+}
+
+// lastUsed returns the names of the last two segments that were replayed. A sync may have failed as either grew.
+func (r *recovery) lastUsed() (names []string) {
+	for _, span := range r.summary.segments[max(len(r.summary.segments)-2, 0):] {
+		names = append(names, span.id.name())
+	}
+	return names
 }
 
 // startsWithFrame reports false for a spare that has not been begun, and for a segment that cannot be read.

@@ -7,7 +7,8 @@ package storage
 // and nothing names them until their sync has succeeded. That leaves the two kinds that grow
 // in place: the Log's newest segments, and Pebble's manifests. They are settled before they are read.
 //
-// A journaling file system stops if it cannot write a name. Any other may go on showing it, so each folder is settled too.
+// A journaling file system stops if it cannot write a name. Any other may go on showing it, so each folder is settled too,
+// and those that can be large are then replaced (renew.go).
 
 import (
 	"errors"

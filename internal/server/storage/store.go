@@ -111,6 +111,9 @@ func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 	if err := settleManifests(dir); err != nil {
 		return nil, classifyError(err)
 	}
+	if err := d.root.renew(storeName(label.ID)); err != nil { // mutant:S3-renew-store
+		return nil, classifyError(err)
+	}
 	opts := d.opts
 	opts.logBase = logBase
 	db, err := openDatabase(dir, opts, false)

@@ -30,18 +30,9 @@ func (d *Dir) discardUnfinishedFormat() error {
 	}
 	switch {
 	case len(segments) == 0:
-		return d.removeDurably(logName)
+		return d.root.removeDurably(logName)
 	case slices.Equal(segments, []string{firstSegment.name()}):
-		return inOrder(func() error { return d.removeDurably(storeParts...) }, func() error { return d.removeDurably(logName) })
+		return inOrder(func() error { return d.root.removeDurably(storeParts...) }, func() error { return d.root.removeDurably(logName) })
 	}
 	return nil
-}
-
-func (d *Dir) removeDurably(names ...string) error {
-	for _, name := range names {
-		if err := d.root.fs.RemoveAll(d.root.join(name)); err != nil {
-			return err
-		}
-	}
-	return d.root.sync()
 }
