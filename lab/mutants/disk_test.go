@@ -20,6 +20,7 @@ func init() {
 			edit("S3-renew-store", "d.root.renew(storeName(label.ID))", "error(nil)")},
 		{"S3", "a folder that was being replaced is removed", catcher{"storage", "TestPowerCutWhileFoldersAreRenewedLosesNothing"},
 			edit("S3-finishRenewals", "name == live+oldSuffix", "false")},
+		{"S3", "only a marker's name is synced", catcher{"storage", "TestEveryMarkerIsSyncedItself"}, never("S3-marker")},
 		{"S3", "files are removed on the word of a cached manifest", catcher{"storage", "TestStoreKeepsWhatItReadsAfterAFailedSync"},
 			edit("S3-leftovers", "settleManifests(dir)", "dir.sync()")},
 

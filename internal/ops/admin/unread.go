@@ -6,15 +6,14 @@ package admin
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
@@ -22,7 +21,7 @@ func refuseUnread(st *state.State) error {
 	if st.Contents.CountUnread() == 0 { // mutant:S6-backup
 		return nil
 	}
-	return fmt.Errorf("%w: the replica %s", bastion.ErrDamaged, st.Contents.DescribeUnread())
+	return pb.Errorf(pb.Code_DAMAGED, "the replica %s", st.Contents.DescribeUnread())
 }
 
 // saveSoundFiles is save without the unread files. Their nodes come before their records, so it reads the snapshot twice.

@@ -72,10 +72,14 @@ type failStopFS struct {
 
 func (fs failStopFS) Unwrap() vfs.FS { return fs.FS }
 
+func (fs failStopFS) isMarker(name string) bool {
+	return strings.HasPrefix(fs.PathBase(name), "marker.")
+}
+
 // syncBeforeMarker orders a change to a marker after the folder's other changes, which Pebble trusts the disk to do. If the disk
 // kept a marker and not the manifest that it names, or its removal and not its successor, a mere power cut would look like damage.
 func (fs failStopFS) syncBeforeMarker(name string) {
-	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+	if fs.isMarker(name) {
 		fs.latch.guard(folder{fs.FS, fs.PathDir(name)}.sync)
 	}
 }
@@ -93,6 +97,9 @@ func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		}
 		return err
 	})
+	if fs.isMarker(name) { // Pebble syncs only its name, which without a journal would lead to no file // mutant:S3-marker
+		fs.latch.guard(file.Sync)
+	}
 	isTable := strings.HasSuffix(name, tableSuffix)
 	if isTable && fs.latch.err() != nil {
 		return nil, errors.Join(errStopped, file.Close())

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // A journalLessDisk fails one sync of a folder as ext4 does without a journal. Later syncs of that folder succeed, but
@@ -168,5 +169,19 @@ func TestPowerCutWhileFoldersAreRenewedLosesNothing(t *testing.T) {
 		if meta != "meta" || index != 3 || slices.ContainsFunc(names, func(name string) bool { return name != withoutRenewal(name) }) {
 			t.Errorf("after power cut %d it has %q and index %d, in %q", i, meta, index, names)
 		}
+	}
+}
+
+// Without a journal, the sync of a folder writes a name but not its file's inode.
+func TestEveryMarkerIsSyncedItself(t *testing.T) {
+	disk, synced := newTestDisk(vfs.NewCrashableMem()), map[string]bool{}
+	disk.beforeChange(func(op errorfs.Op) error {
+		synced[op.Path] = synced[op.Path] || isSync(op)
+		return nil
+	})
+	check(openTestStore(disk).Close())
+	markers := slices.DeleteFunc(filesIn(disk, storeName(firstStore)), func(name string) bool { return !strings.Contains(name, "marker.") })
+	if len(markers) == 0 || slices.ContainsFunc(markers, func(name string) bool { return !synced[name] }) {
+		t.Errorf("not all of %q were synced", markers)
 	}
 }

@@ -34,7 +34,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 	}
 	r := recovery{dir: d.root.sub(logName)}
 	settle := func() error { return r.settle(d.beginsSegments()) }
-	renew := func() error { return d.root.renew(logName, r.lastUsed()...) }                                   // mutant:S3-renew-log
+	renew := func() error { return d.root.renew(logName, r.lastUsed()...) }                                                          // mutant:S3-renew-log
 	if err := inOrder(d.root.finishRenewals, r.list, r.dir.settleNames, settle, r.readSecret, r.replay, r.trim, renew); err != nil { // mutant:S3-log
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
