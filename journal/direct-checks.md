@@ -23,6 +23,15 @@ The rest between checks is 100 times the work, without the pauses. The last chec
 
 By calculation 2 GB take over a minute. The check used to hold a view of the store throughout, which would keep a minute of old files. Now only the check of the sum does.
 
+One client wrote small files for the 6 s after a backup, in a cell of one with 500 MB, on three busy cores. One run each:
+
+| | writes | p50, ms | p99, ms | stop, with its last check, s |
+|---|---|---|---|---|
+| `1c4515cb` | 4,924 | 1.0 | 5.5 | 0.8 |
+| now | 4,109 | 1.1 | 6.1 | 1.3 |
+
+With 1 MB the two differed by 5% in writes, so that much is noise. A disk with a low cap on its throughput was not tried.
+
 ## Not covered
 
 Names and inodes still come from the kernel's caches, since no call reads past those. ZFS before 2.3 and ext4 with `data=journal` ignore the flag, and on macOS we set none. None of those three was run.

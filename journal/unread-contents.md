@@ -35,6 +35,9 @@ An iterator reads tables even for a key that is in the memtable, so with a faili
 
 **Found on the way,** by reading: a manifest that had lost its end was opened for writing before anybody saw that it fell short of the log. Pebble then removes the tables that it no longer lists. The position is now checked first, read-only.
 
+On the real program we flipped a byte in two of five files while it was stopped. `1c4515cb` set all its data aside. Now the other files were served, the two gave errors through a SIGKILL, and they came back within 9 s of the bytes being put right.
+With its manifests zeroed, a start took 0.2 s for 1 MB of contents, and 2.8 s for 500 MB.
+
 ## Costs
 
 - The old store's room, until the last file is found or given up.

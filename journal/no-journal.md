@@ -1,0 +1,54 @@
+# File systems without a journal
+
+## The problem
+
+ext4 without a journal counts a block as clean once it has failed to write it. [A start made and removed a file](bugs/failed-sync-of-names-without-a-journal.md) to have a folder written again, which is sure only for a folder of one block.
+The guarantees assumed a journal.
+
+## Options
+
+| | |
+|---|---|
+| Refuse to start there | It was the plan, and the simplest. But the virtual machine on which we build has just such a root, so every test and every `bastion dev` there would have stopped. Its users would have no remedy either. |
+| Note a failed sync, and distrust that folder | The process can die before it knows, and the note would go to the failing disk. |
+| Change every block of the folder | No call chooses a block, and one whose last name was removed has nothing to change. |
+| Renew only a large folder, or only without a journal | That path would hardly ever run, and so not be tested. |
+| **Renew both folders at every start** | Nothing is detected, and every test of a restart runs it. |
+
+A start links the files into `X.new`, syncs that, and swaps it for `X` by two renames in the data directory, which has one block.
+The last two segments are copied, since the blocks that map a growing file can be lost in the same way. Pebble writes a new manifest at each start anyway.
+
+We had [turned this down](bugs/failed-sync-of-names-without-a-journal.md#still-open) for two reasons. It needs room: now a full disk gets only the links. The swap is not atomic: now a start puts `X.old` back, and a salvage reads it.
+
+## A bug that needed no failed sync
+
+We ran the real program on ext4 without a journal, copied the image as a power cut would leave it, and ran `e2fsck`. We expected to see the log's name lost.
+Instead the store did not exist, in 3 runs of 3. Pebble syncs the folder of a new marker, and not the marker, so the name led to an inode that was never written.
+So a power cut soon after a start could damage the data. Markers are now synced.
+
+| build | the data, after the cut |
+|---|---|
+| `1c4515cb` | set aside, 3 of 3 |
+| renewal and [the spare manifest](unread-contents.md) | damaged, and repaired at the start, 3 of 3 |
+| markers synced, no renewal | sound, 3 of 3 |
+| both | sound, 3 of 3 |
+
+In those runs a sync of the log's folder, of 1,500 names, had been made to fail. That did no harm even without the renewal, and we did not find out why.
+So only the tests' model of such a disk shows what the renewal gains: without it both the log and the store lose names.
+
+## Cost
+
+A cell of one, on three busy cores, three starts each. This includes the second read-only open of the store.
+
+| contents | `1c4515cb`, s | now, s |
+|---|---|---|
+| 1 MB | 0.08 to 0.10 | 0.12 to 0.18 |
+| 500 MB | 0.55 to 0.70 | 0.81 to 1.14 |
+
+It ran on ext4 with and without a journal, XFS, btrfs, tmpfs and overlayfs, and as an unprivileged user. ZFS and macOS were not run.
+
+## What it still assumes
+
+- `fsck` runs after a power cut, as such a file system always needs. It mends the counts of links.
+- A folder that cannot be renamed or linked stays as it is: a mount of its own, an overlay's lower layer, a file system without links.
+- By reading, a label that is replaced has its old inode freed before its folder is synced. Without a journal nothing orders those two writes.
