@@ -567,7 +567,7 @@ var table = []mutant{
 	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},
 		never("S1-loadState")},
 	{"S1", "fetched contents are served unchecked", catcher{"node", "TestMasterStopsRatherThanServeBadContents"},
-		edit("S1-Verify", " || xxhash.Sum64(f.Found) != n.checksum", " || xxhash.Sum64(f.Found) == 0")},
+		edit("S1-Verify", "IDOfContents(f.Found) != n.contentsID()", "len(f.Found) != n.size()")},
 	{"S1", "a fetch that a write overtook is believed", script("fetch"),
 		edit("S1-fetchedNode", "n.isExternal() && n.generation == f.generation", "n.isExternal()")},
 	{"S1", "contents leave memory before they are saved", catcher{"state", "TestContentsSpillOnlyOnceSaved"},
