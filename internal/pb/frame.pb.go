@@ -532,7 +532,7 @@ type ClientFrame struct {
 	// A KeepAlive: the client's own clock as it sent it. The renewal echoes it.
 	KeepAlive int64     `protobuf:"varint,2,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	Acks      []*Ack    `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
-	Forgets   []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`  // these are not answered and may be lost: prefer Request.forgets
+	Forgets   []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`  // ignored: use Request.forgets
 	Ping      bool      `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"`       // the proxy itself answers
 	Routine   bool      `protobuf:"varint,6,opt,name=routine,proto3" json:"routine,omitempty"` // with ping: no answer is overdue, so it is no sign that the proxy is busy
 	// A piece of another, encoded ClientFrame. It travels alone, and only to a server that takes_fragments.

@@ -84,8 +84,8 @@ type Uplink struct {
 	WideSilent []uint64               `protobuf:"fixed64,28,rep,packed,name=wide_silent,json=wideSilent,proto3" json:"wide_silent,omitempty"` // for each of those, a session whose lease it waited out, or zero; for operators only
 	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`                                      // asks any replica for a Report
 	Calls      []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
-	Proxy      *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
+	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"` // ignored, but a batch of them counts against a window of a proxy of 1c4515cb
+	Proxy      *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"`     // an announcement, to every replica; it travels alone
 	Locations  []*SessionLocation     `protobuf:"bytes,8,rep,name=locations,proto3" json:"locations,omitempty"`
 	Reads      bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
 	// As in its LinkClaim. It comes with keep_alives and with echo.

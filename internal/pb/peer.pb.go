@@ -884,7 +884,7 @@ type PeerDigest struct {
 	Program *Program               `protobuf:"bytes,30,opt,name=program,proto3" json:"program,omitempty"` // that the sender ran when it applied that entry
 	// In place of the hash: the sender has halted, because no majority can agree on this audit.
 	NoMajority bool `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
-	// The sender's state may have come by a snapshot that no majority had confirmed. Only below cell version 4.
+	// No longer sent or read.
 	Copied          bool       `protobuf:"varint,32,opt,name=copied,proto3" json:"copied,omitempty"`
 	Sum             uint64     `protobuf:"fixed64,33,opt,name=sum,proto3" json:"sum,omitempty"`                                                 // from cell version 4: of the sender's whole state
 	HoldsVersionFor int64      `protobuf:"varint,34,opt,name=holds_version_for,json=holdsVersionFor,proto3" json:"holds_version_for,omitempty"` // nanoseconds until the sender lets the cell raise its version unasked

@@ -788,7 +788,7 @@ type Open struct {
 	// The session lease that it asks for, in nanoseconds; zero for the cell's own. The cell grants
 	// the nearest within its bounds. Opened says which.
 	Lease int64 `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The grace period that it asks for, likewise: from 5 s up to the cell's own. Below cell version 4 it has the cell's.
+	// The grace period that it asks for, likewise: from 5 s up to the cell's own.
 	Grace         int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
 	Zookeeper     bool  `protobuf:"varint,48,opt,name=zookeeper,proto3" json:"zookeeper,omitempty"` // from cell version 5: it has no grace period, as ZooKeeper's sessions have none
 	unknownFields protoimpl.UnknownFields
@@ -1004,7 +1004,7 @@ type Read struct {
 	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// No earlier read had this interest. It is a hint, and only saves the master work.
 	First        bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
-	AcceptsEdits bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"` // ignored: only older proxies send edits
+	AcceptsEdits bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"` // ignored
 	// For a listing's later page, with no interest: the version of the page before. If the master can, it gives a
 	// packed page with the changes since then, or a plain page of that version. Otherwise it gives the present one.
 	AtVersion uint64 `protobuf:"varint,9,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
@@ -1124,7 +1124,7 @@ type Answer struct {
 	Entries        []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	More           bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                                             // further pages follow
 	NotDir         bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"`                           // a listing was asked of a file
-	Edits          []*ListingEdit         `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`                                            // only from an older proxy, to a read that accepts them
+	Edits          []*ListingEdit         `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`                                            // never sent
 	Checksum       uint32                 `protobuf:"fixed32,10,opt,name=checksum,proto3" json:"checksum,omitempty"`                                   // the master's, unless the name is absent or unchanged. See proto/README.md.
 	Listing        *PackedListing         `protobuf:"bytes,12,opt,name=listing,proto3" json:"listing,omitempty"`                                       // in place of entries, if the read asked for it
 	StampsChecksum uint32                 `protobuf:"fixed32,13,opt,name=stamps_checksum,json=stampsChecksum,proto3" json:"stamps_checksum,omitempty"` // of the stat's times and writer, which checksum leaves out

@@ -20,13 +20,13 @@ const maxSequencerText = 3 * (name.MaxPath + 64)
 // is percent-encoded, and so begins with % in place of a slash.
 func (s *Sequencer) Text() string {
 	if strings.ContainsFunc(s.Path, func(r rune) bool { return r > unicode.MaxASCII }) {
-		return url.QueryEscape(s.UnescapedText())
+		return url.QueryEscape(s.unescapedText())
 	}
-	return s.UnescapedText()
+	return s.unescapedText()
 }
 
-// UnescapedText returns the one form that release b30bd03c reads.
-func (s *Sequencer) UnescapedText() string {
+// unescapedText is also the form in which release b30bd03c gave out every sequencer, and stored values may have it.
+func (s *Sequencer) unescapedText() string {
 	mode := "exclusive"
 	if s.Shared {
 		mode = "shared"
@@ -50,7 +50,7 @@ func ParseSequencer(text string) (*Sequencer, error) {
 		s.Number, _ = strconv.ParseUint(parts[n+1], 10, 64)
 		s.Tag, _ = strconv.ParseUint(parts[n+2][:16], 16, 64)
 	}
-	altered := s.Text() != text && s.UnescapedText() != text
+	altered := s.Text() != text && s.unescapedText() != text
 	if altered || CheckPath(s.Path) != nil {
 		return nil, Errorf(Code_INVALID, "%.100q is not a sequencer, or has been altered; pass it on exactly as it was given", text)
 	}

@@ -5,6 +5,8 @@ func init() { table = append(table, versionMutants...) }
 var versionMutants = []mutant{
 	{"V1", "a cell runs below the floor", catcher{"node", "TestFirstEntryOfALeaderRaisesOldDataToTheFloor"},
 		never("V1-becomeMaster")},
+	{"history", "a sole voter's undated log does not expire", catcher{"consensus", "TestUndatedSoleVotersImageDoesNotElectItself"},
+		edit("history-isSole", " && !e.isUndated()", "")},
 	{"A5", "the rise to the floor waits for no cache", catcher{"node", "TestRiseToTheFloorWaitsForEveryCacheLease"},
 		edit("A5-raiseToFloor", "now.Add(cacheLease)", "now.Add(0 * cacheLease)")},
 	{"V4", "the rise to the floor forgets a doubt", catcher{"compat", "TestReplicaDoesNotStartOnAStateThatAnEarlierReleaseDoubted"},

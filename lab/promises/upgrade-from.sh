@@ -13,4 +13,4 @@ trap 'rm -rf "$old"' EXIT
 git archive "$1" | tar -xC "$old"
 go build -C "$old" -buildvcs=false -o bastion ./cmd/bastion
 
-go test -C lab -count=1 ./promises -run FromThePreviousRelease -upgrade.from "$old/bastion"
+go test -C lab -count=1 ./promises -run FromThePreviousRelease -upgrade.from "$old/bastion" -upgrade.python "$old/clients/python"

@@ -26,6 +26,8 @@ import (
 // program must be built first. 'make upgrade-test' and CI turn it on. See journal/runs/review-upgrade-and-edges-fixes.md.
 var previousProgram = flag.String("upgrade.from", "", "the previous release's program, for TestLoadThroughUpgradeFromThePreviousRelease")
 
+var previousPython = flag.String("upgrade.python", "", "the directory that has the previous release's Python package, likewise")
+
 const raiseAtOnce = "--raise-after=0"
 
 // The leases outlast every step, and the faults are ones that the previous release survives.
@@ -48,7 +50,7 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	isOlder := newestVersionOf(t, old) < int(shipped.Cell.Newest)
 	c.addProxy()
 	c.addProxy()
-	tr := &trial{cell: c, load: startLoad(c, (*load).postOverHTTP, (*load).runOldClients)}
+	tr := &trial{cell: c, load: startLoad(c, (*load).postOverHTTP, (*load).runOldClients, (*load).runOldPythonClient)}
 	judgeWitnesses := tr.load.callWitnesses(addrs(tr.load.doors...), newGate(t))
 	beginEnd, finishEnd := largeEnd.prepare(tr)
 	beginGrant, finishGrant := largeGrant.prepare(tr)
@@ -240,4 +242,37 @@ func (l *load) startOldClient(name string, args ...string) (output func() string
 		_ = cmd.Wait() // it has been killed
 	})
 	return func() string { return string(got(os.ReadFile(out.Name())).ok(l.t)) }
+}
+
+// runOldPythonClient has one session of the previous release's Python client hold a lock, and answer each write that it watches.
+func (l *load) runOldPythonClient() {
+	const dir = "/old/python"
+	t, c := l.t, l.dial()
+	got(c.Write(l.ctx, dir+"/question", []byte("0"), bastion.Parents())).ok(t)
+	var stderr strings.Builder
+	cmd := exec.CommandContext(l.ctx, "/usr/bin/python3", "testdata/old_client.py", addrs(l.doors...), l.cell.certs("user"), dir)
+	cmd.Env = append(os.Environ(), "PYTHONPATH="+*previousPython, "PYTHONDONTWRITEBYTECODE=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Stderr = &stderr
+	must(t, cmd.Start())
+	l.t.Cleanup(func() {
+		l.cancel()
+		if _ = cmd.Wait(); stderr.Len() > 0 { // it has been killed, unless it says why not
+			t.Errorf("the old Python client said: %s", &stderr)
+		}
+	})
+
+	asked := 0
+	l.repeat("old Python client", 100*time.Millisecond, func(ctx context.Context) error {
+		asked++
+		if _, err := c.Write(ctx, dir+"/question", fmt.Append(nil, asked)); err != nil {
+			return err
+		}
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if f, err := c.Fetch(ctx, dir+"/answer"); err == nil && f.Data == fmt.Sprint(asked) {
+				return nil
+			}
+		}
+		return fmt.Errorf("P5: it has not answered write %d", asked)
+	})
 }

@@ -88,7 +88,7 @@ func (c runInfo) equal(other runInfo) bool {
 
 func runInfoOf(msg *pb.PeerMessage) runInfo {
 	c := runInfo{run: msg.FromRun, state: msg.RejoinState, listed: msg.ConfiguredMembers}
-	c.anonymous = c.state == lost && !msg.Identified // an earlier release never says
+	c.anonymous = c.state == lost && !msg.Identified
 	if msg.ProofIndex != 0 {
 		c.proof = admission{run: msg.FromRun, index: msg.ProofIndex, term: msg.ProofTerm}
 	}

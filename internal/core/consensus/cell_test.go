@@ -91,7 +91,7 @@ func (c *cell) prepare(r *replica, founders []*replica) {
 func servingCell(t *testing.T, size int, options ...func(*cell)) (*cell, *replica, []*replica) {
 	c := newCell(t, 1, size, options...)
 	c.start(c.replicas...)
-	if c.options.RequireProof || c.options.Date.IsZero() && size > 1 { // the vouch stands for the earlier release's first election
+	if c.options.RequireProof || c.options.Date.IsZero() { // the vouch stands for the earlier release's first election
 		c.vouchAsAdvised(c.replicas...)
 	}
 	master := c.settle()

@@ -143,13 +143,14 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 
 // allowsDoubt reports whether members may elect and commit on the answers of every voter, with no sure majority.
 // The log of a sole voter does not expire, since no change of voters overlaps it: that takes the operator's word.
-// Nor does an undated one of two voters while either is sure, since nothing has been committed without that one.
+// But an undated one does, since nobody was asked for that word. An undated one of two voters does not while either is sure, since nothing has been committed without that one.
 func (e *electorate) allowsDoubt(members membership, sureVoters int) bool {
 	if !e.history.begun && members.majority() <= int(e.limit) { // mutant:limit-allowsDoubt
 		return false
 	}
 	isHalfSure := members.voters() == 2 && sureVoters > 0 && e.isUndated()
-	return members.voters() == 1 || isHalfSure || !e.hasExpired()
+	isSole := members.voters() == 1 && !e.isUndated() // mutant:history-isSole
+	return isSole || isHalfSure || !e.hasExpired()
 }
 
 // weighVote returns the worth of a vote from a run of m.

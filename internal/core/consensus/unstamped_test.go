@@ -361,8 +361,9 @@ func TestMembersThatHaveJustLeftBeforeTheRaiseElectNobody(t *testing.T) {
 }
 
 // No step of an upgrade needs a vouch, even where a replica loses its witness, as in a new container.
+// But a sole voter that loses it may be a former member's image.
 func TestUndatedLogsOutlastRestartsOfOneMachineAtATime(t *testing.T) {
-	for size := 1; size <= 5; size++ {
+	for size := 2; size <= 5; size++ {
 		c, _, _ := servingCell(t, size, atVersionThree)
 		for _, r := range c.replicas {
 			c.cutPower(r)
@@ -376,11 +377,12 @@ func TestUndatedLogsOutlastRestartsOfOneMachineAtATime(t *testing.T) {
 	}
 }
 
-// Its disks look just like those of the tests above.
-func TestKnownIssuePowerCutBeforeTheRaiseNeedsAVouch(t *testing.T) {
+// Its disks look just like those of the tests above. This is a step of its upgrade, since no cell runs on such logs.
+func TestUndatedCellThatHasRebootedServesAfterAVouch(t *testing.T) {
 	c, _, _ := servingCell(t, 3, atVersionThree)
 	c.cutPower(c.replicas...)
-	knownbug.Expect(t, c.checkServes)
+	c.vouchAsAdvised(c.replicas...)
+	c.settle()
 }
 
 // The empty disks look just like former members', beside three that are old.
@@ -392,8 +394,17 @@ func TestKnownIssuePowerCutWithTwoEmptyDisksNeedsAVouch(t *testing.T) {
 	knownbug.Expect(t, c.checkServes)
 }
 
-// Its image sees just what a cell of one does that is upgraded after a reboot, which must need no person.
-func TestKnownIssueSoleVotersImageFromBeforeTheRaiseElectsItself(t *testing.T) {
+func TestUndatedSoleVoterNeedsAVouchOnlyAfterAReboot(t *testing.T) {
+	c, r, _ := servingCell(t, 1, atVersionThree)
+	c.restartProcess(r)
+	c.settle()
+	c.cutPower(r)
+	c.vouchAsAdvised(r)
+	c.settle()
+}
+
+// Below cell version 4 it could be replaced without its operator's word that its images were destroyed.
+func TestUndatedSoleVotersImageDoesNotElectItself(t *testing.T) {
 	c, first, _ := servingCell(t, 1, atVersionThree)
 	old := disksOf(first)
 	second := c.joinAsOfOld(first)
@@ -406,12 +417,9 @@ func TestKnownIssueSoleVotersImageFromBeforeTheRaiseElectsItself(t *testing.T) {
 	c.masters = map[uint64]uint64{} // so that the cell's own checks let the test go on
 	c.revealed = 0
 	c.lastTerm = 0
-	knownbug.Expect(t, func() error {
-		if c.electsInThePast(old, first) {
-			return errors.New("the former member elected itself, and lacks a write")
-		}
-		return nil
-	})
+	if c.electsInThePast(old, first) {
+		c.fail("the former member elected itself, and lacks a write")
+	}
 }
 
 // electsAfterEarlierGrowth reports whether the first three of a cell that grew with no limit elect a master on old disks, some time later.

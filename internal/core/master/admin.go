@@ -24,7 +24,6 @@ func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
 		m.meet()
 		l.Standalone = true
 	}
-	up.Forgets = slices.DeleteFunc(up.Forgets, func(i *pb.Interest) bool { return m.isAdmin(i.Session) })
 	up.Unread = slices.DeleteFunc(up.Unread, m.isAdmin)
 	up.Locations = slices.DeleteFunc(up.Locations, func(a *pb.SessionLocation) bool { return m.isAdmin(a.Session) })
 }

@@ -61,15 +61,3 @@ func (m *Master) resumeRemovals(removals []removal) {
 		m.removeInterests(r)
 	}
 }
-
-// forget removes interests that came in frames, not in requests. Nobody waits for those, so they may be dropped.
-func (m *Master) forget(interests []*pb.Interest) {
-	if m.batcher.isFarBehind() {
-		return
-	}
-	for _, in := range interests {
-		if sess := m.state.Session(in.Session); sess != nil {
-			m.batcher.removeInterest(sess, in.Name, in.Number)
-		}
-	}
-}

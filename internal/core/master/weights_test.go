@@ -75,15 +75,13 @@ func TestErrorsInOldLanesCannotOverfillThePoolForSessions(t *testing.T) {
 
 func TestAnInterestIsRemovedInTheLogOnlyOnce(t *testing.T) {
 	c := newTenants(t, 0)
-	name, n := longName("/absent", 0), c.client("n")
+	name := longName("/absent", 0)
 	c.call("n", firstRead(name))
 	before := c.logged
-	up, request := &pb.Uplink{Epoch: c.master.Epoch()}, &pb.Request{}
+	request := &pb.Request{}
 	for number := range uint64(pb.MaxForgets) {
-		up.Forgets = append(up.Forgets, &pb.Interest{Session: pb.Token(n.session.Secret(), n.who), Name: name, Number: number + 1})
 		request.Forgets = append(request.Forgets, &pb.Forget{Name: name, Interest: number + 1})
 	}
-	c.master.Receive(c.now, rawLink, up)
 	if r := c.call("n", request); r == nil || r.Error != nil || c.logged-before > 2*len(name) || c.state.Size().Interests > 0 {
 		t.Errorf("the removal got %v, logged %d bytes and left %d interests", r, c.logged-before, c.state.Size().Interests)
 	}

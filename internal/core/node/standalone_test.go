@@ -61,11 +61,10 @@ func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
 		for token, want := range map[uint64]bool{admin: false, client: true} {
 			up := &pb.Uplink{
 				KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}},
-				Forgets:    []*pb.Interest{{Session: token}},
 				Locations:  []*pb.SessionLocation{{Session: token}},
 			}
 			renewed := m.fromStandalone(up).renewed
-			kept := len(up.Forgets) + len(up.Locations)
+			kept := len(up.Locations)
 			if renewed != want || (kept > 0) != want {
 				t.Errorf("version %d, administrator=%v: renewed=%v, and %d other parts were kept", version, token == admin, renewed, kept)
 			}

@@ -240,7 +240,7 @@ func (u *uplink) canSendPriority(now clock.Instant) bool {
 // canSendReads is canSendPriority for reads and Forgets.
 func (u *uplink) canSendReads(now clock.Instant) bool {
 	q := &u.reads
-	return q.turns.Len()+len(u.forgets) > 0 && q.open(now, u.shared(now), q.turns.Principals())
+	return q.turns.Len() > 0 && q.open(now, u.shared(now), q.turns.Principals())
 }
 
 // takePriority returns a batch, and the calls that have waited too long for it, which the caller must refuse.
@@ -253,9 +253,7 @@ func (u *uplink) takePriority(now clock.Instant, proxies int) (batch *pb.Uplink,
 // takeReads is takePriority for reads and Forgets.
 func (u *uplink) takeReads(now clock.Instant, contents *contentCache, proxies int) (batch *pb.Uplink, shed []callRef) {
 	calls, shed := u.takeCalls(now, &u.reads, contents, proxies)
-	batch = &pb.Uplink{Reads: true, Calls: calls, Forgets: u.forgets}
-	u.forgets = nil
-	return u.seal(now, batch, &u.reads), shed
+	return u.seal(now, &pb.Uplink{Reads: true, Calls: calls}, &u.reads), shed
 }
 
 // seal counts a batch against its window, or returns nil if it is empty.

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	maxForgets = 4096 // of those that came in frames, not in requests; past it they are dropped
 
 	// A Tick reports minLocations, or one in locationShare of those waiting if that is
 	// more. A new master must hear of every client, but has better things to do first.
@@ -36,7 +35,6 @@ type uplink struct {
 	unread     []uint64  // tokens: see NoteUnread
 	acks       []*pb.Acks
 	acksOf     map[uint64]*pb.Acks // the same, by the number of the invalidation
-	forgets    []*pb.Interest      // they go with reads
 	wideAcks   []uint64
 	wideSilent []uint64 // one for each of those
 
@@ -157,12 +155,4 @@ func (u *uplink) takeAcks() (batches []*pb.Uplink) {
 	u.acks, u.acksOf = nil, nil
 	u.wideAcks, u.wideSilent = nil, nil
 	return batches
-}
-
-func (u *uplink) queueForgets(token uint64, forgets []*pb.Forget) {
-	for _, f := range forgets {
-		if u.master != "" && len(u.forgets) < maxForgets && len(f.Name) <= pb.MaxName {
-			u.forgets = append(u.forgets, &pb.Interest{Session: token, Name: f.Name, Number: f.Interest})
-		}
-	}
 }

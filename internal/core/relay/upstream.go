@@ -92,8 +92,6 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 			r.uplink.queueAck(c.token, ack)
 		}
 	}
-	r.noteForgets(c, f.Forgets)
-	r.uplink.queueForgets(c.token, f.Forgets)
 	for _, request := range f.Requests {
 		r.startCall(c, request)
 	}

@@ -84,7 +84,7 @@ func (c *Call) children() *Children {
 func (c *Children) extended(r *pb.Read, a *pb.Answer) *Children {
 	p := a.Listing
 	if p == nil {
-		p = packPlain(r, a)
+		return nil
 	}
 	changes, changesOK := listing.Parse(p.Changes)
 	page, pageOK := listing.Parse(p.Page)
@@ -113,22 +113,10 @@ func (c *Children) extended(r *pb.Read, a *pb.Answer) *Children {
 			next.through = strings.Clone(next.At(next.Len() - 1).Name)
 		}
 	}
-	if a.Listing != nil && !next.partial && next.Len() != int(p.Children) { // mutant:S4-children
+	if !next.partial && next.Len() != int(p.Children) { // mutant:S4-children
 		return nil
 	}
 	return next
-}
-
-// packPlain converts a plain page. A later one goes on only from its own version.
-func packPlain(r *pb.Read, a *pb.Answer) *pb.PackedListing {
-	p := &pb.PackedListing{}
-	if r.After != "" {
-		p.Since = a.Version
-	}
-	for _, e := range a.Entries {
-		p.Page = listing.Entry{Name: e.Name, Dir: e.Dir, Ephemeral: e.Ephemeral}.Append(p.Page)
-	}
-	return p
 }
 
 // takeListing takes the answer to a call that reads a listing. It finishes the call, or sends its next request.

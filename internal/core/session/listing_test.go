@@ -1,7 +1,6 @@
 package session_test
 
 import (
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -20,7 +19,6 @@ type lister struct {
 	*client
 	versions  [][]string // the children at each version
 	oldest    uint64     // from which it can give changes
-	plain     bool       // it cannot pack
 	cacheable bool
 	pages     int
 }
@@ -54,14 +52,14 @@ func (l *lister) answerTo(r *pb.Read) *pb.Answer {
 	}
 	children, after := l.versions[a.Version], r.After
 	p := &pb.PackedListing{Children: uint32(len(children))}
-	if since := r.ListedVersion(true); !l.plain && since >= l.oldest {
+	if since := r.ListedVersion(true); since >= l.oldest {
 		p.Since = since
 		for _, name := range slices.Sorted(slices.Values(slices.Concat(l.versions[since], children))) {
 			if is := slices.Contains(children, name); is != slices.Contains(l.versions[since], name) {
 				p.Changes = listing.Entry{Name: name, Gone: !is}.Append(p.Changes)
 			}
 		}
-	} else if !l.plain {
+	} else {
 		after = ""
 	}
 	if p.Since == 0 || after != "" {
@@ -70,12 +68,9 @@ func (l *lister) answerTo(r *pb.Read) *pb.Answer {
 		a.More = len(rest) > perPage
 		for _, name := range rest[:min(len(rest), perPage)] {
 			p.Page = listing.Entry{Name: name}.Append(p.Page)
-			a.Entries = append(a.Entries, &pb.DirEntry{Name: name})
 		}
 	}
-	if !l.plain {
-		a.Entries, a.Listing = nil, p
-	}
+	a.Listing = p
 	a.Checksum = a.ComputeChecksum(r.Name)
 	return a
 }
@@ -242,25 +237,6 @@ func TestChangesThatDoNotFitAreNotBelieved(t *testing.T) {
 		if l.reply(requests[0], a); *done {
 			t.Errorf("changes that %s were accepted", what)
 		}
-	}
-}
-
-func TestPlainPagesBelongTogetherOnlyAtOneVersion(t *testing.T) {
-	l := newLister(alphabet...)
-	l.plain = true
-	done := l.list(t)
-	l.serve()
-	l.toggle("a")
-	if l.settle(); !*done {
-		t.Error("the read did not start again")
-	}
-	var failure error
-	l.Fetch(l.now, &pb.Read{Name: "/d/"}, func(_ *session.Answer, err error) { failure = err })
-	for l.serve() {
-		l.toggle("a")
-	}
-	if !errors.Is(failure, pb.ListingLost("/d")) {
-		t.Errorf("a read whose pages never fit ended with %v", failure)
 	}
 }
 

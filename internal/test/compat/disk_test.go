@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -95,6 +96,14 @@ func TestRecordedDirectoryStarts(t *testing.T) {
 		defer archive.Close()
 		cfg := singleReplica(t, "recorded")
 		check(t, os.CopyFS(cfg.Dir, archive))
+		if v < node.HistoryVersion { // its log has no date
+			r, err := replica.Start(cfg)
+			check(t, err)
+			cell := &testcell.Cell{Configs: []replica.Config{cfg}}
+			vouchForArchive(t, cell)
+			_, err = cell.Await(func(s bastion.Status) bool { return s.Master != "" })
+			check(t, errors.Join(err, r.Close()))
+		}
 		wantFiles(t, cfg)
 	})
 }
@@ -102,7 +111,6 @@ func TestRecordedDirectoryStarts(t *testing.T) {
 func TestRecordedBackupsRestore(t *testing.T) {
 	restores := func(t *testing.T, file string) {
 		want := version.Cell.Newest
-		want = max(want, version.Floor)
 		cfg := singleReplica(t, "restored")
 		_, err := admin.Restore(file, admin.Restoration{Incarnation: 1}, cfg, nil)
 		check(t, err)

@@ -116,7 +116,11 @@ func vouchForArchive(t *testing.T, cell *testcell.Cell) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
-	check(t, admin.Cell{Addrs: cell.Addrs()}.Vouch(ctx, "r1", "r2", "r3"))
+	var names []string
+	for _, cfg := range cell.Configs {
+		names = append(names, cfg.Name)
+	}
+	check(t, admin.Cell{Addrs: cell.Addrs()}.Vouch(ctx, names...))
 }
 
 func runReleasedCell(t *testing.T, cell *testcell.Cell, onceStarted func()) {

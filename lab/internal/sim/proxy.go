@@ -228,7 +228,7 @@ func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
 func (p *proxy) replay(clock.Instant) {
 	for _, old := range p.savedBatches {
 		if p.chance(0.5) {
-			p.sendAgain(&pb.Uplink{KeepAlives: old.KeepAlives, Acks: old.Acks, Calls: old.Calls, Forgets: old.Forgets})
+			p.sendAgain(&pb.Uplink{KeepAlives: old.KeepAlives, Acks: old.Acks, Calls: old.Calls})
 		}
 	}
 }

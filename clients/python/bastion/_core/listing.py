@@ -83,22 +83,21 @@ def _changed(have: Children, changes: bytes) -> Children:
 def _extended(have: Children | None, read: messages.Read, answer: messages.Answer) -> Children:
     """Return what is known of a listing after an answer. Raise ValueError if that does not fit."""
     packed = answer.listing
-    if packed:
-        since, page = packed.since, tuple(_unpack(packed.page)[0])
-    else:  # from an older server, whose later pages go on only from their own version
-        since, page = answer.version if read.after else 0, tuple(Entry(e.name, e.dir, e.ephemeral) for e in answer.entries)
+    if packed is None:
+        raise ValueError("the answer has no packed listing")
+    since, page = packed.since, tuple(_unpack(packed.page)[0])
     if not since or not have:
         have = Children()
     if since != have.version or (answer.more and not page):
         raise ValueError("the answer does not go on from the last")
     if have.checksum is not None and have.checksum != _checksum(have.entries):
         raise ValueError("our copy has been altered, and changes would carry that from version to version")
-    have = _changed(have, packed.changes if packed else b"")
+    have = _changed(have, packed.changes)
     through = have.through
     if not since or read.after:
         through = page[-1].name if answer.more else ""
     entries = have.entries + page
-    if packed and not through and len(entries) != packed.children:
+    if not through and len(entries) != packed.children:
         raise ValueError("the listing has the wrong length")
     size = have.size + sum(CHILD_OVERHEAD + len(entry.name) for entry in page)
     return Children(answer.version, entries, through, size, None if through else _checksum(entries))

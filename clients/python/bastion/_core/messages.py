@@ -356,7 +356,6 @@ class ClientFrame:
     requests: list[Request] = repeated(1, Request)
     keep_alive: int = scalar(2, "uint")
     acks: list[Ack] = repeated(3, Ack)
-    forgets: list[Forget] = repeated(4, Forget)
     ping: bool = scalar(5, "bool")
     routine: bool = scalar(6, "bool")
     fragment: bytes = scalar(40, "bytes")

@@ -261,10 +261,8 @@ class Session:
         batch = forgets[:MAX_FORGETS]
         del forgets[:MAX_FORGETS]
 
-        def done(result: Result) -> None:
+        def done(_: Result) -> None:
             self._forgetting = False
-            if isinstance(result, errors.Invalid):  # the master is too old to know this request
-                self._control.forgets += batch
 
         self._forgetting = True
         self._calls.enqueue(Call(messages.Request(forgets=batch), done, may_block=True))
