@@ -79,10 +79,6 @@ func (c *cell) runLeases(verb string, args []string) bool {
 		c.linkDown()
 		c.proxyLink = proxyLink{}
 		c.linkUp()
-	case "old-proxy": // from now on it is of a release that gives no id
-		c.settle()
-		c.relay.SetID(0)
-		c.runLeases("new-link", nil)
 	case "other-proxy":
 		c.otherProxy, c.overhear = true, func(*pb.Downlink) {}
 		c.master.LinkUp(c.now, otherLink)

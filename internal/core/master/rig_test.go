@@ -117,7 +117,7 @@ func (r *rig) send(session uint64, request *pb.Request) uint64 {
 // turn is one pass of the master's loop with a batch of calls, and another for each entry that follows.
 func (r *rig) turn() {
 	const batch = 512
-	up := &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent[:min(len(r.unsent), batch)]}
+	up := &pb.Uplink{Epoch: r.master.Epoch(), ProxyId: 1, Echo: true, Calls: r.unsent[:min(len(r.unsent), batch)]}
 	r.unsent = r.unsent[len(up.Calls):]
 	r.timed("receive", func() { r.master.Receive(r.now, link, up) })
 	for busy := true; busy; {
@@ -184,7 +184,7 @@ func (r *rig) hear(d *pb.Downlink) {
 func (r *rig) tick(d time.Duration) {
 	r.now = r.now.Add(d)
 	r.turns++
-	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), KeepAlives: &pb.KeepAlives{Sessions: r.living, Stamps: make([]int64, len(r.living))}})
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), ProxyId: 1, Echo: true, KeepAlives: &pb.KeepAlives{Sessions: r.living, Stamps: make([]int64, len(r.living))}})
 	r.timed("tick", func() { r.master.Tick(r.now) })
 	for range 8 {
 		r.turn()

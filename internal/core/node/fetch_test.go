@@ -24,7 +24,7 @@ func (c *cell) writeFile() (read func(master *replica)) {
 	call := func(to *replica, token uint64, r *pb.Request) {
 		id++
 		r.Id = id
-		to.node.FromProxy(c.now, link, &pb.Uplink{Epoch: to.epoch(), Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}})
+		to.node.FromProxy(c.now, link, &pb.Uplink{Epoch: to.epoch(), ProxyId: 1, Echo: true, Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}})
 	}
 	call(first, 0, &pb.Request{Open: &pb.Open{Principal: who}})
 	c.run(time.Second)

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -144,7 +143,7 @@ func (n *handoverWriter) finish() *pb.HandoverState {
 		note.Sessions = append(note.Sessions, n.list(c))
 	}
 	for _, c := range n.proxies {
-		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.ID, Heard: n.left(c.heardAt), Leases: n.left(c.lastLeaseEnd())})
+		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy, Heard: n.left(c.heardAt), Leases: n.left(c.lastLeaseEnd())})
 	}
 	note.Failover = &pb.HandoverState_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace), Began: n.left(e.failoverAt)}
 	note.UnlistedGrace, note.ExpirySuspended = max(n.left(n.unlistedGrace), 0), max(n.left(e.suspendedUntil), 0)
@@ -162,7 +161,7 @@ func (t *Table) inherit(now clock.Instant, note *pb.HandoverState) {
 	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended) // mutant:handover-inherit-2
 	t.shortestLease = min(t.shortestLease, time.Duration(note.ShortestLease))
 	for _, p := range note.Proxies {
-		c := &Streak{proxy: link.ProxyKey{ID: p.Id}, heardAt: at(p.Heard)}
+		c := &Streak{proxy: p.Id, heardAt: at(p.Heard)}
 		c.noteLease(at(p.Leases))
 		e.streaks.inherited = append(e.streaks.inherited, c)
 	}

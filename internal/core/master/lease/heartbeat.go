@@ -23,7 +23,7 @@ const (
 // A Streak is one unbroken stretch of time in which a proxy has been answering.
 // Once broken it never changes: if the proxy comes back, it begins another.
 type Streak struct {
-	proxy       link.ProxyKey
+	proxy       uint64
 	heardAt     clock.Instant // its last answer
 	leasesUntil atomic.Int64  // the end of the last session lease that was granted through it
 	answeredAt  clock.Instant // its last answer, on its own clock; zero in an inherited streak until the first
@@ -61,7 +61,7 @@ func brokenBefore(at clock.Instant) *Streak {
 }
 
 // unbroken returns the proxy's unbroken streak, or nil.
-func (t *streakTable) unbroken(now clock.Instant, proxy link.ProxyKey) *Streak {
+func (t *streakTable) unbroken(now clock.Instant, proxy uint64) *Streak {
 	for _, c := range t.current {
 		if c.proxy == proxy && !t.isBroken(now, c.heardAt) { // mutant:contact-unbroken
 			return c
@@ -72,7 +72,7 @@ func (t *streakTable) unbroken(now clock.Instant, proxy link.ProxyKey) *Streak {
 
 // with returns the streak through which a lease is granted now. If the proxy is
 // not answering that is a broken one, for the client may never hear of the lease.
-func (t *streakTable) with(now clock.Instant, proxy link.ProxyKey) *Streak {
+func (t *streakTable) with(now clock.Instant, proxy uint64) *Streak {
 	if c := t.unbroken(now, proxy); c != nil {
 		return c
 	}
@@ -80,7 +80,7 @@ func (t *streakTable) with(now clock.Instant, proxy link.ProxyKey) *Streak {
 }
 
 // hear takes a proxy's answer, which is all that can begin a streak, and returns its streak.
-func (t *streakTable) hear(now clock.Instant, proxy link.ProxyKey) *Streak {
+func (t *streakTable) hear(now clock.Instant, proxy uint64) *Streak {
 	if c := t.unbroken(now, proxy); c != nil {
 		c.heardAt = now
 		return c
@@ -106,7 +106,7 @@ func (t *streakTable) breakAt(now clock.Instant, c *Streak, at clock.Instant) {
 }
 
 // hearEcho takes an answer with its readings. A gap on the proxy's clock breaks its streak too.
-func (t *Table) hearEcho(now clock.Instant, proxy link.ProxyKey, up *pb.Uplink) {
+func (t *Table) hearEcho(now clock.Instant, proxy uint64, up *pb.Uplink) {
 	streaks, answeredAt := &t.expiry.streaks, clock.Instant(up.EchoedAt)
 	switch c := streaks.unbroken(now, proxy); {
 	case c == nil:
@@ -121,24 +121,19 @@ func (t *Table) hearEcho(now clock.Instant, proxy link.ProxyKey, up *pb.Uplink) 
 	}
 	streaks.hear(now, proxy).answeredAt = answeredAt
 	if answeredAt != 0 {
-		t.clocks.proxies = t.clocks.hear(now, t.clocks.proxies, Reading{From: proxy.ID, AskedAt: clock.Instant(up.ReportSentAt), AnsweredAt: answeredAt})
+		t.clocks.proxies = t.clocks.hear(now, t.clocks.proxies, Reading{From: proxy, AskedAt: clock.Instant(up.ReportSentAt), AnsweredAt: answeredAt})
 	}
 }
 
 // Receive takes any batch from a link, and returns its proxy's streak if the batch has KeepAlives.
-// A proxy of an earlier release answers no heartbeats, so whatever it sends must do.
 func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak {
 	t.noteUnread(now, up.Unread)
 	streaks := &t.expiry.streaks
-	if up.ProxyId != 0 && up.ProxyId != l.ProxyID {
-		nameless := streaks.unbroken(now, l.Proxy())
-		l.ProxyID = up.ProxyId
-		if nameless != nil && nameless.proxy.ID == 0 && streaks.unbroken(now, l.Proxy()) == nil {
-			nameless.proxy = l.Proxy() // it is the same proxy, and has not gone silent
-		}
+	if l.ProxyID == 0 && up.ProxyId != 0 {
+		l.ProxyID = up.ProxyId // mutant:contact-proxy
 	}
-	if up.Echo || l.ProxyID == 0 { // mutant:contact-receive
-		t.hearEcho(now, l.Proxy(), up)
+	if up.Echo { // mutant:contact-receive
+		t.hearEcho(now, l.ProxyID, up)
 	}
 	if len(up.KeepAlives.GetSessions()) == 0 {
 		return nil
@@ -146,7 +141,7 @@ func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak 
 	if !l.Renews { // to write it each time would take the link out of its shard's cache
 		l.Renews = true
 	}
-	return streaks.with(now, l.Proxy())
+	return streaks.with(now, l.ProxyID)
 }
 
 // inheritedHeardAt returns the time by which every inherited streak had last been heard.

@@ -192,7 +192,7 @@ func (t *Table) Add(now clock.Instant, sess *state.Session, by *link.Link) *pb.L
 	lease := t.Of(sess)
 	lease.Route = by
 	*t.leasedUntil.at(sess.Slot / pageLen) = 0 // mutant:L4-leasedUntil
-	return t.extend(now, sess, lease, t.expiry.streaks.with(now, by.Proxy()))
+	return t.extend(now, sess, lease, t.expiry.streaks.with(now, by.ProxyID))
 }
 
 // Remove clears the slot of a session that has ended. It returns where that can be reached, or nil,
@@ -283,7 +283,7 @@ func (t *Table) Renew(now clock.Instant, sess *state.Session, lease *Record, via
 
 // Hear takes a KeepAlive that may never be answered. It grants nothing, but the session is now behind that link's proxy too (P6).
 func (t *Table) Hear(now clock.Instant, sess *state.Session, from *link.Link) {
-	t.putBehind(now, sess, t.expiry.streaks.with(now, from.Proxy()))
+	t.putBehind(now, sess, t.expiry.streaks.with(now, from.ProxyID))
 }
 
 // putBehind makes a streak the session's present contact, and grants nothing.

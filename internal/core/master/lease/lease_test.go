@@ -19,7 +19,7 @@ func TestSweepReturnsASilentSessionOnce(t *testing.T) {
 	leases := &pb.Leases{Session: int64(12 * time.Second), Cache: int64(8 * time.Second), Grace: int64(45 * time.Second)}
 	apply(&pb.Command{Leases: leases})
 	table, l := NewTable(start, st, leases, Bounds{}, nil), new(link.Table).Add(1)
-	proxy := l.Proxy()
+	proxy := l.ProxyID
 	table.expiry.streaks.hear(start, proxy)
 	open := func() *state.Session {
 		sess := apply(&pb.Command{Open: &pb.Open{Principal: &pb.Principal{Name: "p"}}}).Opened

@@ -49,14 +49,6 @@ type Queue struct {
 	answers      AnswerTable[*pb.Replies] // in bulk
 }
 
-// Proxy says which proxy the link is from.
-func (l *Link) Proxy() ProxyKey {
-	if l.ProxyID == 0 { // mutant:contact-proxy
-		return ProxyKey{link: l}
-	}
-	return ProxyKey{ID: l.ProxyID}
-}
-
 // A Caller is where a reply goes. The zero caller is the master itself.
 type Caller struct {
 	Link       *Link
@@ -271,13 +263,6 @@ func (c Caller) ReplyVersion(version uint64, cacheable bool) {
 
 // Fail replies with an error.
 func (c Caller) Fail(err *pb.Error) { c.Reply(&pb.Reply{Error: err}) }
-
-// A ProxyKey says which proxy a link is from. A proxy of an earlier release gives
-// no id, so its link stands for it. The zero key is that of no link.
-type ProxyKey struct {
-	ID   uint64
-	link *Link // nil unless id is zero
-}
 
 // SendWide implements wide.Link.
 func (l *Link) SendWide(f *pb.Fanout) {

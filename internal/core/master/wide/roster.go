@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// unknownProxies stands for those of earlier releases, and those that an earlier master may have served without saying so.
+	// unknownProxies stands for those that an earlier master may have served without saying so.
 	unknownProxies = 0
 
 	// An idle proxy stays in the roster for so many more leases, lest after a stall every renewal wait for the log.

@@ -2,7 +2,7 @@
 //
 // A wide invalidation names no session. It goes to every proxy that tracks what its clients may cache. It ends when each
 // proxy through which a cache may be in use has acknowledged it, or the leases that were running there at its start have ended.
-// A proxy of an earlier release cannot acknowledge, and so is always waited out. Renewals do not prolong the wait (C5): a
+// Renewals do not prolong the wait (C5): a
 // tracking proxy is sent the invalidation before any later renewal, and the master adds it to the renewals of untracked sessions.
 //
 // roster.go says through which proxies caches may be in use, across failovers too. relay/wide.go has the proxy's half.
