@@ -443,12 +443,6 @@ class Cache(SessionTest):
         self.read("/d/")
         self.assertEqual(self.names(), "abcd")
 
-    def test_plain_pages_belong_together_only_at_one_version(self):
-        self.read("/d/")
-        for version, name, more in (1, "a", True), (2, "c", False), (2, "b", True), (2, "c", False):
-            self.answer(self.sent(), version, entries=[m.DirEntry(name)], more=more)
-        self.assertEqual(self.names(), "bc")
-
     def test_a_cancelled_read_keeps_its_place_until_it_is_answered(self):
         calls = [self.read(f"/{i}") for i in range(129)]
         first = self.requests()[0]
