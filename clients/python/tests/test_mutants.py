@@ -88,7 +88,7 @@ MUTANTS = [
     ("identity", "most_of_its_addresses", "_core/connector.py", "not self.census.means(welcome.cell_id):", "False:"),
     ("identity", "which_cell_is_meant", "_core/census.py", "certified or bool(cell.identity)", "True"),
     ("restoration", "which_cell_is_meant", "_core/census.py", " and not self._awaited(cell_id)", ""),
-    ("restoration", "which_cell_is_meant", "_core/census.py", " and not self._successor_of(cell_id)", ""),
+    ("restoration", "which_cell_is_meant", "_core/census.py", " if not self._successor_of(cell_id)", ""),
     ("identity", "which_cell_is_meant", "_core/census.py", "2 * owned > servers", "2 * owned >= servers"),
     ("identity", "which_cell_is_meant", "_core/census.py", "if known.has_master():  #", "if True:  #"),
     ("identity", "which_cell_is_meant", "_core/address.py", 'self.identity in ("", welcome.cell)', "True"),
