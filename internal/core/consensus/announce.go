@@ -59,7 +59,7 @@ func (ld *leader) mustAnnounce(members membership) bool {
 // If too few of them keep up, it gives the change up. If it reports true, the caller must drain raft.
 func (ld *leader) advanceChange(now clock.Instant) (proposed bool) {
 	change := ld.change
-	if change == nil || !ld.serving() {
+	if change == nil || !ld.serving(now) {
 		return false
 	}
 	isAltered := change.seal != change.checksum()

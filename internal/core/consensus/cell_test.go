@@ -44,17 +44,16 @@ type cell struct {
 	intercept  func(*pb.PeerMessage) bool
 	streamTime time.Duration
 
-	history    map[uint64]uint64 // the state's hash at each index applied by anyone
-	masters    map[uint64]uint64 // the run that led each term
-	committed  uint64            // the highest index that a master has committed
-	lastData   uint64            // the highest index at which anyone has applied a proposal
-	lastTerm   uint64            // the highest term of such a proposal
-	revealed   uint64            // the highest index that a serving master has applied
-	servedTerm uint64            // the latest in which any replica has served
-	proposals  int
-	padding    int // bytes added to each proposal
-	installs   int
-	journal    []string
+	history   map[uint64]uint64 // the state's hash at each index applied by anyone
+	masters   map[uint64]uint64 // the run that led each term
+	committed uint64            // the highest index that a master has committed
+	lastData  uint64            // the highest index at which anyone has applied a proposal
+	lastTerm  uint64            // the highest term of such a proposal
+	revealed  uint64            // the highest index that a serving master has applied
+	proposals int
+	padding   int // bytes added to each proposal
+	installs  int
+	journal   []string
 }
 
 // newCell founds a cell of the given size, named a, b, c..., and starts nobody.
@@ -177,7 +176,7 @@ func (c *cell) within(d time.Duration, done func() bool) bool {
 		for _, r := range c.replicas {
 			r.work()
 		}
-		c.checkServing()
+		c.checkLeases()
 	}
 	return true
 }
@@ -197,10 +196,10 @@ func (c *cell) never(what string, happened func() bool) {
 	}
 }
 
-// master returns the replica that isMaster, or nil.
+// master returns the replica that holds the lease, or nil.
 func (c *cell) master() *replica {
 	for _, r := range c.replicas {
-		if r.isMaster() {
+		if r.holdsLease() {
 			return r
 		}
 	}
@@ -291,16 +290,25 @@ func (c *cell) hold(match func(*pb.PeerMessage) bool) *[]*pb.PeerMessage {
 	return &held
 }
 
-// checkServing sees that the latest replica to serve has applied all that any earlier master could have revealed.
-func (c *cell) checkServing() {
+// checkLeases holds the cell to L1, and to what L1 is for: whoever may answer a
+// read has applied all that any master could have revealed, and no successor has
+// taken on work. (A successor does apply what it inherits during its wait.)
+func (c *cell) checkLeases() {
+	var holder *replica
 	for _, r := range c.replicas {
-		if r.node != nil && r.node.Mastership().Serving {
+		if r.node != nil && r.node.Mastership(r.clock()).Serving {
 			c.revealed = max(c.revealed, r.store.at.Index)
-			c.servedTerm = max(c.servedTerm, r.node.self.term)
 		}
+		if !r.holdsLease() {
+			continue
+		}
+		if holder != nil {
+			c.fail("%s and %s both hold the lease", holder.name, r.name)
+		}
+		holder = r
 	}
-	if m := c.master(); m != nil && (m.store.at.Index < c.revealed || m.node.self.term < c.lastTerm) {
-		c.fail("%s serves, but is behind index %d or term %d", m.name, c.revealed, c.lastTerm)
+	if holder != nil && (holder.store.at.Index < c.revealed || holder.node.self.term < c.lastTerm) {
+		c.fail("%s holds the lease, but is behind index %d or term %d", holder.name, c.revealed, c.lastTerm)
 	}
 }
 

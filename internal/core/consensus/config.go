@@ -10,6 +10,7 @@ import (
 // Defaults for the zero fields of a Config.
 const (
 	DefaultElectionTimeout = 200 * time.Millisecond
+	DefaultLease           = 20 * time.Millisecond
 	DefaultLogBytes        = 256 << 20
 	DefaultSuspendAfter    = 50 * time.Second // so that it is on every disk within the minute
 )
@@ -17,9 +18,6 @@ const (
 // MaxPendingWrites bounds the Writes that a Node has handed out and not yet
 // been told are done, so a queue of this length never blocks its caller.
 const MaxPendingWrites = 4096
-
-// maxElectionTimeout bounds Config.ElectionTimeout.
-const maxElectionTimeout = time.Minute
 
 const (
 	maxMessageBytes     = 1 << 20 // entries in one message, unless a single entry is larger
@@ -51,6 +49,9 @@ type Config struct {
 	// campaigns. While its heartbeats are regular, a quarter of that is enough.
 	ElectionTimeout time.Duration
 
+	// Lease is the shortest master lease. It is longer where commits are slow.
+	Lease time.Duration
+
 	// LogBytes is the most of the log that is kept while no member needs more. Up to eight times as much is kept for one
 	// that is catching up. For that one, or one that is away, the state's own size may be kept, up to sixteen times LogBytes.
 	LogBytes int
@@ -69,6 +70,9 @@ func (c Config) WithDefaults() (Config, error) {
 	if c.ElectionTimeout == 0 {
 		c.ElectionTimeout = DefaultElectionTimeout
 	}
+	if c.Lease == 0 {
+		c.Lease = DefaultLease
+	}
 	if c.LogBytes == 0 {
 		c.LogBytes = DefaultLogBytes
 	}
@@ -80,8 +84,10 @@ func (c Config) WithDefaults() (Config, error) {
 	switch {
 	case c.Name == "":
 		return c, errors.New("the replica has no name: give it one from the list of members")
-	case c.ElectionTimeout < 10*time.Millisecond || c.ElectionTimeout > maxElectionTimeout:
-		return c, fmt.Errorf("election timeout %v is out of range: choose one from 10ms to %v", c.ElectionTimeout, maxElectionTimeout)
+	case c.ElectionTimeout < 10*time.Millisecond || c.ElectionTimeout > maxLease:
+		return c, fmt.Errorf("election timeout %v is out of range: choose one from 10ms to %v", c.ElectionTimeout, maxLease)
+	case c.Lease < 0 || c.Lease > maxLease:
+		return c, fmt.Errorf("master lease %v is out of range: choose one of at most %v", c.Lease, maxLease)
 	case c.LogBytes < 0:
 		return c, fmt.Errorf("cannot keep %d bytes of log: give a positive size, or zero for the default", c.LogBytes)
 	}

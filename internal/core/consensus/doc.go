@@ -3,7 +3,7 @@
 //
 // The log is go.etcd.io/raft/v3's. Around it this package adds what the
 // library leaves out or gets wrong for our purposes. The leader is the replica
-// that raft has elected; it is the master once it has applied an entry of its own.
+// that raft has elected; it is the master once it has outwaited the earlier leases.
 //
 // A Node is made of parts, each of which owns some of the state:
 //
@@ -17,7 +17,7 @@
 //	founder          founder.go   the ids of the cell and the member, which cannot be used twice (P13)
 //	messageFilter    identity.go  what is meant for another cell or member, with refusal.go
 //	election         election.go  the votes of one campaign. The library counts none.
-//	leader           leader.go    one term's proposals, its polls (poll.go, L1) and its health (fitness.go, stall.go)
+//	leader           leader.go    one term's proposals, its lease (lease.go, L1) and its health (fitness.go, stall.go)
 //	progressTracker  progress.go  the leader's view of each member, and when copies of an entry suffice
 //
 // The Node's own steps are in node.go (messages), campaign.go, leading.go, handover.go,

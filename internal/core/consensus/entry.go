@@ -35,7 +35,7 @@ func (e Entry) Voters() []Member {
 // bytes at all opens a term.
 const (
 	tagData        = 1 // the caller's, from below cell version 3
-	tagLease       = 2 // a pb.PeerLease; an idle master logs an empty one
+	tagLease       = 2 // a pb.PeerLease
 	tagAdmission   = 3 // a pb.PeerAdmission
 	tagChecksummed = 4 // as tagData, and then a checksum
 	tagStamp       = 5 // a pb.PeerStamp
@@ -58,7 +58,7 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 	case e.Data[0] == tagChecksummed:
 		return next, checksummedData(e), nil
 	case e.Data[0] == tagLease:
-		next.lease, err = decodeLease(e.Data[1:])
+		next.lease, err = decodeLeaseTerms(e.Data[1:])
 	case e.Data[0] == tagAdmission:
 		next.admissions, err = p.admissions.after(e)
 		next.history = p.historyAfter(next)
@@ -99,10 +99,12 @@ func decodeMembership(b []byte) (membership, error) {
 	return membershipFrom(&m)
 }
 
-func decodeLease(b []byte) (nanos int64, err error) {
+func decodeLeaseTerms(b []byte) (leaseTerms, error) {
 	var m pb.PeerLease
-	err = m.UnmarshalVT(b)
-	return m.Nanos, err
+	if err := m.UnmarshalVT(b); err != nil {
+		return leaseTerms{}, err
+	}
+	return leaseTermsFrom(&m)
 }
 
 // checkEntries returns an error unless entries can be applied, and can follow

@@ -20,18 +20,18 @@ func shippedCell(t *testing.T) (*cell, *replica, []*replica) {
 // startAsShipped starts every replica with the default timeouts, and returns the master.
 func (c *cell) startAsShipped() *replica {
 	for _, r := range c.replicas {
-		r.cfg = Config{ElectionTimeout: DefaultElectionTimeout}
+		r.cfg = Config{ElectionTimeout: DefaultElectionTimeout, Lease: DefaultLease}
 		r.repeats = true
 	}
 	c.start(c.replicas...)
 	return c.settle()
 }
 
-// latestMaster returns the replica that is serving in the latest term, whether or not it can commit just now.
+// latestMaster returns the replica that is serving in the latest term, whether or not its lease holds just now.
 func (c *cell) latestMaster() *replica {
 	var latest *replica
 	for _, r := range c.replicas {
-		if r.node != nil && r.node.leader.serving() && (latest == nil || r.node.self.term > latest.node.self.term) {
+		if r.node != nil && r.node.leader.serving(r.clock()) && (latest == nil || r.node.self.term > latest.node.self.term) {
 			latest = r
 		}
 	}

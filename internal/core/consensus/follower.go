@@ -20,6 +20,7 @@ type follower struct {
 	out   *output
 
 	master   masterContact // the master last heard from; this replica itself, if it led last
+	received clock.Instant // when an entry last came from another replica, or we started
 	timer    electionTimer
 	referral referral // the last, since a master was heard
 

@@ -14,8 +14,8 @@ import (
 )
 
 // A master that steps down tells every follower so, and asks one of them to
-// campaign at once. If it was serving, it also says that it has stopped,
-// and passes on its caller's note to whoever wins the very next term.
+// campaign at once. If it was serving, it also says that it has given up its lease,
+// and passes on its caller's note. Whoever wins the very next term then need not wait (L1).
 //
 // None of this goes through the log, so a master whose entries are slow to commit can still do it.
 
@@ -37,12 +37,12 @@ const sickFor = 10 * time.Second
 type departure struct {
 	reason   string // for operators
 	sick     bool   // it resigned for a fault of its own
-	released bool   // it was serving, and has stopped for good
+	released bool   // it had outwaited all earlier leases, and has given up its own
 	served   bool   // it was released, though perhaps not to us; set only by departureBefore
 	note     []byte // only if released
 }
 
-// A handover is a master's wait, once it has stopped serving, for its successor to have the whole log.
+// A handover is a master's wait, with its lease given up, for its successor to have the whole log.
 type handover struct {
 	departure
 	successor *progress
@@ -50,7 +50,8 @@ type handover struct {
 }
 
 // HandOver passes the mastership to the replica named, or to the best placed
-// if to is empty. If it succeeds this replica is no longer Serving. What it has
+// if to is empty. If it succeeds this replica is no longer Serving, and no lease
+// returned by an earlier call of Mastership may be used again. What it has
 // already proposed still commits. The next master finds note in its Mastership.
 func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
 	successor, err := n.leader.chooseSuccessor(now, to)
@@ -75,7 +76,7 @@ func (n *Node) IsUnconfirmedSuccessor(now clock.Instant, name string, since cloc
 // LacksFitSuccessor reports whether HandOver would refuse only because the voter named, or every other voter
 // if name is empty, is not fit at this moment. A voter that is well may be so after a stall, or under a new master.
 func (n *Node) LacksFitSuccessor(now clock.Instant, name string) bool {
-	if !n.leader.serving() || n.leader.tracker.successor(now, name) != nil {
+	if !n.leader.serving(now) || n.leader.tracker.successor(now, name) != nil {
 		return false
 	}
 	return slices.ContainsFunc(n.leader.tracker.sorted(), func(f *progress) bool {
@@ -97,7 +98,7 @@ func (n *Node) Resign(now clock.Instant, reason string, makeNote func() []byte) 
 
 // chooseSuccessor returns the follower to hand over to. A nil leader has none.
 func (ld *leader) chooseSuccessor(now clock.Instant, name string) (*progress, error) {
-	if !ld.serving() {
+	if !ld.serving(now) {
 		return nil, ErrNotMaster
 	}
 	if ld.isChangingMembers() {

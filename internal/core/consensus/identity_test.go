@@ -448,7 +448,7 @@ func testSleepingMasterOfASmallerCellCommitsNothing(t *testing.T, founding func(
 	var master *replica
 	c.await("a successor", func() bool {
 		for _, r := range rest {
-			if r.node.leader.serving() {
+			if r.node.leader.serving(r.clock()) {
 				master = r
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // A leader is what a replica keeps while raft leads one term. It is the cell's master
-// once it has applied an entry of its own: see serving.
+// once it has outwaited the earlier leases: see serving.
 type leader struct {
 	cfg     *Config
 	self    *localReplica
@@ -22,9 +22,9 @@ type leader struct {
 	last        uint64 // the index of the newest entry proposed
 	changed     uint64 // the index of the newest that may change the membership
 	tracker     progressTracker
-	inFlight    inFlight
+	lease       lease
 	polls       pollCount
-	handover    *handover // non-nil once it has stopped serving
+	handover    *handover // non-nil once the lease is given up
 	heartbeatAt clock.Instant
 
 	stamps stamper
@@ -53,7 +53,7 @@ func (ld *leader) propose(now clock.Instant, tag byte, data []byte) bool {
 
 func (ld *leader) proposed(now clock.Instant) {
 	ld.last++
-	ld.inFlight.add(now)
+	ld.lease.propose(now)
 }
 
 // admit proposes that a run speak for a member, unless the log says so already. If the

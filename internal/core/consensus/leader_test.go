@@ -13,7 +13,7 @@ func TestMasterWithABadDiskHandsOver(t *testing.T) {
 			c, master, _ := servingCell(t, 5)
 			master.syncTime = syncTime
 			c.write(master, 5) // the others' disks are enough meanwhile
-			c.await("it stops serving", func() bool { return !master.isMaster() })
+			c.await("it gives up its lease", func() bool { return !master.holdsLease() })
 			if !c.within(timeout/6, c.hasMaster) || c.master() == master {
 				c.fail("no successor took over at once")
 			}
@@ -59,7 +59,7 @@ func TestFollowerThatCannotHearTheMasterDisturbsNobody(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
 	c.hold(func(m *pb.PeerMessage) bool { return m.From == master.name && m.To == rest[0].name })
 	rest[0].input(func() { rest[0].node.campaign(rest[0].clock(), false) }) // while its log is as long as any
-	c.never("the master was disturbed", func() bool { return !master.isMaster() })
+	c.never("the master was disturbed", func() bool { return !master.holdsLease() })
 }
 
 func TestStallOfTheWholeCellCausesNoElection(t *testing.T) {

@@ -22,10 +22,11 @@ func (n *Node) becomeLeader(now clock.Instant) {
 		cfg: n.cfg, self: n.self, log: n.log, raft: n.raft, peers: n.peers, streams: n.streams, out: n.out,
 		term: n.self.term, last: first, changed: first,
 		tracker: progressTracker{cfg: n.cfg, self: n.self, log: n.log, round: 1, followers: map[string]*progress{}},
+		lease:   lease{from: clock.Never},
 		stamps:  stamper{reading: timeOfDay.UnixNano(), index: first, lastAt: now},
 		began:   now, succeeded: n.follower.master.name, predecessor: n.follower.master.departureBefore(n.self.term),
 	}
-	n.leader.inFlight.add(now)
+	n.leader.lease.propose(now)
 	n.self.leading, n.election = true, nil
 	n.rejoin.catchUp = catchUp{}
 	n.follower.becameMaster()
@@ -39,7 +40,7 @@ func (n *Node) becomeLeader(now clock.Instant) {
 // flight. Otherwise data will be in Committed, under the present term and in
 // the order proposed, unless the replica steps down first.
 func (n *Node) Propose(now clock.Instant, data []byte) bool {
-	return n.leader.serving() && len(n.leader.inFlight.since) < maxProposals && n.leader.propose(now, tagChecksummed, data)
+	return n.leader.serving(now) && len(n.leader.lease.proposed) < maxProposals && n.leader.propose(now, tagChecksummed, data)
 }
 
 // tickLeader does a master's periodic work.
@@ -49,7 +50,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 		n.leader.listLaggards(now)
 		n.raft.Tick()
 	}
-	n.leader.proposeIfIdle(now)
+	n.leader.renewLease(now)
 	n.leader.tracker.advanceDue(now, n.cfg.lagTimeout()+n.peers.exchangeTime())
 	n.admitRuns(now)
 	n.leader.requestSnapshots(now)

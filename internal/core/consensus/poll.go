@@ -50,7 +50,7 @@ func (n *Node) FollowersInMajority() int { return n.log.position.members.majorit
 // It does nothing unless this replica is Serving.
 func (n *Node) Poll(now clock.Instant, everyone bool) (requests []*pb.PeerMessage) {
 	ld := n.leader
-	if !ld.serving() {
+	if !ld.serving(now) {
 		return nil
 	}
 	ld.polls.begun++

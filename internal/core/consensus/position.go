@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -23,7 +24,7 @@ type Position struct {
 	grownTo    int // the most voters that an earlier membership had, if that was past the founding's limit; otherwise zero
 	admissions admissions
 	history    history
-	lease      int64 // the last pb.PeerLease. Nothing rests on it, but a replica of 1c4515cb must come to the same Position.
+	lease      leaseTerms
 
 	seal uint64 // see seal.go
 }
@@ -38,7 +39,7 @@ func (p Position) Marshal() []byte {
 	}
 	return pb.Encode(&pb.PeerPosition{
 		Index: p.Index, Term: p.Term, Founding: p.founding.proto(), Ancestors: p.ancestors,
-		Membership: p.members.proto(), GrownTo: uint32(p.grownTo), Admissions: p.admissions.proto(), Lease: &pb.PeerLease{Nanos: p.lease},
+		Membership: p.members.proto(), GrownTo: uint32(p.grownTo), Admissions: p.admissions.proto(), Lease: p.lease.proto(),
 		History: p.history.proto(),
 	})
 }
@@ -55,19 +56,39 @@ func ParsePosition(b []byte) (Position, error) {
 	if m.Index == 0 || m.Term == 0 || max(m.Index, m.Term) > maxCounter {
 		return Position{}, errors.New("malformed log position: index or term out of range")
 	}
-	members, err := membershipFrom(m.Membership)
-	if err != nil {
+	members, membersErr := membershipFrom(m.Membership)
+	lease, leaseErr := leaseTermsFrom(m.Lease)
+	if err := errors.Join(membersErr, leaseErr); err != nil {
 		return Position{}, fmt.Errorf("malformed log position: %w", err)
 	}
 	at := Position{
 		Index: m.Index, Term: m.Term, founding: foundingFrom(m.Founding), ancestors: m.Ancestors,
-		members: members, grownTo: int(min(m.GrownTo, maxMembers)), admissions: admissionsFrom(m.Admissions), lease: m.Lease.GetNanos(),
+		members: members, grownTo: int(min(m.GrownTo, maxMembers)), admissions: admissionsFrom(m.Admissions), lease: lease,
 		history: historyFrom(m.History),
 	}
 	if at.founding.cell() == 0 && (at.Index > 1 || len(at.founding.nonces) != len(members)) {
 		return Position{}, errors.New("malformed log position: it does not say how its cell was founded")
 	}
 	return at.sealed(Position{}), nil
+}
+
+// leaseTerms is what the log says about the master lease at some entry.
+type leaseTerms struct {
+	// No lease that rests on this entry or an earlier one runs for longer than
+	// length after this entry was proposed.
+	length time.Duration
+}
+
+func (t leaseTerms) proto() *pb.PeerLease {
+	return &pb.PeerLease{Nanos: int64(t.length)}
+}
+
+func leaseTermsFrom(m *pb.PeerLease) (leaseTerms, error) {
+	t := leaseTerms{length: time.Duration(m.GetNanos())}
+	if t.length < 0 || t.length > maxLease {
+		return leaseTerms{}, fmt.Errorf("master lease of %v is out of range", t.length)
+	}
+	return t, nil
 }
 
 // HasMember reports whether, as of p, the member of that name has that id.

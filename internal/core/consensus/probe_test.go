@@ -135,7 +135,7 @@ func TestMasterThatCallsCannotReachHandsOverThoughItCannotCatchSomeFollowersUp(t
 		c.await("it is elected", leads(master))
 		c.intercept = nil
 		c.dropLarge([]*replica{master}, c.replicas)
-		c.await("it serves", master.isMaster)
+		c.await("it serves", master.holdsLease)
 		c.wantSuccessor(master, 2*time.Second, "calls of real size")
 		c.wantNoElection(3 * time.Second)
 	}

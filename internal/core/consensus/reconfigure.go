@@ -182,7 +182,7 @@ func (n *Node) adoptMembers(now clock.Instant) {
 // the one before it knows that a quorum of that one has the change. A nil leader allows none.
 func (ld *leader) mayChangeMembers(now clock.Instant) error {
 	switch {
-	case !ld.serving():
+	case !ld.serving(now):
 		return ErrNotMaster
 	case ld.isChangingMembers() || ld.log.backlogged():
 		return ErrBusy

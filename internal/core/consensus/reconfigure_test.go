@@ -65,7 +65,7 @@ func TestCellGrowsFromOneAndShrinksBack(t *testing.T) {
 	}
 	c.remove(master, c.replicas[1:3]...)
 	c.remove(master, c.replicas[3:]...)
-	c.never("a removed replica disturbed the master", func() bool { return !master.isMaster() })
+	c.never("a removed replica disturbed the master", func() bool { return !master.holdsLease() })
 }
 
 func TestAbsentLearnerIsNotPromoted(t *testing.T) {

@@ -34,7 +34,7 @@ func TestTwoReplicasReturnWithoutDisturbingTheMaster(t *testing.T) {
 			for i, r := range rest[:2] {
 				r.restartWith(disk(r.disk, old[i]))
 			}
-			c.never("the master was disturbed", func() bool { return !master.isMaster() })
+			c.never("the master was disturbed", func() bool { return !master.holdsLease() })
 
 			// They count again: the cell goes on without the other two.
 			c.crash(rest[2:]...)
@@ -230,7 +230,7 @@ func forgetAcknowledgementsInTurn(t *testing.T, emptied int) {
 	deposed.propose()
 	entry := deposed.node.leader.last
 	others[0].forceElection()
-	c.await("the new master serves", others[0].isMaster)
+	c.await("the new master serves", others[0].holdsLease)
 
 	// The supporter has acknowledged the entry, and now joins the rest, so that they can repair each other.
 	c.split(deposed)
@@ -341,7 +341,7 @@ func TestRestartedCellServesBeforeAnEmptyDiskIsFilled(t *testing.T) {
 	c.hold(func(m *pb.PeerMessage) bool { return m.To == master.name && m.From != empty.name })
 	c.run(60 * time.Millisecond) // so that the master's disk takes their admissions in a later sync
 	c.intercept = nil
-	c.await("the master serves", master.isMaster)
+	c.await("the master serves", master.holdsLease)
 	c.write(master, 1)
 }
 

@@ -79,7 +79,7 @@ func TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt(t *testing.T) {
 	}
 	next := rest[0]
 	c.check(master.node.HandOver(master.clock(), next.name, nil))
-	c.await("there is a new master", next.isMaster)
+	c.await("there is a new master", next.holdsLease)
 	c.write(next, 1)
 	if err := next.node.RemoveMember(next.clock(), ImagesMayExist, next.name, master.name); !errors.Is(err, ErrBusy) {
 		c.fail("got %v", err)

@@ -93,13 +93,8 @@ func (r *replica) isStranger(at Position) bool {
 	return saved.Cell != 0 && saved.Member != 0 && (saved.Cell != at.founding.cell() || !at.members.has(r.as, saved.Member))
 }
 
-// isMaster reports whether r is the latest replica to serve, and has lately shown that it can commit.
-func (r *replica) isMaster() bool {
-	if r.node == nil || !r.node.Mastership().Serving || r.node.self.term < r.servedTerm {
-		return false
-	}
-	inFlight := &r.node.leader.inFlight
-	return max(inFlight.oldestWait(r.clock()), r.clock().Sub(inFlight.latest)) < max(r.node.cfg.ElectionTimeout*19/20, 4*r.syncTime)
+func (r *replica) holdsLease() bool {
+	return r.node != nil && r.clock() < r.node.Mastership(r.clock()).Until
 }
 
 // hasSynced reports whether an entry is on r's disk, or was until that went bad.
@@ -122,6 +117,7 @@ func (r *replica) start() {
 	r.note("%s starts", r.name)
 	disk, cfg := r.disk.log, r.cfg
 	cfg.Name, cfg.Seed, cfg.ElectionTimeout = r.as, r.rand.Uint64(), cmp.Or(cfg.ElectionTimeout, timeout)
+	cfg.Lease = cmp.Or(cfg.Lease, cfg.ElectionTimeout*19/20) // long, so that leases would overlap if they could
 	cfg.TimeOfDay = r.timeOfDay
 	cfg.CalendarSpeed = r.calendarSpeed
 	var err error

@@ -29,7 +29,7 @@ func (p Position) sealed(earlier Position) Position {
 
 // checksum is zero for the zero Position. It leaves out the index and the term, which each entry replaces.
 func (p Position) checksum() uint64 {
-	h := wordHash(0).add(p.founding.configHash, uint64(p.founding.raised), uint64(p.grownTo), uint64(p.lease))
+	h := wordHash(0).add(p.founding.configHash, uint64(p.founding.raised), uint64(p.grownTo), uint64(p.lease.length))
 	h = h.add(p.founding.nonces...).add(p.ancestors...)
 	h = h.addMembers(p.members)
 	var admitted wordHash // a sum, since a map has no order

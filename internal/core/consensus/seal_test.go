@@ -55,7 +55,7 @@ func TestSealCoversEveryField(t *testing.T) {
 		func(p *Position) { p.history.joining[0] ^= 1 },
 		func(p *Position) { p.history.pasts[0].voters[0] ^= 1 },
 		func(p *Position) { p.history.pasts[0].left ^= 1 },
-		func(p *Position) { p.lease ^= 1 },
+		func(p *Position) { p.lease.length ^= 1 },
 	} {
 		p := Position{
 			founding: founding{nonces: []uint64{3}}, ancestors: []uint64{4}, members: membership{{Name: "a", Addr: "a:1", ID: 5}},

@@ -113,6 +113,7 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 		return false
 	}
 	from, term := header.From, header.Term
+	n.follower.received = now
 
 	needed := at.Index > n.log.commit && !n.log.tail.holds(at.Index, at.Term)
 	if needed {

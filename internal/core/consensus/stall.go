@@ -29,7 +29,7 @@ type commitWatch struct {
 
 // isHeldUp reports whether an entry is slow to commit, or has been in a queue of others for twice as long.
 func (ld *leader) isHeldUp(now clock.Instant) bool {
-	return ld.commits.index > ld.log.commit && ld.commits.total >= heldUpAfter || ld.inFlight.oldestWait(now) >= 2*heldUpAfter
+	return ld.commits.index > ld.log.commit && ld.commits.total >= heldUpAfter || ld.lease.oldestWait(now) >= 2*heldUpAfter
 }
 
 // watchCommits counts only the time in which another master might do better. That is not so
@@ -121,7 +121,7 @@ func (ld *leader) commitsStalled(timeout time.Duration) bool {
 func (ld *leader) stepDownTimeout() time.Duration {
 	const roundTrips = 3 // that the first commit of a term can take
 	usual := ld.cfg.commitTimeout() + ld.cfg.ElectionTimeout
-	if ld.predecessor.sick && !ld.hasAppliedOwnEntry() && (ld.predecessor.served || ld.commits.replaceable) {
+	if ld.predecessor.sick && ld.lease.from == clock.Never && (ld.predecessor.served || ld.commits.replaceable) {
 		return min(ld.cfg.commitTimeout()/2+roundTrips*ld.peers.roundTrip, usual)
 	}
 	return usual

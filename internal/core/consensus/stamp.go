@@ -52,7 +52,7 @@ type stamper struct {
 // stampIfDue proposes a stamp in a new term, at intervals, and to withdraw an announcement.
 // If it reports true, the caller must drain raft.
 func (ld *leader) stampIfDue(now clock.Instant) (proposed bool) {
-	if !ld.serving() || !ld.keepsHistory() || ld.change != nil {
+	if !ld.serving(now) || !ld.keepsHistory() || ld.change != nil {
 		return false
 	}
 	// A log that has expired under a serving master bears a reading from before its clock jumped, or was corrected.

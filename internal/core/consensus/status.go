@@ -157,9 +157,9 @@ func (ld *leader) describe(now clock.Instant) string {
 	switch {
 	case ld.handover != nil:
 		parts = append(parts, "handing over to "+ld.handover.successor.name)
-	case !ld.serving():
+	case !ld.serving(now):
 		parts = append(parts, "taking over"+ld.describeSnapshotWait())
-	case ld.inFlight.oldestWait(now) > ld.cfg.ElectionTimeout:
+	case ld.lease.oldestWait(now) > ld.cfg.ElectionTimeout:
 		parts = append(parts, "commits are slow")
 	}
 	for _, f := range ld.tracker.sorted() {

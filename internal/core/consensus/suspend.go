@@ -53,7 +53,7 @@ func (ld *leader) suspendIfSilent(now clock.Instant, f *progress) (proposed bool
 	switch {
 	case ld.silenceOf(now, f) < ld.cfg.SuspendAfter:
 		return false
-	case !ld.serving(), !ld.log.position.history.begun:
+	case !ld.serving(now), !ld.log.position.history.begun:
 		return false
 	case !members.isVoter(f.name), ld.log.electorate.admissions[f.id].isSuspension():
 		return false

@@ -155,7 +155,7 @@ func TestNewMasterGivesNoVoteToALearnerWhoseHealthItHasNotHeard(t *testing.T) {
 		return m.From == learner.name && m.Kind == pb.PeerMessage_HEARTBEAT_REPLY
 	}
 	c.check(master.node.HandOver(master.clock(), rest[0].name, nil))
-	c.await("there is a new master", rest[0].isMaster)
+	c.await("there is a new master", rest[0].holdsLease)
 	c.write(rest[0], 1)
 	if err := rest[0].node.RemoveMember(rest[0].clock(), ImagesMayExist, rest[1].name); !errors.Is(err, ErrLearnerNotReady) {
 		c.fail("got %v", err)

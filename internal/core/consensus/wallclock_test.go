@@ -16,7 +16,7 @@ func TestOneWrongWallClockMakesNoLogExpire(t *testing.T) {
 				wrong.wallError = wallError
 				c.run(2 * pingEvery)
 				c.check(master.node.HandOver(master.clock(), wrong.name, nil))
-				c.await("it is master", wrong.isMaster)
+				c.await("it is master", wrong.holdsLease)
 				c.run(3 * time.Second)
 				c.crash(c.except(wrong)...)
 				wrong.propose()
@@ -37,7 +37,7 @@ func TestStampOfAClockThatHasJustJumpedIsReplacedAtOnce(t *testing.T) {
 	wrong := rest[0]
 	wrong.wallError = 3 * day
 	c.check(master.node.HandOver(master.clock(), wrong.name, nil))
-	c.await("it is master", wrong.isMaster)
+	c.await("it is master", wrong.holdsLease)
 	c.run(3 * time.Second)
 	wrong.wallError = 0
 	c.cutPower(c.replicas...)
@@ -79,7 +79,7 @@ func TestLogBreaksATieOfWallClocks(t *testing.T) {
 				for _, next := range []*replica{rest[0], master}[:last+1] { // each term has a new stamp
 					from := c.settle()
 					c.check(from.node.HandOver(from.clock(), next.name, nil))
-					c.await("it is master", next.isMaster)
+					c.await("it is master", next.holdsLease)
 					c.run(time.Second)
 				}
 				living[wrong].wallError = 0

@@ -16,8 +16,8 @@ import (
 // A run that finds its log in one of those states has forgotten nothing that the
 // last run promised, since a promise waits for the sync and then for the witness.
 // It inherits the proof, and so counts at once. In all else it is a new run, with
-// a new id: messages meant for the last one are not taken for its own.
-// Any other run erases the proof.
+// a new id: messages meant for the last one are not taken for its own, and it
+// outwaits the master lease as after any start. Any other run erases the proof.
 //
 // The proof still cites an admission. If the directory has meanwhile run elsewhere
 // and been admitted there, the new run is superseded like the original of any copy.

@@ -38,7 +38,7 @@ func (s settings) forLiveness(d rng) settings {
 		liveness: true, repeatHeartbeats: true,
 		replicas: replicas, founders: replicas, proxies: max(s.proxies, 2), clients: s.clients,
 		timing: timing{
-			election: consensus.DefaultElectionTimeout, logBytes: consensus.DefaultLogBytes,
+			election: consensus.DefaultElectionTimeout, lease: consensus.DefaultLease, logBytes: consensus.DefaultLogBytes,
 			session: pb.DefaultSessionLease, cache: pb.DefaultCacheLease, grace: pb.DefaultGrace,
 		},
 		bounds:  master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease, MinGrace: pb.MinGrace},

@@ -129,7 +129,7 @@ func (r *replica) start() {
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
 		Consensus: consensus.Config{
-			Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, LogBytes: t.logBytes,
+			Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes,
 			SuspendAfter: r.settings.suspendAfter, CalendarSpeed: r.settings.calendarSpeed,
 		},
 		Leases:      t.leases(),

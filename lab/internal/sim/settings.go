@@ -74,7 +74,7 @@ type settings struct {
 
 // timing is what replicas are configured with, and need not agree on.
 type timing struct {
-	election, session, cache, grace time.Duration
+	election, lease, session, cache, grace time.Duration
 	logBytes                               int
 }
 
@@ -165,7 +165,7 @@ func (s settings) drawTiming(d rng) timing {
 		grace:    pick(d, 0, time.Second, 2*time.Second, 3*time.Second),
 		logBytes: 1 << (10 + d.rand.IntN(8)),
 	}
-	pick(d, 0, 0, 0) // a draw that nothing uses, without which every seed would have other settings
+	t.lease = pick(d, consensus.DefaultLease, t.election*19/20, t.election*19/20) // the long ones outlast an election
 	t.cache = t.session / pick[time.Duration](d, 1, 2, 3, 4)
 	if s.replicaFaultsOnly {
 		t.session, t.grace = 2*time.Second, 5*time.Second
