@@ -51,6 +51,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [checksums](checksums.md) | a checksum for each record and their running sum; checks from the writer to the reader; what both cost |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
 | [raising](raising.md) | a version that rises by itself, a floor of 3, and which old servers are refused |
+| [floor](floor.md) | a floor of 7: who raises old data, how old peers are refused, and why the master lease stays |
 | [storage](storage.md) | our own log, and Pebble |
 | [unread-contents](unread-contents.md) | a cell of one that cannot read some files: an empty record, a search by checksum, and a spare manifest |
 | [no-journal](no-journal.md) | file systems without a journal: why a start moves to new folders, and does not refuse |
