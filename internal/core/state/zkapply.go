@@ -24,9 +24,6 @@ const (
 
 var errFenced = pb.Errorf(pb.Code_STALE, "the session has moved to another connection")
 
-// zkNoteVersion is the cell version from which a session can keep a pb.ZKNote.
-const zkNoteVersion = 7
-
 // attachment is kept in the reply of lane 0, which all of a session's ZKCalls use. So is its note.
 func (sess *Session) attachment() uint64 {
 	if len(sess.lanes) == 0 {
