@@ -43,7 +43,7 @@ func (out *printer) printTo(w io.Writer, v any, text string) (err error) {
 var jsonScalar = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?[0-9][-+.0-9eE]*`)
 
 // writeJSON writes one line. An integer of 2^53 or more is written as a string, since jq and JavaScript would
-// round it (RFC 7493). Generations, sequencers' numbers and epochs are that large from incarnation 32 on.
+// round it (RFC 7493). Generations and sequencers' numbers can be that large from incarnation 2 on.
 func writeJSON(w io.Writer, v any) error {
 	var line bytes.Buffer
 	enc := json.NewEncoder(&line)

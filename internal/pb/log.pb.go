@@ -809,6 +809,8 @@ type CellRecord struct {
 	ZkRevision          uint64                 `protobuf:"varint,48,opt,name=zk_revision,json=zkRevision,proto3" json:"zk_revision,omitempty"`                            // from cell version 5: the last that changed a ZooKeeper node
 	Age                 uint64                 `protobuf:"varint,49,opt,name=age,proto3" json:"age,omitempty"`                                                            // from cell version 7: that of the last entry
 	RecentSums          []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"`                    // from cell version 4: the sums before the last few entries, newest first
+	Incarnation         uint64                 `protobuf:"varint,91,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                                            // from cell version 8; before that it is the top 16 bits of the revision
+	IncarnationStart    uint64                 `protobuf:"varint,92,opt,name=incarnation_start,json=incarnationStart,proto3" json:"incarnation_start,omitempty"`          // likewise: the revision from which that incarnation counts
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -946,6 +948,20 @@ func (x *CellRecord) GetRecentSums() []uint64 {
 		return x.RecentSums
 	}
 	return nil
+}
+
+func (x *CellRecord) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CellRecord) GetIncarnationStart() uint64 {
+	if x != nil {
+		return x.IncarnationStart
+	}
+	return 0
 }
 
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
@@ -2017,7 +2033,7 @@ const file_log_proto_rawDesc = "" +
 	"trim_lanes\x18H \x01(\x04R\ttrimLanes\x12\x1d\n" +
 	"\n" +
 	"keep_lanes\x18I \x01(\rR\tkeepLanes\x12!\n" +
-	"\ftrim_through\x18J \x01(\x04R\vtrimThrough\"\x90\x04\n" +
+	"\ftrim_through\x18J \x01(\x04R\vtrimThrough\"\xdf\x04\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -2037,7 +2053,9 @@ const file_log_proto_rawDesc = "" +
 	"zkRevision\x12\x10\n" +
 	"\x03age\x181 \x01(\x04R\x03age\x12\x1f\n" +
 	"\vrecent_sums\x18R \x03(\x06R\n" +
-	"recentSums\"\xcc\x03\n" +
+	"recentSums\x12 \n" +
+	"\vincarnation\x18[ \x01(\x04R\vincarnation\x12+\n" +
+	"\x11incarnation_start\x18\\ \x01(\x04R\x10incarnationStart\"\xcc\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +

@@ -186,7 +186,7 @@ func (c *cell) restore() {
 	}
 	c.waits = master.WaitHistory{}
 	c.save()
-	if err := c.state.Reincarnate(state.Incarnation(c.state.Revision()) + 1); err != nil {
+	if err := c.state.Reincarnate(c.state.Incarnation() + 1); err != nil {
 		c.t.Fatal(err)
 	}
 	c.state.BeginAtLeastAt(version.Cell.Newest)

@@ -102,7 +102,7 @@ func (c *oddCell) elect() {
 		SessionMemory: oneOf(c, 0, 0, 64<<10),
 	}
 	c.master = master.New(c.now, c.replicas[0].Epoch(c.term), c.replicas[0].State, cfg, nil, &master.WaitHistory{})
-	c.master.CountFrom(time.Unix(1.8e9, int64(c.now)))
+	c.master.SetWallClock(func() time.Time { return time.Unix(1.8e9, int64(c.now)) })
 	c.master.LinkUp(c.now, link)
 }
 
@@ -110,7 +110,7 @@ func (c *oddCell) elect() {
 func (c *oddCell) restore(backup map[string][]byte) {
 	for i := range c.replicas {
 		s := c.load(maps.Clone(backup))
-		if err := s.Reincarnate(state.Incarnation(s.Revision()) + 1); err != nil {
+		if err := s.Reincarnate(s.Incarnation() + 1); err != nil {
 			c.t.Fatal(err)
 		}
 		s.BeginAtLeastAt(version.Cell.Newest)

@@ -149,7 +149,7 @@ func TestATTLRunsOutThoughEveryReplicaRestartsMoreOften(t *testing.T) {
 	restarts := int64(0)
 	for ; !isGone() && restarts < 10; restarts++ {
 		z.failover()
-		z.master.StampWith(func() time.Time { return time.Unix(3600*restarts, 0) })
+		z.master.SetWallClock(func() time.Time { return time.Unix(3600*restarts, 0) })
 		startedAt := z.now
 		z.until("the next restart", func() bool { return isGone() || z.now.Sub(startedAt) >= 4*master.AuditEvery })
 	}
@@ -161,7 +161,7 @@ func TestATTLRunsOutThoughEveryReplicaRestartsMoreOften(t *testing.T) {
 
 func TestTheMasterReapsWhatIsDue(t *testing.T) {
 	z := newZKRig(t)
-	z.master.StampWith(func() time.Time { return time.Unix(1000, int64(z.now)) })
+	z.master.SetWallClock(func() time.Time { return time.Unix(1000, int64(z.now)) })
 	for range 2 {
 		op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
 		op.Ttl = 500
@@ -175,7 +175,7 @@ func TestTheMasterReapsWhatIsDue(t *testing.T) {
 func TestAWallClockThatJumpsShortensNoTTL(t *testing.T) {
 	z := newZKRig(t)
 	seconds := int64(1000)
-	z.master.StampWith(func() time.Time { return time.Unix(seconds, int64(z.now)) })
+	z.master.SetWallClock(func() time.Time { return time.Unix(seconds, int64(z.now)) })
 	op := zkCreate("/a", pb.ZKOp_PERSISTENT_WITH_TTL, nil)
 	op.Ttl = 500
 	z.change(z.call(op))

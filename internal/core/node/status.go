@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -63,7 +62,7 @@ func (n *Node) Cell() uint64 { return n.consensus.Cell() }
 func (n *Node) Lineage(now clock.Instant) *pb.Welcome {
 	hasMaster := n.halted == nil && n.consensus.Status(now).Master != ""
 	// Earlier releases' restores left the incarnation only in the state.
-	ancestors := address.WithIncarnation(n.consensus.Ancestors(), state.Incarnation(n.state.Revision()))
+	ancestors := address.WithIncarnation(n.consensus.Ancestors(), n.state.Incarnation())
 	return &pb.Welcome{CellId: n.Cell(), Ancestors: ancestors, NoMaster: !hasMaster}
 }
 

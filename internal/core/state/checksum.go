@@ -76,6 +76,9 @@ func (m *cellMeta) computeSum() uint64 {
 	if m.age != 0 {
 		h = h.number(uint64(m.age))
 	}
+	if m.version >= WideRangeVersion {
+		h = h.number(m.incarnation.number).number(m.incarnation.start)
+	}
 	for _, length := range m.gaps {
 		h = h.number(length)
 	}

@@ -86,7 +86,7 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 }
 
 func (s *State) hasIssued(revision uint64) bool {
-	return revision <= s.meta.revision && Incarnation(revision) == Incarnation(s.meta.revision) && !s.meta.gaps.Has(revision)
+	return revision <= s.meta.revision && revision >= s.meta.incarnation.start && !s.meta.gaps.Has(revision)
 }
 
 // ChangedAfter yields each path that has changed after a revision, with the revision at which it did.

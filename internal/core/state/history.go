@@ -10,29 +10,10 @@ package state
 //
 // No promise rests on the time of day. Revisions rise whatever it is, and a master whose clock is behind skips nothing.
 
-import (
-	"time"
-
-	"github.com/tallowmere/bastion/internal/pb"
-)
+import "github.com/tallowmere/bastion/internal/pb"
 
 // SkipVersion is the first cell version whose entries may skip revisions.
 const SkipVersion = 4
-
-const (
-	// RevisionTick is the time that one revision stands for. A master draws them no faster, on average.
-	RevisionTick = time.Second >> 16
-	// maxTicks is reached in 2092. It leaves half of an incarnation's revisions, however wrong a clock is.
-	maxTicks = 1 << (incarnationShift - 1)
-)
-
-var firstTick = time.Date(2024, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// RevisionAt returns the revision of this incarnation that stands for a time of day.
-func (s *State) RevisionAt(timeOfDay time.Time) uint64 {
-	ticks := min(max(timeOfDay.Sub(firstTick)/RevisionTick, 0), maxTicks)
-	return Incarnation(s.meta.revision)<<incarnationShift | uint64(ticks)
-}
 
 // WouldSkip reports whether an entry that skips to a revision would have any effect.
 func (s *State) WouldSkip(to uint64) bool { return s.meta.wouldSkip(to) }

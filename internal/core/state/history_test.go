@@ -2,7 +2,6 @@ package state
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -24,20 +23,5 @@ func TestStateRemembersWhatItsLatestMastersSkipped(t *testing.T) {
 		if want := isRecent && revision%10 != 0; saved.gaps.Has(revision) != want {
 			t.Errorf("whether revision %d was skipped: got %v", revision, !want)
 		}
-	}
-}
-
-func TestNoClockTakesRevisionsOutOfTheirIncarnation(t *testing.T) {
-	s := New()
-	if err := s.Reincarnate(31); err != nil {
-		t.Fatal(err)
-	}
-	var last uint64
-	for _, year := range []int{1, 1970, 2027, 2091, 2093, 9999} {
-		at := s.RevisionAt(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC))
-		if at < last || Incarnation(at) != 31 || Incarnation(at+1<<47-1) != 31 || at >= 1<<53 {
-			t.Errorf("the year %d stands for revision %#x", year, at)
-		}
-		last = at
 	}
 }

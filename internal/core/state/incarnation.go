@@ -2,21 +2,12 @@ package state
 
 import "strings"
 
-// A cell's incarnation is 0 when it is founded, and rises when it is restored
-// from a backup. It is the top of every revision and epoch, so all that a
-// restored cell issues is above all that its past could have.
-const (
-	incarnationShift = 48
-	maxIncarnation   = 1<<(63-incarnationShift) - 1
-)
-
-// Incarnation returns that of a revision or an epoch.
-func Incarnation(number uint64) uint64 { return number >> incarnationShift }
+// Incarnation is 0 when a cell is founded, and rises when it is restored from a backup. All
+// the revisions and epochs of an incarnation are above all that any lower one could have issued.
+func (s *State) Incarnation() uint64 { return s.meta.incarnation.number }
 
 // Epoch returns the epoch of the master of a term.
-func (s *State) Epoch(term uint64) uint64 {
-	return Incarnation(s.meta.revision)<<incarnationShift | term
-}
+func (s *State) Epoch(term uint64) uint64 { return s.Incarnation()<<narrowBits | term }
 
 // Reincarnate turns the state that a backup held into the first state of a new
 // cell, all of which the next TakeChanges returns, but for the records for which

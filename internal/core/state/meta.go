@@ -28,6 +28,8 @@ type cellMeta struct {
 	auditCursor string     // the path at which the next audit begins
 	lastCap     Footprint  // of the last entry that had a cap; it is saved only from savedCapVersion
 
+	incarnation incarnation // it is saved only from WideRangeVersion
+
 	memberCaps MemberCaps // of the last entry that had any
 	pageBytes  int        // see SetPageBytes
 
@@ -123,11 +125,13 @@ func (m *cellMeta) unblockWrites() {
 }
 
 // reincarnate moves to the first revision of a later incarnation, with locks and writes blocked.
-func (m *cellMeta) reincarnate(incarnation uint64) error {
-	if old := Incarnation(m.revision); incarnation <= old || incarnation > maxIncarnation {
+func (m *cellMeta) reincarnate(number uint64) error {
+	next := newIncarnation(number, m.version)
+	if old := m.incarnation.number; number <= old || number > maxIncarnation || next.start <= m.revision {
 		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
 	}
-	m.revision = incarnation << incarnationShift
+	m.incarnation = next
+	m.revision = next.start
 	if m.zkRevision != 0 {
 		m.zkRevision = m.revision // events can be asked for only since a revision of this incarnation
 	}
@@ -163,6 +167,10 @@ func (m *cellMeta) record() *pb.CellRecord {
 		r.Outcomes = uint64(m.outcomes)
 		r.RecentSums = slices.Clone(m.recentSums[:])
 	}
+	if m.version >= WideRangeVersion {
+		r.Incarnation = m.incarnation.number
+		r.IncarnationStart = m.incarnation.start
+	}
 	if m.version >= savedCapVersion && m.lastCap != (Footprint{}) {
 		r.LastCap = &pb.Footprint{Disk: uint64(m.lastCap.Disk), Memory: uint64(m.lastCap.Memory)}
 	}
@@ -178,6 +186,10 @@ func (m *cellMeta) restore(value []byte) error {
 	m.ephemeralsUnblocked = r.EphemeralsUnblocked
 	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
 	m.memberCaps = memberCapsFrom(r.MemberCaps)
+	m.incarnation = incarnation{r.Incarnation, r.IncarnationStart}
+	if r.Version < WideRangeVersion {
+		m.incarnation = newIncarnation(r.Revision>>narrowBits, r.Version)
+	}
 	m.gaps = r.Gaps
 	m.zkRevision = r.ZkRevision
 	m.age = age(r.Age)

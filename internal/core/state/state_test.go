@@ -215,7 +215,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 			t.Fatalf("while blocked: grant %v, error %v", grant, err)
 		}
 		p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{UnblockLocks: true}}})
-		if n := sess.Claim(1).Sequencer().GetNumber(); n <= old || Incarnation(n) != 1 {
+		if n := sess.Claim(1).Sequencer().GetNumber(); n <= old || n>>narrowBits != p.meta.incarnation.start>>narrowBits {
 			t.Fatalf("the first grant has number %d", n)
 		}
 	}

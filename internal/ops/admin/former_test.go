@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/proxy"
@@ -248,7 +247,7 @@ func wantRestorationJoined(ctx context.Context, t *testing.T, given, wantID stri
 			must(t, err)
 			generation, err := client.Write(ctx, "/file", nil)
 			must(t, errors.Join(err, client.Close()))
-			if state.Incarnation(generation) != 1 {
+			if generation < 1<<52 {
 				t.Errorf("a client of %s did not write to cell %s", addr, wantID)
 			}
 		}

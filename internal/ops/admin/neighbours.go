@@ -89,5 +89,5 @@ func readIncarnation(dir string, opts storage.Options) (uint64, error) {
 	defer source.Close()
 	st, enough := state.New(), errors.New("the first record has the revision")
 	_ = source.Store.Scan(func(key, value []byte) error { return errors.Join(st.Restore(key, value), enough) })
-	return state.Incarnation(st.Revision()), nil
+	return st.Incarnation(), nil
 }

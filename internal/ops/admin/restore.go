@@ -50,6 +50,7 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	if cfg.Cell == summary.Cell {
 		return summary, fmt.Errorf("give the new cell a name other than %q, so that no replica of the old one can join it", cfg.Cell)
 	}
+	st.BeginAtLeastAt(version.Cell.Newest) // first, for the version decides where an incarnation's revisions start // mutant:R2-restore
 	if err := st.Reincarnate(how.Incarnation); err != nil {
 		return summary, err
 	}
@@ -69,7 +70,6 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 			return summary, err
 		}
 	}
-	st.BeginAtLeastAt(version.Cell.Newest) // below that, two restores of one backup would issue the same numbers
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
 	return summary, found(cfg, st, progress.count("writing", io.NewSectionReader(f, 0, size), size))
 }
@@ -143,7 +143,7 @@ func load(backup io.Reader) (Summary, *state.State, error) {
 		return Summary{}, nil, err
 	}
 	size := st.Size()
-	return Summary{Cell: from.cell, position: string(from.position), Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
+	return Summary{Cell: from.cell, position: string(from.position), Revision: st.Revision(), Incarnation: st.Incarnation(), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
 }
 
 // An origin is where a backup was taken.

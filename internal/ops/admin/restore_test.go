@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -192,5 +194,18 @@ func TestRestoreRefusesAnIncarnationThatANeighbourHasReached(t *testing.T) {
 		if _, absent := os.Stat(dir); (err != nil) != step.refused || (absent != nil) != step.refused {
 			t.Errorf("%+v: got %v, and for its directory %v", step, err, absent)
 		}
+	}
+}
+
+// The cell of an earlier backup may since have been upgraded, and then counted far beyond its narrow range.
+func TestRestoreOfAnEarlierBackupCountsAboveAnUpgradedCell(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	c, _ := startRestored(ctx, t, filepath.Join("testdata", "ea71ce9.backup"))
+	generation, err := c.Write(ctx, "/small", nil)
+	must(t, err)
+	upgraded := state.New().Numbering(state.WideRangeVersion)
+	if last := upgraded.RevisionAt(time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)); generation <= last {
+		t.Errorf("the restored cell issued %#x, and the old one may have issued %#x", generation, last)
 	}
 }

@@ -38,7 +38,7 @@ func TestCheckOfTheStorePassesWhatEachVersionSavesOrExports(t *testing.T) {
 		s, saved := state.New(), savedRecords{}
 		for i, line := range readCorpus(t, v) {
 			if entry, _, _ := strings.Cut(line, " "); entry == restoreStep {
-				check(t, s.Reincarnate(state.Incarnation(s.Revision())+1))
+				check(t, s.Reincarnate(s.Incarnation()+1))
 				maps.DeleteFunc(saved, func(key string, _ []byte) bool { return !s.Contents.HasRecord([]byte(key)) })
 			} else {
 				s.Apply(term, decodeEntry(t, entry))

@@ -33,7 +33,7 @@ const (
 func step(t *testing.T, s *state.State, entry string) (outcomes []state.Outcome, effects string) {
 	var audit uint64
 	if entry == restoreStep {
-		check(t, s.Reincarnate(state.Incarnation(s.Revision())+1))
+		check(t, s.Reincarnate(s.Incarnation()+1))
 	} else {
 		b := decodeEntry(t, entry)
 		outcomes = s.Apply(term, b)

@@ -62,7 +62,7 @@ func (w *world) restoreBeside() {
 
 	restored := w.newNeighbour("new-")
 	l := restored.ledger
-	l.model, l.state = w.ledger.model.restored(st.Epoch(0)), first.load(w.settings)
+	l.model, l.state = w.ledger.model.restored(st.Numbering(st.Version()).RevisionAt(time.Time{})), first.load(w.settings)
 	l.records = store{records: maps.Clone(first.records), digest: first.digest}
 	l.history = map[string][]period{}
 	l.publish(0)
