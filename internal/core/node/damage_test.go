@@ -25,7 +25,7 @@ func TestMasterWithAnAlteredBitServesNothingAndIsRepaired(t *testing.T) {
 	}
 	call(0, &pb.Request{Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}})
 	token, read := first.state.Sessions.Slots()[0].Token, &pb.Read{Name: "/acl/f"} // a list never leaves memory
-	contents := strings.Repeat("true", 100)                                        // enough that an answer shares them
+	contents := strings.Repeat("true\n", 100)                                      // enough that an answer shares them
 	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: read.Name, Parents: true, Contents: []byte(contents)}}}}})
 	call(token, &pb.Request{Read: read})
 
