@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
+# Checks the models: lease.pml, session.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -48,6 +48,7 @@ check_zookeeper() { check_with_spin "$@"; }
 # Breadth first, because its states are all within a few dozen steps, but a depth-first search goes millions deep.
 check_cache() { order=-DBFS check_with_spin "$@"; }
 check_wide() { order=-DBFS check_with_spin "$@"; }
+check_stages() { order=-DBFS check_with_spin "$@"; }
 
 check_with_spin() {
 	cp "$here/$model.pml" "$here/symmetry.h" .
@@ -57,7 +58,7 @@ check_with_spin() {
 	quick) optimise=-O2 megabytes=1500 slots=23 ;;
 	*) optimise=-O2 megabytes=12000 slots=26 ;;
 	esac
-	if [[ $tier == broken && ($model == cache || $model == wide || $model == notice || $model == rights || $model == zookeeper) ]]; then
+	if [[ $tier == broken && ($model == cache || $model == wide || $model == stages || $model == notice || $model == rights || $model == zookeeper) ]]; then
 		optimise=-O0
 	fi
 	spin "${@/#/-D}" -a "$model.pml" >report || return
