@@ -9,7 +9,6 @@ package master
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -59,8 +58,16 @@ func (iv *invalidator) wakePath(now clock.Instant, path string) {
 
 // wakeAbsentWithin is for subtrees that an import has published. Until then none of their names could be cached.
 func (iv *invalidator) wakeAbsentWithin(now clock.Instant, roots []string) {
+	isRoot := map[string]bool{}
+	for _, root := range roots {
+		isRoot[root] = true
+	}
 	for _, waiting := range iv.absent.due {
-		if slices.ContainsFunc(roots, func(root string) bool { return name.IsWithin(waiting.name, root) }) {
+		path, _ := name.Parse(waiting.name)
+		for path != name.Root && !isRoot[path] {
+			path, _ = name.Split(path)
+		}
+		if isRoot[path] {
 			iv.wakeAbsent(now, waiting.name)
 		}
 	}

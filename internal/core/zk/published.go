@@ -1,7 +1,6 @@
 package zk
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -14,11 +13,16 @@ func (s *stream) offerPublished(e *pb.ZKEvent) (hits int) {
 	var lists [][]*watch
 	for kind, byPath := range s.watches {
 		hits += len(byPath)
-		for _, path := range slices.Sorted(maps.Keys(byPath)) {
+		var paths []string
+		for path := range byPath {
 			isBelow := path != e.Published && name.IsWithin(path, e.Published)
 			if isBelow || watchKind(kind) == recursive && name.IsWithin(e.Published, path) { // mutant:import-watches
-				lists = append(lists, byPath[path])
+				paths = append(paths, path)
 			}
+		}
+		slices.Sort(paths)
+		for _, path := range paths {
+			lists = append(lists, byPath[path])
 		}
 	}
 	return hits + offerRightTo(lists, e.Zxid, rightGained)

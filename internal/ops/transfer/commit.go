@@ -147,7 +147,8 @@ func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o O
 			}
 		}
 		written, err = CommitAll(ctx, c, batches, progress)
-		if written > 0 || !errors.Is(err, bastion.ErrConflict) {
+		hasBegun := slices.ContainsFunc(batches, func(b *Batch) bool { return b.Number != 0 && b.revision != 0 }) // so it may have been aborted
+		if written > 0 || hasBegun || !errors.Is(err, bastion.ErrConflict) {
 			break
 		}
 	}

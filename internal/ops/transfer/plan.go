@@ -264,7 +264,7 @@ func (p *planner) create(l line) error {
 	}
 	inherits := l.ACL == nil || mayGuard && l.suits(dir.acl)
 	b := p.batchFor(l)
-	if inherits && mayGuard {
+	if inherits && mayGuard && !p.isStaged(dirPath) { // nobody else can change a staged one
 		b.guardDirectory(dirPath, dir.aclGeneration)
 	}
 	op := &pb.Op{Kind: pb.Op_MKDIR, Path: l.Path, IfGeneration: new(uint64), Stage: p.staged[l.Path]}

@@ -195,3 +195,14 @@ func TestCachersAndSubscribersSeeAnImportOnlyOnceItIsWhole(t *testing.T) {
 		t.Errorf("a watcher was told when there were %d nodes", seen)
 	}
 }
+
+func TestARunThatIsAbortedDoesNotBeginAgain(t *testing.T) {
+	s := newSite(t)
+	isAborted := false
+	_, err := s.exportQueue().Import(s.ctx, s.admin, "/to", Options{}, func(string, ...any) {
+		isAborted = isAborted || len(must(Abort(s.ctx, s.admin, "/", func(string) bool { return true }, quiet))) > 0
+	})
+	if seen := s.read("/to"); !errors.Is(err, bastion.ErrGone) || len(seen) > 0 {
+		t.Errorf("it made %d nodes, and gave %v", len(seen), err)
+	}
+}
