@@ -30,7 +30,7 @@ func init() {
 			never("S6-export")},
 		{"S6", "an unread file is fetched", served, never("S6-awaitContents")},
 		{"S6", "a file stays unread when it is written", served, never("S6-markEdit")},
-		{"S6", "the old store goes while a file is unread", served, edit("S6-keepSearching", "isWhole &&", "(isWhole || true) &&")},
+		{"S6", "the old store goes while a file is unread", catcher{"replica", "TestCellOfOneKeepsWhatItCannotReadUntilItCan"}, edit("S6-keepSearching", "isWhole &&", "(isWhole || true) &&")},
 		{"S6", "status names a hidden file", catcher{"state", "TestStatusNamesNoUnreadFileThatAnACLHides"},
 			edit("S6-hidden", "cs.isHidden", "func(string) bool { return false }")},
 		{"S6", "what is found undoes a write", catcher{"storage", "TestRefillUndoesNoSave"}, edit("S6-Refill", "len(old) > 0", "false")},

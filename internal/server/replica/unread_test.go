@@ -90,6 +90,10 @@ func (s *soleCell) start() {
 	}
 	r := s.Replicas[0]
 	s.await("it serves", func() bool { return r.Err() != nil || r.Ready() == nil && r.CheckState() == nil })
+	s.await("the client is back", func() bool {
+		_, err := s.client.Fetch(s.ctx, "/small")
+		return !errors.Is(err, bastion.ErrJeopardy)
+	})
 }
 
 func (s *soleCell) startAgain() {

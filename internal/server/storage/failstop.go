@@ -35,7 +35,14 @@ type failureLatch struct {
 	once        sync.Once
 	cause       error
 	tripped     chan struct{}
-	failedReads atomic.Int64 // the time that they have taken since it tripped
+	failedReads atomic.Int64            // the time that they have taken since it tripped
+	lastRead    atomic.Pointer[blockAt] // since it tripped
+	corrupt     sync.Map                // of blockAt; a Rebuild reads those only once, as a Search does
+}
+
+type blockAt struct {
+	path   string
+	offset int64
 }
 
 func newFailureLatch() *failureLatch { return &failureLatch{tripped: make(chan struct{})} }
@@ -127,6 +134,11 @@ type impatientFile struct {
 func (f impatientFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.latch.err() == nil {
 		return f.File.ReadAt(p, offset)
+	}
+	at := blockAt{f.name, offset}
+	f.latch.lastRead.Store(&at)
+	if _, isCorrupt := f.latch.corrupt.Load(at); isCorrupt {
+		return 0, &os.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
 	}
 	if time.Duration(f.latch.failedReads.Load()) >= maxFailedReads { // mutant:S6-impatient
 		return 0, &os.PathError{Op: "read", Path: f.name, Err: syscall.EIO}

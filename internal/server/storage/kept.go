@@ -161,15 +161,18 @@ func (s *Search) readTable(ctx context.Context, dir folder, name string, keys []
 	if err != nil {
 		return err
 	}
-	r, err := sstable.NewReader(ctx, &failOnceReadable{readable, map[int64]error{}}, s.options.MakeReaderOptions())
+	once := &failOnceReadable{Readable: readable, failures: map[int64]error{}}
+	r, err := sstable.NewReader(ctx, once, s.options.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
 	defer func() { _ = r.Close() }() // only read
 	for len(keys) > 0 && ctx.Err() == nil {
 		next, err := visitVersions(r, keys[0], visit)
-		failure = cmp.Or(failure, err)
-		if err == nil && next == "" {
+		if err != nil {
+			once.failures[once.last] = err
+			failure = cmp.Or(failure, err)
+		} else if next == "" {
 			break
 		}
 		skipped, _ := slices.BinarySearch(keys, next)
@@ -200,21 +203,20 @@ func visitVersions(r *sstable.Reader, key string, visit func([]byte)) (next stri
 	return "", iter.Error()
 }
 
-// A failOnceReadable does not ask the disk again for a block that it has failed to read. One may hold hundreds of keys.
+// A failOnceReadable does not read a block again that has failed. One may hold hundreds of keys, and each
+// failure is slow: the disk may take seconds, and after a wrong checksum Pebble tries to flip every bit.
 type failOnceReadable struct {
 	objstorage.Readable
 	failures map[int64]error // by offset
+	last     int64           // the offset of the last read
 }
 
 func (r *failOnceReadable) ReadAt(ctx context.Context, p []byte, offset int64) error {
+	r.last = offset
 	if err := r.failures[offset]; err != nil {
 		return err
 	}
-	err := r.Readable.ReadAt(ctx, p, offset)
-	if err != nil {
-		r.failures[offset] = err
-	}
-	return err
+	return r.Readable.ReadAt(ctx, p, offset)
 }
 
 func (r *failOnceReadable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {

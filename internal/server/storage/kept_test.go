@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -136,4 +137,31 @@ func TestManifestThatHasLostItsEndCostsNoTable(t *testing.T) {
 	if string(got) != "b" {
 		t.Errorf("the spare gives %q", got)
 	}
+}
+
+func TestSearchReadsACorruptBlockOnceForAllItsKeys(t *testing.T) {
+	var reads atomic.Int32
+	mem := vfs.NewMem()
+	s := openTestStore(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, keptPrefix) {
+			reads.Add(1)
+		}
+		return nil
+	})))
+	var records []Record
+	var keys []string
+	for i := range 100 {
+		keys = append(keys, fmt.Sprint("k", i))
+		records = append(records, Record{Key: []byte(keys[i]), Value: []byte("v")})
+	}
+	check(errors.Join(s.Save(nil, 1, records), s.Sync(), rebuildWithoutValues(s)))
+	for _, path := range filesIn(mem, keptPrefix+"1") {
+		if strings.HasSuffix(path, tableSuffix) {
+			flipBit(mem, path, 10)
+		}
+	}
+	if err := s.Search().Pass(t.Context(), keys, func([]byte) {}); err == nil || int(reads.Load()) > len(keys)+20 {
+		t.Errorf("it made %d reads, and gave %v", reads.Load(), err) // each key takes one of the index
+	}
+	_ = s.Close() // it has stopped
 }

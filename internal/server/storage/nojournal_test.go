@@ -147,8 +147,13 @@ func TestPowerCutWhileFoldersAreRenewedLosesNothing(t *testing.T) {
 	open := func(fs vfs.FS, change func(*Log, *Store)) (meta string, index uint64) {
 		d := openFormatted(testOptions(fs))
 		log, recovered, err := d.OpenLog()
-		check(err)
-		s := must(d.OpenStore(0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, err := d.OpenStore(0)
+		if err != nil {
+			t.Fatal(errors.Join(err, log.Close()))
+		}
 		change(log, s)
 		check(errors.Join(log.Close(), s.Close(), d.Close()))
 		return string(recovered.Meta), s.Durable()

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // An Exporter passes every record of a state to add. It may ask stored for those that only the old Store has,
@@ -19,7 +21,10 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 	old := s.current()
 	old.latch.trip(ErrClosed)
 	stored := func(key string) []byte {
-		value, _ := old.getDespiteDamage(key) // a Search tries again, and says why it fails
+		value, err := old.getDespiteDamage(key) // a Search tries again, and says why it fails
+		if at := old.latch.lastRead.Swap(nil); at != nil && pebble.IsCorruptionError(err) {
+			old.latch.corrupt.Store(*at, true)
+		}
 		return value
 	}
 	var keepOld bool
