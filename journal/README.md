@@ -264,6 +264,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [feed](feed.md) | a subscriber to a subtree holds only a revision, and proxies share its polls |
 | [sequential-names](sequential-names.md) | names that need no invalidation, an atomic add, their recipes, times and export |
+| [staged-imports](staged-imports.md) | imports that read as absent until one entry publishes them, in place of merging |
 | [barrier-rounds](barrier-rounds.md) | a caller that names its round, so that no pass need be recorded |
 | [wide](wide.md) | proxies find a popular name's cachers, acknowledge for them and share their reads |
 | [notice](notice.md) | what a watcher costs, and caches that serve until the last cacher has been told |

@@ -260,3 +260,18 @@ func (c *zkConn) stepOfImports(t *testing.T) []*pb.Op {
 	}
 	return txn.GetOps()
 }
+
+func TestAFeedBelowAStagedRootIsToldOfItsPublication(t *testing.T) {
+	c := newStagingCell(t)
+	feed := &pb.Feed{Path: "/d/new/f", Since: c.Revision()}
+	if err := c.missed(feed); err != nil {
+		t.Fatal(err)
+	}
+	c.wantCode(0, c.importing(1, opAt(pb.Op_PUBLISH, "/d/new")))
+	if c.missed(feed) == nil {
+		t.Error("it goes on without the file")
+	}
+	if err := c.missed(&pb.Feed{Path: feed.Path, Since: c.Revision()}); err != nil {
+		t.Errorf("after it has read again: %v", err)
+	}
+}
