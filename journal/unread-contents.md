@@ -34,7 +34,7 @@ An iterator reads tables even for a key that is in the memtable, so with a faili
 **Wrong guess:** we first failed the syncs of blob files too. Pebble v2.1.7 then panics in `Abort`. A table is synced after its blob file, so to fail that is enough.
 
 **Another:** we thought that a corrupt block fails fast. But after a wrong checksum Pebble tries to flip every bit of the block, and did so again for each key in it.
-Under the race detector one bad block then held a start up for so long that its client fell into jeopardy. We counted that time toward the 5 s, and then one flipped bit left sound files unread until the search reached them. Now a rebuild, and each pass of a search, reads a corrupt block once.
+Under the race detector one bad block then held a start up for so long that its client fell into jeopardy. We counted that time toward the 5 s, and then one flipped bit left sound files unread until the search reached them. We then read each corrupt block only once, but two of 90 KB had cost a search 2.9 s. Now a rebuild and a search check each block's checksum before Pebble sees it.
 
 **Found on the way,** by reading: a manifest that had lost its end was opened for writing before anybody saw that it fell short of the log. Pebble then removes the tables that it no longer lists. The position is now checked first, read-only.
 

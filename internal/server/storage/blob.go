@@ -80,7 +80,7 @@ func openBlob(dir folder, name string) (*blobReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &blobReader{readable: readable}
+	r := &blobReader{readable: newFailFastReadable(readable)}
 	if err := r.readIndex(); err != nil {
 		r.close()
 		return nil, err

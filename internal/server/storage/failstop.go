@@ -35,14 +35,7 @@ type failureLatch struct {
 	once        sync.Once
 	cause       error
 	tripped     chan struct{}
-	failedReads atomic.Int64            // the time that they have taken since it tripped
-	lastRead    atomic.Pointer[blockAt] // since it tripped
-	corrupt     sync.Map                // of blockAt; a Rebuild reads those only once, as a Search does
-}
-
-type blockAt struct {
-	path   string
-	offset int64
+	failedReads atomic.Int64 // the time that they have taken since it tripped
 }
 
 func newFailureLatch() *failureLatch { return &failureLatch{tripped: make(chan struct{})} }
@@ -135,11 +128,6 @@ func (f impatientFile) ReadAt(p []byte, offset int64) (int, error) {
 	if f.latch.err() == nil {
 		return f.File.ReadAt(p, offset)
 	}
-	at := blockAt{f.name, offset}
-	f.latch.lastRead.Store(&at)
-	if _, isCorrupt := f.latch.corrupt.Load(at); isCorrupt {
-		return 0, &os.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
-	}
 	if time.Duration(f.latch.failedReads.Load()) >= maxFailedReads { // mutant:S6-impatient
 		return 0, &os.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
 	}
@@ -147,6 +135,10 @@ func (f impatientFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if err != nil {
 		f.latch.failedReads.Add(int64(time.Since(began)))
+		return n, err
+	}
+	if isDataFile(f.name) {
+		err = checkBlock(p)
 	}
 	return n, err
 }

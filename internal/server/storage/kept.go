@@ -15,7 +15,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -161,18 +160,15 @@ func (s *Search) readTable(ctx context.Context, dir folder, name string, keys []
 	if err != nil {
 		return err
 	}
-	once := &failOnceReadable{Readable: readable, failures: map[int64]error{}}
-	r, err := sstable.NewReader(ctx, once, s.options.MakeReaderOptions())
+	r, err := sstable.NewReader(ctx, newFailFastReadable(readable), s.options.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
 	defer func() { _ = r.Close() }() // only read
 	for len(keys) > 0 && ctx.Err() == nil {
 		next, err := visitVersions(r, keys[0], visit)
-		if err != nil {
-			once.failures[once.last] = err
-			failure = cmp.Or(failure, err)
-		} else if next == "" {
+		failure = cmp.Or(failure, err)
+		if err == nil && next == "" {
 			break
 		}
 		skipped, _ := slices.BinarySearch(keys, next)
@@ -201,26 +197,6 @@ func visitVersions(r *sstable.Reader, key string, visit func([]byte)) (next stri
 		visit(value)
 	}
 	return "", iter.Error()
-}
-
-// A failOnceReadable does not read a block again that has failed. One may hold hundreds of keys, and each
-// failure is slow: the disk may take seconds, and after a wrong checksum Pebble tries to flip every bit.
-type failOnceReadable struct {
-	objstorage.Readable
-	failures map[int64]error // by offset
-	last     int64           // the offset of the last read
-}
-
-func (r *failOnceReadable) ReadAt(ctx context.Context, p []byte, offset int64) error {
-	r.last = offset
-	if err := r.failures[offset]; err != nil {
-		return err
-	}
-	return r.Readable.ReadAt(ctx, p, offset)
-}
-
-func (r *failOnceReadable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
-	return new(objstorage.MakeNoopReadHandle(r))
 }
 
 // uncache has the next read of a file go to the disk, since the cache may have what a faulty read gave.

@@ -152,7 +152,7 @@ func TestSearchReadsACorruptBlockOnceForAllItsKeys(t *testing.T) {
 	var keys []string
 	for i := range 100 {
 		keys = append(keys, fmt.Sprint("k", i))
-		records = append(records, Record{Key: []byte(keys[i]), Value: []byte("v")})
+		records = append(records, Record{Key: []byte(keys[i]), Value: keptValues["small"][:100]})
 	}
 	check(errors.Join(s.Save(nil, 1, records), s.Sync(), rebuildWithoutValues(s)))
 	for _, path := range filesIn(mem, keptPrefix+"1") {

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // An Exporter passes every record of a state to add. It may ask stored for those that only the old Store has,
@@ -21,10 +19,7 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 	old := s.current()
 	old.latch.trip(ErrClosed)
 	stored := func(key string) []byte {
-		value, err := old.getDespiteDamage(key) // a Search tries again, and says why it fails
-		if at := old.latch.lastRead.Swap(nil); at != nil && pebble.IsCorruptionError(err) {
-			old.latch.corrupt.Store(*at, true)
-		}
+		value, _ := old.getDespiteDamage(key) // a Search tries again, and says why it fails
 		return value
 	}
 	var keepOld bool
