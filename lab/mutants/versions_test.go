@@ -3,8 +3,8 @@ package mutants
 func init() { table = append(table, versionMutants...) }
 
 var versionMutants = []mutant{
-	{"V1", "a cell runs below the floor", catcher{"node", "TestFirstEntryOfALeaderRaisesOldDataToTheFloor"},
-		never("V1-becomeMaster")},
+	{"V1", "a leader logs an entry below the floor", catcher{"node", "TestFirstEntryOfALeaderRaisesOldDataToTheFloor"},
+		edit("V1-raiseToFloor", "version.Floor", "version.Floor - 1")},
 	{"history", "a sole voter's undated log does not expire", catcher{"consensus", "TestUndatedSoleVotersImageDoesNotElectItself"},
 		edit("history-isSole", " && !e.isUndated()", "")},
 	{"A5", "the rise to the floor waits for no cache", catcher{"node", "TestRiseToTheFloorWaitsForEveryCacheLease"},

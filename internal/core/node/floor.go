@@ -30,6 +30,6 @@ func (n *Node) raiseToFloor(now clock.Instant, term uint64) {
 	// The rise ends the way back to the release that applied those entries rightly.
 	if !rise.isProposed && now >= rise.proposeAt && !n.inDoubt() {
 		// It has no basis, since it rests on nothing that a wrong state could have decided. So it cannot fail to take effect.
-		rise.isProposed = n.consensus.Propose(now, pb.Encode(&pb.Batch{Version: version.Floor}))
+		rise.isProposed = n.consensus.Propose(now, pb.Encode(&pb.Batch{Version: version.Floor})) // mutant:V1-raiseToFloor
 	}
 }
