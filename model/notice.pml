@@ -8,6 +8,9 @@
  */
 
 #define LEASE 3       /* the cache lease, in steps of time */
+#ifndef HORIZON
+#define HORIZON 0     /* with 1, a failover may lose what the proxy knew, and a cache can outlive that. It is not built yet: see journal/horizon.md */
+#endif
 #ifndef BREAK
 #define BREAK Nothing
 #endif
@@ -20,7 +23,10 @@ mtype = {
 	WithdrawLeave, /* it tells a client that has notice of no later invalidation */
 	PastLease,     /* notice outlasts the cache lease that the client had when it came */
 	Prolonged,     /* a second notice takes the place of the first */
-	OutlastsPlain  /* an invalidation with no notice does not end an earlier one */
+	OutlastsPlain, /* an invalidation with no notice does not end an earlier one */
+	HorizonIgnored,/* the cache is kept, whenever the last master proposed its last entry */
+	NoticeIsKept,  /* a copy that was on notice is valid again when the cache is carried over */
+	NeverKept      /* no rule: this shows that the cache is sometimes kept */
 };
 #define broken(rule) (BREAK == rule)
 
@@ -31,6 +37,9 @@ mtype = {
 /* The client. */
 bool valid, stale;
 byte leaseLeft, noticeLeft;
+bool hasGap;    /* its last renewal was an earlier master's, by another connection */
+bool inHorizon; /* that master proposed nothing after that renewal's lease had ended */
+bool hadNotice; /* for NoticeIsKept */
 
 /* An acknowledgement of the present invalidation, on its way. */
 bool acked;
@@ -65,14 +74,24 @@ inline invalidate(notice) {
 	valid = false
 }
 
-inline hear(notice) { invalidate(notice); acked = true; ackedNotice = (noticeLeft > 0 -> notice : 0) }
+/* Session.renew. Renewals arrive at once or never, so a horizon ends with its lease. */
+inline renew() {
+	if
+	:: hasGap && leaseLeft == 0 && !inHorizon -> valid = false; noticeLeft = 0
+	:: hasGap && leaseLeft == 0 && inHorizon -> assert(!(broken(NeverKept) && valid)); valid = valid || hadNotice
+	:: else
+	fi;
+	granted = LEASE; leaseLeft = LEASE; hasGap = false; inHorizon = HORIZON
+}
+
+inline hear(notice) { invalidate(notice); hadNotice = broken(NoticeIsKept) && noticeLeft > 0; acked = true; ackedNotice = (noticeLeft > 0 -> notice : 0) }
 
 active proctype all() {
 	do
 	:: d_step { !changing -> valid = true; stale = false; noticeLeft = 0; leave = true } /* a read, with leave to cache */
 	:: d_step { granted = LEASE }                                                        /* a renewal that is lost */
-	:: d_step { !owed -> granted = LEASE; leaseLeft = LEASE }
-	:: d_step { owed -> granted = LEASE; leaseLeft = LEASE; hear(0) }                    /* C5 */
+	:: d_step { !owed -> renew() }
+	:: d_step { owed -> renew(); hear(0) }                                               /* C5 */
 
 	:: d_step { owed -> hear(0) }
 	:: d_step { owed -> hear(1) }
@@ -89,7 +108,15 @@ active proctype all() {
 
 	:: d_step { !changing -> start(LEASE) }
 	:: d_step { changing && cacherLeft == 0 && noticesLeft == 0 -> awaited = 0 }         /* the proxy acknowledges */
-	:: d_step { changing && awaited == 0 -> changing = false; stale = true }
+	:: d_step { changing && awaited == 0 ->
+		changing = false; stale = true;
+		inHorizon = inHorizon && (hasGap || leaseLeft > 0 || broken(HorizonIgnored))
+	}
+#if HORIZON
+	:: d_step { !hasGap -> /* a failover, and the client moves to a proxy that is told of its interests */
+		hasGap = true; changing = false; granted = LEASE; owed = false; leave = true; acked = false; ackedNotice = 0
+	}
+#endif
 	:: d_step { changing -> changing = false }                                           /* a failover */
 	:: d_step { changing -> granted = LEASE; start(declaredLeft) }                       /* one after the wait was declared */
 
