@@ -39,7 +39,8 @@ The second found a grace period that nobody had earned, when the way to a succes
 - A sole voter has only proxies to go by, and cannot tell one that has died from one that has yet to dial again. So when it loses its second proxy, the sessions of that moment get a grace period. Before, they got a wait of 1.5 s and no protection.
   A master beside followers of `1c4515cb` does the same, and each of those runs a proxy.
 - Small stops add up, and are forgiven at 2% of the time that passes. A stop is missed only if it is shorter than a streak's timeout less 0.2 s, plus the quickest way to a follower.
-- Nobody can notice a stop of a majority's clocks together, or of a sole voter's with no proxy elsewhere. [The manual](../docs/guarantees.md#a-clock-that-stops) says so.
+- Nobody can notice a stop of a majority's clocks together, or of a sole voter's that no proxy elsewhere is answering. [The manual](../docs/guarantees.md#a-clock-that-stops) says so.
+  The simulator does not excuse that. One of 8,600 further seeds met it: 13764 at `b4bcb581`, whose sole voter stopped while its other proxy was paused and cut off. It fails in just the same way without this rule.
 
 ## A slow handover
 

@@ -197,7 +197,7 @@ func (t *Table) noteHandoverGap(now clock.Instant, gap time.Duration) (breaksAll
 	}
 	t.handoverGap = gap
 	for _, sess := range t.state.Sessions.Slots() {
-		if sess != nil && sess.ID <= t.expiry.inheritedID && gap > cmp.Or(sess.Lease, t.shortestLease)/2 { // mutant:handover-noteHandoverGap
+		if sess != nil && gap > cmp.Or(sess.Lease, t.shortestLease)/2 { // mutant:handover-noteHandoverGap
 			t.cutOff(now, sess)
 		}
 	}

@@ -305,3 +305,15 @@ func TestGapOnAProxysClockBreaksItsStreak(t *testing.T) {
 		t.Error("it has had no grace period")
 	}
 }
+
+func TestSessionOpenedSinceTheHandoverIsJudgedByItsGapToo(t *testing.T) {
+	const shortest = 600 * time.Millisecond
+	s, p := newSweeper(), &remoteProxy{id: 1, link: new(link.Table).Add(2)}
+	s.open(3*time.Second, 5*time.Second)
+	p.answer(s)
+	s.Table = NewTable(s.now, s.state, s.configured, Bounds{Min: shortest}, s.HandOver(s.now))
+	sess := s.open(shortest, 5*time.Second)
+	p.ahead += 390 * time.Millisecond
+	p.answer(s)
+	s.wantEndIn(t, sess, shortest+5*time.Second)
+}
