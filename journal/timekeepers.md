@@ -40,7 +40,8 @@ The second found a grace period that nobody had earned, when the way to a succes
   A master beside followers of `1c4515cb` does the same, and each of those runs a proxy.
 - Small stops add up, and are forgiven at 2% of the time that passes. A stop is missed only if it is shorter than a streak's timeout less 0.2 s, plus the quickest way to a follower.
 - Nobody can notice a stop of a majority's clocks together, or of a sole voter's that no proxy elsewhere is answering. [The manual](../docs/guarantees.md#a-clock-that-stops) says so.
-  The simulator does not excuse that. One of 8,600 further seeds met it: 13764 at `b4bcb581`, whose sole voter stopped while its other proxy was paused and cut off. It fails in just the same way without this rule.
+  Two of 12,600 further seeds met it, and failed in just the same way without this rule. In 675 a sole voter had only its own proxy, and in 13764 its other proxy was paused and cut off.
+  So the simulator now overlooks the stop of a cell of one that no other machine had answered for 310 ms, for the sessions behind its own proxy, and nothing else.
 
 ## A slow handover
 

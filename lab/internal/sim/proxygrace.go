@@ -51,6 +51,9 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 	}
 	if up.Echo {
 		l.observeEcho(at, up)
+		if !r.hostsProxy(up.ProxyId) {
+			r.outsideEchoAt = at
+		}
 	}
 }
 

@@ -45,6 +45,8 @@ type run struct {
 	alarmAt   clock.Instant
 	ticking   bool // a tick is in the inbox
 
+	outsideEchoAt time.Duration // when a proxy on another machine last answered it as master
+
 	// The rest is for the oracles.
 	state, incoming *state.State
 	log             logFile // as it will be once the disk has caught up
