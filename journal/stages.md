@@ -76,6 +76,15 @@ The model allows more than the review assumed.
 
 Not modelled: that a change is admitted once when its client moves between shards (the lanes still keep P8), wide invalidations on threads, and revocations on threads. Model the last two before shards invalidate.
 
+### What else rests on an invalidation
+
+By reading, for the step that skips it. ZooKeeper's writes already do so (`commitZK`), and should then share the code.
+
+- **A restore's waits (R1).** A change that touches a name is held only because it must be redone with an invalidation. So the state must go on asking for one while writes or locks are blocked.
+- **Deletions.** `deletesPendingName` keeps a flood of deletions of one name from all counting as freeing room. They must still mark it.
+- **Parked reads.** Watchers of absent names, and reads that wait for contents, have no interest. The outcome must name what changed, as `Unannounced` does; but by name and not by path, or waking costs as much as was saved.
+- **The applier gains a lookup** of the name's interests, on every replica, which must be prefetched. So the step pays once shards contend for pending names, and perhaps not before.
+
 ## The order of building
 
 Each step passes the tests alone, and is measured with `bastion-lab run --packed` ([packed](packed.md)).
