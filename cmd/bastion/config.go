@@ -15,7 +15,11 @@ import (
 )
 
 func (g *globals) configCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "config", Short: "Read or change a file of settings by the rules that servers use; needs no cell"}
+	cmd := &cobra.Command{
+		Use:     "config",
+		Short:   "Read or change a file of settings by the rules that servers use; needs no cell",
+		Example: "  bastion config get /etc/bastion/replica.yaml data",
+	}
 	cmd.AddCommand(g.configGet(), configEdit())
 	return cmd
 }
