@@ -11,14 +11,19 @@ The file has no issuer, and the old ones must go on working. `bastion certs` dra
 | reading of a short number alone | price |
 |---|---|
 | Any certificate in a chain (`1c4515cb`) | The bug. |
-| Any but the authorities in our own chain | With one intermediate for clients and one for servers, each side still shuts out all of the other. |
+| **Any but roots and the authorities in our own chain; refused if `ca.crt` has several that issue** | With one intermediate for clients and one for servers, a holder that shares its number with the other intermediate needs its URI, or that side is shut out until it has one. |
 | Refuse it wherever there is an intermediate | Nothing is guessed. But the commonest private authority could not start a program with a file that worked. |
 | Spare an authority while running, and refuse it after a start | A restart would change who is trusted. |
-| **Any holder, and no authority; refused if `ca.crt` has several that issue** | A line that was meant for an intermediate needs its issuer. That is an upgrade step, and a server logs each such authority that it admits. |
+| Any holder, and no authority | An upgrade silently trusts again an intermediate that was revoked. |
+
+The last was built first, with an upgrade step and a warning. An independent test took it back: a stolen intermediate can make a replica's certificate, and nothing fails to show that it is trusted again.
+The same files and the same chain can come from either intent, so one of the two must pay. A wrong refusal shows at once, names its line, and ends within two seconds of the edit, well inside a grace period.
+And every file with which `1c4515cb` could start revokes what it did, since that release refused one that named its own chain.
 
 The refusal comes when a second authority is added to `ca.crt`, and so before a rotation can give an old number to a new holder. Meanwhile a running program heeds the line for all but servers.
 
 **Not closed.** Two intermediates that are not in `ca.crt` may each give a holder the same number, and a server cannot know of one until it is shown. A number alone then revokes both holders. The error names the number and the issuer, and the line can name either.
+For the same reason a misspelt issuer is only logged. To refuse every issuer that is not in the reader's files would stop each client over a right line about a server. To heed the number without it would shut out the very holder that the issuer was given to spare.
 
 A fingerprint would name a certificate exactly, but the holder of an ECDSA certificate can negate its signature and so change the fingerprint. A pasted certificate would too, but `tls.crt` has the intermediate in it. Both are refused.
 
@@ -31,7 +36,7 @@ Long numbers in a row are all taken. A remark with anything else that looks like
 UTF-16 needed no decoder. Once NUL counts as invisible, and a byte that is not UTF-8 as a blank, its ASCII reads as it is, even when it was appended to a file in UTF-8.
 
 With 20,000 lines, `bastion certs list` took 0.57 s of CPU at first, where `1c4515cb` took 0.05. Lines were split by a regular expression, and each number went through a big integer three times. It now takes 0.17 s. Python reads them in 0.27 s.
-Go and Python were compared on 60,000 random lines, and differed on 53. Those that were looked at had a broken URI before a whole one, which is mended, or a Turkish dotted capital I beside an issuer, which Python refuses and Go does not.
+Go and Python were compared on 60,000 random lines, and differed on 53. Those that were looked at had a broken URI before a whole one, which is mended, or a Turkish dotted capital I beside an issuer, which Python refused and Go did not. Both now fold only ASCII.
 
 ## Lists
 

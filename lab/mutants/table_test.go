@@ -669,6 +669,8 @@ var table = []mutant{
 		never("revocation-issuer")},
 	{"revocation", "a holder's serial number revokes an authority", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
 		edit("revocation-authority", "isUnique(Serial(cert))", "true")},
+	{"revocation", "a serial number alone no longer revokes another intermediate", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
+		edit("revocation-alone", "r.hasAlone(serial)", "false")},
 
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		edit("rejoin-New", "if disk.lost() {", "if n.self.state, n.self.proof = vouched, (admission{index: 1, term: maxCounter}); disk.lost() {")},

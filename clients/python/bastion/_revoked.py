@@ -2,11 +2,13 @@
 
 import itertools
 import re
+import string
 import unicodedata
 from typing import NamedTuple
 
 _UNIQUE_DIGITS = 13
 _MAX_SERIAL_DIGITS = 50
+_LOWER = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
 _LINE_END = re.compile(r"\r\n|\r|\n")
 _UNUSUAL = re.compile(r"[^ -~\r\n]")
 _SERIAL_LABEL = re.compile(r"""^["']?serial(?:[ _]?number)?["']? *[=:]""")
@@ -28,7 +30,7 @@ class Revocation(NamedTuple):
 
     def names(self, issuer: str, issuer_key: bytes, holder: str | None) -> bool:
         """Report whether this is about a certificate that has its serial number. An authority's has no holder."""
-        if self.issuer and self.issuer != issuer.lower() and not (issuer_key and self.issuer.replace(":", "") == issuer_key.hex()):
+        if self.issuer and self.issuer != issuer.translate(_LOWER) and not (issuer_key and self.issuer.replace(":", "") == issuer_key.hex()):
             return False
         if holder is None:
             return _is_unique(self.serial) or bool(self.issuer and not self.holder)
@@ -87,7 +89,7 @@ def _add_line(revoked: set[Revocation], line: str, several_issuers: bool) -> Non
 
 def _serial_and_words(line: str) -> list[str]:
     """Split a line, in lower case, so that its serial number is the first word."""
-    line = _SERIAL_LABEL.sub("", line.lower()).strip(" ")
+    line = _SERIAL_LABEL.sub("", line.translate(_LOWER)).strip(" ")
     line = _BOTH_BASES.sub(lambda number: number[1] + " ", line)
     line = _SPACED_BYTES.sub(lambda number: number[0].replace(" ", "") + " ", line)
     words: list[str] = _WORD.findall(line)
@@ -127,7 +129,7 @@ def _holder(line: str) -> str:
 
 
 def _issuer(line: str) -> str:
-    _, *named = _ISSUER_LABEL.split(line.lower(), maxsplit=1)
+    _, *named = _ISSUER_LABEL.split(line.translate(_LOWER), maxsplit=1)
     if not named:
         return ""
     name = _ISSUER_NAME.match(named[0])

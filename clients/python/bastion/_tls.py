@@ -154,7 +154,8 @@ class _Bundle:
                 pass
             except ssl.SSLCertVerificationError as e:
                 raise ValueError(f"tls.crt does not pass under ca.crt: {e.verify_message}") from e
-        if self._is_revoked(_verified_chain(server)):
+        self._own = _verified_chain(server)
+        if self._is_revoked(self._own):
             raise ValueError("tls.crt has been revoked")
 
     def _is_revoked(self, chain: list[bytes]) -> bool:
@@ -163,6 +164,8 @@ class _Bundle:
             holder = "/".join(_identity(certificate)) if certificate is chain[0] else None
             if any(line.serial == serial and line.names(*_issuer(certificate), holder) for line in self._revoked):
                 return True
+            if _revoked.Revocation(serial) in self._revoked and certificate not in self._own and not _is_root(certificate):
+                return True  # the line gives the number alone, and may be about this authority
         return False
 
     def renewed(self, directory: Path, files: dict[str, str]) -> "_Bundle":
@@ -205,7 +208,7 @@ class _Bundle:
         if peer.role not in ("proxy", "replica"):
             raise ValueError(f"its certificate has the role {peer.role}")
         if self._is_revoked(chain):
-            raise ValueError("its certificate has been revoked")
+            raise ValueError("its certificate has been revoked, or its authority's has")
 
 
 def _refuse_password() -> bytes:
@@ -278,6 +281,11 @@ class _Names(NamedTuple):
 def _names(certificate: bytes) -> _Names:
     _, issuer, _, subject, key = (contents for tag, contents in _elements(_contents(_contents(certificate))) if tag == _SEQUENCE)
     return _Names(issuer, subject, key)
+
+
+def _is_root(certificate: bytes) -> bool:
+    names = _names(certificate)
+    return names.issuer == names.subject
 
 
 def _issuer(certificate: bytes) -> tuple[str, bytes]:

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 )
 
@@ -51,19 +50,17 @@ type bundle struct {
 	files       files
 	self        Identity
 	certificate tls.Certificate
+	own         chain
 	expires     time.Time // of the certificate, or of an authority above it if that is sooner
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
 	revoked     Revocations
 	secret      TicketSecret // zero, and so expired, if there is no TicketFile
 	secretID    secretID
-
-	// spared is an authority that was admitted, though a line of the RevokedFile may have been meant for it. It is only for the log.
-	spared *atomic.Pointer[x509.Certificate]
 }
 
 func parseBundle(f files) (b *bundle, err error) {
-	b = &bundle{files: f, pool: x509.NewCertPool(), spared: new(atomic.Pointer[x509.Certificate])}
+	b = &bundle{files: f, pool: x509.NewCertPool()}
 	if b.authorities, err = ParseCertificates(f[AuthorityFile]); err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}
@@ -148,6 +145,7 @@ func (b *bundle) parseOwn() (err error) {
 	}
 	chain, err := b.verify(shown, x509.ExtKeyUsageClientAuth)
 	if err == nil {
+		b.own = chain
 		b.expires = expiry(chain)
 		_, err = b.admit(chain)
 	}
@@ -203,9 +201,6 @@ func (b *bundle) admit(c chain) (Identity, error) {
 	if err := b.checkValid(c, time.Now()); err != nil {
 		return id, fmt.Errorf("%v: %w", id, err)
 	}
-	if authority := b.revoked.sparedAuthority(c); authority != nil {
-		b.spared.Store(authority)
-	}
 	return id, nil
 }
 
@@ -217,7 +212,7 @@ func (b *bundle) checkValid(c chain, now time.Time) error {
 	case !slices.ContainsFunc(b.authorities, c[len(c)-1].Equal):
 		return errors.New("the certificate's authority is no longer trusted")
 	}
-	return b.revoked.check(c)
+	return b.revoked.check(c, b.own)
 }
 
 func expiry(c chain) time.Time {

@@ -5,7 +5,9 @@ package trust
 //   - A long number was drawn at random, and names one certificate, whoever issued it.
 //   - A short one with an issuer names that issuer's certificate, which may be an intermediate's.
 //   - A short one with a holder's URI names that holder's certificate.
-//   - A short one alone names a holder's certificate, and never an authority's. It is refused if several authorities are trusted.
+//   - A short one alone names any certificate but a root's and those above our own, which cannot be meant.
+//     Another authority may be, so its holders are shut out, and the error says how to name a holder instead.
+//     The line is refused if several authorities are trusted.
 //
 // journal/revoked-and-lists.md has the reasons.
 
@@ -55,19 +57,22 @@ func (r Revocations) count() (n int) {
 func (r Revocations) Has(serial string) bool { return len(r[serial]) > 0 }
 
 // check returns an error if any certificate of a chain is revoked.
-func (r Revocations) check(c chain) error {
+func (r Revocations) check(c, own chain) error {
 	if len(r) == 0 {
 		return nil
 	}
 	for i, cert := range c {
 		serial := Serial(cert)
-		if !slices.ContainsFunc(r[serial], func(line revocation) bool { return line.names(cert, i == 0) }) {
-			continue
-		}
-		if i > 0 {
+		isNamed := slices.ContainsFunc(r[serial], func(line revocation) bool { return line.names(cert, i == 0) })
+		switch {
+		case isNamed && i == 0:
+			return fmt.Errorf("the certificate has been revoked: it has the serial number %s, from %q", serial, cert.Issuer.CommonName)
+		case isNamed:
 			return fmt.Errorf("the certificate's authority, of serial number %s, has been revoked", serial)
+		case r.hasAlone(serial) && !isRoot(cert) && !slices.ContainsFunc(own, cert.Equal): // mutant:revocation-alone
+			return fmt.Errorf("the certificate's authority %q has been revoked: if the line %s of %s is about a holder, put that holder's URI after the number",
+				cert.Subject.CommonName, serial, RevokedFile)
 		}
-		return fmt.Errorf("the certificate has been revoked: it has the serial number %s, from %q", serial, cert.Issuer.CommonName)
 	}
 	return nil
 }
@@ -88,18 +93,32 @@ func (line revocation) names(cert *x509.Certificate, isHolder bool) bool {
 }
 
 func isIssuedBy(cert *x509.Certificate, issuer string) bool {
-	keyID := hex.EncodeToString(cert.AuthorityKeyId)
-	return issuer == strings.ToLower(cert.Issuer.CommonName) || keyID != "" && strings.ReplaceAll(issuer, ":", "") == keyID
+	return isCalled(issuer, cert.Issuer.CommonName, cert.AuthorityKeyId)
 }
 
-// sparedAuthority returns an authority of a chain whose short serial number stands alone on a line, or nil.
-func (r Revocations) sparedAuthority(c chain) *x509.Certificate {
-	for _, cert := range c[1:] {
-		if len(r) > 0 && slices.Contains(r[Serial(cert)], revocation{}) {
-			return cert
+func isCalled(issuer, commonName string, keyID []byte) bool {
+	return issuer == lowerASCII(commonName) || len(keyID) > 0 && strings.ReplaceAll(issuer, ":", "") == hex.EncodeToString(keyID)
+}
+
+// hasAlone reports whether a line gives a serial number with no issuer or holder.
+func (r Revocations) hasAlone(serial string) bool { return slices.Contains(r[serial], revocation{}) }
+
+func isRoot(cert *x509.Certificate) bool { return bytes.Equal(cert.RawIssuer, cert.RawSubject) }
+
+// unknownIssuers returns those that lines name, and the certificates do not. A peer may yet show one.
+func (r Revocations) unknownIssuers(certs []*x509.Certificate) (issuers []string) {
+	for _, lines := range r {
+		for _, line := range lines {
+			isKnown := func(cert *x509.Certificate) bool {
+				return isIssuedBy(cert, line.issuer) || isCalled(line.issuer, cert.Subject.CommonName, cert.SubjectKeyId)
+			}
+			if line.issuer != "" && !slices.Contains(issuers, line.issuer) && !slices.ContainsFunc(certs, isKnown) {
+				issuers = append(issuers, line.issuer)
+			}
 		}
 	}
-	return nil
+	slices.Sort(issuers)
+	return issuers
 }
 
 // hasSeveralIssuers reports whether more than one of the authorities may sign holders' certificates.
@@ -108,7 +127,7 @@ func hasSeveralIssuers(authorities []*x509.Certificate) bool {
 	issuers := map[string]bool{}
 	for _, a := range authorities {
 		isBelow := func(other *x509.Certificate) bool {
-			return bytes.Equal(other.RawIssuer, a.RawSubject) && !bytes.Equal(other.RawSubject, a.RawSubject)
+			return bytes.Equal(other.RawIssuer, a.RawSubject) && !isRoot(other)
 		}
 		if !slices.ContainsFunc(authorities, isBelow) {
 			issuers[string(a.RawSubject)+string(a.RawSubjectPublicKeyInfo)] = true

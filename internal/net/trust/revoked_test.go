@@ -96,13 +96,14 @@ func TestASerialNumberRevokesOnlyItsIssuersCertificate(t *testing.T) {
 	}
 }
 
-func TestAServerSaysWhichAuthorityALineHasSpared(t *testing.T) {
+func TestAServerSaysWhichLinesMayDoLessThanWasMeant(t *testing.T) {
 	all := newIssuerCases(t)
-	b := expect.That(parseBundle(all.directory(t, "r1", []string{"root"}, "1001"))).OK(t)
-	expect.That(b.admit(all.chains["alice"])).OK(t)
+	b := expect.That(parseBundle(all.directory(t, "r1", []string{"root"}, "1\n1000\n7 issuer=\"Isuing CA\"\n8 issuer=\"Issuing CA\"\n9 issuer=root"))).OK(t)
 	var log strings.Builder
-	news := changeLogger{log: slog.New(slog.NewTextHandler(&log, nil)), spared: map[string]bool{}}
+	news := changeLogger{log: slog.New(slog.NewTextHandler(&log, nil))}
 	news.update(b, nil)
 	news.update(b, nil)
-	expect.Equal(t, strings.Count(log.String(), "authority=clients serial=1001 issuer=root"), 1)
+	expect.Equal(t, strings.Count(log.String(), `authority="Issuing CA" serial=1000`), 1)
+	expect.Equal(t, strings.Count(log.String(), `issuer="isuing ca"`), 1)
+	expect.Equal(t, strings.Count(log.String(), "revoked"), 2)
 }

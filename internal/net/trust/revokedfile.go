@@ -70,6 +70,16 @@ func asSeen(r rune) rune {
 	return r
 }
 
+// lowerASCII leaves other letters alone, since languages differ on which of them become ASCII.
+func lowerASCII(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII {
+			return r
+		}
+		return unicode.ToLower(r)
+	}, text)
+}
+
 // addLine heeds a line's first number even if it refuses the rest.
 func (r Revocations) addLine(line string, severalIssuers bool) error {
 	words := serialAndWords(line)
@@ -109,7 +119,7 @@ func issuerWord(word string) bool { return word == "issuer" || strings.HasPrefix
 
 // serialAndWords splits a line, in lower case, so that its serial number is the first word.
 func serialAndWords(line string) []string {
-	line = strings.TrimSpace(serialLabel.ReplaceAllString(strings.ToLower(line), ""))
+	line = strings.TrimSpace(serialLabel.ReplaceAllString(lowerASCII(line), ""))
 	line = bothBases.ReplaceAllString(line, "$1 ")
 	line = spacedBytes.ReplaceAllStringFunc(line, func(number string) string { return strings.ReplaceAll(number, " ", "") + " " })
 	words := strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(" ,;=|()[]\"'`‘’“”", r) })
@@ -165,7 +175,7 @@ func issuerAndHolder(line string) (named revocation, _ error) {
 		}
 		named.holder = holder
 	}
-	if parts := issuerLabel.Split(strings.ToLower(line), 2); len(parts) == 2 {
+	if parts := issuerLabel.Split(lowerASCII(line), 2); len(parts) == 2 {
 		name := issuerName.FindStringSubmatch(parts[1])
 		if name == nil {
 			return named, errors.New(`end the line with the issuer's common name in ASCII, as in issuer="Issuing CA", or with its key's identifier`)

@@ -104,7 +104,7 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 		return
 	}
 	refusals := NewRefusalLog(log)
-	news := changeLogger{log: log.With("dir", c.dir), spared: map[string]bool{}}
+	news := changeLogger{log: log.With("dir", c.dir)}
 	ticker := time.NewTicker(reloadInterval / 2)
 	defer ticker.Stop()
 	for {
@@ -125,12 +125,14 @@ type changeLogger struct {
 	bundle    *bundle
 	loadErr   string
 	warnedDay int64
-	spared    map[string]bool // the serial numbers of the authorities that it has warned of
 }
 
 func (n *changeLogger) update(b *bundle, loadErr error) {
 	if n.bundle != nil && n.bundle != b {
 		n.log.Info("reloaded the credentials", "expires", b.expires)
+	}
+	if n.bundle != b {
+		n.warnOfRevoked(b)
 	}
 	n.bundle = b
 
@@ -141,15 +143,22 @@ func (n *changeLogger) update(b *bundle, loadErr error) {
 		n.log.Warn("cannot reload the credentials; keeping the last", "error", loadErr)
 	}
 
-	if authority := b.spared.Load(); authority != nil && !n.spared[Serial(authority)] {
-		n.spared[Serial(authority)] = true
-		n.log.Warn("an authority has a serial number that is in revoked, and is still trusted; if it was meant, add its issuer to that line",
-			"authority", authority.Subject.CommonName, "serial", Serial(authority), "issuer", authority.Issuer.CommonName)
-	}
-
 	life := b.expires.Sub(issued(b.certificate.Leaf))
 	if today := dayOf(time.Now()); time.Until(b.expires) < life/10 && today != n.warnedDay {
 		n.warnedDay = today
 		n.log.Warn("the certificate is near its end; renew it with 'bastion certs issue'", "expires", b.expires)
+	}
+}
+
+// warnOfRevoked names the lines that may do less than was meant.
+func (n *changeLogger) warnOfRevoked(b *bundle) {
+	for _, authority := range b.own[1:] {
+		if b.revoked.hasAlone(Serial(authority)) && !isRoot(authority) {
+			n.log.Warn("this server's own authority has a serial number that is in revoked; that line is taken to be about a holder, and should give its URI",
+				"authority", authority.Subject.CommonName, "serial", Serial(authority))
+		}
+	}
+	for _, issuer := range b.revoked.unknownIssuers(slices.Concat(b.own, b.authorities)) {
+		n.log.Warn("revoked names an issuer that is in neither ca.crt nor tls.crt; if it is misspelt, that line revokes nothing", "issuer", issuer)
 	}
 }
