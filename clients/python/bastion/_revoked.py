@@ -9,6 +9,7 @@ from typing import NamedTuple
 _UNIQUE_DIGITS = 13
 _MAX_SERIAL_DIGITS = 50
 _LOWER = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
+_JOINERS = ("and", "&", "+", "/", "to", "through", "-", "\u2013", "")  # the last is what is left of dots
 _LINE_END = re.compile(r"\r\n|\r|\n")
 _UNUSUAL = re.compile(r"[^ -~\r\n]")
 _SERIAL_LABEL = re.compile(r"""^["']?serial(?:[ _]?number)?["']? *[=:]""")
@@ -30,7 +31,8 @@ class Revocation(NamedTuple):
 
     def names(self, issuer: str, issuer_key: bytes, holder: str | None) -> bool:
         """Report whether this is about a certificate that has its serial number. An authority's has no holder."""
-        if self.issuer and self.issuer != issuer.translate(_LOWER) and not (issuer_key and self.issuer.replace(":", "") == issuer_key.hex()):
+        is_its_key = bool(issuer_key) and self.issuer.replace(":", "") == issuer_key.hex()
+        if self.issuer and self.issuer != issuer.translate(_LOWER) and not is_its_key:
             return False
         if holder is None:
             return _is_unique(self.serial) or bool(self.issuer and not self.holder)
@@ -111,12 +113,15 @@ def _is_unique_number(word: str) -> bool:
 def _refuse_other_serials(first: str, remark: list[str]) -> None:
     """Refuse a remark that may be meant to revoke something too. A host's name or a year may stand in one."""
     is_short = not _is_unique_number(first)
+    is_row = all(_HEX_NUMBER.fullmatch(word) or word in _JOINERS for word in remark)
     for i, word in enumerate(remark):
         if not _HEX_NUMBER.fullmatch(word):
             continue
         is_alike = len(word) == len(first) and word[0] == first[0]
-        is_next = i == 0 and (len(word) == len(first) or len(remark) == 1) and any(c.isdigit() for c in word)
-        if _is_unique_number(word) or (is_short and (is_alike or is_next or word.startswith("0x"))):
+        has_digit = any(c.isdigit() for c in word)
+        is_next = i == 0 and len(word) == len(first) and has_digit
+        is_in_row = is_row and (has_digit or len(word) <= 2)
+        if _is_unique_number(word) or (is_short and (is_alike or is_next or is_in_row or word.startswith("0x"))):
             raise ValueError(f"{word} may be a serial number too; give it a line of its own, or put # before it")
 
 

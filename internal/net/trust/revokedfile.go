@@ -20,6 +20,7 @@ const maxSerialDigits = 50
 var (
 	lineEnds   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	separators = strings.NewReplacer(":", "", "-", "")
+	joiners    = []string{"and", "&", "+", "/", "to", "through", "-", "–", ""} // the last is what is left of dots
 
 	serialLabel = regexp.MustCompile(`^["']?serial(?:[ _]?number)?["']? *[=:]`)
 	// openssl prints a small number in both bases, and Windows any number as bytes.
@@ -149,13 +150,16 @@ func (r Revocations) addUnique(number string) {
 // refuseOtherSerials refuses a remark that may be meant to revoke something too. A host's name or a year may stand in one.
 func refuseOtherSerials(first string, remark []string) error {
 	isShort := !isUniqueNumber(first)
+	isRow := !slices.ContainsFunc(remark, func(word string) bool { return !hexNumber.MatchString(word) && !slices.Contains(joiners, word) })
 	for i, word := range remark {
 		if !hexNumber.MatchString(word) {
 			continue
 		}
 		isAlike := len(word) == len(first) && word[0] == first[0]
-		isNext := i == 0 && (len(word) == len(first) || len(remark) == 1) && strings.ContainsAny(word, "0123456789")
-		if isUniqueNumber(word) || isShort && (isAlike || isNext || strings.HasPrefix(word, "0x")) {
+		hasDigit := strings.ContainsAny(word, "0123456789")
+		isNext := i == 0 && len(word) == len(first) && hasDigit
+		isInRow := isRow && (hasDigit || len(word) <= 2)
+		if isUniqueNumber(word) || isShort && (isAlike || isNext || isInRow || strings.HasPrefix(word, "0x")) {
 			return fmt.Errorf("%s may be a serial number too; give it a line of its own, or put # before it", word)
 		}
 	}
