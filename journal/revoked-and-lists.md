@@ -32,6 +32,7 @@ A fingerprint would name a certificate exactly, but the holder of an ECDSA certi
 A line's first word was taken, and the rest was a remark. So `A, B` was refused, `A B` revoked only A, bytes with spaces revoked only the first byte, and a long decimal number revoked nothing.
 Now labels, `0x`, colons, dashes, bytes, quotes and invisible characters are read. A long number with no letters is taken in both bases, since the wrong reading names nothing. A short one is hex, as documented.
 Long numbers in a row are all taken. A remark with anything else that looks like a number is refused, and not read: `A replaced by B` must not revoke B.
+An independent test found `9, 10, 11`, `A, B` and `5 to 7` still half read. A remark of nothing but numbers and the words that join them is now refused too.
 
 UTF-16 needed no decoder. Once NUL counts as invisible, and a byte that is not UTF-8 as a blank, its ASCII reads as it is, even when it was appended to a file in UTF-8.
 
@@ -49,4 +50,5 @@ Each line was taken whole for a name, so `alice, bob` and `alice # ops` admitted
 | **Refuse a write that adds a line which no certificate could match** | Chosen. It covers every form, and the rise changes nobody's rights. |
 
 A line that a list already has may stay. Otherwise an old mistake would block the urgent removal of another name.
-The rule uses only ASCII, since Unicode's tables differ between releases of Go, and replicas must agree. Its cost is that a cell in the clear can no longer add a name such as `team/a`.
+The rule uses no table of Unicode, since those differ between releases of Go, and replicas must agree.
+At first it also kept a cell in the clear from adding `team/a` or `José`, which the manual allowed. The state does not know whether its cell has TLS, but a writer that is `anonymous`, or has such a name itself, shows that it has none. That writer may add them.

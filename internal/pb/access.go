@@ -31,6 +31,9 @@ func (a *ACL) validate() *Error {
 	return nil
 }
 
+// AnonymousName is that of a caller in the clear that gives none.
+const AnonymousName = "anonymous"
+
 // IsCertifiable reports whether a certificate may have a name. It also decides which lines a list may get, so a change needs a cell version.
 func IsCertifiable(principal string) bool {
 	for i, c := range []byte(principal) {

@@ -481,7 +481,7 @@ var table = []mutant{
 	{"A2", "the wildcard's loss is not", script("acl_revoke_list"),
 		never("A2-dropped")},
 	{"A6", "a list takes a line that admits nobody", catcher{"state", "TestALineThatWouldAdmitNobodyIsRefused"},
-		edit("A6-checkListLines", `fault != ""`, "false")},
+		edit("A6-checkListLines", "!ac.isStoredLine(sess, op.Path, line)", "false")},
 	{"A2", "losses that are too long to name are not invalidated", catcher{"state", "TestRevocationsTooLongToNameRevokeEveryone"},
 		edit("A2-revocations", "return everyone\n", "return everyone[:1]\n")},
 	{"A2", "an entry may bring losses that were not invalidated", script("acl_revoke_pipelined"),

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -15,6 +16,7 @@ func (ac *AccessControl) checkListLines(sess *Session, ops []*pb.Op) *pb.Error {
 	if ac.meta.version < ListLinesVersion {
 		return nil
 	}
+	isInTheClear := sess.Principal() == pb.AnonymousName || !pb.IsCertifiable(sess.Principal())
 	for _, op := range ops {
 		if !writesList(op) {
 			continue
@@ -24,12 +26,28 @@ func (ac *AccessControl) checkListLines(sess *Session, ops []*pb.Op) *pb.Error {
 			number++
 			line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
 			fault := listLineFault(line)
-			if fault != "" && !ac.isStoredLine(sess, op.Path, line) { // mutant:A6-checkListLines
+			if fault == "" || isInTheClear && isPlainName(line) {
+				continue
+			}
+			if !ac.isStoredLine(sess, op.Path, line) { // mutant:A6-checkListLines
 				return pb.Errorf(pb.Code_INVALID, "%s, line %d: %+.80q %s", op.Path, number, line, fault)
 			}
 		}
 	}
 	return nil
+}
+
+// In the clear a caller may have a name that no certificate could, such as team/a. Replicas must agree,
+// so letters are given by blocks that have no blanks or quotes, and not by Unicode's tables, which change.
+const letter = `\w\x{c0}-\x{167f}\x{1e00}-\x{1fff}\x{3041}-\x{d7a3}`
+
+var (
+	plainName = regexp.MustCompile(`^[` + letter + `]+(?:[-.@/:+][-` + letter + `]+)*$`)
+	tailOfURI = regexp.MustCompile(`(?:^|/)(?:client|admin|backup)/`)
+)
+
+func isPlainName(line string) bool {
+	return plainName.MatchString(line) && !tailOfURI.MatchString(line)
 }
 
 // isStoredLine reports whether a list has a line already. That may stay, so that it keeps nobody from dropping another.

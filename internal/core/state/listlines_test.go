@@ -27,6 +27,28 @@ func TestALineThatWouldAdmitNobodyIsRefused(t *testing.T) {
 	}
 }
 
+func TestAListInTheClearAdmitsNamesThatNoCertificateCouldHave(t *testing.T) {
+	s := New()
+	s.BeginAtLeastAt(ListLinesVersion)
+	for _, writer := range []*pb.Principal{{Name: pb.AnonymousName, Role: pb.Principal_ADMIN}, {Name: "team/lead", Role: pb.Principal_ADMIN}} {
+		for _, name := range []string{"team/a", "svc:web", "alice+ci@example.net", "Jos\u00e9", "\u7530\u4e2d", strings.Repeat("a", 65)} {
+			do(s, writer, writeList("team", name+"\n"))
+			if !s.Access.lists["team"].has(name) {
+				t.Errorf("%s is no member", name)
+			}
+		}
+		for _, line := range []string{
+			"alice # ops", "alice, bob", "alice\u00a0bob", `"alice"`, "\u201calice\u201d", "CN=alice", "bastion://prod/client/alice", "client/alice",
+			"prod/admin/alice", "//team", "alice:", "ali\u200bce", "alice\ufeff", "ali\u00adce", "Jos\xe9", "\xff\xfea\x00", "@team", "ali*", "alice\u3001bob",
+		} {
+			sess, c := do(s, writer, writeList("team", line))
+			if _, err := s.draft(sess, c); err.GetCode() != pb.Code_INVALID {
+				t.Errorf("%+q gave %v", line, err)
+			}
+		}
+	}
+}
+
 func TestAListAsEditorsSaveItAdmitsItsNames(t *testing.T) {
 	s := New()
 	s.BeginAtLeastAt(ListLinesVersion)

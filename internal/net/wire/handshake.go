@@ -25,7 +25,7 @@ const (
 )
 
 // Anonymous is whoever calls in the clear and gives no name. It may do anything.
-var Anonymous = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
+var Anonymous = &pb.Principal{Name: pb.AnonymousName, Role: pb.Principal_ADMIN}
 
 // A Dialer opens a connection to an address.
 type Dialer = trust.Dialer
