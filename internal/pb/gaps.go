@@ -18,15 +18,20 @@ func (g Gaps) End() (end uint64) {
 
 // With adds the gap of the revisions above after, up to and including through. It must follow the others.
 func (g Gaps) With(after, through uint64) Gaps {
-	if after < g.End() || through <= after {
-		panic("pb: a gap is empty or out of order")
-	}
-	next := slices.Concat(g, Gaps{after - g.End(), through - after})
+	next := g.WithPlanned(after, through)
 	if len(next) > 2*MaxGaps { // the oldest now passes for issued
 		next[2] += next[0] + next[1]
 		return next[2:]
 	}
 	return next
+}
+
+// WithPlanned is With for a gap that is not to be remembered, and so takes no other's place.
+func (g Gaps) WithPlanned(after, through uint64) Gaps {
+	if after < g.End() || through <= after {
+		panic("pb: a gap is empty or out of order")
+	}
+	return slices.Concat(g, Gaps{after - g.End(), through - after})
 }
 
 // Has reports whether a revision is in one of the gaps.

@@ -6,7 +6,7 @@ func init() {
 	unread := catcher{"storage", "TestNoPowerCutLosesAValueThatIsUnread"}
 	gaps := catcher{"state", "TestStateRemembersWhatItsLatestMastersSkipped"}
 	ranges := catcher{"state", "TestEveryIncarnationIsAboveAllLowerOnesOfEitherVersion"}
-	rise := catcher{"master", "TestRiseToWideRangesSkipsToTheTimeOfDay"}
+	rise := catcher{"master", "TestUpgradedCellTakesTheShortTickOnceItNeedsIt"}
 	past := catcher{"relay", "TestRelayFollowsNoMasterThatLacksWhatItHasSeen"}
 	lostPast := catcher{"relay", "TestRelayPassesOnNothingForAClientThatSawALostPast"}
 	table = append(table, []mutant{
@@ -63,10 +63,14 @@ func init() {
 
 		{"R2", "no revision is skipped", gaps, never("R2-skip")},
 		{"R2", "the revision that is skipped to is in the gap", gaps, edit("R2-gap", "to-1", "to")},
-		{"R2", "a restore starts among the revisions of an upgraded cell", ranges, edit("R2-start", "number * wideRange", "number << narrowBits")},
+		{"R2", "a restore starts among the revisions of an upgraded cell", catcher{"state", "TestWideRangesAllowAMillionRevisionsASecondUntil2092"}, edit("R2-start", "number * wideRange", "number << narrowBits")},
 		{"R2", "a narrow range is drawn from as fast as a wide one", ranges, never("R2-width")},
 		{"R2", "a restore of an old backup takes a narrow range", catcher{"admin", "TestRestoreOfAnEarlierBackupCountsAboveAnUpgradedCell"}, skip("R2-restore")},
-		{"R2", "the rise to wide ranges skips nothing", rise, skip("R2-renumber")},
+		{"R2", "an upgraded cell never takes the short tick", rise, skip("R2-shorten")},
+		{"R2", "its next master goes back to the long one", rise, never("R2-inUse")},
+		{"R2", "it takes the short one before it needs it", catcher{"master", "TestRollbackOfAnUpgradeLeavesAGap"}, edit("R2-inUse", "isUnused ||", "isUnused || true ||")},
+		{"R2", "a master by the long tick plans no gap", catcher{"master", "TestRollbackToBeforeTheShortTickIsShownToProxies"}, never("R2-planned")},
+		{"R2", "it skips into the gap that it has planned", rise, edit("R2-wideSkip", "b.wideSkip", "0")},
 		{"R2", "its skip is announced beside entries in flight", rise, edit("R2-announce", "firstSkip", "skipTo")},
 		{"R2", "a proxy remembers no revision", past, skip("R2-note")},
 		{"R2", "it follows a master that is behind it", past, edit("R2-behind", "isNew &&", "false && isNew &&")},

@@ -11,19 +11,24 @@ import (
 // SetWallClock has the master stamp its entries with the time of day, and issue only what comes after the revision
 // that stands for it (R2). Call it before any other method. Without it, nodes have no times and nothing is skipped.
 func (m *Master) SetWallClock(timeOfDay func() time.Time) {
-	m.batcher.timeOfDay = timeOfDay
-	m.batcher.renumber()
-	m.batcher.firstSkip = m.batcher.skipTo
+	b, now := m.batcher, timeOfDay()
+	numbering := b.state.NumberingInUse(b.version, now)
+	b.timeOfDay = timeOfDay
+	b.pace = revisionPace{numbering: numbering}
+	b.skipTo = numbering.RevisionAt(now)
+	b.firstSkip = b.skipTo
+	b.wideSkip = b.state.Numbering(state.WideRangeVersion).RevisionAt(now)
 }
 
-// renumber has the next entry skip to the time of day, if its version numbers revisions in a new way.
-func (b *batcher) renumber() {
-	numbering := b.state.Numbering(b.version)
-	if b.timeOfDay == nil || numbering == b.pace.numbering {
+// shortenTickIfDue moves to the shortest tick that the version allows, once a longer one would hold an entry back.
+func (b *batcher) shortenTickIfDue(now clock.Instant) {
+	if now >= b.pace.allowsAt(b.state.Revision()) {
 		return
 	}
-	b.skipTo = numbering.RevisionAt(b.timeOfDay())
-	b.pace = revisionPace{numbering: numbering}
+	if numbering := b.state.Numbering(b.version); numbering.Tick < b.pace.numbering.Tick {
+		b.skipTo = max(numbering.RevisionAt(b.timeOfDay()), b.wideSkip) // mutant:R2-wideSkip
+		b.pace = revisionPace{numbering: numbering}
+	}
 }
 
 // maxRevisionLead is how far revisions may run ahead of the clock. It is less than a cell takes to restart and elect a master.
@@ -45,9 +50,20 @@ func (p revisionPace) allowsAt(revision uint64) clock.Instant {
 	return p.began.Add(time.Duration(revision-p.first)*p.numbering.Tick - maxRevisionLead)
 }
 
+// leastPlannedGap is more revisions than a master can draw in an hour, so a report is never so old that they reach its gap.
+const leastPlannedGap = 1 << 32
+
 // History says which revisions the cell has issued, for proxies to compare with those that they have seen.
-// Only the first skip is announced before it is applied: entries in flight draw revisions below a later one.
-func (m *Master) History() *pb.History { return m.state.History(m.batcher.firstSkip) } // mutant:R2-announce
+func (m *Master) History() *pb.History {
+	b := m.batcher
+	history := m.state.History(b.firstSkip) // entries in flight draw revisions below a later skip // mutant:R2-announce
+	// A past that has been lost may have moved to the short tick. So the far half of that skip is announced as a planned gap.
+	reached := max(history.Revision, b.firstSkip)
+	if b.wideSkip > reached+2*leastPlannedGap { // mutant:R2-planned
+		history.Gaps = pb.Gaps(history.Gaps).WithPlanned(reached+(b.wideSkip-reached)/2, b.wideSkip-1)
+	}
+	return history
+}
 
 // pendingSkip returns what the next entry must skip to, or zero. Each says so until one has been applied.
 func (b *batcher) pendingSkip() uint64 {

@@ -6,6 +6,7 @@ package state
 // Below cell version 8 every range was narrow: an incarnation was the top 16 bits of its revisions. Now the first 1,024
 // are wide, and the others share what is left. No range starts lower than it did. So a cell that is upgraded goes
 // on counting from its old start, and has room up to where the next incarnation would now begin.
+// It keeps the long tick until it needs the short one. Until then even 1c4515cb can show that its disks were rolled back.
 
 import "time"
 
@@ -47,14 +48,30 @@ type Numbering struct {
 
 var firstTick = time.Date(2024, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Numbering returns that of this incarnation at a cell version.
+// Numbering returns the fastest that this incarnation may use at a cell version.
 func (s *State) Numbering(cellVersion uint32) Numbering {
 	own := s.meta.incarnation
-	width := newIncarnation(own.number+1, cellVersion).start - own.start
+	width := newIncarnation(own.number+1, WideRangeVersion).start - own.start
+	if cellVersion < WideRangeVersion {
+		width = min(width, 1<<narrowBits)
+	}
 	if width < wideRange { // mutant:R2-width
 		return Numbering{start: own.start, width: width, Tick: time.Second >> 16}
 	}
 	return Numbering{start: own.start, width: wideRange, Tick: time.Second >> 20}
+}
+
+// maxClockError is far more than two masters' wall clocks should differ by. The short tick is decades ahead of the long one.
+const maxClockError = 7 * 24 * time.Hour
+
+// NumberingInUse returns that with which a master begins at a time of day.
+func (s *State) NumberingInUse(cellVersion uint32, timeOfDay time.Time) Numbering {
+	narrow := s.Numbering(WideRangeVersion - 1)
+	isUnused := s.meta.revision <= s.meta.incarnation.start+rootRevision
+	if isUnused || s.meta.revision > narrow.RevisionAt(timeOfDay.Add(maxClockError)) { // mutant:R2-inUse
+		return s.Numbering(cellVersion)
+	}
+	return narrow
 }
 
 // RevisionAt returns the revision that stands for a time of day. However wrong a clock is, that leaves half
