@@ -26,7 +26,7 @@ type Tree struct {
 }
 
 func treeOf(read *session.TreeRead) Tree {
-	return Tree{Revision: read.Revision, Unreadable: len(read.Unreadable) + read.Unnamed, nodes: read.Nodes, unreadable: read.Unreadable}
+	return Tree{Revision: read.Revision, Unreadable: len(read.Unreadable), nodes: read.Nodes, unreadable: read.Unreadable}
 }
 
 // IsUnreadable reports whether a path is that of one of the Unreadable nodes.

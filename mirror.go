@@ -86,13 +86,8 @@ func (m *Mirror) advance(ctx context.Context, wait bool) (isCurrent bool, err er
 		return false, err
 	}
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.tree.Advance(changes, place.Revision)
-	from = m.tree
-	shouldReadAgain := from.ShouldReadAgain(changes)
-	m.mu.Unlock()
-	if shouldReadAgain {
-		return false, m.replace(ctx, from)
-	}
 	return !place.IsBehind, nil
 }
 

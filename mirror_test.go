@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func TestAMirrorIsNeverOutOfDate(t *testing.T) {
@@ -39,24 +38,4 @@ func TestAMirrorIsNeverOutOfDate(t *testing.T) {
 	is(t, m.View(ctx, func(tree bastion.Tree) { equal(t, tree.Len(), 4) }), nil)
 	m.Close()
 	is(t, m.View(ctx, nil), bastion.ErrClosed)
-}
-
-func TestAMirrorCountsAgainOnceTheMasterIsUpgraded(t *testing.T) {
-	p := &badProxy{}
-	ctx, c, dir := dial(t, bastion.WithDialer(p.dial))
-	asEarlierMaster := func(f *pb.ServerFrame) (wasPage bool) {
-		for _, r := range f.Replies {
-			for _, page := range r.Feed.GetPages() {
-				page.NamesUnreadable = false
-				page.Unreadable = 1
-				wasPage = true
-			}
-		}
-		return wasPage
-	}
-	p.alter.Store(&asEarlierMaster)
-	m, err := c.Mirror(ctx, dir)
-	is(t, err, nil)
-	defer m.Close()
-	is(t, m.View(ctx, func(tree bastion.Tree) { equal(t, tree.Unreadable, 0) }), nil)
 }

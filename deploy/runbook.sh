@@ -247,19 +247,7 @@ replace_disk() { # MACHINE; sets its data aside, on the disk that it is on, and 
       else mv -T $data \$bad
       fi && sync . && systemctl restart bastion-replica"
 }
-replace_member() { # OLD NEW [FLAG...]; it looks for itself whether that is done, since a cell below version 7 has no record of it
-  local shown
-  shown=$(bastion status --timeout 10m) || return
-  if grep -q "^$1 " <<<$shown; then
-    echo "$CELL $1 $2" >>replacements && sync replacements . || return
-  elif ! grep -qsxF "$CELL $1 $2" replacements && grep -q '^cell version [1-6];' <<<$shown; then # an earlier release would agree to any name
-    echo "the cell has no member $1, and the file replacements does not say that it had one" >&2
-    return 1
-  fi
-  grep -qsxF "$CELL $1 $2" replacements && ! grep -q "^$1 " <<<$shown && grep -qE "^$2 +\S+ +(master|follower) " <<<$shown &&
-    [[ $(bastion member remove $1 --timeout 10m 2>&1) == *"has no member \"$1\""* ]] || # which waits until the swap is durable
-    bastion member replace $1 $2=${IP[$2]}:7400 --timeout 10m "${@:3}"
-}
+replace_member() { bastion member replace $1 $2=${IP[$2]}:7400 --timeout 10m "${@:3}"; } # OLD NEW [FLAG...]
 upgrade_server() { # for bastion roll
   local machine=$BASTION_SERVER_HOST role=$BASTION_SERVER_ROLE runs
   send_program $machine && runs=$(of_process $machine $role 'readlink $process/exe') || return

@@ -51,3 +51,8 @@ The lease costs a new master at most its length after a kill, usually 20 ms.
 Its probe of the master was taken to depend on the version only for the lease's sake, and was simplified. That changed every seed's history, since a new cell has no version before its first entry.
 Seed 60000040 then broke P10: a cell grew from one voter to three, the first lost power 0.13 s later, and the other two restarted and waited for it.
 The probe is as it was, and that seed passes. The outage is not explained. It looks like the known issue of a power cut before a learner is saved.
+
+## A second pass
+
+Three more fallbacks served only `10c139ec`, and went afterwards: clients' second reading of a tree whose master had only counted its unreadable nodes, the longest lease
+that ZooKeeper's port assumed of a master that gave none, and the runbook's own record of replacements. `KeepHistory` stays, since an old log must still elect its first master.

@@ -191,31 +191,6 @@ func TestReplacingAMountedDiskStopsNothing(t *testing.T) {
 	wantDone(t, done, map[string]bool{"mount an empty one": true, "systemctl stop": false})
 }
 
-// Below cell version 7, "member replace" cannot tell a repeat from a mistake, and refuses.
-func TestReplacementIsFinishedThoughTheCellHasNoRecordOfIt(t *testing.T) {
-	t.Parallel()
-	const start = `install; eval "plain_$(declare -f bastion)"
-		bastion() { [[ $1 != member ]] || { echo "cell prod has no member \"$3\"" >&2; return 1; }; plain_bastion "$@"; }
-		(ANSWERS=$'cell prod: master r1\nr5 b:1 follower 9\n'; job Replace a replica)
-		`
-	for members, isWanted := range map[string]bool{`r6 a:1 follower 9`: true, `r6 a:1 learner 9`: false, `r5 b:1 unreachable 0\nr6 a:1 follower 9`: false} {
-		done := typeIn(t, start+`ANSWERS=$'cell prod: master r1\n`+members+`\n'; job Replace a replica`)
-		wantDone(t, done, map[string]bool{"certs revoke r5": isWanted})
-	}
-}
-
-func TestReplacingANameThatWasNeverAMemberFails(t *testing.T) {
-	t.Parallel()
-	done := typeIn(t, `install; eval "plain_$(declare -f bastion)"
-		bastion() { [[ $1 != member ]] || { echo "cell prod has no member \"$3\"" >&2; return 1; }; plain_bastion "$@"; }
-		ANSWERS=$'cell prod: master r1\nr5 b:1 follower 9\n'; replace_member r5 r6
-		ANSWERS=$'cell prod: master r1\nr6 a:1 follower 9\n'
-		for old in r5 r55; do replace_member $old r6; echo "$old gives $?" >>$DONE; done
-		bastion() { plain_bastion "$@"; } # as with a master of an earlier release
-		ANSWERS+=$'cell version 6; running 10c139ec\n'; replace_member r56 r6; echo "r56 gives $?" >>$DONE`)
-	wantDone(t, done, map[string]bool{"r5 gives 0": true, "r55 gives 1": true, "r56 gives 1": true})
-}
-
 func TestNoSalvageStopsACellOfWhichItWouldSkipAMachine(t *testing.T) {
 	t.Parallel()
 	_, chooseACopy, _ := strings.Cut(readText(t, "docs/runbook.md"), "**To choose a copy:**")

@@ -24,7 +24,7 @@ class Tree(Mapping[str, File]):
 
     def __init__(self, read: TreeRead) -> None:
         self.revision = read.revision
-        self.unreadable: int = len(read.unreadable) + read.unnamed
+        self.unreadable: int = len(read.unreadable)
         """How many nodes it lacks because the caller may not read them, not counting what is below those."""
         self._nodes = read.nodes
 

@@ -76,11 +76,7 @@ class Mirror:
             self._replace(tree, deadline)
             return False
         with self._changing(deadline):
-            tree = self._tree
-            tree.advance(advance)
-        if tree.may_miscount and not advance.is_from_earlier_master:
-            self._replace(tree, deadline)
-            return False
+            self._tree.advance(advance)
         return not advance.is_behind
 
     def _replace(self, old: TreeRead, deadline: int) -> None:

@@ -28,7 +28,7 @@ def reply(*pages):
 class PagesTest(unittest.TestCase):
     def test_a_feed_takes_only_pages_that_join_up(self):
         pages = reply(messages.FeedPage(3, 6, encoded(written(4), written(6))), messages.FeedPage(5, 9, encoded(written(6), written(8))))
-        self.assertEqual(take(pages, 4), Advance([written(6), written(8)], 9, False, [], is_from_earlier_master=True))
+        self.assertEqual(take(pages, 4), Advance([written(6), written(8)], 9, False, []))
         self.assertRaises(bastion.Invalid, take, pages, 2)
         self.assertRaisesRegex(bastion.Invalid, "upgrade", take, messages.Reply(), 2)
 

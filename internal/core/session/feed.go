@@ -61,10 +61,9 @@ func (s *Session) AskFeed(now clock.Instant, f *pb.Feed, done func(*pb.Reply, er
 
 // A Page is what was new in a reply.
 type Page struct {
-	Changes, Nodes      []*pb.FeedChange
-	Unreadable          []*pb.FeedChange // as in a FeedChanges: those of the changes, and then those of the scan
-	Next                string           // where the scan goes on
-	IsFromEarlierMaster bool             // some of it, so Unreadable may lack changes
+	Changes, Nodes []*pb.FeedChange
+	Unreadable     []*pb.FeedChange // as in a FeedChanges: those of the changes, and then those of the scan
+	Next           string           // where the scan goes on
 }
 
 // Take moves a feed on through a reply's pages (P14).
@@ -95,8 +94,7 @@ func (f *Feed) Take(pages []*pb.FeedPage) (Page, error) {
 	}
 	f.Revision = reached
 	f.IsBehind = last.More
-	isEarlier := slices.ContainsFunc(pages, func(p *pb.FeedPage) bool { return !p.NamesUnreadable })
-	return Page{changes, nodes.Changes, append(unreadable, nodes.Unreadable...), last.Next, isEarlier}, nil
+	return Page{changes, nodes.Changes, append(unreadable, nodes.Unreadable...), last.Next}, nil
 }
 
 // changesAfter takes changes that are in order of revision.
@@ -118,14 +116,12 @@ type TreeRead struct {
 	Feed
 	Nodes      map[string]*Node
 	Unreadable map[string]uint64 // the nodes that may not be read, in directories that may, and a revision at which each was so
-	Unnamed    int               // more of those, which a master of an earlier release has only counted
 
 	scan    string          // empty once every node has been seen
 	lacking map[string]bool // the nodes whose contents have yet to come
 	atLeast uint64          // that revision, once it has begun again
 
-	isUnshared  bool // see Afresh
-	mayMiscount bool // it has had a page from an earlier master
+	isUnshared bool // see Afresh
 }
 
 // NewTreeRead begins one.
@@ -177,11 +173,7 @@ func (t *TreeRead) TakePage(pages []*pb.FeedPage) (lacking []string, err error) 
 		return nil, nil
 	}
 	t.scan = page.Next
-	t.mayMiscount = t.mayMiscount || page.IsFromEarlierMaster
 	t.noteUnreadable(page.Unreadable)
-	if len(page.Unreadable) == 0 {
-		t.Unnamed += int(pages[0].Unreadable)
-	}
 	for _, c := range slices.Concat(page.Changes, page.Nodes) {
 		t.apply(c)
 		if t.lacking[c.Path] {
@@ -192,12 +184,8 @@ func (t *TreeRead) TakePage(pages []*pb.FeedPage) (lacking []string, err error) 
 	return lacking, nil
 }
 
-// ShouldReadAgain reports whether Unreadable may be wrong, and the master that made a page would put it right.
-func (t *TreeRead) ShouldReadAgain(page Page) bool { return t.mayMiscount && !page.IsFromEarlierMaster }
-
 // Advance takes a whole tree on to a revision, unless it is there already. The changes may begin before its own.
 func (t *TreeRead) Advance(page Page, through uint64) {
-	t.mayMiscount = t.mayMiscount || page.IsFromEarlierMaster
 	t.noteUnreadable(changesAfter(t.Revision, page.Unreadable))
 	for _, c := range page.Changes {
 		if c.Revision > t.Revision { // mutant:P14-Advance

@@ -91,6 +91,10 @@ func (z *cell) answerRead(c *client) {
 	c.calls = c.calls[1:]
 	request.ZkRead.Attachment = z.alice.attachment
 	reply := z.state.ReadZK(z.state.Session(z.alice.token), request.ZkRead).Reply
+	if reply.Zk != nil && len(request.ZkRead.Ops) == 0 { // as the master does
+		reply.Zk.Lease = int64(pb.MaxSessionLease)
+		reply.Zk.Checksum = reply.Zk.ComputeChecksum()
+	}
 	c.receive(&pb.ServerFrame{Replies: []*pb.Reply{reply.For(request.Id)}})
 }
 

@@ -232,8 +232,7 @@ func (c *conn) takeLeaseCheck(reply *pb.Reply) {
 	case reply.Error != nil:
 		c.close(reply.Error)
 	default:
-		// A master of an earlier release says only that the session is alive.
-		c.lease.check = confirm(k.startedAt, cmp.Or(time.Duration(reply.Zk.GetLease()), pb.MaxSessionLease))
+		c.lease.check = confirm(k.startedAt, time.Duration(reply.Zk.GetLease()))
 		*k = call{}
 	}
 }

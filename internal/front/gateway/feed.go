@@ -30,16 +30,13 @@ const (
 )
 
 func (s service) Follow(ctx context.Context, r *api.FollowRequest, stream *connect.ServerStream[api.Changes]) error {
-	named := false // the last NamesUnreadable
 	for sentAt := (time.Time{}); ; {
 		// A call that does not wait is never answered by a proxy, so a feed begins with the rights of the present.
 		changes, err := s.nextChanges(ctx, r, !sentAt.IsZero())
 		if err != nil {
 			return err
 		}
-		differs := hasNews(changes) || changes.NamesUnreadable != named
-		named = changes.NamesUnreadable
-		if differs || r.Scan != "" || time.Since(sentAt) >= s.MaxSilence {
+		if hasNews(changes) || r.Scan != "" || time.Since(sentAt) >= s.MaxSilence {
 			release := hold(ctx, slices.Concat(changes.Changes, changes.Unreadable))
 			err = stream.Send(changes)
 			release()
@@ -101,7 +98,7 @@ func (s service) nextChanges(ctx context.Context, r *api.FollowRequest, mayWait 
 	}
 	return &api.Changes{
 		Changes: append(page.Changes, page.Nodes...), Revision: place.Revision, Scan: page.Next,
-		Unreadable: page.Unreadable, NamesUnreadable: !page.IsFromEarlierMaster,
+		Unreadable: page.Unreadable, NamesUnreadable: true,
 	}, nil
 }
 

@@ -17,7 +17,6 @@ class Advance(NamedTuple):
     through: int
     is_behind: bool  # the master had gone further when it made the last page
     unreadable: list[messages.FeedChange]  # the changes to TreeRead.unreadable
-    is_from_earlier_master: bool = False  # some of it, so those may be too few
 
 
 def _decode(encoded: bytes) -> messages.FeedChanges:
@@ -44,7 +43,7 @@ def take(reply: messages.Reply, reached: int) -> Advance:
         changes += _after(reached, decoded.changes)
         unreadable += _after(reached, decoded.unreadable)
         reached = max(reached, page.through)
-    return Advance(changes, reached, reply.feed.pages[-1].more, unreadable, not all(page.names_unreadable for page in reply.feed.pages))
+    return Advance(changes, reached, reply.feed.pages[-1].more, unreadable)
 
 
 class TreeRead:
@@ -61,8 +60,6 @@ class TreeRead:
         self.revision = 0
         self.nodes: dict[str, messages.FeedChange] = {}
         self.unreadable: dict[str, int] = {}  # the nodes that may not be read, in directories that may, and a revision at which each was so
-        self.unnamed = 0  # more of those, which a master of an earlier release has only counted
-        self.may_miscount = False  # it has had a page from such a master
         self.lacking: set[str] = set()  # the files whose contents have yet to come
         self._scan = path  # empty once every node has been seen
         self._at_least = 0  # the highest revision of which it has seen any part
@@ -88,13 +85,10 @@ class TreeRead:
         for node in scanned.changes:
             self._apply(node)
         self.unreadable.update((node.path, self.revision) for node in scanned.unreadable)
-        if not scanned.unreadable:
-            self.unnamed += page.unreadable
         self._scan = page.next
 
     def advance(self, by: Advance) -> None:
         """Go on to a revision, unless the tree is there already. The changes may begin before its own."""
-        self.may_miscount |= by.is_from_earlier_master
         self._at_least = max(self._at_least, by.through)
         for change in by.changes:
             if change.revision > self.revision:

@@ -424,8 +424,7 @@ type Changes struct {
 	// What the subtree lacks: the paths of nodes that you may not read, in directories that you may list.
 	// Add each that is CREATED to a set, and remove each that is DELETED. You have the whole subtree if that is empty.
 	Unreadable []*pb.FeedChange `protobuf:"bytes,4,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
-	// Set unless, during an upgrade, this server or the master is too old to give unreadable.
-	// After a message without it your set may be wrong: to mend that, begin again at the next that has it.
+	// Always set.
 	NamesUnreadable bool `protobuf:"varint,5,opt,name=names_unreadable,json=namesUnreadable,proto3" json:"names_unreadable,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
