@@ -136,25 +136,29 @@ func Abort(ctx context.Context, c *bastion.Client, within string, isChosen func(
 		if !isChosen(tree.Path) {
 			continue
 		}
-		if err := discard(ctx, c, tree.Path, tree.Instance, progress); err != nil {
+		wasStaged, err := discard(ctx, c, tree.Path, tree.Instance, progress)
+		if err != nil {
 			return roots, err
 		}
-		roots = append(roots, tree.Path)
+		if wasStaged { // or else it may have been published since it was listed
+			roots = append(roots, tree.Path)
+		}
 	}
 	return roots, nil
 }
 
 // discard goes by the root's instance, so that it spares a later import's subtree.
-func discard(ctx context.Context, c *bastion.Client, root string, instance uint64, progress Progress) error {
+func discard(ctx context.Context, c *bastion.Client, root string, instance uint64, progress Progress) (wasStaged bool, _ error) {
 	step := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DISCARD, Path: root, IfInstance: &instance}}}
 	for {
 		progress("removing the unfinished import to %s", root)
 		switch _, err := Commit(ctx, c, step); {
 		case errors.Is(err, bastion.ErrGone):
-			return nil
+			return wasStaged, nil
 		case err != nil:
-			return err
+			return wasStaged, err
 		}
+		wasStaged = true
 	}
 }
 
@@ -162,7 +166,10 @@ func discard(ctx context.Context, c *bastion.Client, root string, instance uint6
 func discardOwn(ctx context.Context, c *bastion.Client, batches []*Batch, progress Progress) (left string) {
 	for _, b := range batches {
 		for _, op := range b.Ops {
-			if op.Stage && b.revision != 0 && discard(ctx, c, op.Path, b.revision, progress) != nil {
+			if !op.Stage || b.revision == 0 {
+				continue
+			}
+			if _, err := discard(ctx, c, op.Path, b.revision, progress); err != nil {
 				return op.Path
 			}
 		}

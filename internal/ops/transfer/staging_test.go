@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const queueLen = 300 // so that it takes several transactions
@@ -204,5 +205,18 @@ func TestARunThatIsAbortedDoesNotBeginAgain(t *testing.T) {
 	})
 	if seen := s.read("/to"); !errors.Is(err, bastion.ErrGone) || len(seen) > 0 {
 		t.Errorf("it made %d nodes, and gave %v", len(seen), err)
+	}
+}
+
+func TestAnAbortDoesNotClaimAnImportThatHasJustFinished(t *testing.T) {
+	s := newSite(t)
+	number := NewNumber()
+	must(Commit(s.ctx, s.admin, &pb.Txn{ImportNumber: number, Ops: []*pb.Op{{Kind: pb.Op_MKDIR, Path: "/to", Stage: true}}}))
+	aborted := must(Abort(s.ctx, s.admin, "/", func(root string) bool {
+		must(Commit(s.ctx, s.admin, &pb.Txn{ImportNumber: number, Ops: []*pb.Op{{Kind: pb.Op_PUBLISH, Path: root}}}))
+		return true
+	}, quiet))
+	if len(aborted) > 0 {
+		t.Errorf("it says that it has removed %v", aborted)
 	}
 }
