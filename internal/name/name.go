@@ -101,6 +101,9 @@ func Split(path string) (dir, base string) {
 	return path[:max(i, 1)], path[i+1:]
 }
 
+// FirstChild makes, after a directory's path, a valid path before which none of its children sorts.
+const FirstChild = "/ "
+
 // IsWithin reports whether a path is that of a subtree's root, or of a node below it.
 func IsWithin(path, root string) bool {
 	rest, ok := strings.CutPrefix(path, root)

@@ -1391,7 +1391,9 @@ type Feed struct {
 	MayLag    bool `protobuf:"varint,6,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
 	ZkRecords bool `protobuf:"varint,7,opt,name=zk_records,json=zkRecords,proto3" json:"zk_records,omitempty"` // for administrators, and not with may_lag: the scan is to give each ZooKeeper node's zk_record
 	// The caller keeps only the tree, so a page may leave out a change that a later one in it supersedes. Not with wait.
-	Net           bool `protobuf:"varint,8,opt,name=net,proto3" json:"net,omitempty"`
+	Net bool `protobuf:"varint,8,opt,name=net,proto3" json:"net,omitempty"`
+	// With net, and not may_lag: the caller reads for itself whatever comes into view, so a page may have a CREATED with_subtree, or one with no contents.
+	Rescans       bool `protobuf:"varint,9,opt,name=rescans,proto3" json:"rescans,omitempty"`
 	ZkEvents      bool `protobuf:"varint,48,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // path is a mount, and the changes are to be ZKEvents; from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1479,6 +1481,13 @@ func (x *Feed) GetZkRecords() bool {
 func (x *Feed) GetNet() bool {
 	if x != nil {
 		return x.Net
+	}
+	return false
+}
+
+func (x *Feed) GetRescans() bool {
+	if x != nil {
+		return x.Rescans
 	}
 	return false
 }
@@ -1700,14 +1709,16 @@ func (x *FeedChanges) GetUnreadable() []*FeedChange {
 
 // A FeedChange is all that one revision did to one path.
 type FeedChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Kind          FeedChange_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.FeedChange_Kind" json:"kind,omitempty"`
-	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`                           // in a page's nodes they are left out if they are not in memory, and must be read
-	ZkRecord      []byte                 `protobuf:"bytes,6,opt,name=zk_record,json=zkRecord,proto3" json:"zk_record,omitempty"`           // an encoded ZKNodeRecord, if the Feed asked for it
-	WithSubtree   bool                   `protobuf:"varint,7,opt,name=with_subtree,json=withSubtree,proto3" json:"with_subtree,omitempty"` // of a DELETED, if the Feed has net and not may_lag: all that was below the path goes too
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Kind     FeedChange_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=bastion.v1.FeedChange_Kind" json:"kind,omitempty"`
+	Path     string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Stat     *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
+	Contents []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`                 // in a page's nodes they are left out if they are not in memory, and must be read
+	ZkRecord []byte                 `protobuf:"bytes,6,opt,name=zk_record,json=zkRecord,proto3" json:"zk_record,omitempty"` // an encoded ZKNodeRecord, if the Feed asked for it
+	// Of a DELETED, if the Feed has net and not may_lag: all that was below the path goes too.
+	// Of a CREATED, if it also has rescans: there may be nodes below, which a scan gives from the path and "/ " on.
+	WithSubtree   bool `protobuf:"varint,7,opt,name=with_subtree,json=withSubtree,proto3" json:"with_subtree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3797,7 +3808,7 @@ const file_request_proto_rawDesc = "" +
 	"\vListingEdit\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
-	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xdc\x01\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\xf6\x01\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x12\n" +
@@ -3807,7 +3818,8 @@ const file_request_proto_rawDesc = "" +
 	"\amay_lag\x18\x06 \x01(\bR\x06mayLag\x12\x1d\n" +
 	"\n" +
 	"zk_records\x18\a \x01(\bR\tzkRecords\x12\x10\n" +
-	"\x03net\x18\b \x01(\bR\x03net\x12\x1b\n" +
+	"\x03net\x18\b \x01(\bR\x03net\x12\x18\n" +
+	"\arescans\x18\t \x01(\bR\arescans\x12\x1b\n" +
 	"\tzk_events\x180 \x01(\bR\bzkEvents\"7\n" +
 	"\tFeedPages\x12*\n" +
 	"\x05pages\x18\x01 \x03(\v2\x14.bastion.v1.FeedPageR\x05pages\"\xf9\x01\n" +

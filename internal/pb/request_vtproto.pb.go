@@ -1100,6 +1100,16 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Rescans {
+		i--
+		if m.Rescans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Net {
 		i--
 		if m.Net {
@@ -3656,6 +3666,9 @@ func (m *Feed) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Net {
+		n += 2
+	}
+	if m.Rescans {
 		n += 2
 	}
 	if m.ZkEvents {
@@ -7383,6 +7396,26 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Net = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rescans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rescans = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ZkEvents", wireType)

@@ -14,6 +14,7 @@ var feedMutants = []mutant{
 	{"P14", "a feed goes on from a revision of a lost past", feedReach, edit("P14-issued", "!s.hasIssued(page.Since)", "false")},
 	{"P14", "a page has nodes that are newer than its changes", feedReach, edit("P14-scan", " && !page.More", "")},
 	{"P14", "a loaded state claims to have every change", catcher{"state", "TestALoadedStateHasNoEarlierChanges"}, skip("P14-restore")},
+	{"P14", "a reading passes over a subtree that comes into view", catcher{"state", "TestAReadingOutlastsSubtreesThatKeepComingIntoView"}, skip("P14-rescan")},
 	{"P14", "a directory becomes readable without what is in it", feedRights, edit("P14-directory", "saw != sees", "false")},
 	{"P14", "a call that waited skips the change that woke it", catcher{"master/feed", "TestACallIsWokenByItsSubtreeOrByTime"},
 		edit("P14-wake", "revision-1", "revision")},

@@ -12,6 +12,7 @@ var importMutants = []mutant{
 	{"import", "a staged node has a ZooKeeper event", importUnseen, never("import-events")},
 	{"import", "a feed is not told of a publication", importUnseen, never("import-feed")},
 	{"import", "a feed below the root is not told of it", catcher{"state", "TestAFeedBelowAStagedRootIsToldOfItsPublication"}, never("import-feed-below")},
+	{"import", "a held feed outlasts the memory of it", catcher{"state", "TestAHeldFeedIsToldOfAPublicationThatHasLeftTheRecord"}, skip("import-feed-floor")},
 	{"import", "a ZooKeeper watch below the root is not told of it", catcher{"zk", "TestAnImportIsNewsToWatchesOnlyOnceItIsPublished"}, never("import-watches")},
 	{"import", "an absence in a staged subtree is cached", catcher{"state", "TestNoAbsenceInAStagedSubtreeIsCached"}, never("import-uncached")},
 	{"import", "an import changes another's subtree", importOwn, never("import-number")},

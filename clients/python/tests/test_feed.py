@@ -62,10 +62,28 @@ class PagesTest(unittest.TestCase):
 
         read = TreeRead("/d", False, shared=False)
         read.take_page(reply(messages.FeedPage(5, 5, nodes=encoded(made("/d/e/old", 2), made("/d/ee", 2)), next="/d/z")))
-        self.assertEqual(read.next_page(), messages.Feed("/d", 5, "/d/z", net=True))
+        self.assertEqual(read.next_page(), messages.Feed("/d", 5, "/d/z", net=True, rescans=True))
         closed = messages.FeedChange(7, bastion.ChangeKind.DELETED.value, "/d/e", with_subtree=True)
         read.advance(Advance([closed, made("/d/e/new", 9)], 9, False, [made("/d/e/secret", 6), made("/d/e/newer", 9)]))
         self.assertEqual((sorted(read.nodes), list(read.unreadable)), (["/d/e/new", "/d/ee"], ["/d/e/newer"]))
+
+    def test_a_reading_goes_back_for_a_subtree_that_comes_into_view(self):
+        def came(path, at):
+            return encoded(messages.FeedChange(at, path=path, stat=messages.Stat(instance=1), with_subtree=True))
+
+        read = TreeRead("/d", False, shared=False)
+        for page, scan in [
+            (messages.FeedPage(5, 5, next="/d/m/f"), "/d/m/f"),
+            (messages.FeedPage(5, 6, came("/d/a", 6), next="/d/n/f"), "/d/a/ "),
+            (messages.FeedPage(6, 6, next="/d/a/b/f"), "/d/a/b/f"),
+            (messages.FeedPage(6, 6, next="/d/b/f"), "/d/n/f"),
+            (messages.FeedPage(6, 7, came("/d/z", 7)), "/d/z/ "),
+            (messages.FeedPage(7, 7), ""),
+        ]:
+            self.assertFalse(read.is_whole)
+            read.take_page(reply(page))
+            self.assertEqual(read.next_page().scan, scan)
+        self.assertTrue(read.is_whole)
 
 
 @needs_cell

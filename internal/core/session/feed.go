@@ -117,7 +117,7 @@ type TreeRead struct {
 	Nodes      map[string]*Node
 	Unreadable map[string]uint64 // the nodes that may not be read, in directories that may, and a revision at which each was so
 
-	scan    string          // empty once every node has been seen
+	unseen  scanRanges      // empty once every node has been seen
 	lacking map[string]bool // the nodes whose contents have yet to come
 	atLeast uint64          // that revision, once it has begun again
 
@@ -126,10 +126,10 @@ type TreeRead struct {
 
 // NewTreeRead begins one.
 func NewTreeRead(path string, statOnly bool) *TreeRead {
-	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, Unreadable: map[string]uint64{}, scan: path, lacking: map[string]bool{}}
+	return &TreeRead{Feed: Feed{Path: path, StatOnly: statOnly}, Nodes: map[string]*Node{}, Unreadable: map[string]uint64{}, unseen: wholeScan(path), lacking: map[string]bool{}}
 }
 
-// Afresh begins a reading in place of one that has missed changes. Its pages are not shared, so they can delete subtrees.
+// Afresh begins a reading in place of one that has missed changes. Its pages are not shared, so they can delete subtrees, and add them.
 func (t *TreeRead) Afresh() *TreeRead {
 	next := NewTreeRead(t.Path, t.StatOnly)
 	next.isUnshared = true
@@ -139,7 +139,7 @@ func (t *TreeRead) Afresh() *TreeRead {
 // IsWhole reports whether Nodes is the subtree as of the Feed's revision.
 func (t *TreeRead) IsWhole() bool {
 	isFresh := t.Revision != 0 && t.Revision >= t.atLeast // mutant:P14-atLeast
-	return isFresh && t.scan == "" && len(t.lacking) == 0
+	return isFresh && len(t.unseen) == 0 && len(t.lacking) == 0
 }
 
 // NextPage reads on, and gives the paths of the files that came without their contents.
@@ -155,7 +155,8 @@ func (s *Session) NextPage(now clock.Instant, t *TreeRead, done func(lacking []s
 
 // NextRequest and TakePage are the two halves of NextPage.
 func (t *TreeRead) NextRequest() *pb.Feed {
-	return &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: t.scan, MayLag: t.atLeast != 0 && t.scan != "", Net: true}
+	scan := t.unseen.first()
+	return &pb.Feed{Path: t.Path, Since: t.Revision, StatOnly: t.StatOnly, Scan: scan, MayLag: t.atLeast != 0 && scan != "", Net: true, Rescans: t.isUnshared}
 }
 
 // TakePage takes the reply to a NextRequest.
@@ -167,12 +168,13 @@ func (t *TreeRead) TakePage(pages []*pb.FeedPage) (lacking []string, err error) 
 	if err != nil {
 		return nil, err
 	}
-	if isFirstOfMany := t.scan == t.Path && page.Next != ""; isFirstOfMany && t.atLeast == 0 && !t.isUnshared {
+	if isFirstOfMany := t.unseen.first() == t.Path && page.Next != ""; isFirstOfMany && t.atLeast == 0 && !t.isUnshared {
 		t.atLeast = t.Revision
 		t.Revision = 0
 		return nil, nil
 	}
-	t.scan = page.Next
+	t.unseen.advance(page.Next)
+	t.unseen.addSubtrees(page.Changes) // mutant:P14-rescan
 	t.noteUnreadable(page.Unreadable)
 	for _, c := range slices.Concat(page.Changes, page.Nodes) {
 		t.apply(c)
@@ -200,7 +202,7 @@ func (t *TreeRead) Advance(page Page, through uint64) {
 func (t *TreeRead) deleteSubtrees(changes []*pb.FeedChange) {
 	deletedAt := map[string]uint64{}
 	for _, c := range changes {
-		if c.WithSubtree {
+		if c.WithSubtree && c.Kind == pb.FeedChange_DELETED {
 			deletedAt[c.Path] = c.Revision
 		}
 	}

@@ -63,7 +63,7 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 		return nil, 0, missed(f, "the subscriber is too far behind")
 	case s.feed.rights.listsChangedAfter(sess, page.Since):
 		return nil, 0, missed(f, rightsChanged)
-	case s.feed.published.hasAbove(f.Path, page.Since): // mutant:import-feed-below
+	case s.feed.published.mayHaveAbove(f.Path, page.Since): // mutant:import-feed-below
 		return nil, 0, missed(f, "an import has been published")
 	}
 	p := feedPager{subscriber: subscriber{access: &s.Access, session: sess, root: f.Path, record: &s.feed}, state: s, feed: f, page: page}
@@ -161,7 +161,14 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 		dir, _ := name.Split(e.path)
 		return p.withdraw() && (p.highestUnlistable(dir) != "" || p.deleteSubtree(revision, e.path))
 	case saw != sees && e.kind != pb.FeedChange_CREATED && e.guardsOthers(): // all below it comes or goes too // mutant:P14-directory
-		return saw && p.deleteSubtree(revision, e.path)
+		if saw {
+			return p.deleteSubtree(revision, e.path)
+		}
+		if !p.rescans() || e.path == p.root {
+			return false
+		}
+		c.Kind = pb.FeedChange_CREATED
+		c.WithSubtree = name.CheckLong(e.path+name.FirstChild) == nil
 	case !sees && p.hasWithdrawn: // the deletions that emptied it may have been left out
 		return p.deleteSubtree(revision, e.path)
 	case !sees:
@@ -171,7 +178,7 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 	}
 	if p.feed.StatOnly || c.Kind == pb.FeedChange_ACL_SET {
 		c.Contents = nil
-	} else if len(c.Contents) != int(c.Stat.GetSize()) {
+	} else if len(c.Contents) != int(c.Stat.GetSize()) && !p.rescans() {
 		return false
 	}
 	if p.feed.Net {

@@ -71,6 +71,9 @@ func (p *feedPager) addNetChanges() *pb.Error {
 // mayDeleteSubtrees is false for a page that a proxy may share, since clients of earlier releases would keep them.
 func (p *feedPager) mayDeleteSubtrees() bool { return p.feed.Net && !p.feed.MayLag }
 
+// rescans reports whether the subscriber reads for itself what comes into view. To begin again each time could starve it.
+func (p *feedPager) rescans() bool { return p.feed.Rescans && p.mayDeleteSubtrees() }
+
 // withdraw takes the place of a change that the subscriber has since lost the right to, and reports whether it can.
 // By the present revision it can have no node at that path, so the page must reach that.
 func (p *feedPager) withdraw() (ok bool) {

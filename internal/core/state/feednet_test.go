@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -100,4 +101,51 @@ func TestKnownIssueSubtreeThatOutrunsNetPagesIsNeverRead(t *testing.T) {
 		}
 		return errors.New("ten files were not read in 20 pages")
 	})
+}
+
+// Each new subtree takes more than a page, and sorts before, among or after what has been read.
+func TestAReadingOutlastsSubtreesThatKeepComingIntoView(t *testing.T) {
+	ways := map[string]func(c followedCell, root string, files []*pb.Op){
+		"imported": func(c followedCell, root string, files []*pb.Op) {
+			ops := slices.Concat([]*pb.Op{staging(opAt(pb.Op_MKDIR, root))}, files)
+			c.importing(t, ops...)
+			c.importing(t, opAt(pb.Op_PUBLISH, root))
+		},
+		"opened": func(c followedCell, root string, files []*pb.Op) {
+			c.do(opAt(pb.Op_MKDIR, root), settingReaders(root, ""))
+			for _, file := range files {
+				c.do(file, settingReaders(file.Path, "team"))
+			}
+			c.do(settingReaders(root, "team"))
+		},
+	}
+	for way, bring := range ways {
+		c, read := newFollowedCell(), session.NewTreeRead("/d", false)
+		for i := range 20 {
+			c.do(writing(fmt.Sprintf("/d/m%d/f", i), 130<<10))
+		}
+		for pages := 0; !read.IsWhole(); pages++ {
+			if pages == 100 {
+				t.Fatalf("%s: it has %d nodes after %d pages", way, len(read.Nodes), pages)
+			}
+			if root := fmt.Sprint("/d/", []string{"a", "m1/a", "m1-", "z"}[pages/4%4], pages); pages%4 == 0 {
+				bring(c, root, []*pb.Op{writing(root+"/a", 130<<10), writing(root+"/b", 130<<10), writing(root+"/c", 1)})
+			}
+			read = c.readPage(t, read)
+		}
+		c.checkCurrent(t, read)
+	}
+}
+
+func (c followedCell) importing(t *testing.T, ops ...*pb.Op) {
+	t.Helper()
+	for _, op := range ops {
+		op.Parents = false
+	}
+	c.request++
+	command := &pb.Command{Session: c.token, Request: c.request, Change: &pb.Change{Txn: &pb.Txn{ImportNumber: 1, Ops: ops}}}
+	command.Invalidated = c.Touches(command)
+	if err := c.Apply(0, &pb.Batch{Commands: []*pb.Command{command}})[0].Reply.Error; err != nil {
+		t.Fatal(err)
+	}
 }

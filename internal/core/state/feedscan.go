@@ -14,9 +14,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// firstChild, after a directory's path, makes a valid path before which none of its children sorts.
-const firstChild = "/ "
-
 // placeIn returns the place in the index of a child, which need not exist.
 func placeIn(dir, base string) childKey {
 	return childKey{strings.TrimSuffix(dir, "/") + "/" + base, uint16(len(base))}
@@ -129,14 +126,14 @@ func (p *feedPager) listsChildren(path string) bool {
 // endBeforeChildrenOf ends the page where a node's children would be, and reports whether anything may be left for the next.
 func (p *feedPager) endBeforeChildrenOf(path string) bool {
 	if dir := firstParentFrom(path); name.IsWithin(dir, p.root) {
-		p.page.Next = dir + firstChild
+		p.page.Next = dir + name.FirstChild
 	}
 	return !p.goesOn()
 }
 
 // firstParentFrom returns a path, or if that is too long to have a child, the first after it that is not.
 func firstParentFrom(path string) string {
-	const longest = name.MaxLongPath - len(firstChild)
+	const longest = name.MaxLongPath - len(name.FirstChild)
 	if len(path) <= longest {
 		return path
 	}
@@ -145,7 +142,7 @@ func firstParentFrom(path string) string {
 		path = path[:len(path)-size]
 		for r := last + 1; r <= utf8.MaxRune && len(path)+utf8.RuneLen(r) <= longest; r++ {
 			for _, end := range []string{"", " "} { // no name is empty, or only dots
-				if utf8.ValidRune(r) && name.CheckLong(path+string(r)+end+firstChild) == nil {
+				if utf8.ValidRune(r) && name.CheckLong(path+string(r)+end+name.FirstChild) == nil {
 					return path + string(r) + end
 				}
 			}

@@ -98,6 +98,7 @@ func (t *tree) publishedChildren(dir, after string) iter.Seq[listing.Entry] {
 type publicationHistory struct {
 	latest map[string]uint64 // the revision, by root
 	queue  []publication     // oldest first
+	floor  uint64            // the revision of the last that it has dropped
 }
 
 type publication struct {
@@ -107,6 +108,7 @@ type publication struct {
 
 func (h *publicationHistory) add(root string, revision, floor uint64) {
 	for ; len(h.queue) > 0 && h.queue[0].revision <= floor; h.queue = h.queue[1:] {
+		h.floor = h.queue[0].revision // mutant:import-feed-floor
 		if oldest := h.queue[0]; h.latest[oldest.root] == oldest.revision {
 			delete(h.latest, oldest.root)
 		}
@@ -119,8 +121,12 @@ func (h *publicationHistory) add(root string, revision, floor uint64) {
 	h.queue = append(h.queue, publication{root, revision})
 }
 
-// hasAbove reports whether a subtree that has a path below its root was published after a revision.
-func (h *publicationHistory) hasAbove(path string, since uint64) bool {
+// mayHaveAbove reports whether a subtree that has a path below its root may have been published after a revision.
+// A feed that has been held can be from before the floor of the record, since its own subtree had no entry there.
+func (h *publicationHistory) mayHaveAbove(path string, since uint64) bool {
+	if since < h.floor {
+		return true
+	}
 	if len(h.queue) == 0 || h.queue[len(h.queue)-1].revision <= since {
 		return false
 	}

@@ -275,3 +275,16 @@ func TestAFeedBelowAStagedRootIsToldOfItsPublication(t *testing.T) {
 		t.Errorf("after it has read again: %v", err)
 	}
 }
+
+// The master vouches that a feed which it has held was quiet, though the record no longer reaches back to its revision.
+func TestAHeldFeedIsToldOfAPublicationThatHasLeftTheRecord(t *testing.T) {
+	c := newStagingCell(t)
+	feed := &pb.Feed{Path: "/d/new/f", Since: c.Revision()}
+	c.wantCode(0, c.importing(1, opAt(pb.Op_PUBLISH, "/d/new")))
+	for published := c.Revision(); c.feed.floor < published; {
+		c.wantCode(0, c.native(writing("/flood", pb.MaxFile)))
+	}
+	c.wantCode(0, c.importing(2, staging(opAt(pb.Op_MKDIR, "/other")), opAt(pb.Op_PUBLISH, "/other")))
+	_, _, err := c.Feed(c.Session(c.token), feed, c.Revision())
+	c.wantCode(pb.Code_MISSED, err)
+}

@@ -46,6 +46,19 @@ def take(reply: messages.Reply, reached: int) -> Advance:
     return Advance(changes, reached, reply.feed.pages[-1].more, unreadable)
 
 
+def _place(path: str) -> tuple[str, str]:
+    """Return a key in the order of a scan, which gives the children of each directory in the order of those directories' paths."""
+    directory, _, base = path.rpartition("/")
+    return directory or "/", base
+
+
+class _Unseen(NamedTuple):
+    """A part of a subtree that a reading has yet to scan."""
+
+    scan: str
+    before_directory: str | None = None
+
+
 class TreeRead:
     """Gathers a subtree. Each page of nodes comes with the changes since the page before, so all that it has is of one revision.
 
@@ -54,27 +67,30 @@ class TreeRead:
     """
 
     def __init__(self, path: str, stat_only: bool, *, shared: bool = True) -> None:
-        self._shared = shared  # pages that are not can delete subtrees
+        self._shared = shared  # pages that are not can delete subtrees, and add them
         self.path = path
         self.stat_only = stat_only
         self.revision = 0
         self.nodes: dict[str, messages.FeedChange] = {}
         self.unreadable: dict[str, int] = {}  # the nodes that may not be read, in directories that may, and a revision at which each was so
         self.lacking: set[str] = set()  # the files whose contents have yet to come
-        self._scan = path  # empty once every node has been seen
+        self._unseen = [_Unseen(path)]  # in the order of a scan; empty once every node has been seen
         self._at_least = 0  # the highest revision of which it has seen any part
         self._may_lag = False
 
     @property
     def is_whole(self) -> bool:
         """Whether nodes is the subtree as of the revision. After an advance that was interrupted it is not, until the next."""
-        return not self._scan and not self.lacking and self.revision >= self._at_least
+        return not self._unseen and not self.lacking and self.revision >= self._at_least
 
     def next_page(self) -> messages.Feed:
-        return messages.Feed(self.path, self.revision, self._scan, stat_only=self.stat_only, may_lag=self._may_lag and bool(self._scan), net=True)
+        scan = self._unseen[0].scan if self._unseen else ""
+        may_lag = self._may_lag and bool(scan)
+        return messages.Feed(self.path, self.revision, scan, stat_only=self.stat_only, may_lag=may_lag, net=True, rescans=not self._shared)
 
     def take_page(self, reply: messages.Reply) -> None:
-        self.advance(take(reply, self.revision))
+        taken = take(reply, self.revision)
+        self.advance(taken)
         assert reply.feed
         page = reply.feed.pages[-1]
         if page.next and self._shared and not self._may_lag:
@@ -85,7 +101,18 @@ class TreeRead:
         for node in scanned.changes:
             self._apply(node)
         self.unreadable.update((node.path, self.revision) for node in scanned.unreadable)
-        self._scan = page.next
+        self._scan_from(page.next, taken.changes)
+
+    def _scan_from(self, reached: str, changes: list[messages.FeedChange]) -> None:
+        """Leave out what a page has covered, and add what is below each node that has come into view."""
+        unseen = []
+        for scan, before in self._unseen:
+            if reached and (before is None or _place(reached)[0] < before):
+                unseen.append(_Unseen(max(scan, reached, key=_place), before))
+        for change in changes:
+            if change.with_subtree and change.kind == FeedChangeKind.CREATED:
+                unseen.append(_Unseen(change.path + "/ ", change.path + "0"))  # no name sorts before a space, and "0" follows "/"
+        self._unseen = sorted(unseen, key=lambda part: _place(part.scan))
 
     def advance(self, by: Advance) -> None:
         """Go on to a revision, unless the tree is there already. The changes may begin before its own."""
@@ -100,7 +127,8 @@ class TreeRead:
                 self.unreadable.pop(change.path, None)
             else:
                 self.unreadable[change.path] = change.revision
-        if deleted_at := {change.path: change.revision for change in _after(self.revision, by.changes) if change.with_subtree}:
+        subtrees = [change for change in _after(self.revision, by.changes) if change.with_subtree]
+        if deleted_at := {change.path: change.revision for change in subtrees if change.kind == FeedChangeKind.DELETED}:
             self._delete_subtrees(deleted_at)
         self.revision = max(self.revision, by.through)
 

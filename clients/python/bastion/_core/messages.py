@@ -117,6 +117,7 @@ class Feed:
     stat_only: bool = scalar(5, "bool")
     may_lag: bool = scalar(6, "bool")
     net: bool = scalar(8, "bool")
+    rescans: bool = scalar(9, "bool")
 
 
 @dataclass(slots=True)
