@@ -52,3 +52,9 @@ So a gap across a handover is judged by each session's own lease. That needs [no
 that are affected, which later notes already pass on. The note gains only the shortest lease that the cell has granted. With the default shortest lease that search never runs.
 
 With both changes applied to `1c4515cb`, all four seeds pass. So did 4,100 seeds from four of the simulator's ranges.
+
+## A proxy's old reading
+
+An independent test on the real programs froze the followers in turn, for 4 s each, while clients with leases of 3 s kept dying behind the master's own proxy. Some thaws gave them all a grace period, in `1c4515cb` too.
+A relay answered a heartbeat with the time of its last step. If it woke to the heartbeats before its next tick, that was 4 s old, and the next true reading proved that the master's clock had stopped.
+Now a heartbeat is itself a step. On crowded cores, 9 of 48 thaws did it before, and none of 48 after.

@@ -26,6 +26,7 @@ var graceMutants = []mutant{
 	{"verified", "time that cannot be verified breaks nothing", followersClocks, skip("verified-verify")},
 	{"verified", "a successor overlooks its predecessor's stop", followersClocks, edit("verified-InheritClocks", "t.noteHandoverGap(now, age)", "age < 0")},
 	{"verified", "a successor starts its comparisons afresh", followersClocks, never("verified-inherit")},
+	{"verified", "a proxy that wakes gives an old reading", catcher{"relay", "TestProxyThatWakesAnswersAHeartbeatWithThePresentTime"}, skip("verified-Receive")},
 	{"verified", "a stop that is proved breaks nothing", catcher{"master/lease", "TestStopThatOnlyAProxyProvesEarnsAGracePeriod"}, never("verified-hear")},
 
 	{"own grace", "it has no bounds", script("own_grace"),

@@ -29,7 +29,7 @@ func (l *narrowLink) carry() (taken []*pb.Call) {
 	for len(l.batches) > 0 && l.carried >= l.batches[0].SizeVT() {
 		taken = append(taken, l.batches[0].Calls...)
 		l.batches, l.carried = l.batches[1:], 0
-		l.Receive(l.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1})
+		l.Receive(l.now, l.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1})
 	}
 	return taken
 }

@@ -76,3 +76,29 @@ func TestMasterIsToldOfAClientThatWasLeftUnread(t *testing.T) {
 		t.Errorf("it was told of %v", told)
 	}
 }
+
+// An echoLog is a world that keeps its proxy's answers to heartbeats.
+type echoLog struct {
+	*world
+	echoes []*pb.Uplink
+}
+
+func (l *echoLog) ToReplica(name string, batch *pb.Uplink) {
+	if batch.Echo {
+		l.echoes = append(l.echoes, batch)
+	}
+	l.world.ToReplica(name, batch)
+}
+
+// A reading from before the freeze, and then a true one, would tell the master that its own clock had stopped.
+// Every dead client in the cell would then keep its locks for a grace period.
+func TestProxyThatWakesAnswersAHeartbeatWithThePresentTime(t *testing.T) {
+	l := &echoLog{world: newWorld()}
+	l.relay.out = l
+	l.relay.SetID(7)
+	woke := l.now.Add(4 * time.Second)
+	l.Receive(woke, l.route("r1").active.id, &pb.Downlink{Report: l.relay.cell.reports["r1"]})
+	if len(l.echoes) != 1 || l.echoes[0].EchoedAt != int64(woke) {
+		t.Errorf("at %d, before its next tick, it answers %v", woke, l.echoes)
+	}
+}

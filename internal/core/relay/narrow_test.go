@@ -100,7 +100,7 @@ func TestAProxyIsCongestedOnlyWhileCallsWaitForItsLink(t *testing.T) {
 			if w.relay.pong().Congested != narrow || w.relay.NoMaster() != narrow || w.hasSentClientsAway() {
 				t.Errorf("%v, with narrow %v: it says %v, and has sent %v", request, narrow, w.relay.pong(), w.frames)
 			}
-			w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1, Bulk: request.Read != nil})
+			w.Receive(w.now, w.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1, Bulk: request.Read != nil})
 			if w.relay.pong().Congested {
 				t.Errorf("%v: it has not recovered", request)
 			}
@@ -122,7 +122,7 @@ func TestARenewalTellsAWaitingWatcherOfCongestion(t *testing.T) {
 		w.relay.FromClient(w.now, 2, f)
 		w.run(2100 * time.Millisecond)
 		w.frames = nil
-		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Renewed: &pb.KeepAlives{Sessions: []uint64{pb.Token(200, nil)}, Stamps: []int64{1}}})
+		w.Receive(w.now, w.route("r1").active.id, &pb.Downlink{Epoch: 1, Renewed: &pb.KeepAlives{Sessions: []uint64{pb.Token(200, nil)}, Stamps: []int64{1}}})
 		if len(w.frames) != 1 || w.frames[0].Congested != (c.narrow && c.waits) {
 			t.Errorf("%+v: it was sent %v", c, w.frames)
 		}
@@ -158,7 +158,7 @@ func TestAProxyIsCongestedIfCallsQueueForItsLink(t *testing.T) {
 	}
 	for range 5 {
 		w.run(400 * time.Millisecond)
-		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1})
+		w.Receive(w.now, w.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1})
 	}
 	w.run(50 * time.Millisecond)
 	if !w.relay.pong().Congested {

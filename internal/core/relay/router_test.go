@@ -117,7 +117,7 @@ func (w *world) delayOf(c *conn) time.Duration {
 
 func (w *world) answer(id LinkID, c *conn, d *pb.Downlink) {
 	if w.passes(c, w.deaf) {
-		w.after(w.delayOf(c), func() { w.Receive(id, d) })
+		w.after(w.delayOf(c), func() { w.Receive(w.now, id, d) })
 	}
 }
 
@@ -199,11 +199,11 @@ func TestACutLinkIsSoonReplacedByATunnel(t *testing.T) {
 			t.Fatalf("%s: after %v the call had gone by links %v, and the master is reached through %q", name, took, w.calls, w.via())
 		}
 		reply := &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{}, Clients: []uint64{1}, Ids: []uint64{1}}}}
-		w.Receive(w.calls[0], reply)
+		w.Receive(w.now, w.calls[0], reply)
 		if len(w.frames) != 0 || w.conns[w.calls[0]] != nil {
 			t.Errorf("%s: the link that was given up is still open, or still heeded", name)
 		}
-		w.Receive(w.calls[1], reply)
+		w.Receive(w.now, w.calls[1], reply)
 		w.run(time.Minute)
 		if len(w.frames) != 1 || len(w.claims) != 2 || w.claims[1].Number <= w.claims[0].Number {
 			t.Errorf("%s: the client got %v, and the master the claims %v", name, w.frames, w.claims)
@@ -242,7 +242,7 @@ func TestPongsMayWaitBehindAnswers(t *testing.T) {
 	w := newWorld()
 	w.mute = true
 	for range 100 {
-		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Bulk: true})
+		w.Receive(w.now, w.route("r1").active.id, &pb.Downlink{Epoch: 1, Bulk: true})
 		w.run(80 * time.Millisecond)
 	}
 	if w.tunnels != 0 {

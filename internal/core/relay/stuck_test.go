@@ -48,7 +48,7 @@ func TestAReplicaWhoseCallsAreStuckSendsItsClientsAway(t *testing.T) {
 		if w.hasSentClientsAway() != (addr == "") {
 			t.Errorf("listed as %q, it sent %v", addr, w.frames)
 		}
-		w.Receive(w.calls[0], &pb.Downlink{Epoch: 1, Taken: 1})
+		w.Receive(w.now, w.calls[0], &pb.Downlink{Epoch: 1, Taken: 1})
 		if w.relay.NoMaster() {
 			t.Errorf("listed as %q, it has not recovered", addr)
 		}
@@ -161,7 +161,7 @@ func TestLateRepliesDoNotHideThatNothingGetsToTheMaster(t *testing.T) {
 	w.relay.Register(Registration{Addr: "proxy:1"})
 	w.dialsFail, w.mute = true, true
 	for i := range 20 {
-		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{}}}})
+		w.Receive(w.now, w.route("r1").active.id, &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{}}}})
 		if i >= 4 && w.relay.CanServe() {
 			t.Fatalf("after %d replies it says that it can serve", i)
 		}

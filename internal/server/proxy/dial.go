@@ -81,7 +81,7 @@ func (p *Proxy) readLink(id relay.LinkID, conn *wire.Conn) {
 	receive := func(d *pb.Downlink) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.router.Receive(id, d)
+		p.router.Receive(clock.Now(), id, d)
 		if s := d.Report.GetStatus(); s.GetEpoch() != 0 && s.IsBelowFloor() {
 			p.logOnce("cannot serve from this master", s.Name, "its cell is at too old a version: "+version.BelowFloorAdvice)
 		}

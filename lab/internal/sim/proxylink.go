@@ -73,11 +73,11 @@ func (p proxyLinks) open(l *proxyLink, to *replica, near, far *end) {
 func (p proxyLinks) attach(l *proxyLink, near *end) {
 	l.conn, l.heard = near, p.now
 	near.broken = func(clock.Instant) { p.router.Closed(l.id) }
-	near.receive = func(_ clock.Instant, frame []byte) {
+	near.receive = func(now clock.Instant, frame []byte) {
 		l.heard = p.now
 		d := &pb.Downlink{}
 		must(d.UnmarshalVT(frame))
-		p.router.Receive(l.id, d)
+		p.router.Receive(now, l.id, d)
 		p.checkPast(0)
 		if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
 			p.linkTo(members)
