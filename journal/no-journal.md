@@ -12,13 +12,16 @@ The guarantees assumed a journal.
 | Refuse to start there | It was the plan, and the simplest. But the virtual machine on which we build has just such a root, so every test and every `bastion dev` there would have stopped. Its users would have no remedy either. |
 | Note a failed sync, and distrust that folder | The process can die before it knows, and the note would go to the failing disk. |
 | Change every block of the folder | No call chooses a block, and one whose last name was removed has nothing to change. |
-| Renew only a large folder, or only without a journal | That path would hardly ever run, and so not be tested. |
-| **Renew both folders at every start** | Nothing is detected, and every test of a restart runs it. |
+| Renew both folders at every start, on every file system | We built this first, since nothing is detected, and every test of a restart runs it. But a start then wrote 21 to 36 MB, where it had written 2. |
+| **Renew both folders unless the file system is known to have a journal** | Most disks pay nothing. The tests' simulated disk renews, as does the machine on which we build. |
 
-A start links the files into `X.new`, syncs that, and swaps it for `X` by two renames in the data directory, which has one block.
+A start links the files into `X.new`, syncs that, and swaps it for `X` by one `renameat2` in the data directory, which has one block.
 The last two segments are copied, since the blocks that map a growing file can be lost in the same way. Pebble writes a new manifest at each start anyway.
 
-We had [turned this down](bugs/failed-sync-of-names-without-a-journal.md#still-open) for two reasons. It needs room: now a full disk gets only the links. The swap is not atomic: now a start puts `X.old` back, and a salvage reads it.
+We had [turned this down](bugs/failed-sync-of-names-without-a-journal.md#still-open) for two reasons. It needs room: now a full disk gets only the links. The swap was not atomic: now it is.
+
+**Wrong guess:** we first swapped by two renames, and had a start put `X.old` back. [An independent test](runs/check-of-disks.md) killed a start between them, and went back to `1c4515cb`.
+That found no log, and set the rest aside. The next start of the new program then removed both copies of the log as leftovers.
 
 ## A bug that needed no failed sync
 
@@ -38,7 +41,7 @@ So only the tests' model of such a disk shows what the renewal gains: without it
 
 ## Cost
 
-A cell of one, on three busy cores, three starts each. This includes the second read-only open of the store.
+Of the first design, on a disk without a journal. A cell of one, on three busy cores, three starts each. This includes the second read-only open of the store.
 
 | contents | `1c4515cb`, s | now, s |
 |---|---|---|
@@ -50,5 +53,5 @@ It ran on ext4 with and without a journal, XFS, btrfs, tmpfs and overlayfs, and 
 ## What it still assumes
 
 - `fsck` runs after a power cut, as such a file system always needs. It mends the counts of links.
-- A folder that cannot be renamed or linked stays as it is: a mount of its own, an overlay's lower layer, a file system without links.
+- A folder that cannot be renamed or linked stays as it is: a mount of its own, a symbolic link, an overlay's lower layer, a file system without links or `RENAME_EXCHANGE`.
 - By reading, a label that is replaced has its old inode freed before its folder is synced. Without a journal nothing orders those two writes.

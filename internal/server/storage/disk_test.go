@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -69,6 +70,22 @@ func (d *testDisk) beforeChange(hook func(op errorfs.Op) error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.hook = hook
+}
+
+// swap is one change, since no hook sees it half done.
+func (d *testDisk) swap(path, otherPath string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hook != nil {
+		if err := d.hook(errorfs.Op{Kind: errorfs.OpRename, Path: path}); err != nil {
+			return err
+		}
+	}
+	return swapByRenames(d.mem, path, otherPath)
+}
+
+func swapByRenames(fs vfs.FS, path, otherPath string) error {
+	return errors.Join(fs.Rename(path, path+tempSuffix), fs.Rename(otherPath, path), fs.Rename(path+tempSuffix, otherPath))
 }
 
 func isSync(op errorfs.Op) bool {

@@ -52,6 +52,10 @@ func (d *journalLessDisk) Rename(from, to string) error {
 	return d.FS.Rename(from, to)
 }
 
+func (d *journalLessDisk) swap(path, otherPath string) error {
+	return swapByRenames(d, path, otherPath)
+}
+
 func (d *journalLessDisk) RemoveAll(name string) error {
 	d.change(name, "")
 	return d.FS.RemoveAll(name)
@@ -164,6 +168,10 @@ func TestPowerCutWhileFoldersAreRenewedLosesNothing(t *testing.T) {
 	open(disk, func(*Log, *Store) {})
 
 	for i, left := range survivors {
+		// An earlier release looks nowhere else, and would set the data aside.
+		if names := must(left.List(testPath)); !slices.Contains(names, logName) || !slices.Contains(names, storeName(firstStore)) {
+			t.Errorf("after power cut %d the log or the store is not under its name, in %q", i, names)
+		}
 		salvage := must(OpenSalvage(testPath, testOptions(left)))
 		if salvage.Store.Index != 3 || slices.ContainsFunc(salvage.Warnings, func(w string) bool { return strings.Contains(w, "whole") }) {
 			t.Errorf("after power cut %d a salvage has index %d, and warns %q", i, salvage.Store.Index, salvage.Warnings)

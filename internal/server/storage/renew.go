@@ -4,57 +4,70 @@ package storage
 // blocks. Later syncs succeed without that block, and no call can make them write it. The process that met the failure
 // may have died before it knew. So a start trusts none of these: it moves the Log and the Store to new folders (S3).
 //
-//	X        the folder in use
-//	X.new    its successor, with links to the same files; it is thrown away after a crash
-//	X.old    the folder that it replaces; it is put back after a crash, if X is missing
-//
+// It links the files of X into X.new, swaps the two names in one step, and removes X.new. So X is whole after any crash,
+// even for a release that knows nothing of this, and X.new is never needed.
 // The swap changes only the data directory, whose few names fit in the one block that settleNames writes.
 
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	newSuffix = ".new"
-	oldSuffix = ".old"
-)
+const newSuffix = ".new"
 
-// withoutRenewal returns X for any of the three names above.
-func withoutRenewal(name string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(name, newSuffix), oldSuffix)
+// withoutRenewal returns X for X.new.
+func withoutRenewal(name string) string { return strings.TrimSuffix(name, newSuffix) }
+
+// A swapper is a file system whose folders must be renewed. It exchanges two names atomically, for which vfs has no call.
+type swapper interface {
+	swap(path, otherPath string) error
+}
+
+// swapper returns nil if the folder is to stay as it is.
+func (f folder) swapper() swapper {
+	for fs := f.fs; fs != nil; fs = fs.Unwrap() {
+		if simulated, ok := fs.(swapper); ok {
+			return simulated
+		}
+		if fs == vfs.Default {
+			return realSwapper(f.path)
+		}
+	}
+	return nil
 }
 
 // renew replaces a folder with one whose blocks have never failed. The files that are named as grown get such blocks too, if there is room.
 func (f folder) renew(name string, grown ...string) error {
 	live, fresh := f.sub(name), f.sub(name+newSuffix)
+	disk := live.swapper()
+	if disk == nil {
+		return nil
+	}
 	err := live.linkInto(fresh, grown)
 	if IsFull(err) {
 		err = live.linkInto(fresh, nil)
 	}
 	if err == nil {
-		err = f.fs.Rename(live.path, f.join(name+oldSuffix))
-	}
-	if cannotRenew(err) {
-		return f.removeDurably(name + newSuffix)
+		err = disk.swap(live.path, fresh.path)
 	}
 	if err == nil {
-		swap := func() error { return f.rename(name+newSuffix, name) }
-		err = inOrder(f.sync, swap, func() error { return f.removeDurably(name + oldSuffix) })
+		err = f.sync() // or else a power cut could bring back a folder that has been emptied
 	}
-	if err != nil {
+	if err != nil && !cannotRenew(err) {
 		return fmt.Errorf("move %s to a new folder: %w", live.path, err)
 	}
-	return nil
+	return f.removeDurably(name + newSuffix)
 }
 
-// cannotRenew is true for a folder that is a mount of its own or in an overlay's lower layer, and for a file system that has no links.
+// cannotRenew is true for a folder that is a mount of its own or in an overlay's lower layer, and for a file system that has no links or no swap.
 func cannotRenew(err error) bool {
-	return errors.Is(err, syscall.EXDEV) || errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EPERM) || errors.Is(err, errors.ErrUnsupported)
+	refusals := []error{syscall.EXDEV, syscall.EBUSY, syscall.EPERM, syscall.EINVAL, errors.ErrUnsupported}
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // linkInto makes a durable folder that has the same files, and copies of those that are named.
@@ -79,7 +92,7 @@ func (f folder) linkInto(fresh folder, copied []string) error {
 			}
 		}
 	}
-	return fresh.sync()
+	return fresh.sync() // mutant:S3-linkInto
 }
 
 func (f folder) copyOver(to folder, name string) error {
@@ -96,27 +109,11 @@ func (f folder) copyOver(to folder, name string) error {
 // finishRenewals clears up after a crash in renew. The folder's own names must be durable.
 func (f folder) finishRenewals() error {
 	names, err := f.list()
-	for _, name := range names {
-		live := withoutRenewal(name)
-		switch {
-		case err != nil || name == live || !isReplicaData(name):
-		case name == live+oldSuffix && !slices.Contains(names, live): // mutant:S3-finishRenewals
-			err = f.rename(name, live)
-		default:
-			err = f.removeDurably(name)
-		}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == withoutRenewal(name) || !isReplicaData(name) })
+	if err != nil || len(names) == 0 {
+		return err
 	}
-	return err
-}
-
-// renewed is sub for a reader, who may not call finishRenewals.
-func (f folder) renewed(name string) folder {
-	if _, err := f.fs.Stat(f.join(name)); errors.Is(err, os.ErrNotExist) {
-		if _, err := f.fs.Stat(f.join(name + oldSuffix)); err == nil {
-			return f.sub(name + oldSuffix)
-		}
-	}
-	return f.sub(name)
+	return f.removeDurably(names...)
 }
 
 func (f folder) removeDurably(names ...string) error {

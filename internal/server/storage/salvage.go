@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -122,7 +121,7 @@ func (s *Salvage) openStore() error {
 		return err
 	}
 	name := storeName(label.ID)
-	if s.db, err = openDatabase(s.holderOf(name).renewed(name), s.opts, false); err != nil {
+	if s.db, err = openDatabase(s.holderOf(name).sub(name), s.opts, false); err != nil {
 		return err
 	}
 	if err := s.db.acquire(); err != nil {
@@ -141,7 +140,7 @@ func (s *Salvage) guessLiveStore(cause error) (oldest uint64, err error) {
 	}
 	moved, _ := s.incoming.list() // what cannot be listed cannot be used
 	for _, name := range append(names, moved...) {
-		if id, ok := parseStoreName(strings.TrimSuffix(name, oldSuffix)); ok && (oldest == 0 || id < oldest) {
+		if id, ok := parseStoreName(name); ok && (oldest == 0 || id < oldest) {
 			oldest = id
 		}
 	}
@@ -155,7 +154,7 @@ func (s *Salvage) guessLiveStore(cause error) (oldest uint64, err error) {
 func (s *Salvage) readLog() error {
 	holder := s.holderOf(logName)
 	s.log.format = formatOfLog(holder)
-	r := recovery{dir: holder.renewed(logName), format: s.log.format}
+	r := recovery{dir: holder.sub(logName), format: s.log.format}
 	err := inOrder(r.list, r.readSecret, r.replay, r.trim)
 	if errors.Is(err, os.ErrPermission) {
 		return err
