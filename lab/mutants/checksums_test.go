@@ -73,4 +73,6 @@ var checksumMutants = []mutant{
 		edit("S5-sender", "sum, err =", "sum, _ =")},
 	{"S5", "a check reads the page cache", catcher{"storage", "TestChecksReadEveryFilePastThePageCache"},
 		edit("S5-direct", "pagecache.Bypass(file.Fd())", "error(nil)")},
+	{"S5", "a check stops at one failed read, and leaves a bad sector in use", catcher{"replica", "TestCheckOutlastsAFailedReadAndTakesALastingOneForDamage"},
+		edit("S5-retry", "RetryBadReads", "tryOnce")},
 }

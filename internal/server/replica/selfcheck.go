@@ -98,7 +98,7 @@ func (r *Replica) checkSoleStore(cause error) error {
 
 // checkStoreAtStop also checks a store that a failed call has stopped, since that says nothing of damage elsewhere in it.
 func (d *disk) checkStoreAtStop() error {
-	err := d.store.CheckFiles(context.Background(), func() {})
+	err := d.store.CheckFilesAtOnce()
 	if err == nil {
 		err = d.checkSum(context.Background())
 	}

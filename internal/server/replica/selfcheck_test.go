@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -272,4 +274,47 @@ func TestRebuildWaitsForRoom(t *testing.T) {
 	awaitStop(ctx, t, cell.Replicas[0], replica.ErrStartAgain)
 	must(t, cell.Restart(0))
 	expectFiles(ctx, t, c)
+}
+
+// A badSectorDisk fails so many reads of one replica's blob files. Those that the store has open read on, as from the page cache.
+type badSectorDisk struct {
+	vfs.FS
+	dir      *atomic.Value
+	failures *atomic.Int64
+}
+
+func (d badSectorDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if filepath.Ext(name) == ".blob" && filepath.Dir(filepath.Dir(name)) == d.dir.Load() && d.failures.Add(-1) >= 0 {
+		return nil, &os.PathError{Op: "read", Path: name, Err: syscall.EIO}
+	}
+	return d.FS.Open(name, opts...)
+}
+
+func TestCheckOutlastsAFailedReadAndTakesALastingOneForDamage(t *testing.T) {
+	disk := badSectorDisk{vfs.Default, new(atomic.Value), new(atomic.Int64)}
+	ctx, cell, c := startWith(t, 3, replica.OnDisk(replica.Config{}, disk))
+	_, err := c.Commit(ctx, bastion.OpWrite("/small", []byte(smallContents)), bastion.OpWrite("/f", []byte(trueContents)))
+	must(t, err)
+	r := cell.Replicas[2]
+	awaitStored(ctx, t, r)
+	must(t, r.Close()) // which leaves the contents in a blob file
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+	r = cell.Replicas[2]
+
+	disk.dir.Store(cell.Configs[2].Dir)
+	disk.failures.Store(2)
+	if err := r.CheckStore(); err != nil || disk.failures.Load() >= 0 {
+		t.Fatalf("with %d failures to go, the check gave %v", disk.failures.Load(), err)
+	}
+
+	disk.failures.Store(math.MaxInt64)
+	r.CheckStoreSoon()
+	awaitStop(ctx, t, r, storage.ErrDamaged, syscall.EIO)
+	disk.failures.Store(0)
+	must(t, cell.Restart(2))
+	if _, err := os.Stat(filepath.Join(cell.Configs[2].Dir, "quarantine")); err != nil {
+		t.Fatal("it runs on the bad sector, and each check will stop it again")
+	}
+	expectRepair(ctx, t, cell, c)
 }

@@ -40,7 +40,7 @@ func (s *Store) Rebuild(at Position, export Exporter, check func(*View) error) e
 	if err != nil {
 		return err
 	}
-	checkFiles := func() error { return staged.db.checkFiles(context.Background(), noPause) }
+	checkFiles := func() error { return staged.db.checkFiles(context.Background(), noPause, tryOnce) }
 	if err := inOrder(checkFiles, func() error { return staged.db.checkView(check) }); err != nil {
 		staged.Discard()
 		return err
