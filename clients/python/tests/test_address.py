@@ -58,6 +58,9 @@ class AddressTest(unittest.TestCase):
             for address in rand.sample(targets, len(targets)):
                 census.answered(address, servers.get(address, m.Welcome()))
                 self.assertLessEqual(meant(), {world["use"]}, world["name"])
+            for address in targets:
+                if world.get("dark") and address not in servers:
+                    census.dark(address)
             census.end_round(targets)
         self.assertEqual(meant(), {world["use"]} - {0}, world["name"])
         self.assertEqual(bool(census.doubt()), not world["use"], world["name"])

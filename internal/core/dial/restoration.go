@@ -38,6 +38,7 @@ func (c *Census) mayBeGivenUp(id uint64) bool {
 
 // awaited returns the given servers that must answer, or have their time, before a cell is taken: those that it does not hear itself.
 // Those that it does not even list come first. It asks maxTargets in all, or a dark zone would cost each new client a storm.
+// An unlisted address that takes no connection does not count, or enough dead ones would hide a restoration.
 func (c *Census) awaited(id uint64) []string {
 	known := c.cells[id]
 	if !slices.ContainsFunc(c.servers, c.isUnheard) {
@@ -54,17 +55,20 @@ func (c *Census) awaited(id uint64) []string {
 	}
 	listed := c.listedBy(id)
 	var unknown, lost []string
+	asked := 0
 	for _, server := range open {
+		isUnheard := c.isUnheard(server)
+		isListed := slices.Contains(listed, server)
 		switch {
-		case !c.isUnheard(server):
-		case !slices.Contains(listed, server):
+		case isUnheard && !isListed:
 			unknown = append(unknown, server)
-		case !c.dark[server] || !known.hasMaster():
+		case isUnheard && (!c.dark[server] || !known.hasMaster()):
 			lost = append(lost, server)
+		case isListed || !c.dark[server]:
+			asked++
 		}
 	}
 	awaited := slices.Concat(unknown, lost)
-	asked := len(open) - len(awaited)
 	return awaited[:min(len(awaited), max(maxTargets-asked, 0))]
 }
 

@@ -149,7 +149,8 @@ class Census:
             heard |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
             excused = listed & self._dark
         awaited = sorted((server for server in self._unheard() if server not in heard and server not in excused), key=listed.__contains__)
-        asked = len(set(self._servers_at(self._given)) - heard) - len(awaited)
+        dead = self._dark - listed  # these do not count, or enough of them would hide a restoration
+        asked = len(set(self._servers_at(self._given)).difference(heard, awaited, dead))
         return awaited[: max(MAX_TARGETS - asked, 0)]
 
     def _replaces(self, later: int, earlier: int) -> bool:
