@@ -109,6 +109,18 @@ func (news *inventoryNews) lackedProxies(known *pb.Inventory) (lacked []*pb.List
 	return lacked[:min(len(lacked), maxProxyNews)]
 }
 
+// keepOnlyStops is for a follower. The rest would be out of date by the time that it was master, and is said again anyway.
+// But a proxy that has stopped says no more, and the master may fail before it has stored that.
+func (news *inventoryNews) keepOnlyStops(known *pb.Inventory) {
+	stops := map[string]*pb.ListedProxy{}
+	for _, old := range known.GetProxies() {
+		if p := news.proxies[old.Addr]; old.State == pb.ListedProxy_EXPECTED && p.GetState() == pb.ListedProxy_STOPPED {
+			stops[p.Addr] = p
+		}
+	}
+	*news = inventoryNews{proxies: stops}
+}
+
 func (n *Node) storesInventory() bool { return n.state.Version() >= state.InventoryVersion }
 
 func (n *Node) inventory() *pb.Inventory {
@@ -128,7 +140,7 @@ func (n *Node) keepInventory() {
 			news.unstored = state.UpdateInventory(news.unstored, lacked)
 		}
 	case n.master == nil:
-		*news = inventoryNews{} // it would be out of date by the time that this replica was master
+		news.keepOnlyStops(n.state.Inventory())
 	default:
 		for _, p := range news.unstored.GetProxies() {
 			if news.proxies[p.Addr] == nil {
