@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 )
@@ -27,15 +29,20 @@ unreachable until it returns or is retired. A retired proxy that returns is list
 					return err
 				}
 			}
+			var notFound error
 			for _, addr := range args {
-				if err := g.conn.operate(func(ctx context.Context, cell admin.Cell) error { return cell.RetireProxy(ctx, addr) }); err != nil {
+				err := g.conn.operate(func(ctx context.Context, cell admin.Cell) error { return cell.RetireProxy(ctx, addr) })
+				if errors.Is(err, bastion.ErrNotFound) { // so that a command that was cut short can be repeated
+					notFound = errors.Join(notFound, err)
+					continue
+				} else if err != nil {
 					return err
 				}
 				if err := g.out.print(map[string]string{"retired": addr}, "proxy "+addr+" is retired\n"); err != nil {
 					return err
 				}
 			}
-			return nil
+			return notFound
 		},
 	}
 }
