@@ -14,6 +14,7 @@ An entry carries only news, of at most 32 proxies, so its size does not grow wit
 
 **How a proxy leaves.** A timeout would bring the false success back, for any cut that outlasts it. A command alone would be needed after every restart of a pod, whose address changes. So a proxy that drains says so, and is no longer missed; any other stays until `bastion retire`.
 A stopped proxy is still remembered, among the last 256, because a bare list of two proxies must go on meaning the cell while one restarts. A drain with no clients used to end before it was announced. It now waits for the master's next report.
+That comes before the entry, so a master that died in between left the proxy missing. Followers hear the drain too, and now keep it until it is stored. To make the proxy wait would have slowed every stop.
 
 **What a roll does about a missing proxy.** To run the command regardless is simplest, but the address may be another team's by now. So the roll asks there. If a proxy of this cell answers it has its turn, if another cell does it has none, and otherwise the roll does not begin.
 

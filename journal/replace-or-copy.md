@@ -25,6 +25,7 @@ The first idea was to trust all that a cell lists. That is wrong twice: a restor
 
 That would have cost every command a second for as long as one machine was dark. So an address that the cell has itself lost gets 100 ms and two round trips to take a connection, and the whole second only if it does. (A flat 250 ms, counted from the start of the round, broke the 200 ms of `TestAnOrdinaryStartTakesOneGreeting`.) An address that the cell has never listed always gets the second.
 At most nine are greeted, or a dark zone of proxies would cost each new client dozens of connections.
+An independent test put twelve dead addresses before the restoration's, and got either cell by chance. So an unlisted address that takes no connection is not among the nine.
 
 **What it costs.** A caller with an id now asks for the list of proxies, as the others did. A restoration that is slower than those times, or is beyond the nine, counts as out of reach.
 
