@@ -142,6 +142,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-audit-fixes](runs/review-audit-fixes.md) | on those to audits, checksums, salvage and the runbook |
 | [review-bounds-fixes](runs/review-bounds-fixes.md) | on those to what one caller can make a cell store or pass on |
 | [leads](runs/leads.md) | what came of nine leads that reviews had left without a test |
+| [check of clients and operators](runs/check-of-clients-and-operators.md) | barriers, revocations, stepped clocks and restorations, on the real programs |
 | [review-front-fixes](runs/review-front-fixes.md) | on those at the ports, with fuzzing |
 | [review-guard-fixes](runs/review-guard-fixes.md) | on those to `bastion lock`, the fences and the authority |
 | [review-fitness-fixes](runs/review-fitness-fixes.md) | on those to the master's fitness and the links between replicas |
