@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/prefetch"
+	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
@@ -65,27 +66,45 @@ func (s *session) MakeDeferredHits(path string, cache system.Cache) {
 	for _, stream := range s.group.streams {
 		items := s.workingSet(stream)
 		for i := range items {
-			if item := &items[i]; item.deferred.Load() != 0 && (path == "" || item.path == path) {
-				s.makeHit(stream.target(item.path), history.Time(item.deferred.Swap(0)), cache)
+			item := &items[i]
+			if item.deferred.Load() == 0 || path != "" && item.path != path {
+				continue
+			}
+			// The answer can have gone between the two steps of deferHit.
+			if _, isHit := s.makeHit(stream.target(item.path), history.Time(item.deferred.Swap(0)), cache); isHit {
+				s.cache.countDeferred(-1)
 			}
 		}
 	}
 }
 
-// makeHit does nothing if the answer has gone, as it can have between the two steps of deferHit.
-func (s *session) makeHit(t target, began history.Time, cache system.Cache) {
+// readWithinEvent reports whether the read that follows a packed session's event was a hit, and so needs no goroutine.
+func (w *watch) readWithinEvent() bool {
+	packed, ok := w.session.conn.(system.PackedSession)
+	if !ok {
+		return false
+	}
+	version, isHit := w.session.makeHit(w.target, history.Now(), packed.Cache())
+	if isHit {
+		w.unread = false
+		w.sightings = append(w.sightings, figures.Sighting{At: history.Now(), Version: version})
+	}
+	return isHit
+}
+
+// makeHit records a read if the cache can answer it, and returns its version.
+func (s *session) makeHit(t target, began history.Time, cache system.Cache) (version uint64, isHit bool) {
 	call := history.Call{Session: s.id, Start: began}
 	if t.dir {
 		version, names, isHit := cache.List(t.path, began)
 		if call.End = history.Now(); isHit {
 			s.recorder.Listing(call, t.path, version, names)
-			s.cache.countDeferred(-1)
 		}
-		return
+		return version, isHit
 	}
 	f, isHit := cache.Read(t.path, began)
 	if call.End = history.Now(); isHit {
 		s.found(call, history.Read, t, f)
-		s.cache.countDeferred(-1)
 	}
+	return f.Version, isHit
 }

@@ -138,6 +138,7 @@ func (m *meter) delay(count int, wait time.Duration) {
 	now := history.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.progress.LongestDelay = max(m.progress.LongestDelay, wait)
 	if now >= m.begin && now.Add(-wait) < m.end {
 		observe(m.delays, wait, int64(count))
 	}
@@ -200,6 +201,7 @@ type Progress struct {
 	Reads, Changes int
 	Errors, Lapses int
 	SlowestChange  time.Duration
+	LongestDelay   time.Duration // that was the driver's own
 }
 
 func (p *Progress) count(change bool, took time.Duration) {
@@ -219,10 +221,12 @@ func (p *Progress) Add(other Progress) {
 	p.Errors += other.Errors
 	p.Lapses += other.Lapses
 	p.SlowestChange = max(p.SlowestChange, other.SlowestChange)
+	p.LongestDelay = max(p.LongestDelay, other.LongestDelay)
 }
 
 // Over describes the progress made in a stretch of time.
 func (p Progress) Over(d time.Duration) string {
-	return fmt.Sprintf("%d sessions, %.0f reads/s, %.0f changes/s, slowest change %v, %d caches lapsed, %d errors",
-		p.Sessions, float64(p.Reads)/d.Seconds(), float64(p.Changes)/d.Seconds(), p.SlowestChange.Round(100*time.Microsecond), p.Lapses, p.Errors)
+	return fmt.Sprintf("%d sessions, %.0f reads/s, %.0f changes/s, slowest change %v, %d caches lapsed, %d errors, drivers late by up to %v",
+		p.Sessions, float64(p.Reads)/d.Seconds(), float64(p.Changes)/d.Seconds(), p.SlowestChange.Round(100*time.Microsecond), p.Lapses, p.Errors,
+		p.LongestDelay.Round(time.Millisecond))
 }

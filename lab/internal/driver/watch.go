@@ -26,7 +26,7 @@ type watch struct {
 	reading bool        // readAgain is running
 
 	from      history.Time
-	sightings []figures.Sighting // they belong to readAgain
+	sightings []figures.Sighting // they belong to readAgain while that runs
 }
 
 // subscribe watches the working sets of the streams that ask for it.
@@ -94,7 +94,7 @@ func (w *watch) hear(event system.File) {
 	w.last = event
 	w.told = true
 	w.unread = true
-	if !w.reading {
+	if !w.reading && !w.readWithinEvent() {
 		w.reading = true
 		s.watching.Go(w.readAgain)
 	}

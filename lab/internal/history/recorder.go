@@ -1,8 +1,6 @@
 package history
 
 import (
-	"iter"
-	"slices"
 	"sync"
 )
 
@@ -19,7 +17,7 @@ type stripe struct {
 	answers  map[answerKey]int // indexes into History
 	listings map[answerKey]int
 	verdicts map[verdictKey]int
-	names    map[string][]string // of each directory's latest Listing
+	latest   map[string]listed // by directory, as of its latest Listing
 }
 
 type answerKey struct {
@@ -38,7 +36,7 @@ func (r *Recorder) lock(path string) *stripe {
 	s.Lock()
 	if s.answers == nil {
 		s.answers, s.listings = map[answerKey]int{}, map[answerKey]int{}
-		s.verdicts, s.names = map[verdictKey]int{}, map[string][]string{}
+		s.verdicts, s.latest = map[verdictKey]int{}, map[string]listed{}
 	}
 	return s
 }
@@ -115,69 +113,6 @@ func (r *Recorder) Absence(c Call, source Source, path string) {
 	s := r.lock(path)
 	defer s.Unlock()
 	s.Answers = append(s.Answers, a)
-}
-
-// Listing records the names that a directory was found to hold.
-func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[string]) {
-	scratch := scratches.Get().(*scratch)
-	defer scratches.Put(scratch)
-	v := Value{Version: version, Sum: scratch.sum(names)}
-	s := r.lock(dir)
-	defer s.Unlock()
-	key := answerKey{dir, Read, v}
-	i, seen := s.listings[key]
-	if !seen {
-		given, sorted := scratch.names, scratch.sort()
-		i = len(s.Listings)
-		s.listings[key] = i
-		s.Listings = append(s.Listings, Listing{
-			Answer:     Answer{Path: dir, Value: v},
-			Added:      without(sorted, s.names[dir]),
-			Removed:    without(s.names[dir], sorted),
-			Disordered: !slices.Equal(given, sorted),
-		})
-		s.names[dir] = append(s.names[dir][:0], sorted...)
-	}
-	s.Listings[i].add(c)
-}
-
-// A scratch is room to sum a listing in.
-type scratch struct {
-	names, sorted []string
-	text          []byte
-}
-
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
-// sum leaves the names in s. Each is in cold memory of its own, and
-// loops that only copy let the processor wait for many at once.
-func (s *scratch) sum(names iter.Seq[string]) uint64 {
-	s.names = slices.AppendSeq(s.names[:0], names)
-	s.text = s.text[:0]
-	for _, name := range s.names {
-		s.text = append(append(s.text, name...), '/')
-	}
-	return Sum(s.text)
-}
-
-// sort returns the distinct names in order.
-func (s *scratch) sort() []string {
-	s.sorted = append(s.sorted[:0], s.names...)
-	slices.Sort(s.sorted)
-	return slices.Compact(s.sorted)
-}
-
-// without returns what is in a but not in b. Both are sorted.
-func without(a, b []string) (rest []string) {
-	for _, name := range a {
-		for len(b) > 0 && b[0] < name {
-			b = b[1:]
-		}
-		if len(b) == 0 || b[0] != name {
-			rest = append(rest, name)
-		}
-	}
-	return rest
 }
 
 // Verdict records the answer to a check of a sequencer.

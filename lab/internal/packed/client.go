@@ -2,6 +2,7 @@ package packed
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,8 +139,8 @@ func (c *client) hear(m message) {
 }
 
 func (c *client) sendFrame(f *pb.ClientFrame, _ bool) {
-	if len(f.Requests) > 0 {
-		f = copyOf(f) // the core keeps its requests, and the relay changes them
+	if slices.ContainsFunc(f.Requests, func(r *pb.Request) bool { return r.Change == nil && r.Check == nil }) {
+		f = copyOf(f) // the core keeps its requests, and both it and the relay amend some
 	}
 	if m := (message{link: c.link, toProxy: f}); c.isSilent {
 		c.send(m)

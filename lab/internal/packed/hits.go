@@ -54,12 +54,15 @@ func (c *client) makeHitsVoidedBy(f *pb.ServerFrame) {
 func (c *client) makeHits(path string) {
 	if c.deferrer != nil {
 		c.publish(0) // until the end of the step
-		c.deferrer.MakeDeferredHits(path, (*cache)(c))
+		c.deferrer.MakeDeferredHits(path, c.Cache())
 	}
 }
 
 // A cache is a client that is within a step.
 type cache client
+
+// Cache implements system.PackedSession.
+func (c *client) Cache() system.Cache { return (*cache)(c) }
 
 // Read implements system.Cache.
 func (c *cache) Read(path string, began history.Time) (system.File, bool) {

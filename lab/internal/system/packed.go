@@ -16,6 +16,8 @@ type PackedSession interface {
 	// DeferHits has the session keep hitsUntil, a history.Time, up to date: every read of a
 	// watched name that begins before then is a hit. Its user may put such reads off.
 	DeferHits(hitsUntil *atomic.Int64, user HitDeferrer)
+	// Cache may be used only while the session is telling of an event.
+	Cache() Cache
 }
 
 // A HitDeferrer has put off reads that were sure to be hits.
