@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
 // deferHits takes from a batch of one watched stream the arrivals that are sure to be hits, and returns the rest.
@@ -63,16 +64,68 @@ func (s *session) hasLapsed(now history.Time) bool {
 
 // MakeDeferredHits implements system.HitDeferrer.
 func (s *session) MakeDeferredHits(path string, cache system.Cache) {
+	for stream, item := range s.items {
+		if item.deferred.Load() == 0 && item.kept == nil || path != "" && item.path != path {
+			continue
+		}
+		s.recordKept(stream, item)
+		s.makeDeferredHit(stream, item, cache)
+	}
+}
+
+func (s *session) makeDeferredHit(stream *stream, item *workingItem, cache system.Cache) {
+	began := history.Time(item.deferred.Swap(0))
+	if began == 0 {
+		return
+	}
+	// The answer can have gone between the two steps of deferHit.
+	if _, isHit := s.makeHit(stream.target(item.path), began, cache); isHit {
+		s.cache.countDeferred(-1)
+	}
+}
+
+// A keptHit has been made, and is yet to be summed and recorded.
+type keptHit struct {
+	began history.Time
+	file  system.File
+}
+
+// KeepDeferredHits implements system.HitDeferrer. A failover may void a million caches at once, and to
+// record all their hits then would hold up the renewals for seconds. Each waits until its name is invalidated, or the session ends.
+func (s *session) KeepDeferredHits(cache system.Cache) {
+	for stream, item := range s.items {
+		if stream.Op == workload.List {
+			s.makeDeferredHit(stream, item, cache)
+			continue
+		}
+		began := history.Time(item.deferred.Swap(0))
+		if began == 0 {
+			continue
+		}
+		if f, isHit := cache.Read(item.path, began); isHit {
+			if item.kept != nil && item.kept.file.Version != f.Version {
+				s.recordKept(stream, item)
+			}
+			item.kept = &keptHit{began, f} // of two with one answer, the later tells all
+			s.cache.countDeferred(-1)
+		}
+	}
+}
+
+func (s *session) recordKept(stream *stream, item *workingItem) {
+	if k := item.kept; k != nil {
+		item.kept = nil
+		s.found(history.Call{Session: s.id, Start: k.began, End: history.Now()}, history.Read, stream.target(item.path), k.file)
+	}
+}
+
+// items yields the working sets.
+func (s *session) items(yield func(*stream, *workingItem) bool) {
 	for _, stream := range s.group.streams {
 		items := s.workingSet(stream)
 		for i := range items {
-			item := &items[i]
-			if item.deferred.Load() == 0 || path != "" && item.path != path {
-				continue
-			}
-			// The answer can have gone between the two steps of deferHit.
-			if _, isHit := s.makeHit(stream.target(item.path), history.Time(item.deferred.Swap(0)), cache); isHit {
-				s.cache.countDeferred(-1)
+			if !yield(stream, &items[i]) {
+				return
 			}
 		}
 	}

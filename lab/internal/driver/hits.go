@@ -22,6 +22,7 @@ type workingItem struct {
 	item int
 	// deferred is the history.Time at which the last hit that was put off began, or zero.
 	deferred atomic.Int64
+	kept     *keptHit // it is used only within the steps of a packed session
 }
 
 // A hitter does the reads that a cache can answer. It belongs to the dispatcher of reads.

@@ -11,8 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/driver"
@@ -29,7 +30,7 @@ const (
 	Root = "/lab"
 	// leadTime lets every shard hear the start, and the first elections end.
 	leadTime = 2 * time.Second
-	// A run of syncFrom or more is taken for a measurement. The machine's unsynced writes, such as a build's, are flushed before it, and not during it.
+	// A run of syncFrom or more is taken for a measurement. The disk's unsynced writes, such as a build's, are flushed before it, and not during it.
 	syncFrom = 30 * time.Second
 )
 
@@ -149,8 +150,8 @@ func (r *run) secure() (err error) {
 func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *figures.Servers, err error) {
 	r.Report("%s: %d sessions in %d drivers, against %d replicas and %d proxies",
 		figures.Label(r.w.Name, r.Scale, *r.w.Rate, r.Packed), r.w.Sessions(), r.Shards, r.Replicas, r.Proxies)
-	if r.w.Duration.Duration >= syncFrom {
-		syscall.Sync()
+	if err := r.syncDisk(); err != nil {
+		return nil, nil, err
 	}
 	linkFaults := r.w.Has(workload.LinkFaults...)
 	r.cell, err = cell.Start(cell.Config{
@@ -191,6 +192,18 @@ func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *fig
 	}
 	parts, servers, err = r.play(ctx, abort)
 	return append(parts, setup), servers, err
+}
+
+// syncDisk flushes only the run's own file system. A sync of all would wait for any other that hangs.
+func (r *run) syncDisk() error {
+	if r.w.Duration.Duration < syncFrom {
+		return nil
+	}
+	dir, err := os.Open(r.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
 }
 
 func (r *run) setUp(ctx context.Context) (*figures.Part, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
@@ -83,7 +84,8 @@ func (r *run) hostProxies(driver int, s *shard) (args []string) {
 //
 // While it collects, a driver needs about twice its usual CPU, and more for the collector. With too few threads for that its caches lapse.
 func (r *run) packedRuntime() []string {
-	const threads, memoryShare = 8, 0.6
+	const threads, memoryShare = 8, 0.7
+	debug.FreeOSMemory() // the set-up has left gigabytes
 	settings := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), threads)), "GOGC=200"}
 	if room := freeMemory() * memoryShare / float64(r.Shards); !math.IsInf(room, 1) {
 		settings = append(settings, fmt.Sprint("GOMEMLIMIT=", int64(room)))

@@ -36,6 +36,7 @@ type client struct {
 	hitsUntil atomic.Pointer[atomic.Int64] // nil until DeferHits
 	published history.Time                 // what that holds
 	deferrer  system.HitDeferrer
+	epoch     uint64 // of the latest renewal
 
 	search   session.Search // that is under way
 	redialAt clock.Instant

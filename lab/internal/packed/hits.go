@@ -36,18 +36,32 @@ func (c *client) publish(until history.Time) {
 
 // makeHitsVoidedBy has the deferred hits made that a frame may leave the cache unable to answer.
 func (c *client) makeHitsVoidedBy(f *pb.ServerFrame) {
-	if hasLapsed := c.now >= c.core.CacheUntil(); hasLapsed && f.Renewal != nil || f.Ended {
+	if f.Ended {
 		c.makeHits("")
-		return
+	}
+	if r := f.Renewal; r != nil {
+		isSameMaster := r.Epoch != 0 && r.Epoch == c.epoch
+		if hasLapsed := c.now >= c.core.CacheUntil(); hasLapsed && !isSameMaster {
+			c.keepHits()
+		}
+		c.epoch = r.Epoch
 	}
 	for _, list := range [][]*pb.Invalidation{f.Invalidations, f.Renewal.GetUnacknowledged()} {
 		for _, inv := range list {
-			path := ""
-			if !inv.All {
-				path, _ = name.Parse(inv.Name)
+			if inv.All {
+				c.keepHits()
+				continue
 			}
+			path, _ := name.Parse(inv.Name)
 			c.makeHits(path)
 		}
+	}
+}
+
+func (c *client) keepHits() {
+	if c.deferrer != nil {
+		c.publish(0) // until the end of the step
+		c.deferrer.KeepDeferredHits(c.Cache())
 	}
 }
 

@@ -25,6 +25,8 @@ type HitDeferrer interface {
 	// MakeDeferredHits is the last chance to make those of a path, or of every path if that is empty.
 	// It may use the cache, but not the session.
 	MakeDeferredHits(path string, cache Cache)
+	// KeepDeferredHits is the same for every path, when the cache is voided but most of its answers will turn out to be still good.
+	KeepDeferredHits(cache Cache)
 }
 
 // A Cache answers reads that began a while ago, if it can without asking.
