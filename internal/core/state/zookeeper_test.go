@@ -220,6 +220,10 @@ func writeAtRandom(t *testing.T, root *zkConn) {
 		for _, e := range root.events(since) {
 			switch e.Kind {
 			case pb.ZKEvent_NONE: // a setACL, which writes nothing
+				isItsCause := func(op *pb.ZKOp) bool { return op.Kind == pb.ZKOp_SET_ACL && op.Path == e.Path }
+				if !slices.ContainsFunc(command.Change.GetZk().GetOps(), isItsCause) {
+					t.Fatalf("%v set no ACL of %s", command, e.Path)
+				}
 			case pb.ZKEvent_DELETED:
 				delete(written, e.Path)
 			default:

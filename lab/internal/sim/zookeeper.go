@@ -5,6 +5,7 @@ package sim
 // may end, and nobody may be disconnected but a client that its server has not read in time.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -113,6 +114,7 @@ type zkConn struct {
 	checks     map[uint64]clock.Instant // likewise, by id
 	words      []zkWord                 // the recent ones
 	unread     [][]byte                 // the packets that have come since the server stopped reading
+	stoppedAt  time.Duration            // the true time at which it first did, or zero once it has caught up
 }
 
 // A zkAsked is a packet as it was read.
@@ -124,7 +126,7 @@ type zkAsked struct {
 // hasStarved reports whether the server has left a packet unread for so long that it may not have had the master's answer yet.
 func (c *zkConn) hasStarved(packet int, now, allowance time.Duration) bool {
 	if packet >= len(c.asked) {
-		return c.unread != nil
+		return c.unread != nil && now-c.stoppedAt >= allowance*3/4 // the rest is for the packet's journey
 	}
 	return c.asked[packet].lateAt != 0 && now-c.asked[packet].lateAt < allowance
 }
@@ -186,6 +188,7 @@ func (p *zkPort) receive(id zk.ConnID, packet []byte, cameAt clock.Instant) {
 		c.unread = append(c.unread, packet)
 	case xidOf(packet) != zkpacket.PingXid && p.phase != calm && p.chance(0.002):
 		c.unread = [][]byte{packet}
+		c.stoppedAt = cmp.Or(c.stoppedAt, p.now)
 		p.later(p.upTo(zkLongestUnread), func() { p.post(func(clock.Instant) { p.resume(id, cameAt) }) })
 	default:
 		p.read(id, packet, cameAt)
@@ -205,6 +208,9 @@ func (p *zkPort) resume(id zk.ConnID, stoppedAt clock.Instant) {
 	}
 	for i := first; i < len(c.asked); i++ {
 		c.asked[i].lateAt = p.now
+	}
+	if c.unread == nil {
+		c.stoppedAt = 0
 	}
 }
 
