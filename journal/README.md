@@ -230,6 +230,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-crowds](runs/review-of-crowds.md) | an independent review of the queue of logins, scouts, moved sessions and the master's symptoms |
 | [review-of-dialling-and-overload](runs/review-of-dialling-and-overload.md) | an independent review of the one dialler, and of the loops of overload |
 | [review-of-notice](runs/review-of-notice.md) | an independent review of notice, the first lease, and work without a hand-off |
+| [check-of-imports-and-zookeepers-port](runs/check-of-imports-and-zookeepers-port.md) | an independent check of staged imports, ordered pongs and watches; a reading that imports starved |
 | [check-of-what-cannot-be-fixed](runs/check-of-what-cannot-be-fixed.md) | an independent check of the arguments that some wrong answers have no fix |
 | [power-loss](power-loss.md) | on real machines |
 

@@ -26,7 +26,7 @@ and one query. The rest is in the state.
   While it is empty an ordinary call pays a comparison for each look-up. Otherwise it pays a probe of a map for each level of its path. Neither was measured.
 - **Feeds** get the publication as a directory that has become visible, which was `MISSED` already. A feed *below* the root sees no entry at all, so the state remembers publications for as long as the record of changes does.
   An import that fits in one transaction is not staged, so feeds give it as before.
-- **ZooKeeper's port** gets one event for all that is below the root, and treats it as a gain of rights. It is shaped so that a proxy of `1c4515cb` takes it for having joined a list, and looks at all its watches again. That was read, and not run.
+- **ZooKeeper's port** gets one event for all that is below the root, and treats it as a gain of rights. It is shaped so that a proxy of `1c4515cb` takes it for having joined a list, and looks at all its watches again. [An independent check](runs/check-of-imports-and-zookeepers-port.md) ran that.
 - **The state discards,** 512 nodes an entry, so nobody ever needs to read a staged tree.
 - **`/` and the mount** always exist. So an import stages up to 127 children, and publishes them in one transaction. Lists cannot be staged, since they would be in force at once.
 
