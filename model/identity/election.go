@@ -58,7 +58,7 @@ func (m *model) voteOf(mem *member, r *run, b bid) answer {
 		return silent
 	case r.lost:
 		return lost
-	case r.term >= b.term || r.log > b.log:
+	case r.term >= b.term || r.log > b.log || r.floor > b.log:
 		return silent
 	case r.stranded && m.weakened == strandedIsExcused:
 		return lost
@@ -270,7 +270,7 @@ func (x *expansion) win(e election, winner, slot int) {
 		}
 	}
 	r := s.members[winner].start(e.sources[winner], slot)
-	r.term, r.log = e.term, e.log
+	r.term, r.log, r.floor = e.term, e.log, 0
 	x.becomeMaster(s, r, e.bid)
 	x.finish(step{kind: elect, member: winner, slot: slot, term: e.term, entry: e.log, sources: e.sources})
 }

@@ -51,7 +51,7 @@ func (m *member) start(from source, slot int) *run {
 	r := &m.runs[slot]
 	switch {
 	case from.isRestart():
-		*r = run{role: follower, proof: noProof, term: r.term, log: r.log, lost: r.lost, stranded: r.stranded}
+		*r = run{role: follower, proof: noProof, term: r.term, log: r.log, floor: r.floor, lost: r.lost, stranded: r.stranded}
 	case from.isFault():
 		*r = run{role: follower, proof: noProof, lost: from == wiped}
 		m.bad = true

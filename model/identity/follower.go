@@ -50,6 +50,9 @@ func (m *model) appended(s *state, r run, term uint8, k entry) run {
 	if !m.entries(s, r.log).has(k) {
 		r.log = k
 	}
+	if r.log >= r.floor {
+		r.floor = 0
+	}
 	return r
 }
 
@@ -58,6 +61,9 @@ func (x *expansion) deliver(to step, kind stepKind, after run) {
 	mem := &s.members[to.member]
 	if kind == acknowledge && x.weakened == ackBeforeSync && after.role != master {
 		after = run{role: follower, proof: noProof, term: after.term, log: mem.runs[to.slot].log}
+	}
+	if kind == acknowledge && x.weakened == refillAcknowledges && mem.runs[to.slot].isRefilling() {
+		after.log, after.floor = 0, to.entry
 	}
 	mem.runs[to.slot] = after
 	switch kind {

@@ -159,7 +159,8 @@ func (x *expansion) proposeChanges(p proposal) {
 		return
 	}
 	x.eachChange(voters, record.log, func(changed memberSet) {
-		if changed&^voters == x.joining(x.from, record.log) {
+		isAnnounced := x.mustSayItShrinks(voters, voters^changed) == x.announcesFewer(x.from, record.log)
+		if isAnnounced && changed&^voters == x.joining(x.from, record.log) {
 			x.eachBacking(p.term, voters, voters^changed, func(holders memberSet, word bool) { x.proposeChange(p, changed, holders, word) })
 		}
 	})

@@ -33,6 +33,9 @@ type bounds struct {
 	maxSuspensions, dead, away int
 	copies, writes             bool
 	onlyExpiredAdmits          bool
+	declared, wideWord         bool // see silence.go
+	maxDrops                   int  // see refill.go
+	lostDrops                  bool
 }
 
 func newModel(b bounds, weakened weakening) *model {
@@ -114,6 +117,9 @@ func (x *expansion) expand(from *state) {
 	}
 	if x.witnesses {
 		x.witnessSteps()
+	}
+	if x.maxDrops > 0 {
+		x.drops()
 	}
 	if x.weakened == clonedMemory {
 		x.clones()

@@ -80,15 +80,18 @@ func (m *model) joining(s *state, log entrySet) (set memberSet) {
 
 // isUnpromoted reports whether a run is a learner by its own log. It then answers any candidate that asks it as one.
 func (m *model) isUnpromoted(s *state, mem *member, r *run) bool {
-	return r.role != stopped && !r.stranded && (mem.changedBy&m.entries(s, r.log) == 0 || m.weakened == joinersAlwaysAnswer)
+	return r.role != stopped && !r.stranded && !r.isRefilling() && (mem.changedBy&m.entries(s, r.log) == 0 || m.weakened == joinersAlwaysAnswer)
 }
 
 // announceChanges announces each change that there could be. One that names nobody also serves to withdraw the last.
 func (x *expansion) announceChanges(p proposal, voters memberSet) {
-	announceOne := func(joining memberSet) {
+	announceOne := func(joining memberSet, shrinks bool) {
 		s := x.begin()
 		s.terms[p.term].log |= only(p.entry)
 		s.announcements |= only(p.entry)
+		if shrinks {
+			s.shrinkings |= only(p.entry)
+		}
 		for i := range x.size {
 			if joining.has(i) {
 				s.members[i].announcedBy |= only(p.entry)
@@ -102,19 +105,25 @@ func (x *expansion) announceChanges(p proposal, voters memberSet) {
 		return
 	}
 	if stands || !x.isStamped(x.from, log) {
-		announceOne(0)
+		announceOne(0, false)
 	}
-	x.eachChange(voters, log, func(changed memberSet) { announceOne(changed &^ voters) })
+	x.eachChange(voters, log, func(changed memberSet) { announceOne(changed&^voters, x.mustSayItShrinks(voters, voters^changed)) })
 }
 
 // overlapNeeded is one more than the number of bad disks that some voters allow for.
 func overlapNeeded(voters memberSet) int { return (voters.count() + 1) / 2 }
 
+// A past is the unsuspended voters of some time.
+type past struct {
+	voters memberSet
+	size   int // with the suspended
+}
+
 // recentVoters returns the unsuspended voters of each prefix of a log that has not expired.
 //
 // Of the memberships before the first stamp, nothing is on record but the founders and the last. The founders
 // stand for the rest, since a founder that is still a voter was one in them all.
-func (m *model) recentVoters(s *state, log entrySet) (sets []memberSet) {
+func (m *model) recentVoters(s *state, log entrySet) (sets []past) {
 	for e := range log.all {
 		prefix := m.entries(s, e)
 		expired := log.has(s.horizon) && !prefix.has(s.horizon)
@@ -122,30 +131,32 @@ func (m *model) recentVoters(s *state, log entrySet) (sets []memberSet) {
 			expired = expired && m.weakened == unstampedPastExpires || !m.isOnRecord(s, log, prefix)
 		}
 		voters := m.votersAfter(s, prefix)
+		p := past{voters, voters.count()}
 		if m.weakened != suspendedOverlap {
-			voters &^= m.suspendedIn(s, prefix, prefix)
+			p.voters &^= m.suspendedIn(s, prefix, prefix)
 		}
-		if !expired && !m.wasWaived(s, voters, log&^prefix) && (m.weakened != onlyLastMembership || e == log.last()) {
-			sets = append(sets, voters)
+		if !expired && !m.wasWaived(s, p, log&^prefix) && (m.weakened != onlyLastMembership || e == log.last()) {
+			sets = append(sets, p)
 		}
 	}
 	return sets
 }
 
 // wasWaived reports whether one of the later entries is a change that some past voters do not overlap. It took the operator's word.
-func (m *model) wasWaived(s *state, past memberSet, later entrySet) bool {
+func (m *model) wasWaived(s *state, p past, later entrySet) bool {
 	for change := range (m.changes(s) & later).all {
 		log := m.entries(s, change)
-		if next := m.votersAfter(s, log); m.destroysImages && m.isStamped(s, log) && (past&next).count() < overlapNeeded(next) {
+		if next := m.votersAfter(s, log); m.destroysImages && m.isStamped(s, log) && (p.voters&next).count() < m.holdersNeeded(p, next) {
 			return true
 		}
 	}
 	return false
 }
 
-func allOverlap(sets []memberSet, some memberSet, needed int) bool {
-	for _, set := range sets {
-		if (set & some).count() < needed {
+// allOverlap reports whether every past has as many of some members as a change to the next voters needs.
+func (m *model) allOverlap(sets []past, some, next memberSet) bool {
+	for _, p := range sets {
+		if (p.voters & some).count() < m.holdersNeeded(p, next) {
 			return false
 		}
 	}
@@ -156,17 +167,17 @@ func allOverlap(sets []memberSet, some memberSet, needed int) bool {
 // and whether that takes the operator's word that the former members' images are destroyed.
 func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(holders memberSet, word bool)) {
 	log := x.from.terms[term].log
-	sets, able, needed := x.recentVoters(x.from, log), next, overlapNeeded(next)
+	sets, able, sized := x.recentVoters(x.from, log), next, next
 	switch x.weakened {
 	case noOverlap:
 		yield(0, false)
 		return
 	case overlapOfOldSize:
-		needed = overlapNeeded(voters)
+		sized = voters
 	case leaversOverlap:
 		able |= voters
 	case overlapNeedNotHold:
-		if allOverlap(sets, able, needed) {
+		if x.allOverlap(sets, able, sized) {
 			yield(0, false)
 		}
 		return
@@ -179,9 +190,9 @@ func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(h
 		}
 	}
 	for some := able; ; some = (some - 1) & able {
-		isSmallest := allOverlap(sets, some, needed)
+		isSmallest := x.allOverlap(sets, some, sized)
 		for i := 0; i < x.size && isSmallest; i++ {
-			isSmallest = !some.has(i) || !allOverlap(sets, some&^onlyMember(i), needed)
+			isSmallest = !some.has(i) || !x.allOverlap(sets, some&^onlyMember(i), sized)
 		}
 		if isSmallest {
 			yield(some, word)
@@ -194,14 +205,18 @@ func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(h
 
 // waive leaves out, with -destroy, the sets that the next voters cannot overlap
 // without the suspended, if those of a set who stay cannot elect with empty disks in place of the rest.
-func (m *model) waive(sets []memberSet, next, suspended memberSet) (kept []memberSet, word bool) {
-	for _, set := range sets {
+func (m *model) waive(sets []past, next, suspended memberSet) (kept []past, word bool) {
+	for _, p := range sets {
+		set := p.voters
 		hasFormer := set&^next != 0 || m.weakened == wordCoversGrowth
 		fewStay := (set&next).count() <= set.count()/2+1 || m.weakened == wordCoversSpareVoter
-		if m.destroysImages && hasFormer && fewStay && (set&next&^suspended).count() < overlapNeeded(next) {
+		if m.countsEmptyDisks(p.size) && m.weakened != wordCoversBareMajority {
+			fewStay = (set & next).count() < majorityOf(p.size)
+		}
+		if m.destroysImages && hasFormer && fewStay && (set&next&^suspended).count() < m.holdersNeeded(p, next) {
 			word = true
 		} else {
-			kept = append(kept, set)
+			kept = append(kept, p)
 		}
 	}
 	return kept, word

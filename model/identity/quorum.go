@@ -47,6 +47,7 @@ type configuration struct {
 	joining        memberSet // see overlap.go
 	expired        bool      // likewise
 	emptied        memberSet // likewise
+	shrinking      bool      // see silence.go
 	limit          int       // see migration.go
 	mayMissOne     bool      // only for weakenings
 }
@@ -63,6 +64,7 @@ func (m *model) configurationOf(s *state, log, applied entrySet, forElection boo
 		c.joining = m.joining(s, log)
 		c.expired = m.hasExpired(s, log, forElection)
 		c.emptied = m.emptied(s)
+		c.shrinking = m.announcesFewer(s, log)
 		c.limit = m.limitOf(s, log)
 	}
 	c.mayMissOne = m.weakened == allButOne
@@ -90,12 +92,13 @@ func (m *model) quorumOf(voters memberSet, c configuration, t tally) bool {
 	missing := ((voters | c.joining) &^ t.answered &^ c.excused).count()
 	expired := c.expired && voters.count() > 1 && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
 	heardAll := missing == 0 || missing == 1 && c.mayMissOne
+	heardEnough := heardAll || m.declared && m.hearsEnough(voters, c, t)
 	if (voters&t.sure).count() >= majority || heardAll && (voters&t.current).count() >= majority {
 		return true
 	}
 	needed := majority
-	if (voters|c.joining)&^c.excused&c.emptied != 0 && m.weakened != emptyDiskIsMember {
+	if (voters|c.joining)&^c.excused&c.emptied&t.answered != 0 && !m.countsEmptyDisks(voters.count()) && m.weakened != emptyDiskIsMember {
 		needed++
 	}
-	return heardAll && majority > c.limit && !expired && (voters&t.notLost&^c.muted).count() >= needed
+	return heardEnough && majority > c.limit && !expired && (voters&t.notLost&^c.muted).count() >= needed
 }

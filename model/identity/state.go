@@ -54,6 +54,7 @@ type run struct {
 	role       role
 	term       uint8
 	log        entry
+	floor      entry // see refill.go; zero once its log has come that far
 	lost       bool
 	stranded   bool // it left a witness behind on its own machine, and has not been proven since
 }
@@ -100,11 +101,12 @@ type state struct {
 
 	// See overlap.go.
 	announcements entrySet
+	shrinkings    entrySet // those that announce fewer voters; see silence.go
 	horizon       entry
 	old           entrySet // what had been proposed when the horizon last moved; only for a weakening
 
 	raised, earlyFormersFree bool // see migration.go
-	vouches                  uint8
+	vouches, drops           uint8
 }
 
 func (s *state) won(term uint8) bool { return term <= maxTerms && s.terms[term].log != 0 }
