@@ -21,6 +21,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [settings](settings.md) | config files, empty values and published addresses |
 | [old-disks](old-disks.md) | former members' disks: expiry, announcement and overlap |
 | [vouching](vouching.md) | what an operator's word can do, and whom an empty disk speaks for |
+| [bad-disks](bad-disks.md) | modelled, and not yet built: a declared number of bad disks, empty disks with no vouch, and dropping a state to refill |
 | [suspension](suspension.md) | restarting without a voter that is long dead |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
 | [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
