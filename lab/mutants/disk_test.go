@@ -73,7 +73,7 @@ func init() {
 		{"R2", "it takes the short one before it needs it", catcher{"master", "TestRollbackOfAnUpgradeLeavesAGap"}, edit("R2-inUse", "isUnused ||", "isUnused || true ||")},
 		{"R2", "a master by the long tick plans no gap", catcher{"master", "TestRollbackToBeforeTheShortTickIsShownToProxies"}, never("R2-planned")},
 		{"R2", "it skips into the gap that it has planned", rise, edit("R2-wideSkip", "b.wideSkip", "0")},
-		{"R2", "its skip is announced beside entries in flight", rise, edit("R2-announce", "firstSkip", "skipTo")},
+		{"R2", "its skip is announced beside entries in flight", rise, edit("R2-announce", "reached+(b.wideSkip-reached)/2", "reached")},
 		{"R2", "a proxy remembers no revision", past, skip("R2-note")},
 		{"R2", "it follows a master that is behind it", past, edit("R2-behind", "isNew &&", "false && isNew &&")},
 		{"R2", "it follows one that has gone on without its revision", past, skip("R2-skipped")},

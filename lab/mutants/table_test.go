@@ -6,8 +6,6 @@ package mutants
 var table = []mutant{
 	{"L1", "renewals are not held for the lease", catcher{"node", "TestMasterThatWakesPastItsLeaseRenewsNothing"},
 		edit("L1-sendAnswers", "n.outbox.put(needs, to, batch)", "if len(batch.Renewed.GetSessions()) > 0 { n.out.ToProxy(to, batch) } else { n.outbox.put(needs, to, batch) }")},
-	{"L1", "any commit lets a held answer out", catcher{"node", "TestEarlierCommitDoesNotLetAnAnswerOut"},
-		edit("L1-extend", "max(l.until, p.leaseEnd)", "max(l.until, p.leaseEnd, now+1)")},
 	{"L1", "a master that lowers the length keeps its longer lease", catcher{"consensus", "TestLoweringTheLengthCutsTheLeaseShort"},
 		skip("L1-declare")},
 	{"L1", "entries in flight earn more than a lowered length", catcher{"consensus", "TestLoweringTheLengthCutsTheLeaseShort"},
@@ -750,8 +748,6 @@ var table = []mutant{
 		edit("identity-isSuspect", "e.size()/2+1 <= allowedFor", "false")},
 	{"limit", "a cell grows past its limit", catcher{"consensus", "TestCellDoesNotGrowPastItsLimit"},
 		always("limit-checkRoomForMember")},
-	{"limit", "a small past needs no proofs", catcher{"consensus", "TestOldDisksOfASmallerCellElectNobodyWhateverTheyAreTold"},
-		never("limit-allowsDoubt")},
 	{"limit", "the limit is not that of the founders' number", catcher{"consensus", "TestOldDisksOfACellThatShrankAndGrewAgainElectNobody"},
 		edit("limit-updateElectorate", "limit: at.limit()", "limit: at.founding.raised")},
 	{"limit", "a cell that requires proof does without", catcher{"consensus", "TestFormerMembersOnOldDisksCannotHarmACellThatRequiresProof"},

@@ -56,11 +56,11 @@ const leastPlannedGap = 1 << 32
 // History says which revisions the cell has issued, for proxies to compare with those that they have seen.
 func (m *Master) History() *pb.History {
 	b := m.batcher
-	history := m.state.History(b.firstSkip) // entries in flight draw revisions below a later skip // mutant:R2-announce
+	history := m.state.History(b.firstSkip) // entries in flight draw revisions below a later skip
 	// A past that has been lost may have moved to the short tick. So the far half of that skip is announced as a planned gap.
 	reached := max(history.Revision, b.firstSkip)
 	if b.wideSkip > reached+2*leastPlannedGap { // mutant:R2-planned
-		history.Gaps = pb.Gaps(history.Gaps).WithPlanned(reached+(b.wideSkip-reached)/2, b.wideSkip-1)
+		history.Gaps = pb.Gaps(history.Gaps).WithPlanned(reached+(b.wideSkip-reached)/2, b.wideSkip-1) // mutant:R2-announce
 	}
 	return history
 }

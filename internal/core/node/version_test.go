@@ -159,6 +159,10 @@ func TestReplicaHaltsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		for _, cellVersion := range []uint32{version.Floor, version.Cell.Newest} {
 			t.Run(fmt.Sprint(name, " at ", cellVersion), func(t *testing.T) {
 				c, rs := newCell(t).atVersion(cellVersion).settle()
+				for applied := rs[0].node.Status(c.now).Applied; rs[0].node.Status(c.now).Applied == applied; {
+					c.run(time.Millisecond)
+				}
+				c.run(150 * time.Millisecond) // that entry is confirmed and saved, so nothing else would hold a save back
 				first := c.appendToEntries(rs[1], addition)
 				rs[1].paused = true           // so that a save is due in the very step that meets the entry
 				c.run(400 * time.Millisecond) // an audit, and a later entry to say that it is committed
