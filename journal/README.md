@@ -233,6 +233,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-notice](runs/review-of-notice.md) | an independent review of notice, the first lease, and work without a hand-off |
 | [check-of-imports-and-zookeepers-port](runs/check-of-imports-and-zookeepers-port.md) | an independent check of staged imports, ordered pongs and watches; a reading that imports starved |
 | [check-of-what-cannot-be-fixed](runs/check-of-what-cannot-be-fixed.md) | an independent check of the arguments that some wrong answers have no fix |
+| [check-of-version-8](runs/check-of-version-8.md) | an independent check of the floor, leases, lanes and numbering: a hidden rollback, and a false stop of the clock |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |
