@@ -13,7 +13,7 @@ All ran on the real programs, on a machine whose load was between 50 and 400.
 
 | part | what was tried |
 |---|---|
-| The recorded check | 16 seeds of 12 themes. Four were rolling upgrades among the faults, with the released Go and Python clients and a released proxy, and then the rise. One restarted servers with either release. Two more were founded by `1c4515cb`, and two by a restore, as incarnations 2 and 1,023. |
+| The recorded check | 17 seeds of 15 themes. Four were rolling upgrades among the faults, with the released Go and Python clients and a released proxy, and then the rise. One restarted servers with either release. Two more were founded by `1c4515cb`, and two by a restore, as incarnations 2 and 1,023. |
 | Old data | Cells of one and of three, made and killed by six earlier programs, opened whole, rose, and restarted. Their sequencers rose. Those of `926fc777` were refused with the advice. The backups of all seven restored whole. |
 | Leases | Over 3,000 sessions died in cells of 1, 3 and 5, with followers killed, frozen, suspended or of `1c4515cb`, and through handovers. None ended early, and none stayed. A handover to a replica that has just started gave a grace period, as documented. |
 | Lanes | 1,012 changes by ticket, a quarter also left in frozen proxies of both releases. They were repeated after their lanes were trimmed and the master, or the cell, was killed. None was done twice or said not to be done, and every `Acquire` got its grant. |
