@@ -156,6 +156,51 @@ func TestFetchCachesNothingAndSoDelaysNoWriter(t *testing.T) {
 	equal(t, interests(), 1)
 }
 
+func TestAScannerReadsEveryKindOfNameWithNoInterest(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	ctx, reader, writer := cell.Context(), cell.Dial(), cell.Dial()
+	interests := func() uint64 {
+		usage, err := writer.Usage(ctx, "")
+		is(t, err, nil)
+		var sum uint64
+		for _, u := range usage {
+			sum += u.Interests
+		}
+		return sum
+	}
+	changed(t, nil)(writer.Write(ctx, "/dir/file", []byte("old"), bastion.Parents()))
+	for batch := range 30 { // three pages' worth
+		var ops []bastion.Op
+		for i := range 100 {
+			ops = append(ops, bastion.OpCreate(fmt.Sprintf("/dir/%0200d", 100*batch+i), nil))
+		}
+		changed(t, nil)(writer.Commit(ctx, ops...))
+	}
+	for i := range 200 {
+		is(t, errOf(reader.Read(ctx, fmt.Sprint("/absent", i))), bastion.ErrNotFound)
+	}
+	readAll := func(want string) {
+		f, err := reader.Read(ctx, "/dir/file")
+		is(t, err, nil)
+		equal(t, f.Data, want)
+		l, err := reader.List(ctx, "/dir")
+		is(t, err, nil)
+		equal(t, len(l.Names()), 3001)
+	}
+	st, err := reader.Stat(ctx, "/dir")
+	is(t, err, nil)
+	equal(t, st.Dir, true)
+	is(t, errOf(reader.List(ctx, "/dir/file")), bastion.ErrNotDir)
+	readAll("old")
+	equal(t, interests(), 16)
+
+	readAll("old")
+	equal(t, interests(), 18)
+	changed(t, nil)(writer.Write(ctx, "/dir/file", []byte("new")))
+	readAll("new")
+}
+
 func TestSmallCacheEvictsAndStaysFresh(t *testing.T) {
 	ctx, c, dir := dial(t, bastion.WithCacheSize(4000))
 	_, writer, _ := dial(t)

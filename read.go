@@ -62,6 +62,7 @@ func (f File) Bytes() []byte { return []byte(f.Data) }
 
 // Read returns a whole file, from the cache if it is there. It is never out of
 // date. That a name is absent is cached too, so it is cheap to ask again.
+// A client that reads many names once each caches only those that recur.
 func (c *Client) Read(ctx context.Context, path string) (File, error) {
 	a, err := c.lookup(ctx, path, false)
 	return file(path, a, err)

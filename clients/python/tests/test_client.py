@@ -44,6 +44,20 @@ class ClientTest(unittest.TestCase):
         for asked in -1, float("nan"), float("inf"):
             self.assertRaisesRegex(bastion.Invalid, "grace period", self.cell.connect, grace=asked)
 
+    def test_a_scanner_reads_every_kind_of_name(self):
+        self.a.write(self.file, "old")
+        for batch in range(30):  # three pages' worth
+            self.a.commit(*(op.write(f"{self.dir}/{100 * batch + i:0200}", "") for i in range(100)))
+        for i in range(50):
+            self.assertRaises(bastion.NotFound, self.b.read, f"{self.dir}/absent{i}")
+        self.assertEqual(self.b.stat(self.file).size, 3)
+        self.assertRaises(bastion.NotDirectory, self.b.list, self.file)
+        for _ in range(3):  # with no interest, with one, and from the cache
+            self.assertEqual(self.b.read(self.file).text, "old")
+            self.assertEqual(len(self.b.list(self.dir)), 3001)
+        self.a.write(self.file, "new")
+        self.assertEqual(self.b.read(self.file).text, "new")
+
     def test_files_and_guards(self):
         self.assertRaises(bastion.NotFound, self.b.read, self.file)
         generation = self.a.write(self.file, "één", if_generation=0)

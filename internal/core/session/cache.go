@@ -27,6 +27,7 @@ type entry struct {
 	// valid while that is still answerGeneration, as it was when the read was sent (C4).
 	invalidations, answerGeneration uint64
 	maybeChanged                    bool // there is word that the answer may be out of date, beyond a lapse
+	onProbation                     bool // a read made the entry, and it has had no hit (doorkeeper.go)
 
 	noticeUntil clock.Instant // the answer is invalid, but may be read until then (notice.go)
 
@@ -212,6 +213,15 @@ func (c *cache) sweep(now clock.Instant, lastID uint64) {
 		}
 	}
 	c.evict(lastID)
+}
+
+// dropOnProbation drops the entries that have had no hit, and have not been asked for in the time of a probation.
+func (c *cache) dropOnProbation(now clock.Instant, lastID uint64) {
+	for i := len(c.unwatched) - 1; i >= 0; i-- { // backwards, since the last takes the place of one that is dropped
+		if e := c.unwatched[i]; e.onProbation && e.idle() && now.Sub(e.lastUsed) >= probation {
+			c.drop(e, lastID)
+		}
+	}
 }
 
 // drop removes an entry, and only then its interest (L4).

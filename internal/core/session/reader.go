@@ -17,13 +17,14 @@ type reader struct {
 	stats         Stats
 	cache         cache
 	revalidations revalidationQueue
+	doorkeeper    doorkeeper
 
 	shortenAt       clock.Instant // when the long polls that wait for room have waited long enough
 	shortenAbsentAt clock.Instant // those for absent names wait until then at least
 }
 
 func newReader(l *lease, calls *callTable, c cache) reader {
-	return reader{lease: l, calls: calls, cache: c, shortenAt: clock.Never}
+	return reader{lease: l, calls: calls, cache: c, doorkeeper: newDoorkeeper(), shortenAt: clock.Never}
 }
 
 // cached returns the answer under a name if that is a hit, or nil.
@@ -39,6 +40,10 @@ func (r *reader) hit(now clock.Instant, e *entry, a *Answer) *Answer {
 	}
 	e.lastUsed = now
 	r.stats.Hits++
+	if e.onProbation {
+		e.onProbation = false
+		r.doorkeeper.earn(1)
+	}
 	return a
 }
 
@@ -63,8 +68,13 @@ func (r *reader) entry(name string) *entry {
 // read handles a miss.
 func (r *reader) read(name string, statOnly bool, done func(*Answer, error)) *Call {
 	r.stats.Misses++
+	isNew := r.cache.byName.get(name) == nil
+	if isNew && !r.admit(name, statOnly) {
+		return r.fetch(&pb.Read{Name: name, StatOnly: statOnly}, done)
+	}
 	e := r.entry(name)
 	e.isRead = true
+	e.onProbation = e.onProbation || isNew
 	switch {
 	case e.canRevalidate(statOnly) && !e.answer.isPartial():
 		c := r.join(e, &r.revalidations.add(e).reads, statOnly, done)
@@ -74,6 +84,14 @@ func (r *reader) read(name string, statOnly bool, done func(*Answer, error)) *Ca
 		return r.join(e, &e.waiters, statOnly, done)
 	}
 	return r.startSharedRead(e, statOnly, done)
+}
+
+// fetch sends a read whose answer is not kept.
+func (r *reader) fetch(read *pb.Read, done func(*Answer, error)) *Call {
+	c := &Call{request: &pb.Request{Read: read}, window: &r.calls.reads}
+	c.done = func(reply *pb.Reply, err error) { done(c.answer(reply, err)) }
+	c.askPacked(false)
+	return r.calls.submit(c)
 }
 
 // newRead makes, but does not submit, a call that fills an entry. The known answer may be nil.
@@ -175,7 +193,10 @@ func (r *reader) invalidateAll() {
 }
 
 // maintain does the work that is due with each KeepAlive.
-func (r *reader) maintain() { r.cache.sweep(r.lease.now, r.calls.lastID) }
+func (r *reader) maintain() {
+	r.giveBackIfDue()
+	r.cache.sweep(r.lease.now, r.calls.lastID)
+}
 
 // stop ends every watch for the given cause, and empties the cache.
 func (r *reader) stop(cause error) {

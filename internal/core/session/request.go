@@ -54,8 +54,9 @@ func (s *Session) CacheUntil() clock.Instant { return s.lease.cacheUntil }
 func (s *Session) IsCacheValid() bool { return s.reader.cache.validEntries == len(s.reader.cache.all) }
 
 // Read asks the master for a name that Cached did not have, and keeps the
-// answer if it may. If the name is on its way already it waits for that, or a
-// slow cell would be asked for ever more copies, and grow slower.
+// answer if it may and the name is admitted (doorkeeper.go). If the name is on its
+// way to the cache already it waits for that, or a slow cell
+// would be asked for ever more copies, and grow slower.
 func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(*Answer, error)) *Call {
 	s.advance(now)
 	return s.reader.read(name, statOnly, done)
@@ -64,10 +65,7 @@ func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(
 // Fetch asks the master, and leaves the cache out of it.
 func (s *Session) Fetch(now clock.Instant, r *pb.Read, done func(*Answer, error)) *Call {
 	s.advance(now)
-	c := &Call{request: &pb.Request{Read: r}, window: &s.calls.reads}
-	c.done = func(reply *pb.Reply, err error) { done(c.answer(reply, err)) }
-	c.askPacked(false)
-	return s.calls.submit(c)
+	return s.reader.fetch(r, done)
 }
 
 // Watch tells of the present answer under a name, then of each later one that

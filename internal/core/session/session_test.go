@@ -58,9 +58,11 @@ func (c *client) answer(r *pb.Reply) {
 	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{r}})
 }
 
+// fill reads a name twice, so that the client is never taken to be scanning.
 func (c *client) fill(name string) {
 	c.Read(c.now, name, false, func(*session.Answer, error) {})
 	c.answer(&pb.Reply{Answer: &pb.Answer{Version: 1, Cacheable: true}})
+	c.Cached(c.now, name, false)
 }
 
 func (c *client) caches(name string) bool { return c.Cached(c.now, name, false) != nil }

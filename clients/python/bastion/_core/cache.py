@@ -89,6 +89,7 @@ class Entry:
     invalidations: int = 0
     answer_generation: int = 0
     maybe_changed: bool = False  # there is word that the answer may be out of date, beyond a lapse of the lease
+    on_probation: bool = False  # a read made the entry, and it has had no hit: see doorkeeper.py
 
     # The rest belongs to the reader. The cache only asks whether the entry is idle.
     interest_sent: bool = False
@@ -210,6 +211,12 @@ class Cache:
             if entry.idle and not self.valid(entry) and now - entry.last_used > STALE_FOR:
                 self._drop(entry)
         self._evict()
+
+    def drop_on_probation(self, unused_since: int) -> None:
+        """Drop the entries that have had no hit, and have not been asked for since then."""
+        for entry in self._unwatched.copy():
+            if entry.on_probation and entry.idle and entry.last_used <= unused_since:
+                self._drop(entry)
 
     def _evict(self) -> None:
         """Make room, each time dropping the least recently used of a few entries."""

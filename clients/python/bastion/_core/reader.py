@@ -24,6 +24,7 @@ from .. import errors
 from . import messages
 from .cache import Answer, Cache, Entry, Watch, interpret, is_whole_listing
 from .calls import Call, CallTable, Phase, Result, Window
+from .doorkeeper import PROBATION, Doorkeeper
 from .lease import Leases, State
 from .listing import Progress
 from .protocol import MAX_REVALIDATE, MILLISECOND, NEVER, SECOND
@@ -48,6 +49,7 @@ class Reader:
     def __init__(self, leases: Leases, calls: CallTable, cache_bytes: int, rand: random.Random) -> None:
         self._leases, self._calls = leases, calls
         self._cache = Cache(cache_bytes, rand, self._forget)
+        self._doorkeeper = Doorkeeper(rand)
         self._to_revalidate: OrderedDict[Entry, list[Call]] = OrderedDict()  # each with the reads that wait for it
         self._revalidating = False  # a batch is in flight
         self.forgets: list[messages.Forget] = []  # removals of interest that are yet to be sent
@@ -62,6 +64,9 @@ class Reader:
             return None
         entry.last_used = now
         self.hits += 1
+        if entry.on_probation:
+            entry.on_probation = False
+            self._doorkeeper.earn(1)
         return answer
 
     def _current(self, now: int, entry: Entry, stat_only: bool) -> Answer | None:
@@ -102,6 +107,8 @@ class Reader:
                 self._queue_revalidation(entry)
 
     def sweep(self) -> None:
+        if self._doorkeeper.take_give_back(self._leases.now):
+            self._cache.drop_on_probation(self._leases.now - PROBATION)
         self._cache.sweep(self._leases.now)
 
     def stop(self, cause: errors.Error) -> None:
@@ -119,7 +126,11 @@ class Reader:
             done(answer)
             return None
         self.misses += 1
+        is_new = name not in self._cache.by_name
+        if is_new and not self._doorkeeper.admit(self._leases.now, name, stat_only):
+            return self._read_uncached(name, stat_only, done)
         entry = self._entry(name)
+        entry.on_probation |= is_new
         if entry.can_revalidate(stat_only) and not (entry.answer and entry.answer.partial):
             return self._join(entry, self._queue_revalidation(entry), stat_only, done)
         if entry.shared_read:
@@ -133,6 +144,14 @@ class Reader:
         read = messages.Read(stat_only=stat_only)
         entry.shared_read = self._new_read(entry, read, entry.last_answer(stat_only), self._calls.reads, shared_done)
         return self._calls.submit(entry.shared_read)
+
+    def _read_uncached(self, name: str, stat_only: bool, done: OnAnswer) -> Call:
+        """Send a read with no interest, whose answer is not kept."""
+        read = messages.Read(name=name, stat_only=stat_only, packed=_is_listing(name))
+        call = Call(messages.Request(read=read), lambda result: done(interpret(read, None, result, call.progress)), self._calls.reads)
+        if read.packed:
+            call.progress = Progress(None, one_page=False)
+        return self._calls.submit(call)
 
     def _new_read(self, entry: Entry, read: messages.Read, known: Answer | None, window: Window, done: OnAnswer) -> Call:
         """Make, but do not submit, a call that fills an entry."""
@@ -157,7 +176,7 @@ class Reader:
 
         call = Call(messages.Request(read=read), answered, window, may_block=read.wait)
         call.generation = self._cache.generation(entry)
-        if entry.name.endswith("/") and entry.name != "/":
+        if _is_listing(entry.name):
             read.packed = True
             call.progress = Progress(known.children if known else None, one_page=window is not self._calls.reads)
         return call
@@ -354,6 +373,10 @@ class Reader:
         self._resume(entry, reads)
         if entry not in self._to_revalidate:
             self._poll_if_needed(entry)
+
+
+def _is_listing(name: str) -> bool:
+    return name.endswith("/") and name != "/"
 
 
 def _read_of(call: Call) -> messages.Read:
