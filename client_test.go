@@ -159,15 +159,11 @@ func TestFetchCachesNothingAndSoDelaysNoWriter(t *testing.T) {
 func TestAScannerReadsEveryKindOfNameWithNoInterest(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
-	ctx, reader, writer := cell.Context(), cell.Dial(), cell.Dial()
+	ctx, reader, writer := cell.Context(), cell.Dial(bastion.WithPrincipal("reader", true)), cell.Dial()
 	interests := func() uint64 {
-		usage, err := writer.Usage(ctx, "")
+		usage, err := writer.Usage(ctx, "reader")
 		is(t, err, nil)
-		var sum uint64
-		for _, u := range usage {
-			sum += u.Interests
-		}
-		return sum
+		return usage[0].Interests
 	}
 	changed(t, nil)(writer.Write(ctx, "/dir/file", []byte("old"), bastion.Parents()))
 	for batch := range 30 { // three pages' worth

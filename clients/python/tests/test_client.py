@@ -51,7 +51,7 @@ class ClientTest(unittest.TestCase):
         for i in range(50):
             self.assertRaises(bastion.NotFound, self.b.read, f"{self.dir}/absent{i}")
         self.assertEqual(self.b.stat(self.file).size, 3)
-        self.assertRaises(bastion.NotDirectory, self.b.list, self.file)
+        self.assertRaises(bastion.NotDir, self.b.list, self.file)
         for _ in range(3):  # with no interest, with one, and from the cache
             self.assertEqual(self.b.read(self.file).text, "old")
             self.assertEqual(len(self.b.list(self.dir)), 3001)

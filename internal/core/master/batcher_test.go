@@ -22,7 +22,7 @@ func TestExpiriesAreSpreadOverEntriesAsFastAsTheLogTakesThem(t *testing.T) {
 	c.settle()
 	for _, cl := range c.clients {
 		for i := range interests {
-			c.read(cl, fmt.Sprint("/", i))
+			c.readToCache(cl, fmt.Sprint("/", i))
 		}
 		c.settle()
 	}

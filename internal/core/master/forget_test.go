@@ -34,7 +34,7 @@ func TestEveryDroppedEntryLosesItsInterest(t *testing.T) {
 			names := make([]string, 10_000)
 			for i := range names {
 				names[i] = fmt.Sprint("/", i)
-				c.client("a").session.Read(c.now, names[i], false, func(*session.Answer, error) {})
+				c.readToCache(c.client("a"), names[i])
 			}
 			c.settle()
 			if n := c.interests(names); n != len(names) {

@@ -21,10 +21,17 @@ func longNames(n int) (names []string) {
 	return names
 }
 
+// readToCache starts to read a name twice, since a client that reads many names once each does not cache them.
+func (c *cell) readToCache(cl *client, name string) {
+	for range 2 {
+		cl.session.Read(c.now, name, false, func(*session.Answer, error) {})
+	}
+}
+
 // cacheAll has a client read files until it has them all in its cache.
 func (c *cell) cacheAll(cl *client, names []string) {
 	for _, name := range names {
-		cl.session.Read(c.now, name, false, func(*session.Answer, error) {})
+		c.readToCache(cl, name)
 	}
 	c.advance(100 * time.Millisecond)
 	for _, name := range names {
