@@ -139,8 +139,10 @@ func ephemerals(ctx context.Context, s *bastion.Client, session int) error {
 func (a *attacker) interests(ctx context.Context, s *bastion.Client) error {
 	dir := "/hostile/" + rand.Text()[:6]
 	return each(a.Interests, 128, func(i int) error {
-		if _, err := s.Read(ctx, longPath(dir, i)); !errors.Is(err, bastion.ErrNotFound) {
-			return fmt.Errorf("reading an absent name: %w", err)
+		for range 3 { // a client that reads many names once each asks for no interest
+			if _, err := s.Read(ctx, longPath(dir, i)); !errors.Is(err, bastion.ErrNotFound) {
+				return fmt.Errorf("reading an absent name: %w", err)
+			}
 		}
 		return nil
 	})

@@ -46,7 +46,9 @@ var floods = []flood{
 	{"large-writes", 200, 1, writing(bastion.MaxFileSize)},
 	{"over-its-share", 600, 1, writing(bastion.MaxFileSize)},
 	{"long-names", 2000, 1, func(c *bastion.Client, path string, n int64) {
-		c.Read(context.Background(), fmt.Sprint(path, strings.Repeat("/"+strings.Repeat("x", 230), 4), n))
+		for range 3 { // a client that reads many names once each asks for no interest
+			c.Read(context.Background(), fmt.Sprint(path, strings.Repeat("/"+strings.Repeat("x", 230), 4), n))
+		}
 	}},
 	{"fetches", 2000, 1, func(c *bastion.Client, path string, _ int64) { c.Fetch(context.Background(), path) }},
 }

@@ -54,7 +54,7 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(bastion.NotDir, self.b.list, self.file)
         for _ in range(3):  # with no interest, with one, and from the cache
             self.assertEqual(self.b.read(self.file).text, "old")
-            self.assertEqual(len(self.b.list(self.dir)), 3001)
+            self.assertEqual(len(self.b.list(self.dir).entries), 3001)
         self.a.write(self.file, "new")
         self.assertEqual(self.b.read(self.file).text, "new")
 
