@@ -257,6 +257,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [change-cost](change-cost.md) | what a change costs the coordinator, the gap between entries, and the replicas' memory |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
+| [first-reads](first-reads.md) | no interest for a name that is read once: seven policies of admission on thirteen traces |
 | [separate-machines](separate-machines.md) | the main job over a network |
 | [region-lab](region-lab.md) | what the lab costs at the size of a region, and what gives way first |
 | [packed-state](packed-state.md) | ten million names: nodes in slabs, a start on all the cores, and the caps |
