@@ -20,7 +20,9 @@ func TestWatchesOfManyBusyNamesDelayNoOther(t *testing.T) {
 	c.watch("a", "/leader", &leader)
 	told := make([]string, names)
 	for i := range names {
-		c.script(fmt.Sprintf("b read /%d\nc read /%[1]d", i))
+		for range 2 { // a client that reads many names once each does not cache them
+			c.script(fmt.Sprintf("b read /%d\nc read /%[1]d", i))
+		}
 		c.watch("a", numbered(i), &told[i])
 	}
 	for round := range 8 {
