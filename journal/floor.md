@@ -58,4 +58,4 @@ Three more fallbacks served only `10c139ec`, and went afterwards: clients' secon
 that ZooKeeper's port assumed of a master that gave none, and the runbook's own record of replacements. `KeepHistory` stays, since an old log must still elect its first master.
 
 Four mutants survived the floor. Two tests had lost their edge and were sharpened: one sent a `Forget` in a frame, which is now ignored, and one caught a halted replica's save only at version 3.
-Two mutants no longer break anything, and went. One extended the master lease, on which no answer rests. The other ignored the limit on an undated log's elections, which its expiry now seems to imply even for a sole voter. That check itself stays.
+One mutant no longer breaks anything, and went: it extended the master lease, on which no answer rests. The other ignores the limit on the elections of a log with no stamp. Expiry hid that from its test, so it now has another.

@@ -748,6 +748,8 @@ var table = []mutant{
 		edit("identity-isSuspect", "e.size()/2+1 <= allowedFor", "false")},
 	{"limit", "a cell grows past its limit", catcher{"consensus", "TestCellDoesNotGrowPastItsLimit"},
 		always("limit-checkRoomForMember")},
+	{"limit", "a small past needs no proofs", catcher{"consensus", "TestOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter"},
+		never("limit-allowsDoubt")},
 	{"limit", "the limit is not that of the founders' number", catcher{"consensus", "TestOldDisksOfACellThatShrankAndGrewAgainElectNobody"},
 		edit("limit-updateElectorate", "limit: at.limit()", "limit: at.founding.raised")},
 	{"limit", "a cell that requires proof does without", catcher{"consensus", "TestFormerMembersOnOldDisksCannotHarmACellThatRequiresProof"},

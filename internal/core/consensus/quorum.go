@@ -145,7 +145,7 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 // The log of a sole voter does not expire, since no change of voters overlaps it: that takes the operator's word.
 // But an undated one does, since nobody was asked for that word. An undated one of two voters does not while either is sure, since nothing has been committed without that one.
 func (e *electorate) allowsDoubt(members membership, sureVoters int) bool {
-	if !e.history.begun && members.majority() <= int(e.limit) {
+	if !e.history.begun && members.majority() <= int(e.limit) { // mutant:limit-allowsDoubt
 		return false
 	}
 	isHalfSure := members.voters() == 2 && sureVoters > 0 && e.isUndated()
