@@ -93,7 +93,7 @@ Each step passes the tests alone, and is measured with `bastion-lab run --packed
 |---|---|
 | a million revisions a second | [yes](wide-ranges.md) |
 | no invalidation of names that nobody caches | no |
-| no interest for a name that is read once | no |
+| no interest for a name that is read once | [yes](first-reads.md), in the clients |
 | plan, then install | no |
 | the applier's goroutine, and consensus's | no |
 | shards admit; shards invalidate; runs, and replies by shards. Meetings and gathering go. | no |

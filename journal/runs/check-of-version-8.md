@@ -27,3 +27,14 @@ In the other it owed service to a new client that was cut off from every address
 
 Nothing here drew 65,536 revisions a second, so only a unit test sees the pace itself bring on the short tick. The simulator's seeds no longer skip in mid-term.
 No clock was stopped outside the simulator, and the runbook's scripts were not run on a cell with large numbers.
+
+## A second check, of the fixes and of scanning clients
+
+It was made at `3131316b` by a tester that had written none of it.
+
+- **The recorded check,** four more seeds: three passed, one of them an upgrade from `1c4515cb`. In the fourth, two disks were wiped while two other machines rebooted, and the cell asked for a vouch. That is the known issue of two empty disks, whose row now says so.
+- **Scanning clients** got no stale answer in 63,000, in Go and Python, through kills and pauses of the master. That checker was not tried on a broken client.
+- **Numbering:** two upgraded cells were made to take the short tick, with masters' clocks set back by an hour and by ten days. No released proxy or client said that the cell had gone back in time.
+- **Tests:** the new admission had blunted `TestWatchesOfManyBusyNamesDelayNoOther`, which was sharpened. `TestSmallCacheEvictsAndStaysFresh` now caches a little less, and others like it may.
+
+The simulator's `checkRestarts` allows a fixed 100 ms for a change of members to become durable, where the command waits for `MembersAreDurable`. One altered seed failed by that, and others may.
