@@ -136,6 +136,8 @@ var table = []mutant{
 		never("C2-touched")},
 	{"C2", "an ending session takes files that were not invalidated", script("peers_ephemeral_outlives_session"),
 		edit("C2-applyForSession-2", "4))", "4)); if ends(c) { touches = nil }")},
+	{"V4", "a plan is installed on another state", catcher{"state", "TestAStalePlanIsNotInstalled"},
+		never("V4-Install")},
 	{"C2", "an entry counts in another epoch", catcher{"state", "TestEntryOfAnotherTermHasNoEffect"},
 		never("C2-Apply")},
 

@@ -213,12 +213,13 @@ func (r *changeBench) millisecond(calls []*pb.Uplink, interests []*pb.Interest) 
 	for _, entry := range r.log {
 		batch := r.master.Committed(entry)
 		batch.AddedInterests = interests
+		var plan *state.Plan
 		var outcomes []state.Outcome
 		r.timed("prepare", func() {
-			r.state.Prepare(batch)
+			plan = r.state.Plan(r.term, batch)
 			r.master.PrepareToFinish()
 		})
-		r.timed("apply", func() { outcomes = r.state.Apply(r.term, batch) })
+		r.timed("apply", func() { outcomes = r.state.Install(plan) })
 		r.timed("finish", func() { r.master.Applied(r.now, outcomes) })
 		r.applied += len(outcomes)
 	}

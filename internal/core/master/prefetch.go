@@ -107,7 +107,7 @@ func (m *Master) prefetchNoted() {
 	for _, path := range m.prefetch.writes.Paths() {
 		m.invalidator.pending.Prefetch(path)
 	}
-	m.sessions.Prefetch(m.prefetch.writes.ForAdmission(m.state))
+	m.sessions.Prefetch(m.prefetch.writes.ForAdmission(&m.state.View))
 }
 
 // prefetchChanges asks for changes that have been waiting, as far as their commands.

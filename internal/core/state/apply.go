@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,24 +32,6 @@ type Outcome struct {
 	Published []string
 }
 
-// Apply applies the entry that was committed in the given term, and returns
-// an outcome for each of its commands. The state keeps parts of the batch.
-func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
-	s.meta.verify()
-	before := s.Sum()
-	outcomes := make([]Outcome, len(b.Commands))
-	if s.Follows(b.Basis) { // mutant:V4-Apply
-		s.applyBatch(term, b, outcomes)
-	} else {
-		for i := range outcomes {
-			outcomes[i].Redo = true
-		}
-	}
-	s.meta.noteEntry(before, outcomes) // mutant:V4-chain
-	s.meta.reseal()
-	return outcomes
-}
-
 func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.noteRise(b.Version)
 	s.raiseVersion(b.Version)
@@ -65,7 +46,7 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	logged := s.Interests.log.bytes
 	s.applyInterests(b)
 	for i, c := range b.Commands {
-		s.writePrefetcher.forCommands(s, prefetch.NextPart(b.Commands, i, PrefetchChanges))
+		s.writePrefetcher.forCommands(&s.View, prefetch.NextPart(b.Commands, i, PrefetchChanges))
 		if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
 			outcomes[i].Redo = true // its invalidations were another master's (C2)
 			continue
@@ -189,43 +170,6 @@ func (s *State) replace(path string, old, n *node) {
 	if n.isZK() {
 		s.zkRights.lists.add(n.acl.GetRead())
 	}
-}
-
-// Touches returns, in order, the names whose answers the command would change
-// if it were applied now, and the revocations that it would bring.
-func (s *State) Touches(c *pb.Command) []string {
-	touches, _ := s.Preview(c)
-	return touches
-}
-
-// Preview is Touches, and also returns the error if the command's change to the tree would fail.
-// Unlike reads, neither may run beside another, or beside RefuseClaim.
-func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
-	sess := s.Session(c.Session)
-	if s.Sessions.PriorReply(sess, c) != nil {
-		return nil, nil
-	}
-	return s.PreviewNew(sess, c, nil)
-}
-
-// PreviewNew is Preview for a caller that has the session, and has found no PriorReply. It may use the room of an empty slice.
-func (s *State) PreviewNew(sess *Session, c *pb.Command, room []string) (touches []string, failure *pb.Error) {
-	if call := c.Change.GetZk(); call != nil {
-		return s.zkTouches(sess, call), nil
-	}
-	d, err := s.draft(sess, c)
-	return d.touchedIn(room), err
-}
-
-// RefuseClaim takes a claim that may create its file. If the locks would refuse it now, it
-// returns the command's error, which a master must log in its place, or the file would be made.
-func (s *State) RefuseClaim(sess *Session, c *pb.Command) *pb.Error {
-	refusal := s.Locks.refuse(sess, c.Request, c.Change.Acquire)
-	if refusal == nil {
-		return nil
-	}
-	_, failure := s.draft(sess, c) // one that may not make the file learns nothing of the lock
-	return cmp.Or(failure, refusal)
 }
 
 // ends reports whether the command ends its session.

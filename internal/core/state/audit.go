@@ -63,7 +63,7 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 }
 
 // AuditedAll reports whether the last audit reached the end of the tree, so that the next begins a new walk of it.
-func (s *State) AuditedAll() bool { return s.meta.auditCursor == "" }
+func (s *View) AuditedAll() bool { return s.meta.auditCursor == "" }
 
 // An auditor hashes the parts of one audit. It only reads the state.
 type auditor struct {

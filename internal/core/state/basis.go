@@ -15,7 +15,7 @@ const MaxEntriesInFlight = 16
 type recentSums [MaxEntriesInFlight]uint64
 
 // Follows reports whether the state has a sum, or had it within the last MaxEntriesInFlight entries. Zero stands for any.
-func (s *State) Follows(basis uint64) bool {
+func (s *View) Follows(basis uint64) bool {
 	return basis == 0 || basis == s.Sum() || slices.Contains(s.meta.recentSums[:], basis)
 }
 

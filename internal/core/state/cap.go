@@ -53,10 +53,10 @@ func (m *cellMeta) limits(carried Footprint) capLimits {
 }
 
 // FileCap returns the cap that is enforced while entries carry the given one.
-func (s *State) FileCap(carried Footprint) Footprint { return s.meta.limits(carried).cap }
+func (s *View) FileCap(carried Footprint) Footprint { return s.meta.limits(carried).cap }
 
 // LastCap returns the cap of the last entry that had one, or the zero Footprint if that is not known.
-func (s *State) LastCap() Footprint { return s.meta.lastCap }
+func (s *View) LastCap() Footprint { return s.meta.lastCap }
 
 func capOf(b *pb.Batch) Footprint {
 	if b.Version < CapVersion {

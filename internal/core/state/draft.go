@@ -16,7 +16,8 @@ import (
 //
 // A draft only reads the state, and is good until that changes or the next draft is begun. A nil draft changes nothing.
 type draft struct {
-	state      *State
+	state      *View
+	drafter    *Drafter
 	session    *Session
 	revision   uint64
 	edits      edits
@@ -34,10 +35,11 @@ type draft struct {
 }
 
 // draft works out what a command does to the tree.
-func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
+func (dr *Drafter) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
+	s := dr.state
 	switch {
 	case ends(c):
-		return s.draftEnd(sess), nil
+		return dr.draftEnd(sess), nil
 	case c.Change.Acquire != nil && sess.cancelled.has(c.Request): // mutant:F3-draft
 		return nil, errCancelled
 	}
@@ -53,7 +55,7 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	if err := s.Access.checkListLines(sess, ops); err != nil {
 		return nil, err
 	}
-	d := s.newDraft(sess)
+	d := dr.newDraft(sess)
 	d.importNumber = c.Change.Txn.GetImportNumber()
 	for _, op := range ops {
 		if err := d.do(op); err != nil {
@@ -77,17 +79,17 @@ func (t *tree) operations(c *pb.Change) []*pb.Op {
 	return c.GetTxn().GetOps()
 }
 
-func (s *State) draftEnd(sess *Session) *draft {
-	d := s.newDraft(sess)
+func (dr *Drafter) draftEnd(sess *Session) *draft {
+	d := dr.newDraft(sess)
 	for path := range sess.ephemerals.nextToGo {
 		d.unlink(path)
 	}
 	return d
 }
 
-func (s *State) newDraft(sess *Session) *draft {
-	d := &s.lastDraft
-	*d = draft{state: s, session: sess, revision: s.meta.revision + 1, ephemerals: sess.ephemerals.len()}
+func (dr *Drafter) newDraft(sess *Session) *draft {
+	d := &dr.lastDraft
+	*d = draft{state: dr.state, drafter: dr, session: sess, revision: dr.state.meta.revision + 1, ephemerals: sess.ephemerals.len()}
 	d.edits.all = d.edits.first[:0]
 	return d
 }
@@ -97,12 +99,12 @@ const spareNodesLen = 32
 
 // copyOf returns a node for the draft to change. It lasts if the draft is committed, and otherwise its memory is used again.
 func (d *draft) copyOf(old *node) *node {
-	s := d.state
-	if d.copies == len(s.spareNodes) {
-		s.spareNodes = make([]node, spareNodesLen)
+	dr := d.drafter
+	if d.copies == len(dr.spareNodes) {
+		dr.spareNodes = make([]node, spareNodesLen)
 		d.copies = 0
 	}
-	n := &s.spareNodes[d.copies]
+	n := &dr.spareNodes[d.copies]
 	d.copies++
 	*n = *old
 	return n

@@ -31,7 +31,7 @@ const (
 // A feedPager makes one page.
 type feedPager struct {
 	subscriber
-	state *State
+	state *View
 	feed  *pb.Feed
 	page  *pb.FeedPage
 
@@ -44,7 +44,7 @@ type feedPager struct {
 }
 
 // Feed answers one, and returns its work. The caller may know that the subtree had no change from the Feed's revision through a later one.
-func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.FeedPage, work int, err *pb.Error) {
+func (s *View) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.FeedPage, work int, err *pb.Error) {
 	if f.ZkEvents { // each is judged by itself, so a tenant needs no right to the mount
 		return s.zkEventPage(sess, f, maxFeedWork, pb.FeedPageBytes)
 	}
@@ -85,13 +85,13 @@ func (s *State) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.F
 	return page, p.work, nil
 }
 
-func (s *State) hasIssued(revision uint64) bool {
+func (s *View) hasIssued(revision uint64) bool {
 	return revision <= s.meta.revision && revision >= s.meta.incarnation.start && !s.meta.gaps.Has(revision)
 }
 
 // ChangedAfter yields each path that has changed after a revision, with the revision at which it did.
 // A path is good only until the next Apply. It reports whether the record reaches back so far.
-func (s *State) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64], ok bool) {
+func (s *View) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64], ok bool) {
 	return func(yield func(string, uint64) bool) {
 		for r := range s.feed.after(revision, wholeTree, &s.corruption) {
 			for e := range r.entries {

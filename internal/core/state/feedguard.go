@@ -159,7 +159,7 @@ func (w *guardWriter) above(path, last string, isBefore bool) linkRef {
 // aboveSoFar returns the whole chain above a path, as an unmade draft now has it.
 func (w *guardWriter) aboveSoFar(path string) linkRef {
 	const fewEventBytes = 256
-	if w.known == nil && len(w.draft.state.draftEvents.entries) > fewEventBytes {
+	if w.known == nil && len(w.draft.drafter.events.entries) > fewEventBytes {
 		w.known = map[guardAbove]linkRef{}
 	}
 	return w.above(path, pb.Everyone, false)

@@ -13,7 +13,7 @@ import (
 // scanPages returns the nodes that alice is shown of /d, and where each page ends, if each has so much work left.
 func (c followedCell) scanPages(t *testing.T, work int) (nodes, ends []string) {
 	for scan := "/d"; scan != ""; {
-		p := feedPager{state: c.State, feed: &pb.Feed{Path: "/d", Scan: scan}, page: &pb.FeedPage{}}
+		p := feedPager{state: &c.View, feed: &pb.Feed{Path: "/d", Scan: scan}, page: &pb.FeedPage{}}
 		p.subscriber = subscriber{access: &c.Access, session: c.alice, root: "/d", work: maxFeedWork - work}
 		p.addNodes()
 		for _, n := range decodeChanges(p.page.Nodes) {

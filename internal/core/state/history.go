@@ -16,10 +16,10 @@ import "github.com/tallowmere/bastion/internal/pb"
 const SkipVersion = 4
 
 // WouldSkip reports whether an entry that skips to a revision would have any effect.
-func (s *State) WouldSkip(to uint64) bool { return s.meta.wouldSkip(to) }
+func (s *View) WouldSkip(to uint64) bool { return s.meta.wouldSkip(to) }
 
 // History returns what the state has issued, and what it has skipped or is about to, if its next entry skips to a revision.
-func (s *State) History(skipTo uint64) *pb.History {
+func (s *View) History(skipTo uint64) *pb.History {
 	if s.meta.version < SkipVersion {
 		return &pb.History{Revision: s.meta.revision}
 	}

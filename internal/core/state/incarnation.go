@@ -4,10 +4,10 @@ import "strings"
 
 // Incarnation is 0 when a cell is founded, and rises when it is restored from a backup. All
 // the revisions and epochs of an incarnation are above all that any lower one could have issued.
-func (s *State) Incarnation() uint64 { return s.meta.incarnation.number }
+func (s *View) Incarnation() uint64 { return s.meta.incarnation.number }
 
 // Epoch returns the epoch of the master of a term.
-func (s *State) Epoch(term uint64) uint64 { return s.Incarnation()<<narrowBits | term }
+func (s *View) Epoch(term uint64) uint64 { return s.Incarnation()<<narrowBits | term }
 
 // Reincarnate turns the state that a backup held into the first state of a new
 // cell, all of which the next TakeChanges returns, but for the records for which
@@ -51,13 +51,13 @@ func (s *State) Reincarnate(incarnation uint64) error {
 func IsLockKey(key []byte) bool { return len(key) > 0 && key[0] == kindLock }
 
 // LocksBlocked reports whether a restored cell has yet to start granting locks.
-func (s *State) LocksBlocked() bool { return s.meta.locksBlocked }
+func (s *View) LocksBlocked() bool { return s.meta.locksBlocked }
 
 // WritesBlocked reports whether a restored cell has yet to start making writes.
-func (s *State) WritesBlocked() bool { return s.meta.writesBlocked }
+func (s *View) WritesBlocked() bool { return s.meta.writesBlocked }
 
 // UnblockEphemeralsVersion is the cell version from which the end of the wait for ephemeral files is in the log.
 const UnblockEphemeralsVersion = 7
 
 // EphemeralsBlocked reports whether a restored cell may have yet to start making ephemeral files.
-func (s *State) EphemeralsBlocked() bool { return s.meta.locksBlocked && !s.meta.ephemeralsUnblocked }
+func (s *View) EphemeralsBlocked() bool { return s.meta.locksBlocked && !s.meta.ephemeralsUnblocked }

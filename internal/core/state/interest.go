@@ -49,7 +49,7 @@ func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *Ac
 
 func (it *InterestTable) topic(in interest) *topic { return it.topics.bySlot.at(in.topic) }
 
-// Sessions yields the sessions that may cache a name. Unlike a read, it may not run beside another.
+// Sessions yields the sessions that may cache a name.
 func (it *InterestTable) Sessions(name string) iter.Seq[*Session] {
 	return func(yield func(*Session) bool) {
 		t := it.topics.find(name)

@@ -23,7 +23,7 @@ const (
 )
 
 // Inventory may return nil. The caller must not change it.
-func (s *State) Inventory() *pb.Inventory { return s.meta.inventory }
+func (s *View) Inventory() *pb.Inventory { return s.meta.inventory }
 
 // UpdateInventory returns an inventory with some news, and changes neither. Its proxies are in the order of their last news.
 func UpdateInventory(old, news *pb.Inventory) *pb.Inventory {

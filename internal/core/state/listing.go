@@ -32,7 +32,7 @@ func (l Lookup) IsDirListing() bool { return l.listing && l.node() != nil && l.n
 
 // List answers the read of a name for which IsDirListing is true. It also returns its work, counted in plain entries.
 // The answer is nil if it would have a name that only ZooKeeper's clients can be told: see ErrLongChild.
-func (s *State) List(l Lookup, r *pb.Read, packed bool) (a *pb.Answer, work int) {
+func (s *View) List(l Lookup, r *pb.Read, packed bool) (a *pb.Answer, work int) {
 	since := r.ListedVersion(packed)
 	changes, walked, ok := s.changesSince(l, since)
 	if !ok || slices.ContainsFunc(changes, func(c childChange) bool { return isLongName(c.name) }) {
@@ -54,7 +54,7 @@ func isLongName(child string) bool { return len(child) > name.MaxComponent }
 
 // changesSince is recentChanges.between, for a caller who may read the listing now. That caller may
 // name any version. So it fails unless the right to read has stood since that version was current (A1).
-func (s *State) changesSince(l Lookup, version uint64) (changes []childChange, walked int, ok bool) {
+func (s *View) changesSince(l Lookup, version uint64) (changes []childChange, walked int, ok bool) {
 	if version == 0 {
 		return nil, 0, false
 	}
@@ -67,7 +67,7 @@ func (s *State) changesSince(l Lookup, version uint64) (changes []childChange, w
 func (s *State) SetPageBytes(n int) { s.meta.pageBytes = n }
 
 // packedPage gives the changes since a version unless that is zero, and a page unless the caller has the listing already.
-func (s *State) packedPage(l Lookup, after string, since uint64, changes []childChange) (a *pb.Answer, work int) {
+func (s *View) packedPage(l Lookup, after string, since uint64, changes []childChange) (a *pb.Answer, work int) {
 	p := &pb.PackedListing{Since: since, Children: l.node().childCount()}
 	a = &pb.Answer{Version: l.node().listing, Listing: p}
 	pageBytes := cmp.Or(s.meta.pageBytes, listing.PageBytes)
@@ -104,7 +104,7 @@ func (s *State) packedPage(l Lookup, after string, since uint64, changes []child
 }
 
 // plainPage gives a page as it was at a version, or as it is if that is zero.
-func (s *State) plainPage(l Lookup, after string, version uint64, changes []childChange) (_ *pb.Answer, work int) {
+func (s *View) plainPage(l Lookup, after string, version uint64, changes []childChange) (_ *pb.Answer, work int) {
 	a, room := &pb.Answer{Version: version}, listing.PageBytes
 	if version == 0 {
 		a.Version = l.node().listing
@@ -128,7 +128,7 @@ func (s *State) plainPage(l Lookup, after string, version uint64, changes []chil
 	return a, len(a.Entries)
 }
 
-func (s *State) verifyCount(l Lookup, listed int) {
+func (s *View) verifyCount(l Lookup, listed int) {
 	if listed != int(l.node().childCount()) {
 		s.corruption.report("%q lists %d of its %d children", l.path, listed, l.node().childCount())
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // RefuseLongName takes a name in a valid request, and refuses one that is long and is in no mount.
-func (s *State) RefuseLongName(of string) *pb.Error {
+func (s *View) RefuseLongName(of string) *pb.Error {
 	if len(of) <= name.MaxComponent {
 		return nil
 	}
@@ -28,7 +28,7 @@ func (s *State) RefuseLongName(of string) *pb.Error {
 }
 
 // RefuseLongPaths is RefuseLongName for a Txn, which may be nil. A master must log the refusal in its place (V1).
-func (s *State) RefuseLongPaths(txn *pb.Txn) *pb.Error {
+func (s *View) RefuseLongPaths(txn *pb.Txn) *pb.Error {
 	for _, op := range txn.GetOps() {
 		if op.Kind != pb.Op_SET_ACL {
 			continue

@@ -15,7 +15,7 @@ const MemberCapsVersion = 3
 type MemberCaps map[uint64]Footprint
 
 // MemberCaps returns those of the last entry that had any.
-func (s *State) MemberCaps() MemberCaps { return s.meta.memberCaps }
+func (s *View) MemberCaps() MemberCaps { return s.meta.memberCaps }
 
 // Proto returns them in order of id, so that every replica saves the same bytes.
 func (caps MemberCaps) Proto() (list []*pb.MemberCap) {

@@ -57,12 +57,12 @@ type Memory struct {
 }
 
 // Memory returns the weights for a principal.
-func (s *State) Memory(principal string) Memory {
+func (s *View) Memory(principal string) Memory {
 	return s.Accounts.memoryOf(principal, s.Accounts.byName[principal], s.meta.reckoning())
 }
 
 // MemoryOf is Memory for a session's principal.
-func (s *State) MemoryOf(sess *Session) Memory {
+func (s *View) MemoryOf(sess *Session) Memory {
 	return s.Accounts.memoryOf(sess.Principal(), sess.account, s.meta.reckoning())
 }
 

@@ -49,7 +49,7 @@ type Numbering struct {
 var firstTick = time.Date(2024, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Numbering returns the fastest that this incarnation may use at a cell version.
-func (s *State) Numbering(cellVersion uint32) Numbering {
+func (s *View) Numbering(cellVersion uint32) Numbering {
 	own := s.meta.incarnation
 	width := newIncarnation(own.number+1, WideRangeVersion).start - own.start
 	if cellVersion < WideRangeVersion {
@@ -65,7 +65,7 @@ func (s *State) Numbering(cellVersion uint32) Numbering {
 const maxClockError = 7 * 24 * time.Hour
 
 // NumberingInUse returns that with which a master begins at a time of day.
-func (s *State) NumberingInUse(cellVersion uint32, timeOfDay time.Time) Numbering {
+func (s *View) NumberingInUse(cellVersion uint32, timeOfDay time.Time) Numbering {
 	narrow := s.Numbering(WideRangeVersion - 1)
 	isUnused := s.meta.revision <= s.meta.incarnation.start+rootRevision
 	if isUnused || s.meta.revision > narrow.RevisionAt(timeOfDay.Add(maxClockError)) { // mutant:R2-inUse

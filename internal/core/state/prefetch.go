@@ -35,7 +35,7 @@ func (p *Prefetcher) Names(names ...string) {
 
 // Prefetch asks for what has been noted. It returns the likely slots of the sessions
 // that are open, in a slice that is good until the next call.
-func (p *Prefetcher) Prefetch(s *State) []int32 {
+func (p *Prefetcher) Prefetch(s *View) []int32 {
 	p.find(s)
 	if len(p.topics) > 0 {
 		p.prefetchInterests()
@@ -52,7 +52,7 @@ func (p *Prefetcher) prefetchInterests() {
 }
 
 // find asks for the sessions, items and topics that have been noted, and forgets the notes. The three take turns, so that none waits.
-func (p *Prefetcher) find(s *State) {
+func (p *Prefetcher) find(s *View) {
 	sessions, nodes, topics := &s.Sessions, &s.tree.nodes, &s.Interests.topics
 	prefetchStrings(p.paths)
 	prefetchStrings(p.names)

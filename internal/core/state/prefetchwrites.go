@@ -110,7 +110,7 @@ func (p *WritePrefetcher) ForEncoding(commands []*pb.Command) {
 
 // ForAdmission asks for all that a master needs to draft the changes, and to list their names' cachers.
 // It returns the likely slots of their sessions and of those cachers, in a slice that is good until the next call.
-func (p *WritePrefetcher) ForAdmission(s *State) []int32 {
+func (p *WritePrefetcher) ForAdmission(s *View) []int32 {
 	p.names = append(p.names, p.paths...)
 	for _, path := range p.linked {
 		if i := strings.LastIndexByte(path, '/'); i > 0 {
@@ -146,28 +146,19 @@ func (p *WritePrefetcher) prefetchLanes() {
 	}
 }
 
-// Prepare brings into the processor's caches what Apply will first need for a batch, which is all that most batches need.
-// It writes nothing that a query reads, and so may run beside reads. Nothing depends on it but speed.
-func (s *State) Prepare(b *pb.Batch) {
-	p := &s.writePrefetcher
-	p.forCommands(s, prefetch.FirstPart(b.Commands, PrefetchChanges))
-	p.forLosses(s, prefetch.FirstPart(b.RemovedInterests, PrefetchBatch))
-	p.forGains(s, prefetch.FirstPart(b.AddedInterests, PrefetchBatch))
-}
-
 // applyInterests makes an entry's losses, and then its gains.
 func (s *State) applyInterests(b *pb.Batch) {
 	for i, in := range b.RemovedInterests {
-		s.writePrefetcher.forLosses(s, prefetch.NextPart(b.RemovedInterests, i, PrefetchBatch))
+		s.writePrefetcher.forLosses(&s.View, prefetch.NextPart(b.RemovedInterests, i, PrefetchBatch))
 		s.Interests.lose(in)
 	}
 	for i, in := range b.AddedInterests {
-		s.writePrefetcher.forGains(s, prefetch.NextPart(b.AddedInterests, i, PrefetchBatch))
+		s.writePrefetcher.forGains(&s.View, prefetch.NextPart(b.AddedInterests, i, PrefetchBatch))
 		s.Interests.gain(in)
 	}
 }
 
-func (p *WritePrefetcher) forLosses(s *State, lost []*pb.Interest) {
+func (p *WritePrefetcher) forLosses(s *View, lost []*pb.Interest) {
 	if len(lost) > 0 {
 		p.forInterests(s, lost)
 		p.dropped = append(p.dropped, p.topics...)
@@ -175,7 +166,7 @@ func (p *WritePrefetcher) forLosses(s *State, lost []*pb.Interest) {
 	}
 }
 
-func (p *WritePrefetcher) forGains(s *State, gained []*pb.Interest) {
+func (p *WritePrefetcher) forGains(s *View, gained []*pb.Interest) {
 	if len(gained) == 0 {
 		return
 	}
@@ -187,7 +178,7 @@ func (p *WritePrefetcher) forGains(s *State, gained []*pb.Interest) {
 	}
 }
 
-func (p *WritePrefetcher) forInterests(s *State, interests []*pb.Interest) {
+func (p *WritePrefetcher) forInterests(s *View, interests []*pb.Interest) {
 	for _, in := range interests {
 		prefetch.Object(in)
 	}
@@ -198,7 +189,7 @@ func (p *WritePrefetcher) forInterests(s *State, interests []*pb.Interest) {
 	p.Prefetch(s)
 }
 
-func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
+func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 	if len(commands) == 0 {
 		return
 	}
@@ -233,7 +224,7 @@ func (p *WritePrefetcher) forCommands(s *State, commands []*pb.Command) {
 
 // rehearse makes the commands' searches of trees and of Go's maps, which cannot be prefetched.
 // That saves no time in all, but takes their misses out of Apply.
-func (p *WritePrefetcher) rehearse(s *State, commands []*pb.Command) {
+func (p *WritePrefetcher) rehearse(s *View, commands []*pb.Command) {
 	for i, c := range commands {
 		if sess := p.sessions[i]; sess != nil && c.Change != nil {
 			s.Locks.rehearse(sess, c)
@@ -274,7 +265,7 @@ func (x *childIndex) rehearse(path string) {
 }
 
 // addParents notes the directories of some paths, since a feed needs to know who may read them.
-func (p *WritePrefetcher) addParents(s *State, paths []string) {
+func (p *WritePrefetcher) addParents(s *View, paths []string) {
 	for _, path := range paths {
 		if path != "" {
 			dir, _ := name.Split(path)
@@ -285,7 +276,7 @@ func (p *WritePrefetcher) addParents(s *State, paths []string) {
 }
 
 // forEnds asks for the interests and the files of sessions that end.
-func (p *WritePrefetcher) forEnds(s *State, ending []*Session) {
+func (p *WritePrefetcher) forEnds(s *View, ending []*Session) {
 	for _, sess := range ending {
 		prefetch.Slice(few(sess.interests))
 		prefetch.Slice(few(sess.ephemerals.few))
@@ -307,7 +298,7 @@ func (p *WritePrefetcher) forEnds(s *State, ending []*Session) {
 
 // forDrops asks for what it takes to remove a session from each of the dropped topics: the last of its
 // sessions, which moves to that one's place, or else the topic's own place in the index.
-func (p *WritePrefetcher) forDrops(s *State) {
+func (p *WritePrefetcher) forDrops(s *View) {
 	p.dropped = slices.DeleteFunc(p.dropped, func(t *topic) bool { return t == nil || len(t.sessions) == 0 })
 	for _, t := range p.dropped {
 		prefetch.String(t.name)
@@ -331,7 +322,7 @@ func (p *WritePrefetcher) forDrops(s *State) {
 }
 
 // prefetchRecords asks for all that the records of some sessions hold.
-func (p *Prefetcher) prefetchRecords(s *State, tokens []uint64) {
+func (p *Prefetcher) prefetchRecords(s *View, tokens []uint64) {
 	p.Sessions(tokens...)
 	p.find(s)
 	p.sessions = slices.DeleteFunc(p.sessions, func(sess *Session) bool { return sess == nil })

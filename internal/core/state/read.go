@@ -18,7 +18,7 @@ type Lookup struct {
 }
 
 // Lookup finds a name.
-func (s *State) Lookup(of string) Lookup {
+func (s *View) Lookup(of string) Lookup {
 	l := Lookup{interests: &s.Interests, topic: s.Interests.topics.find(of)}
 	l.path, l.listing = name.Parse(of)
 	if l.isStaged = s.tree.isStaged(l.path); !l.isStaged {
@@ -67,10 +67,10 @@ func (it *InterestTable) WouldForget(sess *Session, of string, number uint64) bo
 
 // Read answers a read. Whether the answer may be given, or cached, is the master's to say.
 // Contents that have spilled must be fetched first.
-func (s *State) Read(r *pb.Read) *pb.Answer { return s.Answer(s.Lookup(r.Name), r) }
+func (s *View) Read(r *pb.Read) *pb.Answer { return s.Answer(s.Lookup(r.Name), r) }
 
 // Answer is Read for a name that has been looked up.
-func (s *State) Answer(l Lookup, r *pb.Read) *pb.Answer {
+func (s *View) Answer(l Lookup, r *pb.Read) *pb.Answer {
 	a := &pb.Answer{Version: l.Version()}
 	switch n := l.node(); {
 	case n == nil:

@@ -68,7 +68,7 @@ func (s *State) prepare(limit int) {
 	}
 	tokens := s.changes.prepareSessions(limit - len(nodes))
 	for part := range slices.Chunk(tokens, PrefetchBatch) {
-		s.savePrefetcher.prefetchRecords(s, part)
+		s.savePrefetcher.prefetchRecords(&s.View, part)
 		s.changes.prepared = s.Sessions.capture(s.changes.prepared, part)
 	}
 	records := s.changes.prepare(limit - len(nodes) - len(tokens))

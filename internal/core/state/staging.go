@@ -207,7 +207,7 @@ func (t *tree) checkNoneStagedBelow(path string) *pb.Error {
 }
 
 // StagedWithin lists the staged subtrees at or below a path that a session may discard, or the first few thousand.
-func (s *State) StagedWithin(sess *Session, path string) (staged []*pb.StagedTree) {
+func (s *View) StagedWithin(sess *Session, path string) (staged []*pb.StagedTree) {
 	bytes := 0
 	for _, root := range append([]string{path}, s.tree.nodes.stages.below(path)...) {
 		n := s.tree.find(root)
@@ -224,7 +224,7 @@ func (s *State) StagedWithin(sess *Session, path string) (staged []*pb.StagedTre
 }
 
 // RefuseTooNew refuses a change that the cell's version does not have. A master must log that in its place (V1).
-func (s *State) RefuseTooNew(c *pb.Change) *pb.Error {
+func (s *View) RefuseTooNew(c *pb.Change) *pb.Error {
 	if s.meta.version < StagingVersion && c.Txn.UsesStaging() { // mutant:V1-staging
 		return pb.Errorf(pb.Code_INVALID, "this import needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
 			StagingVersion, s.meta.version)

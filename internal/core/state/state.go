@@ -14,13 +14,28 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// State is the replicated state. Only Apply, Restore and Reincarnate change what it says,
-// so the exported methods of its parts are queries, or concern only this replica's memory.
-//
-// Each part owns its data, and may use only parts that are listed before it.
-// State itself has what involves many parts: applying a command (apply.go, draft.go, end.go),
-// saving and loading (records.go), and audits. It must not be copied.
+// State is the replicated state, with all that changes it: applying an entry (plan.go, apply.go), saving
+// and loading (records.go), and audits. One goroutine owns it, and gives others its View. It must not be copied.
 type State struct {
+	View
+	Drafter // the owner's
+
+	reapable   reapIndex
+	ageReading ageReading
+
+	plan            Plan
+	savePrefetcher  Prefetcher
+	writePrefetcher WritePrefetcher
+	zkResults       []byte    // its memory is used again
+	loading         *LoadPart // from the first Restore until Restored
+}
+
+// A View has the state's queries. Any number may run at once, and beside Plan, but none beside Install.
+// Nothing that a query returns may be kept across an Install, unless it says so.
+//
+// Each part owns its data, and may use only parts that are listed before it. Their exported
+// methods are queries too, but for ContentStore's that take or give up contents.
+type View struct {
 	corruption corruption
 	changes    changeSet
 	meta       cellMeta
@@ -29,8 +44,6 @@ type State struct {
 	feed       feedRecord
 	zkEvents   feedRecord
 	zkRights   zkRightsHistory
-	reapable   reapIndex
-	ageReading ageReading
 
 	Contents  ContentStore
 	Access    AccessControl
@@ -39,15 +52,8 @@ type State struct {
 	Interests InterestTable
 	Locks     LockTable
 
-	limits          capLimits // those of the entry being applied; they are not saved
-	time            stamp     // likewise
-	savePrefetcher  Prefetcher
-	writePrefetcher WritePrefetcher
-	lastDraft       draft  // its memory is used again
-	spareNodes      []node // see draft.copyOf
-	draftEvents     zkEventDraft
-	zkResults       []byte    // its memory is used again
-	loading         *LoadPart // from the first Restore until Restored
+	limits capLimits // those of the entry being applied; they are not saved
+	time   stamp     // likewise
 }
 
 // New returns the state before the first entry: an empty root directory, which
@@ -56,7 +62,8 @@ func New() *State { return NewWith(DefaultContentsLimits) }
 
 // NewWith is New with other limits on the contents that are kept in memory.
 func NewWith(limits ContentsLimits) *State {
-	s := &State{changes: newChangeSet()}
+	s := &State{View: View{changes: newChangeSet()}}
+	s.Drafter.state = &s.View
 	s.meta = newCellMeta(&s.corruption, &s.changes)
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
 	s.feed.limit = max(limits.Changes, minFeedBytes)
@@ -80,10 +87,10 @@ func (s *State) resetSessions() {
 }
 
 // Session returns the open session that has the token, or nil.
-func (s *State) Session(token uint64) *Session { return s.Sessions.get(token) }
+func (s *View) Session(token uint64) *Session { return s.Sessions.get(token) }
 
 // Leases returns the longest leases that may be running (L1).
-func (s *State) Leases() *pb.Leases { return s.meta.leases }
+func (s *View) Leases() *pb.Leases { return s.meta.leases }
 
 // Revision returns the highest number drawn so far.
-func (s *State) Revision() uint64 { return s.meta.revision }
+func (s *View) Revision() uint64 { return s.meta.revision }

@@ -15,7 +15,7 @@ type Size struct {
 }
 
 // Size takes constant time.
-func (s *State) Size() Size {
+func (s *View) Size() Size {
 	sessions := withLog(s.Accounts.sessionWeight, s.Accounts.logBytes, s.meta.reckoning())
 	return Size{s.Interests.count, s.tree.nodes.len(), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints[s.meta.reckoning()].total()}
 }
@@ -29,7 +29,7 @@ func (sess *Session) Summary() *pb.SessionSummary {
 }
 
 // Detail lists, in order, up to limit of each kind of thing that a session has.
-func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
+func (s *View) Detail(sess *Session, limit int) *pb.SessionDetail {
 	d := &pb.SessionDetail{}
 	var claims []*Claim
 	for c := range sess.claims.from(0) {

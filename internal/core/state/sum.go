@@ -38,13 +38,13 @@ var ErrWrongSum = errors.New("a record is missing, altered or out of date")
 
 // Sum returns the sum of the checksums of all records, in constant time.
 // Replicas have the same once they have applied the same entry, and its audit.
-func (s *State) Sum() uint64 {
+func (s *View) Sum() uint64 {
 	return s.meta.sum + s.tree.sum + s.Accounts.sum + s.Sessions.sum + s.Interests.sum + s.Locks.sum
 }
 
 // Damage returns an ErrCorrupt once any check has failed. Whatever the state has
 // said or handed over since Damage last returned nil must then be dropped.
-func (s *State) Damage() error {
+func (s *View) Damage() error {
 	s.meta.verify()
 	s.corruption.reporting.Lock()
 	defer s.corruption.reporting.Unlock()
@@ -52,7 +52,7 @@ func (s *State) Damage() error {
 }
 
 // ReportDamage is for a master that finds other memory of its process altered. It sets Damage.
-func (s *State) ReportDamage(what string) { s.corruption.report("%s", what) }
+func (s *View) ReportDamage(what string) { s.corruption.report("%s", what) }
 
 // verifyLoaded holds the records that have been restored to the sum that was saved with them.
 // It takes the sum that they come to, and whether they have no session, and no node but the root.

@@ -16,7 +16,7 @@ const firstVersion = 1
 // Version returns the cell version: the highest that an entry has carried, or 0
 // before the first entry. Any rule that differs between releases must look at it,
 // and not at which program is running (V1). See internal/version/README.md.
-func (s *State) Version() uint32 { return s.meta.version }
+func (s *View) Version() uint32 { return s.meta.version }
 
 // BeginAtLeastAt raises the version of a state that is about to found a cell. A running cell's is raised only by its log.
 func (s *State) BeginAtLeastAt(cellVersion uint32) {
@@ -33,11 +33,11 @@ func (s *State) raiseVersion(to uint32) {
 }
 
 // IsBelowFloor reports whether the state is of a version at which no master may serve.
-func (s *State) IsBelowFloor() bool { return version.IsBelowFloor(s.meta.version) }
+func (s *View) IsBelowFloor() bool { return version.IsBelowFloor(s.meta.version) }
 
 // VersionToPropose returns the version for a new master's entries. The first
 // master of a new cell chooses the newest that it supports.
-func (s *State) VersionToPropose() uint32 {
+func (s *View) VersionToPropose() uint32 {
 	return cmp.Or(s.meta.version, version.Cell.Newest) // mutant:V1-VersionToPropose
 }
 

@@ -47,7 +47,7 @@ const (
 
 // Work estimates what it would take to apply a command now, beyond what a small
 // write takes. The unit is one small write, which is a microsecond or two.
-func (s *State) Work(c *pb.Command) int {
+func (s *View) Work(c *pb.Command) int {
 	switch {
 	case c.Change.GetZk() != nil:
 		return zkWork(c.Change.Zk) + zkClimbWork(c.Change.Zk)
@@ -74,7 +74,7 @@ func (s *State) Work(c *pb.Command) int {
 }
 
 // TouchWork estimates what Touches would take, in the unit of Work. It is 0 for most changes.
-func (s *State) TouchWork(c *pb.Command) int {
+func (s *View) TouchWork(c *pb.Command) int {
 	const (
 		listWork     = 64 // to find the principals that a list drops
 		linesPerUnit = 32

@@ -91,7 +91,7 @@ func (sess *Session) RefuseClose(c *pb.Command) *pb.Error {
 func (sess *Session) IsZKClose(c *pb.Change) bool { return c.Close && sess.attachment() != 0 }
 
 // ZKRevision returns the last revision that changed a ZooKeeper node, or zero if there has never been one.
-func (s *State) ZKRevision() uint64 { return s.meta.zkRevision }
+func (s *View) ZKRevision() uint64 { return s.meta.zkRevision }
 
 func (s *State) applyZK(sess *Session, c *pb.Command, out *Outcome) {
 	call := c.Change.Zk
@@ -233,7 +233,7 @@ func (s *State) commitZK(d *draft, c *pb.Command, out *Outcome) (ok bool) {
 func (it *InterestTable) hasNone(of string) bool { return it.topics.find(of) == noTopic }
 
 // zkTouches is Touches for a ZKCall. It makes no draft, and so misses sequential names and changes of readers, which a Redo then finds.
-func (s *State) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
+func (s *View) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
 	isMounted := call.Attach && s.tree.has(call.Mount)
 	if (s.meta.writesBlocked || s.meta.locksBlocked) && !isMounted { // mutant:R1-zkTouches
 		names = append(names, call.Mount) // only a change that touches some name waits for the old cell's leases (R1)
@@ -264,7 +264,7 @@ func (s *State) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
 }
 
 // mayWriteZK reports whether a session owns, or the cell's ACLs let it write, a ZooKeeper node or, if that is absent, its parent.
-func (s *State) mayWriteZK(sess *Session, path string) bool {
+func (s *View) mayWriteZK(sess *Session, path string) bool {
 	n := s.tree.get(path)
 	if n == nil && path != "" {
 		dir, _ := name.Split(path)
@@ -274,15 +274,15 @@ func (s *State) mayWriteZK(sess *Session, path string) bool {
 }
 
 // MayWriteZK reports whether a call, which may be nil, is of a principal that may write where it begins, or at its mount.
-func (s *State) MayWriteZK(sess *Session, call *pb.ZKCall) bool {
+func (s *View) MayWriteZK(sess *Session, call *pb.ZKCall) bool {
 	return len(call.GetOps()) > 0 && (s.mayWriteZK(sess, call.Mount) || s.mayWriteZK(sess, mounted(call.Mount, call.Ops[0].Path)))
 }
 
 // HasMount reports whether there is a node at a call's mount, so that an attach would make none.
-func (s *State) HasMount(call *pb.ZKCall) bool { return s.tree.has(call.Mount) }
+func (s *View) HasMount(call *pb.ZKCall) bool { return s.tree.has(call.Mount) }
 
 // FindsZKNode reports whether a call, which may be nil, begins with a node that exists and that its principal may write.
-func (s *State) FindsZKNode(sess *Session, call *pb.ZKCall) bool {
+func (s *View) FindsZKNode(sess *Session, call *pb.ZKCall) bool {
 	if len(call.GetOps()) == 0 {
 		return false
 	}

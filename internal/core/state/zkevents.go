@@ -28,7 +28,7 @@ const anyZKNode = "/\x00"
 
 // AwaitedPath returns the root of the subtree that must change for a Feed to have news. It returns "" if there is some already,
 // though no page shows it. A reply may be waiting for its zxid to pass, so every zxid is news to a Feed of events.
-func (s *State) AwaitedPath(f *pb.Feed) string {
+func (s *View) AwaitedPath(f *pb.Feed) string {
 	switch {
 	case !f.ZkEvents:
 		return f.Path
@@ -67,7 +67,7 @@ func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) 
 	if d.hides(path) { // mutant:import-events
 		return
 	}
-	e := &d.state.draftEvents
+	e := &d.drafter.events
 	if !d.hasZKEvents {
 		guards := guardWriter{draft: d, links: e.guards.links[:0], isUnmade: true}
 		*e = zkEventDraft{entries: appendText(append(e.entries[:0], sameReaders), n.acl.GetRead()), readers: n.acl.GetRead(), guards: guards}
@@ -98,8 +98,8 @@ func (d *draft) noteZKEvent(kind pb.ZKEvent_Kind, path string, n, parent *node) 
 func (d *draft) noteZKReaders(path string, old, n *node) {
 	if n.isZK() && old.acl.GetRead() != n.acl.GetRead() { // mutant:Z6-readers
 		d.noteZKEvent(pb.ZKEvent_NONE, path, n, old)
-		d.state.draftEvents.setsReaders = true
-		clear(d.state.draftEvents.guards.known)
+		d.drafter.events.setsReaders = true
+		clear(d.drafter.events.guards.known)
 	}
 }
 
@@ -118,7 +118,7 @@ func (s *State) recordZK(d *draft) {
 	if !d.hasZKEvents {
 		return
 	}
-	e := &s.draftEvents
+	e := &d.drafter.events
 	e.entries = appendNumbers(append(e.entries, e.guards.links...), uint64(len(e.entries)))
 	s.zkEvents.add(d.revision, e.entries)
 	if e.setsReaders {
@@ -135,7 +135,7 @@ type zkEvent struct {
 	acls    [2][]byte // likewise
 }
 
-func (s *State) zkEventsAfter(since uint64) iter.Seq[sealedRevision] {
+func (s *View) zkEventsAfter(since uint64) iter.Seq[sealedRevision] {
 	return s.zkEvents.after(since, wholeTree, &s.corruption)
 }
 
@@ -161,7 +161,7 @@ func (r sealedRevision) zkEvents(yield func(zkEvent) bool) {
 }
 
 // appendZKEvents encodes those of a revision that are in a mount, and that the cell's ACLs let a session see. It returns its work.
-func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Session, mount string) (work int) {
+func (s *View) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Session, mount string) (work int) {
 	head := fields(r[revisionHeader:])
 	hasSameReaders := head.take(1)[0] == sameReaders
 	if readers := asString(head.bytes()); hasSameReaders && !s.Access.allows(sess, readers) { // another tenant's (P11)
@@ -204,7 +204,7 @@ func (s *State) appendZKEvents(page *pb.FeedPage, r sealedRevision, sess *Sessio
 }
 
 // hiddenAbove returns that field of an event within a mount.
-func (s *State) hiddenAbove(sess *Session, e zkEvent, mount string) uint32 {
+func (s *View) hiddenAbove(sess *Session, e zkEvent, mount string) uint32 {
 	for length, readers := range e.above.all {
 		if length >= len(mount) && !s.Access.allows(sess, readers) { // mutant:A1-hiddenAbove
 			return uint32(max(length-len(mount), len(name.Root)))
@@ -214,7 +214,7 @@ func (s *State) hiddenAbove(sess *Session, e zkEvent, mount string) uint32 {
 }
 
 // zkEventPage is Feed for one that asks for events. The page ends with the revision that takes it past either limit.
-func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (page *pb.FeedPage, work int, err *pb.Error) {
+func (s *View) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (page *pb.FeedPage, work int, err *pb.Error) {
 	page = &pb.FeedPage{Since: f.Since, Through: s.meta.revision}
 	if f.Since == 0 {
 		page.Since = s.meta.revision
@@ -257,7 +257,7 @@ func (s *State) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (p
 }
 
 // EventsFor returns the page that a call asks to have with its reply, or nil, and its work.
-func (s *State) EventsFor(sess *Session, call *pb.ZKCall) (page *pb.FeedPage, work int) {
+func (s *View) EventsFor(sess *Session, call *pb.ZKCall) (page *pb.FeedPage, work int) {
 	if call.EventsSince == 0 {
 		return nil, 0
 	}

@@ -26,7 +26,7 @@ const (
 
 // A zkReader answers the reads of one call.
 type zkReader struct {
-	state   *State
+	state   *View
 	session *Session
 	call    *pb.ZKCall
 	work    int
@@ -48,7 +48,7 @@ type ZKReading struct {
 }
 
 // ReadZK answers some of a call's reads, from the first on.
-func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
+func (s *View) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 	if err := s.refuseZKRead(sess, call); err != nil {
 		return ZKReading{Reply: &pb.Reply{Error: err}, Work: sess.LaneWork(0)}
 	}
@@ -91,7 +91,7 @@ func (s *State) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 	return ZKReading{Reply: &pb.Reply{Zk: zk, ZkEvents: events}, Work: work + rd.work + len(zk.Results)/feedBytesPerWork}
 }
 
-func (s *State) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {
+func (s *View) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {
 	s.Sessions.verifyLanes(sess, 0, 1)
 	switch {
 	case sess.Ending():

@@ -72,7 +72,7 @@ func (s *State) loadZKRights(parts []map[string]uint64) {
 }
 
 // listChangedAt returns a revision since which an ACL name has stood for the same principals.
-func (s *State) listChangedAt(aclName string) uint64 {
+func (s *View) listChangedAt(aclName string) uint64 {
 	if aclName == "" || aclName == pb.Everyone {
 		return 0
 	}
@@ -86,12 +86,12 @@ func (s *State) listChangedAt(aclName string) uint64 {
 }
 
 // zkNewsRevision returns the last revision that a reply to any ZooKeeper client may wait for.
-func (s *State) zkNewsRevision() uint64 {
+func (s *View) zkNewsRevision() uint64 {
 	return max(s.meta.zkRevision, s.zkRights.readersSet, s.zkRights.anyList)
 }
 
 // zkRightsRevision returns the last revision that may have changed which ZooKeeper nodes the cell's ACLs let a session read.
-func (s *State) zkRightsRevision(sess *Session) uint64 {
+func (s *View) zkRightsRevision(sess *Session) uint64 {
 	if sess.Admin() {
 		return 0
 	}
@@ -99,7 +99,7 @@ func (s *State) zkRightsRevision(sess *Session) uint64 {
 }
 
 // mayHaveHadRight reports whether today's lists hide an event of a revision that those of its own time may have shown.
-func (s *State) mayHaveHadRight(sess *Session, r sealedRevision, mount string) bool {
+func (s *View) mayHaveHadRight(sess *Session, r sealedRevision, mount string) bool {
 	mayHaveLost := func(readers string) bool {
 		return !s.Access.allows(sess, readers) && s.listChangedAt(readers) >= r.number()
 	}

@@ -199,7 +199,7 @@ func (z *znode) footprint(path string) Footprint {
 }
 
 // fillZKStat takes a ZooKeeper node.
-func (s *State) fillZKStat(stat *pb.ZKStat, n *node) {
+func (s *View) fillZKStat(stat *pb.ZKStat, n *node) {
 	stat.Czxid = n.instance
 	stat.Mzxid = n.generation
 	stat.Pzxid = n.zk.pzxid

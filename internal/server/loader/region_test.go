@@ -163,11 +163,10 @@ func (r *region) timeWrites(b *testing.B, suffix string) {
 			prefetcher.Add(c.Session, c.Change)
 		}
 		prefetcher.Paths()
-		prefetcher.ForAdmission(r.State)
+		prefetcher.ForAdmission(&r.View)
 		for _, c := range batch.Commands {
 			c.Invalidated = r.Touches(c)
 		}
-		r.Prepare(batch)
 		r.Apply(0, batch)
 		if entry%perSave == 0 {
 			for !r.PrepareChanges() {

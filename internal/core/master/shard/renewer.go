@@ -59,7 +59,7 @@ func (s *shard) stepLeases(now clock.Instant) {
 	for i := range requests {
 		s.lookups.Sessions(requests[i].Token)
 	}
-	s.lookups.Prefetch(s.state)
+	s.lookups.Prefetch(&s.state.View)
 	for i := range requests {
 		r := &requests[i]
 		if s.identify(&r.Sender, r.batch.From); r.Session != nil {

@@ -154,7 +154,7 @@ func (s *shard) prefetchQueries(queries []Query) {
 			s.lookups.Names(q.Read.Name)
 		}
 	}
-	s.lookups.Prefetch(s.state)
+	s.lookups.Prefetch(&s.state.View)
 	for i := range queries {
 		if q := &queries[i]; q.Read.Read != nil && !q.IsNewInterest() {
 			s.reader.Prefetch(q.Read.Name)
