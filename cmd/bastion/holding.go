@@ -15,10 +15,23 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const guardianName = early.GuardianCommand
-
 // A grant is a lock, or a term as leader.
 type grant interface{ Sequencer() bastion.Sequencer }
+
+// A guardedSession is a client as the guard sees it.
+type guardedSession struct{ *bastion.Client }
+
+func (s guardedSession) Lease() (guard.State, time.Duration, <-chan struct{}) {
+	state, left, changed := s.Client.Lease()
+	switch state {
+	case bastion.Safe:
+		return guard.Safe, left, changed
+	case bastion.Jeopardy:
+		return guard.Jeopardy, left, changed
+	default:
+		return guard.Ended, left, changed
+	}
+}
 
 // A guardedCommand is what lock or elect runs.
 type guardedCommand struct {
@@ -93,7 +106,7 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire acqui
 	if err != nil {
 		return err
 	}
-	guard.UseSmallThreads()
+	guard.Prepare()
 	signals := guard.CatchSignals()
 	var delay time.Duration
 	c, lock, err := conn.awaitGrant(signals, func(ctx context.Context, c *bastion.Client) (grant, error) {
@@ -108,10 +121,10 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire acqui
 	}
 
 	cell, _ := conn.addresses() // dial has checked them
-	result, err := guard.Run(c, guard.Command{
+	result, err := guard.Run(guardedSession{c}, guard.Command{
 		Argv:        job.argv,
 		Env:         append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+conn.certsDir, "BASTION_AS="+conn.as),
-		Guardian:    []string{self, guardianName},
+		Guardian:    []string{self, early.GuardianCommand},
 		Signals:     signals,
 		AllowSetuid: job.allowSetuid,
 		NoCgroup:    cgroupIsOff(),
@@ -176,15 +189,5 @@ func (conn *connector) release(c *bastion.Client, path string) {
 	lost := c.Err() != nil
 	if err := shutDown(c, timeout); err != nil && !lost {
 		fmt.Fprintf(os.Stderr, "bastion: %s may stay locked until the session expires: %v\n", path, err)
-	}
-}
-
-func guardianCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:                guardianName,
-		Hidden:             true,
-		DisableFlagParsing: true,
-		PersistentPreRun:   func(*cobra.Command, []string) {}, // it has no settings, and the environment is the job's
-		RunE:               func(_ *cobra.Command, args []string) error { return guard.Guardian(args) },
 	}
 }

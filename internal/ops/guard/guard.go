@@ -5,7 +5,7 @@
 // or killed at any instruction. So a second process stands between it and the job:
 //
 //	holder ── directives ──> guardian ── parent of ──> command ──> descendants
-//	(Run)  <──── reports ─── (Guardian)
+//	(Run)  <──── reports ─── (runGuardian)
 //
 // The guardian is a subreaper: the kernel makes it the parent of every orphan
 // below it, so that it can find and signal them all (see tree). Where we may make
@@ -45,8 +45,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallowmere/bastion"
 )
 
 // ErrLost means that the job was killed, or should have been, because nothing protected it any more.
@@ -81,9 +79,19 @@ func cannotStop(cause error) error {
 	return &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", cause)}
 }
 
-// A Session is the part of a [bastion.Client] that says whether its locks are safe.
+// A State is how a session stands.
+type State int
+
+const (
+	Ended    State = iota // its locks are lost
+	Safe                  // its lease is confirmed
+	Jeopardy              // its lease has run out, and may yet be renewed
+)
+
+// A Session says whether its locks are safe, as the client's methods of the same names do.
+// This package does not import the client, so that it is initialized sooner (see the guardian's init).
 type Session interface {
-	Lease() (state bastion.State, left time.Duration, changed <-chan struct{})
+	Lease() (state State, left time.Duration, changed <-chan struct{})
 	Err() error
 }
 
@@ -91,8 +99,7 @@ type Session interface {
 type Command struct {
 	Argv []string
 	Env  []string
-	// Guardian is a command line with which this same program calls [Guardian],
-	// with the arguments that Run appends.
+	// Guardian is this same program, and then early.GuardianCommand. Run appends the guardian's arguments.
 	Guardian []string
 	// Signals, from [CatchSignals], are passed on to the job.
 	Signals <-chan os.Signal
@@ -130,7 +137,7 @@ func CanFreeze() bool {
 // Run runs the command under the client's lease, and returns when the whole job has
 // ended, so that the caller may release the lock. A process may call it once, after [Delegate] has not delegated.
 func Run(client Session, cmd Command) (Result, error) {
-	reserveThreads(holderThreads)
+	reserveHoldersThreads()
 	c := noCgroup
 	if !cmd.NoCgroup {
 		c = newCgroup()
@@ -153,7 +160,7 @@ func Run(client Session, cmd Command) (Result, error) {
 	}
 	defer link.close()
 	below.setGuardian(guardian.Pid)
-	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, sentry: sentry, job: below, cgroup: c, mark: m, state: bastion.Safe, tty: openTerminal()}
+	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, sentry: sentry, job: below, cgroup: c, mark: m, state: Safe, tty: openTerminal()}
 	defer h.tty.close()
 	h.notices = startNotices(cmd.Notify)
 	defer h.notices.flush()

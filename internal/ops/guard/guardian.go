@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/ops/guard/early"
 )
 
 const (
@@ -17,10 +19,25 @@ const (
 	recheck = 50 * time.Millisecond
 	// launchTimeout is how long a request to end waits for the command's exec, which may hang.
 	launchTimeout = time.Second
+	// statusBadUsage is the program's exit status for a wrong command line.
+	statusBadUsage = 2
 )
 
-// Guardian is the main function of the process that [Run] starts. It returns when the job has ended.
-func Guardian(args []string) error {
+// The guardian and the launcher start one after the other while the lock is held, and most of
+// the time that a process takes to start goes on packages that they never use. So they do not wait for main.
+func init() {
+	if len(os.Args) < 2 || os.Args[1] != early.GuardianCommand {
+		return
+	}
+	if err := runGuardian(os.Args[2:]); err != nil {
+		fmt.Fprintln(os.Stderr, "bastion:", err)
+		os.Exit(statusBadUsage)
+	}
+	os.Exit(0)
+}
+
+// runGuardian is the main function of the process that [Run] starts. It returns when the job has ended.
+func runGuardian(args []string) error {
 	self := os.Args[:len(os.Args)-len(args)]
 	launcher := len(args) > 0 && args[0] == launchArg
 	if launcher {
@@ -38,7 +55,7 @@ func Guardian(args []string) error {
 		return nil
 	}
 	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
-	reserveThreads(guardianThreads)
+	useSmallThreads()
 	g := &guardian{holder: openLink(fds[0])}
 	if len(fds) == 3 {
 		g.sentry = sentryLink{timer: fds[1], pipe: fds[2]}
@@ -47,6 +64,7 @@ func Guardian(args []string) error {
 		g.report(report{Outcome: failure(err)})
 		return nil
 	}
+	reserveThreads(guardianThreads) // while the launcher starts; it runs nothing until watch reports it
 	g.watch()
 	g.cgroup.remove()
 	return nil

@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 		group(os.Getpid()).signal(syscall.SIGSTOP)
 		<-continued
 	}
-	if err := Guardian(os.Args[2:]); err != nil {
+	if err := runGuardian(os.Args[2:]); err != nil {
 		panic(err)
 	}
 }

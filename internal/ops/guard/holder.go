@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
@@ -33,7 +32,7 @@ type holder struct {
 	job      *tree  // includes the guardian
 	cgroup   cgroup // for the job
 	mark     mark   // for the job
-	state    bastion.State
+	state    State
 	notices  notices
 
 	runsOn  bool          // the job has been launched without a cgroup, and so runs through jeopardy
@@ -96,7 +95,7 @@ func (h *holder) overdue() <-chan time.Time {
 	if h.lease == (lease{}) {
 		return nil
 	}
-	if h.state == bastion.Jeopardy {
+	if h.state == Jeopardy {
 		return time.After(min(h.timeToRun(), stepPoll))
 	}
 	return time.After(h.timeToRun())
@@ -113,7 +112,7 @@ func (h *holder) timeToRun() time.Duration {
 // heedSteps takes new steps of the wall clock off the job's time. While it is safe, the session does that.
 func (h *holder) heedSteps() {
 	stepped := wallClockSteps()
-	if h.state != bastion.Jeopardy || stepped == h.stepped || h.lease == (lease{}) {
+	if h.state != Jeopardy || stepped == h.stepped || h.lease == (lease{}) {
 		return
 	}
 	h.lease = h.lease.afterStep(now(), stepped-h.stepped) // mutant:L3-heedSteps
@@ -123,7 +122,7 @@ func (h *holder) heedSteps() {
 
 // whenSafe keeps a job from starting in jeopardy.
 func (h *holder) whenSafe(ready <-chan bool) <-chan bool {
-	if h.state != bastion.Safe {
+	if h.state != Safe {
 		return nil
 	}
 	return ready
@@ -138,7 +137,7 @@ func (h *holder) handle(r report) {
 		h.followStop(r.Stopped)
 	case r.Paused:
 		h.paused = true
-		if h.state == bastion.Jeopardy {
+		if h.state == Jeopardy {
 			h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
 		}
 		h.notices.post("the wall clock was stepped forward, so this machine may have stood still; the command is stopped until the cell answers")
@@ -201,7 +200,7 @@ func (h *holder) sendLease() <-chan struct{} {
 	previous := h.state
 	h.state = state
 	switch state {
-	case bastion.Safe:
+	case Safe:
 		// The job gets the terminal back before it runs: a shell that finds itself without one exits.
 		h.tty.lend(h.borrowed)
 		h.borrowed = 0
@@ -209,7 +208,7 @@ func (h *holder) sendLease() <-chan struct{} {
 		if previous != state {
 			h.notices.post("the lock is safe again; the command continues")
 		}
-	case bastion.Jeopardy:
+	case Jeopardy:
 		if previous != state {
 			h.enterJeopardy()
 		}
@@ -254,7 +253,7 @@ func (h *holder) enterJeopardy() {
 
 func (h *holder) forward(sig syscall.Signal) {
 	h.gotSIGINT = h.gotSIGINT || sig == syscall.SIGINT
-	frozen := h.state == bastion.Jeopardy && (!h.runsOn || h.paused)
+	frozen := h.state == Jeopardy && (!h.runsOn || h.paused)
 	if frozen && (sig == syscall.SIGINT || sig == syscall.SIGTERM) {
 		// The command may not run its handler now, and the user will not wait.
 		h.abortedBy = sig

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/tallowmere/bastion"
 )
 
 const holderArg = "holder"
@@ -23,8 +21,8 @@ var _ = os.Args[0] == sentryName && syscall.Tgkill(os.Getpid(), syscall.Gettid()
 type safeSession struct{}
 
 func (safeSession) Err() error { return nil }
-func (safeSession) Lease() (bastion.State, time.Duration, <-chan struct{}) {
-	return bastion.Safe, time.Hour, nil
+func (safeSession) Lease() (State, time.Duration, <-chan struct{}) {
+	return Safe, time.Hour, nil
 }
 
 // runHolder runs a job that prints "ran", and returns the exit status of bastion lock.

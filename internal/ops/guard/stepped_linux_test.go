@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
@@ -20,19 +19,19 @@ const steppedHolderArg = "stepped-holder"
 // A scriptedSession has a lease of an hour whenever it is safe.
 type scriptedSession struct {
 	mu      sync.Mutex
-	state   bastion.State
+	state   State
 	changed chan struct{}
 }
 
 func (s *scriptedSession) Err() error { return nil }
 
-func (s *scriptedSession) Lease() (bastion.State, time.Duration, <-chan struct{}) {
+func (s *scriptedSession) Lease() (State, time.Duration, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.state, time.Hour, s.changed
 }
 
-func (s *scriptedSession) become(state bastion.State) {
+func (s *scriptedSession) become(state State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.changed)
@@ -43,10 +42,10 @@ func (s *scriptedSession) become(state bastion.State) {
 func runSteppedHolder() int {
 	var stepped atomic.Int64
 	wallClockSteps = func() time.Duration { return time.Duration(stepped.Load()) }
-	session := &scriptedSession{state: bastion.Safe, changed: make(chan struct{})}
+	session := &scriptedSession{state: Safe, changed: make(chan struct{})}
 	syscall.CloseOnExec(3)
 	go func() {
-		states := map[string]bastion.State{"safe": bastion.Safe, "jeopardy": bastion.Jeopardy, "expired": bastion.Expired}
+		states := map[string]State{"safe": Safe, "jeopardy": Jeopardy, "expired": Ended}
 		for events := bufio.NewScanner(os.NewFile(3, "events")); events.Scan(); {
 			if events.Text() == "step" {
 				stepped.Add(int64(2 * time.Hour))

@@ -18,9 +18,17 @@ const (
 	sentryThreads   = 3
 )
 
+var reserveHoldersThreads = sync.OnceFunc(func() { reserveThreads(holderThreads) })
+
+// Prepare begins what [Run] needs, so that it is done while the caller dials and not while it holds the lock.
+func Prepare() {
+	useSmallThreads()
+	go reserveHoldersThreads()
+}
+
 // reserveThreads leaves the runtime with at least n threads for goroutines to run on. It never ends an idle one.
 func reserveThreads(n int) {
-	UseSmallThreads()
+	useSmallThreads()
 	early.UseFewProcessors()
 	var locked, unlocked sync.WaitGroup
 	locked.Add(n)

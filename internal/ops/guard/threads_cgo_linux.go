@@ -23,8 +23,8 @@ import "C"
 // threadStack is for C code alone, such as the resolver's. Goroutines have stacks of their own.
 const threadStack = 1 << 20
 
-// UseSmallThreads keeps this process's later threads from using up 'ulimit -v'. By default glibc gives each a stack
+// useSmallThreads keeps this process's later threads from using up 'ulimit -v'. By default glibc gives each a stack
 // of 8 MiB and a malloc arena of 64 MiB. Programs that we run do not inherit the change.
 //
 // Call it early: glibc fixes its limit on arenas once it has made about eight.
-func UseSmallThreads() { C.use_small_threads(threadStack) }
+func useSmallThreads() { C.use_small_threads(threadStack) }

@@ -2,5 +2,5 @@
 
 package guard
 
-// UseSmallThreads has nothing to do unless glibc starts the threads.
-func UseSmallThreads() {}
+// useSmallThreads has nothing to do unless glibc starts the threads.
+func useSmallThreads() {}
