@@ -28,6 +28,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [recovery](recovery.md) | what comes back after an expiry, and in which session |
 | [own-grace](own-grace.md) | a session's own grace period, and why none ends early |
 | [lanes](lanes.md) | at most once, without a floor |
+| [lock-start](lock-start.md) | why `bastion lock` is slow to start a job |
 | [watches](watches.md) | a watch is a cache entry that is read again |
 | [busy-names](busy-names.md) | names that change too often to cache, one way to send a fan-out, listings as edits, and a shorter cache lease |
 | [watch-bounds](watch-bounds.md) | one read for all the watches of a name, and removals of interest that cannot be lost |
