@@ -131,7 +131,7 @@ var table = []mutant{
 	{"C2", "a change does not wait for its cachers", script("cache_dead_cacher"),
 		never("C2-begin")},
 	{"C2", "a change may touch names that were not invalidated", script("cache_put_becomes_create"),
-		never("C2-applyForSession")},
+		always("C2-applyForSession")},
 	{"C2", "listings are not invalidated", script("cache"),
 		never("C2-touched")},
 	{"C2", "an ending session takes files that were not invalidated", script("peers_ephemeral_outlives_session"),
@@ -141,7 +141,7 @@ var table = []mutant{
 	{"C2", "an entry counts in another epoch", catcher{"state", "TestEntryOfAnotherTermHasNoEffect"},
 		never("C2-Apply")},
 
-	{"C3", "a name is cacheable while a change to it is on its way", script("cache_interest"),
+	{"C3", "a name is cacheable while a change to it is on its way", script("cache_uncached"),
 		edit("C3-mayCache", "!f.Blocked", "true")},
 
 	{"C4", "a client keeps an answer that an invalidation overtook", script("cache_overtaken"),
@@ -485,7 +485,7 @@ var table = []mutant{
 	{"A2", "losses that are too long to name are not invalidated", catcher{"state", "TestRevocationsTooLongToNameRevokeEveryone"},
 		edit("A2-revocations", "return everyone\n", "return everyone[:1]\n")},
 	{"A2", "an entry may bring losses that were not invalidated", script("acl_revoke_pipelined"),
-		edit("C2-applyForSession", "(c.Invalidated, name); !ok {", "(c.Invalidated, name); !ok && !IsRevocation(name) {")},
+		edit("C2-applyForSession", "; ok {", "; ok || d.revokes {")},
 	{"A2", "a principal caches while it is being dropped", script("acl_revoke_list"),
 		edit("A2-blocker", "iv.pending.Get(state.Revocation(list, sess.Principal())), ", "")},
 	{"A2", "anybody caches while the wildcard is", script("acl_revoke_list"),

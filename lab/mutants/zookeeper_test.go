@@ -38,6 +38,6 @@ var zkModelMutants = []mutant{
 	{"B3", "a session's end gathers the names of every step", catcher{"master", "TestTwoEndsOfOneSessionMakeNoLargerEntries"}, never("B3-redo")},
 	{"V1", "an older cell takes long names", catcher{"state", "TestAnOlderCellKeepsTheOrdinaryLimits"}, edit("V1-zk-limits", "< ZKLimitsVersion", "< ZKVersion")},
 	{"Q1", "quotas and the cap do not hold in a mount", zkCellRule, never("Q1-multi")},
-	{"C2", "a ZooKeeper write changes a cached name", catcher{"state", "TestRandomZooKeeperWrites"}, edit("C2-commitZK", "; !ok", "; !ok && false")},
+	{"C2", "a ZooKeeper write changes a cached name", catcher{"state", "TestRandomZooKeeperWrites"}, never("C2-commitZK")},
 	{"R1", "a ZooKeeper write does not wait after a restore", catcher{"state", "TestARestoredCellHasTheMountWithoutItsEphemeralNodes"}, never("R1-zkTouches")},
 }

@@ -46,14 +46,12 @@ func (iv *invalidator) wakeAbsent(now clock.Instant, name string) {
 	}
 }
 
-// wakePath is for a node that has changed with no invalidation. A watcher needs no interest to wait here, or behind a pending write.
-func (iv *invalidator) wakePath(now clock.Instant, path string) {
-	for _, of := range [...]string{path, name.Listing(path)} {
-		if w := iv.pending.Get(of); w != nil { // mutant:P9-wakePath
-			iv.wake(now, w)
-		}
-		iv.wakeAbsent(now, of)
+// wakeName is for a name that has changed with no invalidation. A watcher needs no interest to wait here, or behind a pending write.
+func (iv *invalidator) wakeName(now clock.Instant, name string) {
+	if w := iv.pending.Get(name); w != nil { // mutant:P9-wakePath
+		iv.wake(now, w)
 	}
+	iv.wakeAbsent(now, name)
 }
 
 // wakeAbsentWithin is for subtrees that an import has published. Until then none of their names could be cached.

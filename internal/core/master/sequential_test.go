@@ -11,7 +11,7 @@ func TestAParkedWatchHearsOfASequentialFileAtOnce(t *testing.T) {
 	const create = "root create /q/n here sequential\n"
 	for _, test := range []struct{ name, park, apply string }{
 		{"it may not cache the absence", "w watch NAME", create},
-		{"another write is on its way", "hold-log\n" + create + "advance 50ms\nroot write NAME late\nw watch NAME", "commit-one\n"},
+		{"a claim that would make it is on its way", "hold-log\n" + create + "advance 50ms\nroot acquire NAME create\nw watch NAME", "commit-one\n"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCell(t)

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -26,7 +24,7 @@ type Outcome struct {
 
 	// KeptWriters says that the cell was over its cap, so that the files which the change made no larger are charged as before.
 	KeptWriters bool
-	// Unannounced has the paths that may have changed with no invalidation, since nobody had an interest. Reads may be parked on them all the same.
+	// Unannounced has the names that have changed with no invalidation, since nobody had an interest. Reads may be parked on them all the same.
 	Unannounced []string
 	// Published has the roots of subtrees in which likewise any path may have come.
 	Published []string
@@ -44,7 +42,11 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.noteMemberCaps(b.MemberCaps)
 	s.meta.noteInventory(b.Inventory)
 	logged := s.Interests.log.bytes
-	s.applyInterests(b)
+	s.loseInterests(b.RemovedInterests)
+	gainsLast := s.meta.version >= UncachedVersion // or they would put off commands that no cache can yet be behind
+	if !gainsLast {
+		s.gainInterests(b.AddedInterests)
+	}
 	for i, c := range b.Commands {
 		s.writePrefetcher.forCommands(&s.View, prefetch.NextPart(b.Commands, i, PrefetchChanges))
 		if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
@@ -52,6 +54,9 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 			continue
 		}
 		s.apply(c, &outcomes[i])
+	}
+	if gainsLast {
+		s.gainInterests(b.AddedInterests)
 	}
 	s.Interests.compactLog(b, s.Interests.log.bytes-logged)
 }
@@ -98,12 +103,8 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	if refusal := d.checkCap(); refusal != nil {
 		d, err = nil, refusal
 	}
-	touches := d.touchedIn(make([]string, 0, 4)) // mutant:C2-applyForSession-2
-	for _, name := range touches {
-		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok { // mutant:C2-applyForSession
-			out.Redo, out.Touches = true, d.touched() // somebody may still cache that name (C2)
-			return
-		}
+	if out.Redo = !s.mayCommit(d, c, s.maySkipUncached(c), out); out.Redo {
+		return
 	}
 	s.commit(d)
 	out.KeptWriters = d != nil && d.keepsWriters
@@ -126,7 +127,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
 		if d != nil {
 			out.Reply.Results = d.results
-			out.Unannounced = d.sequential
+			out.Unannounced = append(out.Unannounced, d.sequential...)
 			out.Published = d.published
 		}
 	}

@@ -24,12 +24,13 @@ type draft struct {
 	copies     int      // how many of the spareNodes it has used
 	ephemerals int      // that the session would own
 	results    []string // as in a Reply
-	sequential []string // the paths that it has chosen
+	sequential []string // both names of each path that it has chosen
 	published  []string // the roots of staged subtrees
 
 	importNumber uint64 // as in a Txn: see staging.go
 
 	keepsWriters bool // see Outcome
+	revokes      bool // set by touchedIn
 	changesZK    bool // it changes a ZooKeeper node
 	hasZKEvents  bool // see noteZKEvent
 }
@@ -110,10 +111,7 @@ func (d *draft) copyOf(old *node) *node {
 	return n
 }
 
-// touched returns, in order, the names whose answers the draft changes, and its revocations.
-func (d *draft) touched() []string { return d.touchedIn(nil) }
-
-// touchedIn is touched, given an empty slice with some room.
+// touchedIn returns, in order, the names whose answers the draft changes, and its revocations. It takes an empty slice with some room.
 func (d *draft) touchedIn(names []string) []string {
 	if d == nil {
 		return nil
@@ -130,7 +128,9 @@ func (d *draft) touchedIn(names []string) []string {
 			names = append(names, name.Listing(path))
 		}
 	}
-	names = append(names, d.revocations()...) // mutant:A2-touched
+	revocations := d.revocations()
+	d.revokes = len(revocations) > 0
+	names = append(names, revocations...) // mutant:A2-touched
 	slices.Sort(names)
 	return names
 }

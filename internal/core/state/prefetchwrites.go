@@ -146,14 +146,16 @@ func (p *WritePrefetcher) prefetchLanes() {
 	}
 }
 
-// applyInterests makes an entry's losses, and then its gains.
-func (s *State) applyInterests(b *pb.Batch) {
-	for i, in := range b.RemovedInterests {
-		s.writePrefetcher.forLosses(&s.View, prefetch.NextPart(b.RemovedInterests, i, PrefetchBatch))
+func (s *State) loseInterests(lost []*pb.Interest) {
+	for i, in := range lost {
+		s.writePrefetcher.forLosses(&s.View, prefetch.NextPart(lost, i, PrefetchBatch))
 		s.Interests.lose(in)
 	}
-	for i, in := range b.AddedInterests {
-		s.writePrefetcher.forGains(&s.View, prefetch.NextPart(b.AddedInterests, i, PrefetchBatch))
+}
+
+func (s *State) gainInterests(gained []*pb.Interest) {
+	for i, in := range gained {
+		s.writePrefetcher.forGains(&s.View, prefetch.NextPart(gained, i, PrefetchBatch))
 		s.Interests.gain(in)
 	}
 }
@@ -204,7 +206,8 @@ func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 			p.Add(c.Session, c.Change)
 		}
 	}
-	p.addParents(s, p.Paths())
+	p.names = append(p.names, p.Paths()...) // see mayCommit
+	p.addParents(s, p.paths)
 	p.prefetchContents()
 	p.find(s)
 	p.prefetchLanes()

@@ -26,6 +26,7 @@ type State struct {
 	plan            Plan
 	savePrefetcher  Prefetcher
 	writePrefetcher WritePrefetcher
+	spareNames      []string  // see withName
 	zkResults       []byte    // its memory is used again
 	loading         *LoadPart // from the first Restore until Restored
 }

@@ -207,30 +207,18 @@ func (d *zkDraft) appendFailure(results []byte, ops, failed int, code pb.ZKCode)
 	return results
 }
 
-// commitZK makes a draft's changes to ZooKeeper nodes, if it has any. Only a name in which the state has an interest can be in
-// a cache (C1), so only those must have been invalidated (C2). If one was not, it reports false, and the outcome names them.
+// commitZK makes a draft's changes to ZooKeeper nodes, if it has any. It reports false as mayCommit does.
 func (s *State) commitZK(d *draft, c *pb.Command, out *Outcome) (ok bool) {
 	if !d.changesZK {
 		return true
 	}
-	if s.Interests.count > 0 {
-		cached := slices.DeleteFunc(d.touched(), s.Interests.hasNone)
-		for _, of := range cached {
-			if _, ok := slices.BinarySearch(c.Invalidated, of); !ok { // mutant:C2-commitZK
-				out.Touches = slices.Clone(cached)
-				return false
-			}
-		}
-	}
-	for e := range d.edits.made {
-		out.Unannounced = append(out.Unannounced, e.path)
+	if !s.mayCommit(d, c, true, out) { // mutant:C2-commitZK
+		return false
 	}
 	s.commit(d)
 	out.KeptWriters = out.KeptWriters || d.keepsWriters
 	return true
 }
-
-func (it *InterestTable) hasNone(of string) bool { return it.topics.find(of) == noTopic }
 
 // zkTouches is Touches for a ZKCall. It makes no draft, and so misses sequential names and changes of readers, which a Redo then finds.
 func (s *View) zkTouches(sess *Session, call *pb.ZKCall) (names []string) {
