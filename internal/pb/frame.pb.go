@@ -33,6 +33,7 @@ const (
 	Hello_SNAPSHOT Hello_Role = 3
 	Hello_ADMIN    Hello_Role = 4
 	Hello_TUNNEL   Hello_Role = 5 // a proxy asks a follower to carry the rest of this connection to its master
+	Hello_HISTORY  Hello_Role = 6 // a server makes HistoryCalls, one at a time
 )
 
 // Enum value maps for Hello_Role.
@@ -44,6 +45,7 @@ var (
 		3: "SNAPSHOT",
 		4: "ADMIN",
 		5: "TUNNEL",
+		6: "HISTORY",
 	}
 	Hello_Role_value = map[string]int32{
 		"CLIENT":   0,
@@ -52,6 +54,7 @@ var (
 		"SNAPSHOT": 3,
 		"ADMIN":    4,
 		"TUNNEL":   5,
+		"HISTORY":  6,
 	}
 )
 
@@ -1082,7 +1085,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\x90\x04\n" +
+	"bastion.v1\x1a\rrequest.proto\"\x9d\x04\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -1098,7 +1101,7 @@ const file_frame_proto_rawDesc = "" +
 	"\x04seen\x182 \x01(\x04R\x04seen\x12*\n" +
 	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1c\n" +
-	"\tancestors\x18[ \x03(\x06R\tancestors\"L\n" +
+	"\tancestors\x18[ \x03(\x06R\tancestors\"Y\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
@@ -1107,7 +1110,8 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\xbf\x04\n" +
+	"\x06TUNNEL\x10\x05\x12\v\n" +
+	"\aHISTORY\x10\x06\"\xbf\x04\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +

@@ -64,7 +64,7 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, the relay because clients lie, and the master because a proxy may be old or stolen.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0, r.Feed != nil, r.ZkRead != nil) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0, r.Feed != nil, r.ZkRead != nil, r.History != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing, be well formed, and have at most %d nested messages", maxRequestParts)
 	}
 	var err *Error
@@ -79,6 +79,8 @@ func (r *Request) Validate() *Error {
 		err = r.Read.validate()
 	case r.Feed != nil:
 		err = r.Feed.validate()
+	case r.History != nil:
+		err = r.History.validate()
 	case r.ZkRead != nil:
 		err = r.ZkRead.validate(false)
 	case r.Revalidate != nil:
@@ -112,6 +114,8 @@ func (r *Request) maxSize() int {
 		return 128
 	case r.Read != nil:
 		return MaxName + max(MaxName, len(r.Read.Name))
+	case r.History != nil:
+		return MaxName + len(r.History.Path)
 	case r.Feed != nil:
 		return 2*MaxName + max(MaxName, len(r.Feed.Scan))
 	}

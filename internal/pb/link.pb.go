@@ -1721,13 +1721,190 @@ func (x *Interest) GetNumber() uint64 {
 	return 0
 }
 
+// A HistoryCall sets a query and its principal, or else one other field. Only replicas may set those.
+type HistoryCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Query         *HistoryQuery          `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	Principal     *Principal             `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Locate        bool                   `protobuf:"varint,3,opt,name=locate,proto3" json:"locate,omitempty"` // for the master: as in an AdminRequest
+	Act           *Act                   `protobuf:"bytes,4,opt,name=act,proto3" json:"act,omitempty"`        // for the master, which is to propose it
+	Settle        *HistoryPosition       `protobuf:"bytes,5,opt,name=settle,proto3" json:"settle,omitempty"`  // answered once all through this is on the disk, and its purges are done
+	Copy          *HistoryBlock          `protobuf:"bytes,6,opt,name=copy,proto3" json:"copy,omitempty"`      // asks for the first events between its after and through, in files no older than its newest
+	Status        bool                   `protobuf:"varint,7,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCall) Reset() {
+	*x = HistoryCall{}
+	mi := &file_link_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCall) ProtoMessage() {}
+
+func (x *HistoryCall) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
+func (*HistoryCall) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HistoryCall) GetQuery() *HistoryQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetLocate() bool {
+	if x != nil {
+		return x.Locate
+	}
+	return false
+}
+
+func (x *HistoryCall) GetAct() *Act {
+	if x != nil {
+		return x.Act
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetSettle() *HistoryPosition {
+	if x != nil {
+		return x.Settle
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetCopy() *HistoryBlock {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetStatus() bool {
+	if x != nil {
+		return x.Status
+	}
+	return false
+}
+
+type HistoryReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Page          *HistoryPage           `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`                          // the answer to locate
+	Copied        *HistoryBlock          `protobuf:"bytes,4,opt,name=copied,proto3" json:"copied,omitempty"`                         // what the page's events cover; absent if the replica has nothing of that range
+	End           *HistoryPosition       `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`                               // with the answer to copy: how far its history has come
+	IsCopying     bool                   `protobuf:"varint,6,opt,name=is_copying,json=isCopying,proto3" json:"is_copying,omitempty"` // the answer to status: it lacks events that it may be able to get
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryReply) Reset() {
+	*x = HistoryReply{}
+	mi := &file_link_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryReply) ProtoMessage() {}
+
+func (x *HistoryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
+func (*HistoryReply) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HistoryReply) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetPage() *HistoryPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HistoryReply) GetCopied() *HistoryBlock {
+	if x != nil {
+		return x.Copied
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetEnd() *HistoryPosition {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetIsCopying() bool {
+	if x != nil {
+		return x.IsCopying
+	}
+	return false
+}
+
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc6\x06\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rhistory.proto\x1a\rrequest.proto\"\xc6\x06\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1874,7 +2051,23 @@ const file_link_proto_rawDesc = "" +
 	"\bInterest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06numberB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xa8\x02\n" +
+	"\vHistoryCall\x12.\n" +
+	"\x05query\x18\x01 \x01(\v2\x18.bastion.v1.HistoryQueryR\x05query\x123\n" +
+	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x16\n" +
+	"\x06locate\x18\x03 \x01(\bR\x06locate\x12!\n" +
+	"\x03act\x18\x04 \x01(\v2\x0f.bastion.v1.ActR\x03act\x123\n" +
+	"\x06settle\x18\x05 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x06settle\x12,\n" +
+	"\x04copy\x18\x06 \x01(\v2\x18.bastion.v1.HistoryBlockR\x04copy\x12\x16\n" +
+	"\x06status\x18\a \x01(\bR\x06status\"\xfa\x01\n" +
+	"\fHistoryReply\x12'\n" +
+	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12+\n" +
+	"\x04page\x18\x02 \x01(\v2\x17.bastion.v1.HistoryPageR\x04page\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
+	"\x06copied\x18\x04 \x01(\v2\x18.bastion.v1.HistoryBlockR\x06copied\x12-\n" +
+	"\x03end\x18\x05 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x03end\x12\x1d\n" +
+	"\n" +
+	"is_copying\x18\x06 \x01(\bR\tisCopyingB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -1889,7 +2082,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_link_proto_goTypes = []any{
 	(ListedProxy_State)(0),  // 0: bastion.v1.ListedProxy.State
 	(*Uplink)(nil),          // 1: bastion.v1.Uplink
@@ -1913,53 +2106,71 @@ var file_link_proto_goTypes = []any{
 	(*Replies)(nil),         // 19: bastion.v1.Replies
 	(*Versions)(nil),        // 20: bastion.v1.Versions
 	(*Interest)(nil),        // 21: bastion.v1.Interest
-	(*ProxyStatus)(nil),     // 22: bastion.v1.ProxyStatus
-	(*Leases)(nil),          // 23: bastion.v1.Leases
-	(*ReplicaStatus)(nil),   // 24: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 25: bastion.v1.Address
-	(*Renewal)(nil),         // 26: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 27: bastion.v1.Invalidation
-	(*Ack)(nil),             // 28: bastion.v1.Ack
-	(*Request)(nil),         // 29: bastion.v1.Request
-	(*Reply)(nil),           // 30: bastion.v1.Reply
+	(*HistoryCall)(nil),     // 22: bastion.v1.HistoryCall
+	(*HistoryReply)(nil),    // 23: bastion.v1.HistoryReply
+	(*ProxyStatus)(nil),     // 24: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 25: bastion.v1.Leases
+	(*ReplicaStatus)(nil),   // 26: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 27: bastion.v1.Address
+	(*Renewal)(nil),         // 28: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 29: bastion.v1.Invalidation
+	(*Ack)(nil),             // 30: bastion.v1.Ack
+	(*Request)(nil),         // 31: bastion.v1.Request
+	(*Reply)(nil),           // 32: bastion.v1.Reply
+	(*HistoryQuery)(nil),    // 33: bastion.v1.HistoryQuery
+	(*Principal)(nil),       // 34: bastion.v1.Principal
+	(*Act)(nil),             // 35: bastion.v1.Act
+	(*HistoryPosition)(nil), // 36: bastion.v1.HistoryPosition
+	(*HistoryBlock)(nil),    // 37: bastion.v1.HistoryBlock
+	(*Error)(nil),           // 38: bastion.v1.Error
+	(*HistoryPage)(nil),     // 39: bastion.v1.HistoryPage
 }
 var file_link_proto_depIdxs = []int32{
 	11, // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
 	17, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
 	18, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
 	21, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	22, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	24, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
 	12, // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
 	2,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
 	5,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	23, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	25, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
 	11, // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
 	13, // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
 	15, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
 	19, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
 	20, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
 	4,  // 14: bastion.v1.Downlink.throttled:type_name -> bastion.v1.Throttled
-	24, // 15: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	25, // 16: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	26, // 15: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	27, // 16: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
 	7,  // 17: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
 	6,  // 18: bastion.v1.Report.history:type_name -> bastion.v1.History
-	22, // 19: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	24, // 19: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
 	8,  // 20: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
 	9,  // 21: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
 	10, // 22: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
 	0,  // 23: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
-	26, // 24: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	28, // 24: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
 	14, // 25: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
-	27, // 26: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	29, // 26: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
 	16, // 27: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
-	28, // 28: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	29, // 29: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	30, // 30: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	30, // 28: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	31, // 29: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	32, // 30: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	33, // 31: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
+	34, // 32: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
+	35, // 33: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
+	36, // 34: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
+	37, // 35: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
+	38, // 36: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
+	39, // 37: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
+	37, // 38: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
+	36, // 39: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1968,6 +2179,7 @@ func file_link_proto_init() {
 		return
 	}
 	file_frame_proto_init()
+	file_history_proto_init()
 	file_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1975,7 +2187,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -611,6 +611,7 @@ type Command struct {
 	TrimLanes     uint64 `protobuf:"varint,72,opt,name=trim_lanes,json=trimLanes,proto3" json:"trim_lanes,omitempty"`
 	KeepLanes     uint32 `protobuf:"varint,73,opt,name=keep_lanes,json=keepLanes,proto3" json:"keep_lanes,omitempty"`
 	TrimThrough   uint64 `protobuf:"varint,74,opt,name=trim_through,json=trimThrough,proto3" json:"trim_through,omitempty"`
+	Act           *Act   `protobuf:"bytes,67,opt,name=act,proto3" json:"act,omitempty"` // from cell version 8
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +791,13 @@ func (x *Command) GetTrimThrough() uint64 {
 		return x.TrimThrough
 	}
 	return 0
+}
+
+func (x *Command) GetAct() *Act {
+	if x != nil {
+		return x.Act
+	}
+	return nil
 }
 
 type CellRecord struct {
@@ -1943,7 +1951,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
-	"bastion.v1\x1a\n" +
+	"bastion.v1\x1a\rhistory.proto\x1a\n" +
 	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xa0\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
@@ -2006,7 +2014,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04left\x18\x02 \x01(\x12R\x04left\x1a3\n" +
 	"\x05Clock\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\areading\x18\x02 \x01(\x03R\areading\"\xd5\x05\n" +
+	"\areading\x18\x02 \x01(\x03R\areading\"\xf8\x05\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -2033,7 +2041,8 @@ const file_log_proto_rawDesc = "" +
 	"trim_lanes\x18H \x01(\x04R\ttrimLanes\x12\x1d\n" +
 	"\n" +
 	"keep_lanes\x18I \x01(\rR\tkeepLanes\x12!\n" +
-	"\ftrim_through\x18J \x01(\x04R\vtrimThrough\"\xdf\x04\n" +
+	"\ftrim_through\x18J \x01(\x04R\vtrimThrough\x12!\n" +
+	"\x03act\x18C \x01(\v2\x0f.bastion.v1.ActR\x03act\"\xdf\x04\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -2172,10 +2181,11 @@ var file_log_proto_goTypes = []any{
 	(*Open)(nil),                   // 25: bastion.v1.Open
 	(*Sequencer)(nil),              // 26: bastion.v1.Sequencer
 	(*Leases)(nil),                 // 27: bastion.v1.Leases
-	(*Reply)(nil),                  // 28: bastion.v1.Reply
-	(*Principal)(nil),              // 29: bastion.v1.Principal
-	(*ACL)(nil),                    // 30: bastion.v1.ACL
-	(*ZKNodeRecord)(nil),           // 31: bastion.v1.ZKNodeRecord
+	(*Act)(nil),                    // 28: bastion.v1.Act
+	(*Reply)(nil),                  // 29: bastion.v1.Reply
+	(*Principal)(nil),              // 30: bastion.v1.Principal
+	(*ACL)(nil),                    // 31: bastion.v1.ACL
+	(*ZKNodeRecord)(nil),           // 32: bastion.v1.ZKNodeRecord
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
@@ -2197,22 +2207,23 @@ var file_log_proto_depIdxs = []int32{
 	25, // 16: bastion.v1.Command.open:type_name -> bastion.v1.Open
 	26, // 17: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
 	27, // 18: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	27, // 19: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	4,  // 20: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
-	3,  // 21: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
-	28, // 22: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	29, // 23: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 24: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	30, // 25: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	31, // 26: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
-	13, // 27: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	14, // 28: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	14, // 29: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 19: bastion.v1.Command.act:type_name -> bastion.v1.Act
+	27, // 20: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	4,  // 21: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	3,  // 22: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
+	29, // 23: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	30, // 24: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 25: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	31, // 26: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	32, // 27: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
+	13, // 28: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	14, // 29: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	14, // 30: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2220,6 +2231,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_history_proto_init()
 	file_link_proto_init()
 	file_request_proto_init()
 	file_zookeeper_proto_init()

@@ -8,7 +8,7 @@ func (r *Reply) For(id uint64) *Reply {
 		Id: id, Error: r.Error, Opened: r.Opened, Answer: r.Answer, Revision: r.Revision,
 		Grant: r.Grant, Lock: r.Lock, Status: r.Status, Diagnostics: r.Diagnostics, Usage: r.Usage, Revalidated: r.Revalidated,
 		Fingerprint: r.Fingerprint, Unreadable: r.Unreadable, Feed: r.Feed, Results: r.Results, Zk: r.Zk, ZkEvents: r.ZkEvents,
-		LockDelay: r.LockDelay, Checksum: r.Checksum,
+		LockDelay: r.LockDelay, History: r.History, Checksum: r.Checksum,
 	}
 }
 

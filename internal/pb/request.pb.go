@@ -325,12 +325,13 @@ type Request struct {
 	Question *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
 	Usage    *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
-	Timeout       int64       `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
-	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
-	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
-	Checksum      uint32      `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
-	Feed          *Feed       `protobuf:"bytes,15,opt,name=feed,proto3" json:"feed,omitempty"`
-	ZkRead        *ZKCall     `protobuf:"bytes,48,opt,name=zk_read,json=zkRead,proto3" json:"zk_read,omitempty"` // from cell version 5
+	Timeout       int64         `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
+	Revalidate    *Revalidate   `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
+	Forgets       []*Forget     `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
+	Checksum      uint32        `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
+	Feed          *Feed         `protobuf:"bytes,15,opt,name=feed,proto3" json:"feed,omitempty"`
+	History       *HistoryQuery `protobuf:"bytes,67,opt,name=history,proto3" json:"history,omitempty"`
+	ZkRead        *ZKCall       `protobuf:"bytes,48,opt,name=zk_read,json=zkRead,proto3" json:"zk_read,omitempty"` // from cell version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +471,13 @@ func (x *Request) GetFeed() *Feed {
 	return nil
 }
 
+func (x *Request) GetHistory() *HistoryQuery {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 func (x *Request) GetZkRead() *ZKCall {
 	if x != nil {
 		return x.ZkRead
@@ -492,6 +500,7 @@ type Reply struct {
 	Usage       []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	Revalidated *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
 	Feed        *FeedPages             `protobuf:"bytes,12,opt,name=feed,proto3" json:"feed,omitempty"`
+	History     *HistoryPage           `protobuf:"bytes,67,opt,name=history,proto3" json:"history,omitempty"`
 	// For a Txn, in order: what was appended to the path of each sequential CREATE, and the sum of each ADD in decimal.
 	Results     []string  `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
 	Zk          *ZKReply  `protobuf:"bytes,48,opt,name=zk,proto3" json:"zk,omitempty"`
@@ -615,6 +624,13 @@ func (x *Reply) GetRevalidated() *Revalidated {
 func (x *Reply) GetFeed() *FeedPages {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *Reply) GetHistory() *HistoryPage {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -3698,7 +3714,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xfe\x04\n" +
+	"bastion.v1\x1a\rhistory.proto\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xb2\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -3717,8 +3733,9 @@ const file_request_proto_rawDesc = "" +
 	"revalidate\x12,\n" +
 	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x1a\n" +
 	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
-	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x12+\n" +
-	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\x97\x06\n" +
+	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x122\n" +
+	"\ahistory\x18C \x01(\v2\x18.bastion.v1.HistoryQueryR\ahistory\x12+\n" +
+	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xca\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -3732,7 +3749,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
 	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12)\n" +
-	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x12\x18\n" +
+	"\x04feed\x18\f \x01(\v2\x15.bastion.v1.FeedPagesR\x04feed\x121\n" +
+	"\ahistory\x18C \x01(\v2\x17.bastion.v1.HistoryPageR\ahistory\x12\x18\n" +
 	"\aresults\x18\x14 \x03(\tR\aresults\x12#\n" +
 	"\x02zk\x180 \x01(\v2\x13.bastion.v1.ZKReplyR\x02zk\x121\n" +
 	"\tzk_events\x181 \x01(\v2\x14.bastion.v1.FeedPageR\bzkEvents\x12\"\n" +
@@ -4133,9 +4151,11 @@ var file_request_proto_goTypes = []any{
 	(*Revalidate_Entry)(nil), // 42: bastion.v1.Revalidate.Entry
 	(*LockInfo_Claim)(nil),   // 43: bastion.v1.LockInfo.Claim
 	(*Question)(nil),         // 44: bastion.v1.Question
-	(*ZKCall)(nil),           // 45: bastion.v1.ZKCall
-	(*Diagnostics)(nil),      // 46: bastion.v1.Diagnostics
-	(*ZKReply)(nil),          // 47: bastion.v1.ZKReply
+	(*HistoryQuery)(nil),     // 45: bastion.v1.HistoryQuery
+	(*ZKCall)(nil),           // 46: bastion.v1.ZKCall
+	(*Diagnostics)(nil),      // 47: bastion.v1.Diagnostics
+	(*HistoryPage)(nil),      // 48: bastion.v1.HistoryPage
+	(*ZKReply)(nil),          // 49: bastion.v1.ZKReply
 }
 var file_request_proto_depIdxs = []int32{
 	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -4149,57 +4169,59 @@ var file_request_proto_depIdxs = []int32{
 	20, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
 	22, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	15, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
-	45, // 11: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
-	6,  // 12: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	9,  // 13: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	12, // 14: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	31, // 15: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	33, // 16: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	38, // 17: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	46, // 18: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
-	37, // 19: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	21, // 20: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	16, // 21: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
-	47, // 22: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
-	17, // 23: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
-	23, // 24: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
-	0,  // 25: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 26: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	7,  // 27: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	10, // 28: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	23, // 29: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	25, // 30: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	14, // 31: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
-	13, // 32: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
-	25, // 33: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
-	17, // 34: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
-	19, // 35: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
-	19, // 36: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
-	2,  // 37: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
-	23, // 38: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	42, // 39: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	24, // 40: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	27, // 41: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	29, // 42: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	34, // 43: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	45, // 44: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
-	28, // 45: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	3,  // 46: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	31, // 47: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	24, // 48: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	43, // 49: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	43, // 50: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	34, // 51: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	36, // 52: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
-	40, // 53: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	39, // 54: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	39, // 55: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
-	41, // 56: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	45, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
+	46, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
+	6,  // 13: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	9,  // 14: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	12, // 15: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	31, // 16: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	33, // 17: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	38, // 18: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	47, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	37, // 20: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	21, // 21: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	16, // 22: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
+	48, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
+	49, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
+	17, // 25: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
+	23, // 26: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
+	0,  // 27: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 28: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	7,  // 29: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	10, // 30: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	23, // 31: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	25, // 32: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	14, // 33: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	13, // 34: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
+	25, // 35: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	17, // 36: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
+	19, // 37: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
+	19, // 38: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
+	2,  // 39: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
+	23, // 40: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
+	42, // 41: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	24, // 42: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	27, // 43: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	29, // 44: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	34, // 45: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	46, // 46: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	28, // 47: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	3,  // 48: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	31, // 49: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	24, // 50: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	43, // 51: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	43, // 52: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	34, // 53: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	36, // 54: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
+	40, // 55: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	39, // 56: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	39, // 57: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
+	41, // 58: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -4207,6 +4229,7 @@ func file_request_proto_init() {
 	if File_request_proto != nil {
 		return
 	}
+	file_history_proto_init()
 	file_question_proto_init()
 	file_zookeeper_proto_init()
 	file_request_proto_msgTypes[1].OneofWrappers = []any{}

@@ -94,6 +94,9 @@ func (u *unknownSearch) command(c *Command) {
 	if p := c.Open.GetPrincipal(); p != nil {
 		u.visit(&p.unknownFields)
 	}
+	if c.Act != nil {
+		u.visit(&c.Act.unknownFields)
+	}
 	if c.EndDelay != nil {
 		u.visit(&c.EndDelay.unknownFields)
 	}

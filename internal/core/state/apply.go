@@ -31,6 +31,7 @@ type Outcome struct {
 }
 
 func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
+	s.events.noteVersion(b)
 	s.noteRise(b.Version)
 	s.raiseVersion(b.Version)
 	s.meta.skip(b.SkipTo)
@@ -62,7 +63,9 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 }
 
 func (s *State) apply(c *pb.Command, out *Outcome) {
+	s.events.noteCommand(c)
 	switch {
+	case c.Act != nil: // it is only an event
 	case c.Open != nil:
 		s.Sessions.open(c.Open, out)
 	case c.Leases != nil:
@@ -123,6 +126,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		s.Locks.release(sess, c, out)
 	case c.Change.Quota != nil:
 		out.Reply.Error = s.Accounts.setQuota(sess, c.Change.Quota, out)
+		s.events.noteQuota(sess, out)
 	default:
 		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
 		if d != nil {
@@ -141,6 +145,7 @@ func (s *State) commit(d *draft) {
 	}
 	s.spareNodes = s.spareNodes[d.copies:] // mutant:S1-spareNodes
 	s.meta.nextRevision()
+	s.events.noteDraft(d)
 	s.recent.record(d)
 	for e := range d.edits.made {
 		if n := e.next; n != nil && !n.dir && n.generation == d.revision {

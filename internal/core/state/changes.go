@@ -175,6 +175,8 @@ type Changes struct {
 	nodes     []changedNode   // likewise
 	interests interestLog
 	claims    map[claimKey]*pb.ClaimRecord
+
+	Events Events // what happened in between
 }
 
 type changedRecord struct {

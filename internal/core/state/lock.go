@@ -23,6 +23,7 @@ type LockTable struct {
 	access   *AccessControl
 	accounts *AccountTable
 	sessions *SessionTable
+	events   *eventLog
 
 	byPath         map[string]*lock // the locks that have claims
 	idle           int              // how many others there are, each with the node at its path: see idlelock.go
@@ -219,6 +220,7 @@ func (lt *LockTable) grant(l *lock, c *Claim) {
 	}
 	l.holders.push(c)
 	lt.claims.addGrant(c)
+	lt.events.noteClaim(pb.HistoryEvent_ACQUIRE, c)
 	lt.markClaim(l, c)
 }
 
@@ -246,6 +248,7 @@ func (lt *LockTable) release(sess *Session, command *pb.Command, out *Outcome) {
 // withdraw takes a claim off its lock, and grants those that were behind it.
 func (lt *LockTable) withdraw(c *Claim, out *Outcome) {
 	lt.verifyClaim(c)
+	lt.events.noteClaim(pb.HistoryEvent_RELEASE, c)
 	l := lt.byPath[c.path]
 	lt.markLock(l)
 	if c.Granted() {
@@ -326,6 +329,7 @@ func (lt *LockTable) NextGrantable(after string) (path string) {
 
 func (lt *LockTable) delay(c *Claim, payer *account, out *Outcome) {
 	lt.verifyClaim(c)
+	lt.events.noteClaim(pb.HistoryEvent_EXPIRE, c)
 	l := lt.byPath[c.path]
 	lt.markLock(l)
 	c.Delayed = true

@@ -99,7 +99,7 @@ func (s *State) TakeChanges() Changes {
 	s.prepare(s.changes.left())
 	s.Contents.takenRevision = s.meta.revision
 	s.spareNodes = nil // or their neighbours would keep contents in memory
-	return Changes{s.changes.take(), s.changes.takeNodes(), s.Interests.log.take(), s.Locks.takeChangedClaims()}
+	return Changes{s.changes.take(), s.changes.takeNodes(), s.Interests.log.take(), s.Locks.takeChangedClaims(), s.events.take()}
 }
 
 // Saved says that the changes last taken can be read from the store.

@@ -22,6 +22,7 @@ type State struct {
 
 	reapable   reapIndex
 	ageReading ageReading
+	events     eventLog
 
 	plan            Plan
 	savePrefetcher  Prefetcher
@@ -65,6 +66,7 @@ func New() *State { return NewWith(DefaultContentsLimits) }
 func NewWith(limits ContentsLimits) *State {
 	s := &State{View: View{changes: newChangeSet()}}
 	s.Drafter.state = &s.View
+	s.events.state = &s.View
 	s.meta = newCellMeta(&s.corruption, &s.changes)
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
 	s.feed.limit = max(limits.Changes, minFeedBytes)
@@ -85,6 +87,7 @@ func (s *State) resetSessions() {
 	s.Sessions = newSessionTable(&s.changes, &s.meta, &s.Accounts)
 	s.Interests = newInterestTable(&s.changes, &s.meta, &s.tree, &s.Access, &s.Accounts, &s.Sessions)
 	s.Locks = newLockTable(&s.changes, &s.meta, &s.tree, &s.Access, &s.Accounts, &s.Sessions)
+	s.Locks.events = &s.events
 }
 
 // Session returns the open session that has the token, or nil.

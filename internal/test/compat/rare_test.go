@@ -70,6 +70,9 @@ func (g *generator) exerciseRareRules() {
 		leavers := []*pb.ListedProxy{{Addr: "p:2", State: pb.ListedProxy_STOPPED}, {Addr: "p:3", State: pb.ListedProxy_RETIRED}}
 		g.propose(&pb.Batch{Inventory: &pb.Inventory{Proxies: leavers}})
 	}
+	if g.version >= state.ActVersion {
+		g.propose(&pb.Batch{Commands: []*pb.Command{{Act: &pb.Act{Id: 1, Principal: "root", Detail: "purged", Purge: "/rare"}}}})
+	}
 	if g.version >= state.StagingVersion {
 		g.open(&pb.Principal{Name: "erin"}).stageSubtrees(g.open(principals[0]))
 	}

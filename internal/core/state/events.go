@@ -1,0 +1,236 @@
+package state
+
+// The state notes what happens to it, for the history (internal/server/history). The notes go out with
+// the Changes, and so only once a majority has confirmed them (V4). Nothing replicated depends on them.
+//
+// An event has the node that it replaced, and not the one that it made. So the tree of any revision is
+// today's with the later events undone, however long ago its files were written.
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// ActVersion is the first cell version whose log can have an Act.
+const ActVersion = 8
+
+const (
+	// maxUntakenEvents bounds the memory that events take while saves are held up. The older ones then become a gap.
+	maxUntakenEvents = 1 << 18
+	// A node whose readers take more to describe, as a long ZooKeeper ACL does, has its past shown only to administrators.
+	maxEventReaders = 1 << 10
+	// So many events, and old nodes, are allocated at once.
+	eventSlab = 32
+)
+
+// Events is all that happened between two positions. If an old node has contents that are
+// not with it, they are in the store at ContentsKey until the Changes of these Events are saved.
+type Events struct {
+	List []*pb.HistoryEvent
+	// Revision and LastRevision are the state's before and after.
+	Revision, LastRevision uint64
+	// AfterIndex is zero unless the events of the earlier entries were dropped.
+	AfterIndex uint64
+}
+
+// ContentsKey returns that of the record with a file's contents.
+func ContentsKey(path string) string { return contentsKey(path) }
+
+// An eventLog has the events that have yet to be taken.
+type eventLog struct {
+	state *View
+	Events
+
+	next       uint64 // the next event's number; zero unless NoteEventsOf has been called since the last take
+	isExpiring bool   // the command that is being applied is a session's expiry
+
+	spareEvents []pb.HistoryEvent
+	spareNodes  []pb.PastNode
+}
+
+// NoteEventsOf has the events noted of the log entry that is about to be installed.
+func (s *State) NoteEventsOf(index uint64) {
+	l := &s.events
+	if l.next == 0 {
+		l.Revision = s.meta.revision
+	}
+	if len(l.List) >= maxUntakenEvents {
+		l.Events = Events{Revision: s.meta.revision, AfterIndex: index - 1}
+	}
+	l.next = pb.FirstNumberIn(index)
+}
+
+func (l *eventLog) take() Events {
+	taken := l.Events
+	taken.LastRevision = l.state.meta.revision
+	if l.next == 0 {
+		taken.Revision = taken.LastRevision
+	}
+	*l = eventLog{state: l.state}
+	return taken
+}
+
+// add takes a session that may be nil.
+func (l *eventLog) add(op pb.HistoryEvent_Op, path string, by *Session) *pb.HistoryEvent {
+	if len(l.spareEvents) == 0 {
+		l.spareEvents = make([]pb.HistoryEvent, eventSlab)
+	}
+	e := &l.spareEvents[0]
+	l.spareEvents = l.spareEvents[1:]
+	e.Op = op
+	e.Path = path
+	e.Revision = l.state.meta.revision
+	e.Number = l.next
+	e.Time = uint64(l.state.time)
+	if by != nil && by.account != nil {
+		e.Principal = by.Principal()
+		e.Session = by.ID
+	}
+	l.next++
+	l.List = append(l.List, e)
+	return e
+}
+
+// noteDraft takes one whose revision has been drawn, and whose edits have yet to be made.
+func (l *eventLog) noteDraft(d *draft) {
+	if l.next == 0 {
+		return
+	}
+	for e := range d.shownEdits {
+		old, n := e.old, e.next
+		switch {
+		case old.isStagedRoot():
+			l.noteChange(pb.HistoryEvent_IMPORT, d, e.path, nil, n)
+		case !old.sameInstance(n):
+			l.noteNewInstance(d, e)
+		case n.generation == d.revision:
+			l.noteChange(pb.HistoryEvent_PUT, d, e.path, old, n)
+		case n.aclGeneration == d.revision, n.zkACL() != old.zkACL():
+			l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, old, n)
+		}
+	}
+}
+
+func (l *eventLog) noteNewInstance(d *draft, e edit) {
+	if e.old != nil {
+		l.noteChange(pb.HistoryEvent_DELETE, d, e.path, e.old, nil)
+	}
+	switch {
+	case e.next == nil:
+	case e.next.dir:
+		l.noteChange(pb.HistoryEvent_MKDIR, d, e.path, nil, e.next)
+	default:
+		l.noteChange(pb.HistoryEvent_PUT, d, e.path, nil, e.next)
+	}
+}
+
+// noteChange takes two nodes, of which one may be nil.
+func (l *eventLog) noteChange(op pb.HistoryEvent_Op, d *draft, path string, old, n *node) {
+	e := l.add(op, path, d.session)
+	switch {
+	case op == pb.HistoryEvent_PUT:
+		e.Size = uint32(n.size())
+	case op == pb.HistoryEvent_SET_ACL && n.zkACL() != old.zkACL():
+		e.Detail = "its ZooKeeper ACL"
+	case op == pb.HistoryEvent_SET_ACL:
+		e.Detail = fmt.Sprintf("read '%s', write '%s', change '%s'", n.acl.GetRead(), n.acl.GetWrite(), n.acl.GetChange())
+	case l.isExpiring:
+		e.Detail = "its session expired"
+	}
+	if old == nil {
+		e.Readers = eventReaders(n.readers())
+		return
+	}
+	e.Readers = eventReaders(old.readers())
+	e.Old = l.describe(old)
+	if op != pb.HistoryEvent_SET_ACL && !old.dir {
+		kept := *old
+		kept.detach()
+		e.Old.HasContents = true
+		e.Old.Contents = kept.sharedContents()
+	}
+}
+
+func eventReaders(readers string) []byte {
+	if len(readers) > maxEventReaders {
+		return nil
+	}
+	return asBytes(readers)
+}
+
+func (l *eventLog) describe(n *node) *pb.PastNode {
+	if len(l.spareNodes) == 0 {
+		l.spareNodes = make([]pb.PastNode, eventSlab)
+	}
+	p := &l.spareNodes[0]
+	l.spareNodes = l.spareNodes[1:]
+	p.Instance, p.Generation, p.AclGeneration = n.instance, n.generation, n.aclGeneration
+	p.Dir, p.Ephemeral, p.Zookeeper = n.dir, n.owner != 0, n.isZK()
+	p.Size, p.Checksum = uint32(n.size()), n.checksum
+	p.Created, p.Modified, p.Writer = uint64(n.created), uint64(n.modified), n.lastWriter()
+	p.Read, p.Write, p.Change = n.acl.GetRead(), n.acl.GetWrite(), n.acl.GetChange()
+	return p
+}
+
+// noteClaim takes a claim that has just been granted, or whose holder has just lost it. A table on its own has no log.
+func (l *eventLog) noteClaim(op pb.HistoryEvent_Op, c *Claim) {
+	if l == nil || l.next == 0 || !c.Granted() || c.Delayed {
+		return
+	}
+	sess := l.state.Sessions.get(c.Token)
+	if op == pb.HistoryEvent_RELEASE && l.isExpiring {
+		op = pb.HistoryEvent_EXPIRE
+	}
+	e := l.add(op, c.path, sess)
+	e.Grant = c.number
+	e.Shared = c.shared
+	e.Readers = eventReaders(l.state.readersNear(c.path))
+}
+
+// readersNear returns those of the node at a path, or else of the nearest above it.
+func (s *View) readersNear(path string) string {
+	for !s.tree.has(path) || s.tree.isStaged(path) {
+		path, _ = name.Split(path)
+	}
+	return s.tree.find(path).readers()
+}
+
+// noteCommand takes each before it is applied.
+func (l *eventLog) noteCommand(c *pb.Command) {
+	l.isExpiring = c.Expire
+	if l.next == 0 {
+		return
+	}
+	if c.Expire {
+		if sess := l.state.Sessions.get(c.Session); sess != nil && !sess.Ending() {
+			l.add(pb.HistoryEvent_EXPIRE, name.Root, sess)
+		}
+	}
+	if act := c.Act; act != nil {
+		e := l.add(pb.HistoryEvent_ADMIN, name.Root, nil)
+		e.Principal, e.Detail, e.Act = act.Principal, act.Detail, act.Id
+		if act.Purge != "" {
+			e.Op, e.Path = pb.HistoryEvent_PURGE, act.Purge
+			e.Readers = asBytes(pb.Everyone)
+		}
+	}
+}
+
+// noteQuota takes the outcome of a change to one.
+func (l *eventLog) noteQuota(sess *Session, out *Outcome) {
+	if l.next != 0 && out.Reply.Error == nil {
+		l.add(pb.HistoryEvent_ADMIN, name.Root, sess).Detail = strings.TrimPrefix(out.Notice, sess.Principal()+" ")
+	}
+}
+
+// noteVersion takes that of an entry, before the state has it.
+func (l *eventLog) noteVersion(b *pb.Batch) {
+	if old := l.state.meta.version; l.next != 0 && old != 0 && b.Version > old {
+		e := l.add(pb.HistoryEvent_ADMIN, name.Root, nil)
+		e.Detail = fmt.Sprintf("the cell's version rose to %d", b.Version)
+		e.Time = max(e.Time, b.Time)
+	}
+}

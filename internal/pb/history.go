@@ -1,0 +1,72 @@
+package pb
+
+import (
+	"cmp"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+// placeBits is how many bits of an event's number give its place in its log entry.
+const placeBits = 24
+
+// A Position is a HistoryPosition as a value. The zero Position is before a cell's first event.
+type Position struct{ Revision, Number uint64 }
+
+// FirstNumberIn returns the number of a log entry's first event.
+func FirstNumberIn(index uint64) uint64 { return index << placeBits }
+
+// EndOfEntry returns the position just after a log entry, given the revision that it left.
+func EndOfEntry(revision, index uint64) Position {
+	if index == 0 {
+		return Position{}
+	}
+	return Position{revision, FirstNumberIn(index+1) - 1}
+}
+
+// EndOfRevision returns the position just after all the events that have a revision.
+func EndOfRevision(revision uint64) Position { return Position{revision, ^uint64(0)} }
+
+// Index returns that of the position's log entry.
+func (p Position) Index() uint64 { return p.Number >> placeBits }
+
+// Compare is as cmp.Compare.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Revision, q.Revision), cmp.Compare(p.Number, q.Number))
+}
+
+// Before reports whether p is earlier than q.
+func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+
+// Proto returns the position as a message.
+func (p Position) Proto() *HistoryPosition {
+	return &HistoryPosition{Revision: p.Revision, Number: p.Number}
+}
+
+// Value takes a message that may be nil.
+func (p *HistoryPosition) Value() Position { return Position{p.GetRevision(), p.GetNumber()} }
+
+// Position returns the event's.
+func (e *HistoryEvent) Position() Position { return Position{e.Revision, e.Number} }
+
+// ReachesBelow reports whether the event concerns all that is below its path too.
+func (e *HistoryEvent) ReachesBelow() bool {
+	return e.Op == HistoryEvent_IMPORT || e.Op == HistoryEvent_PURGE
+}
+
+// Version returns the revision from which the node was as it is described.
+func (n *PastNode) Version() uint64 { return max(n.Generation, n.AclGeneration) }
+
+func (q *HistoryQuery) validate() *Error {
+	if err := checkLongPath(q.Path); err != nil {
+		return err
+	}
+	if q.AsOf != 0 && (q.Wait || q.Last != 0 || q.SinceTime != 0 || q.Purge != 0) {
+		return Errorf(Code_INVALID, "a query for the nodes of one revision can neither wait, nor purge, nor leave events out")
+	}
+	return nil
+}
+
+// Covers reports whether a path is among those that the query is for.
+func (q *HistoryQuery) Covers(path string) bool {
+	return path == q.Path || q.Recursive && name.IsWithin(path, q.Path)
+}
