@@ -56,11 +56,11 @@ class AddressTest(unittest.TestCase):
                 census.resolved(name, world.get("hosts", {}).get(canonical(name), []))
             targets = census.begin_round()
             for address in rand.sample(targets, len(targets)):
+                if world.get("slow"):
+                    census.fell_behind(address)
+                    self.assertLessEqual(meant(), {world["use"]}, world["name"])
                 census.answered(address, servers.get(address, m.Welcome()))
                 self.assertLessEqual(meant(), {world["use"]}, world["name"])
-            for address in targets:
-                if world.get("dark") and address not in servers:
-                    census.dark(address)
             census.end_round(targets)
         self.assertEqual(meant(), {world["use"]} - {0}, world["name"])
         self.assertEqual(bool(census.doubt()), not world["use"], world["name"])

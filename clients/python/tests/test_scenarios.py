@@ -116,6 +116,8 @@ class Run:
         for line in self.lines.get("fault", []):
             *patterns, kind = [word for word in line if "=" not in word]
             fault = dict(word.split("=") for word in line if "=" in word) | {"": kind}
+            if len(self.dialled) < int(fault.get("after", 0)):
+                continue
             if fits(server, patterns) and self.dialled.count(server) < float(fault.get("first", "inf")):
                 return fault
         return {"": "well"}
@@ -159,7 +161,8 @@ class Run:
         self.after(wait, answer)
 
     def welcome(self, address, kind):
-        proxies = self.addresses("p*")
+        lost = self.addresses(*self.args("lost"))
+        proxies = [proxy for proxy in self.addresses("p*") if proxy not in lost]
         zones = {proxy: "abc"[i % 3] if "zones" in self.lines else "" for i, proxy in enumerate(proxies)}
         w = m.Welcome(cell="cell", cell_id=2 if kind == "foreign" else 1, no_master=kind == "no-master")
         w.error = {"full": m.Error(Code.OVERLOADED), "forbids": m.Error(Code.PERMISSION)}.get(kind)
@@ -167,6 +170,8 @@ class Run:
         if "hidden" in self.lines:
             return w
         w.live_proxies, w.addr, w.zone = proxies, address if address in zones else "", zones.get(address, "")
+        w.former_proxies = [proxy for proxy in self.addresses("p*") if proxy in lost]
+        w.silent_replicas = [replica for replica in self.addresses("r*") if replica in lost]
         others = [proxy for proxy in self.rand.sample(proxies, len(proxies)) if proxy != address]
         near, far = [p for p in others if zones[p] == w.zone], [p for p in others if zones[p] != w.zone]
         w.proxies = near[:3] + far[:3] if "zones" in self.lines else near[:6]

@@ -24,7 +24,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxTargets is the most greetings in a round, so that a name with hundreds of proxies costs a new fleet no storm.
+// maxTargets is the most greetings in a round that looks for a master, so that a name with hundreds of proxies costs a new fleet no storm.
 const maxTargets = 9
 
 // A Config is what a caller knows before it has greeted anybody.
@@ -47,7 +47,7 @@ type Census struct {
 	resolved map[string][]string    // the servers of each name whose look-up has ended; none if it failed
 	answers  map[string]uint64      // the cell that last answered at each server, which stands while that is silent
 	tried    map[string]bool        // the servers that have had a round to answer in, since the last cell was found
-	dark     map[string]bool        // those that have taken no connection, likewise
+	behind   map[string]bool        // those that have been much slower than the rest, likewise
 	unjoined map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
 	cells    map[uint64]*cell
 	rounds   int
@@ -66,7 +66,7 @@ type cell struct {
 func NewCensus(cfg Config) *Census {
 	c := &Census{
 		cfg: cfg, given: make([]string, 0, len(cfg.Cell.Addrs)), resolved: map[string][]string{}, answers: map[string]uint64{},
-		tried: map[string]bool{}, dark: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
+		tried: map[string]bool{}, behind: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
 	}
 	for _, addr := range cfg.Cell.Addrs {
 		if addr = address.Canonical(addr); !slices.Contains(c.given, addr) {
@@ -107,7 +107,7 @@ func (c *Census) Answered(server string, w *pb.Welcome) {
 		known = &cell{welcome: w, lineage: w, leads: map[string]bool{}, former: map[string]bool{}}
 		c.cells[w.CellId] = known
 		clear(c.tried) // the outage in which they were silent may have just ended // mutant:identity-Answered
-		clear(c.dark)
+		clear(c.behind)
 	}
 	if len(w.Ancestors) > len(known.lineage.Ancestors) {
 		known.lineage = w
@@ -140,6 +140,7 @@ func (c *Census) Lookups() []string {
 
 // BeginRound returns whom to greet next, up to so many at once: the given servers that have had no turn, or else those
 // that have waited longest for another. The members that a cell has listed are among the latter, since one may have a master.
+// But if it may greet several, it greets all that a cell with a master awaits, since any might be its restoration's.
 func (c *Census) BeginRound(most int) []string {
 	targets := c.unheard(c.given)
 	if len(targets) == 0 {
@@ -148,6 +149,9 @@ func (c *Census) BeginRound(most int) []string {
 	for _, id := range c.candidates() {
 		if awaited := c.awaited(id); len(awaited) > 0 && c.isChosen(id, ToUse) {
 			targets = awaited // nothing else is needed
+			if most > 1 && c.cells[id].hasMaster() {
+				most = len(targets)
+			}
 		}
 	}
 	first := int(c.cfg.Offset % uint(len(targets)))

@@ -18,7 +18,7 @@ import (
 type world struct {
 	Name, Cell        string
 	Certified, Pinned bool
-	Dark              bool // the silent ones take no connection
+	Slow              bool // each falls behind before it answers
 	Hosts             map[string][]string
 	Servers           []server
 	Use, Repair       uint64 // the cell that is meant for each purpose
@@ -58,10 +58,11 @@ func (w world) survey(t *testing.T, rng *rand.Rand, check func(*Census)) *Census
 		}
 		targets := c.BeginRound(maxTargets)
 		for _, i := range rng.Perm(len(targets)) {
-			c.Answered(targets[i], w.welcomeAt(targets[i]))
-			if w.Dark && w.welcomeAt(targets[i]) == nil {
-				c.Dark(targets[i])
+			if w.Slow {
+				c.FellBehind(targets[i])
+				check(c)
 			}
+			c.Answered(targets[i], w.welcomeAt(targets[i]))
 			check(c)
 		}
 		c.EndRound(targets)

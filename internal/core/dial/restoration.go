@@ -1,7 +1,9 @@
 package dial
 
 // An old cell that is cut off from its restoration goes on serving, and a list of addresses may lead to both. Which of them
-// answers first must not matter. So a caller hears out the addresses that a cell cannot speak for, before it takes that cell.
+// answers first must not matter. So before a caller takes a cell, it greets every address that the cell does not hear, all at once.
+// An address that the cell does not list has a whole turn. One that it lists is most likely its own server that has failed,
+// as in any fault, so that need only keep up with the cell's others.
 
 import (
 	"fmt"
@@ -36,12 +38,11 @@ func (c *Census) mayBeGivenUp(id uint64) bool {
 	return !c.cells[id].hasMaster() && slices.ContainsFunc(c.answering(), isServing)
 }
 
-// awaited returns the given servers that must answer, or have their time, before a cell is taken: those that it does not hear itself.
-// Those that it does not even list come first. It asks maxTargets in all, or a dark zone would cost each new client a storm.
-// An unlisted address that takes no connection does not count, or enough dead ones would hide a restoration.
+// awaited returns the given servers that must answer, or have their time, before a cell is taken.
 func (c *Census) awaited(id uint64) []string {
 	known := c.cells[id]
-	if !slices.ContainsFunc(c.servers, c.isUnheard) {
+	open := slices.DeleteFunc(slices.Clone(c.servers), func(server string) bool { return !c.isUnheard(server) })
+	if len(open) == 0 {
 		return nil
 	}
 	heard := c.serversAt(known.liveProxies()...)
@@ -49,31 +50,18 @@ func (c *Census) awaited(id uint64) []string {
 		silent := c.serversAt(known.welcome.SilentReplicas...)
 		heard = append(heard, slices.DeleteFunc(c.serversAt(known.members()...), func(s string) bool { return slices.Contains(silent, s) })...)
 	}
-	open := slices.DeleteFunc(slices.Clone(c.servers), func(server string) bool { return slices.Contains(heard, server) })
-	if len(open) == 0 {
-		return nil
+	open = slices.DeleteFunc(open, func(server string) bool { return slices.Contains(heard, server) })
+	if len(open) == 0 || !known.hasMaster() { // without one its lists may be of any age
+		return open
 	}
 	listed := c.listedBy(id)
-	var unknown, lost []string
-	asked := 0
-	for _, server := range open {
-		isUnheard := c.isUnheard(server)
-		isListed := slices.Contains(listed, server)
-		switch {
-		case isUnheard && !isListed:
-			unknown = append(unknown, server)
-		case isUnheard && (!c.dark[server] || !known.hasMaster()):
-			lost = append(lost, server)
-		case isListed || !c.dark[server]:
-			asked++
-		}
-	}
-	awaited := slices.Concat(unknown, lost)
-	return awaited[:min(len(awaited), max(maxTargets-asked, 0))]
+	return slices.DeleteFunc(open, func(server string) bool {
+		return c.behind[server] && slices.Contains(listed, server) // mutant:restoration-behind
+	})
 }
 
-// Dark says that a server has taken no connection in the time that its neighbours need. If the cell has lost it too, it is awaited no longer.
-func (c *Census) Dark(server string) { c.dark[server] = true }
+// FellBehind says that a server has been much slower than those that have answered.
+func (c *Census) FellBehind(server string) { c.behind[server] = true }
 
 // doubtOfRestore says what to do if the addresses lead to a cell that has been replaced, and otherwise returns "".
 func (c *Census) doubtOfRestore() string {

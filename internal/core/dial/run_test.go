@@ -188,6 +188,9 @@ func (r *run) faultOf(server string) map[string]string {
 			}
 		}
 		fault[""] = words[len(words)-1]
+		if after, _ := strconv.Atoi(fault["after"]); len(r.dialled) < after {
+			continue
+		}
 		if first, err := strconv.Atoi(fault["first"]); fits(server, words[:len(words)-1]) && (err != nil || earlier < first) {
 			return fault
 		}
@@ -283,6 +286,21 @@ func (r *run) welcome(server, kind string) *pb.Welcome {
 			w.ProxyZones = append(w.ProxyZones, zoneOf(i))
 		}
 	}
+	return r.withoutLost(w)
+}
+
+// withoutLost has the cell say which servers it does not hear.
+func (r *run) withoutLost(w *pb.Welcome) *pb.Welcome {
+	for _, addr := range r.addrs(r.args("lost", "")...) {
+		if slices.Contains(w.LiveProxies, addr) {
+			w.FormerProxies = append(w.FormerProxies, addr)
+		} else {
+			w.SilentReplicas = append(w.SilentReplicas, addr)
+		}
+	}
+	isFormer := func(addr string) bool { return slices.Contains(w.FormerProxies, addr) }
+	w.LiveProxies = slices.DeleteFunc(w.LiveProxies, isFormer)
+	w.Proxies = slices.DeleteFunc(w.Proxies, isFormer)
 	return w
 }
 

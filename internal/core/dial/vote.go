@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,12 +11,12 @@ import (
 // A vote greets a new caller's servers in rounds, so that its Census can tell which cell they mean.
 // Those of a round are greeted side by side, so a hung one delays no other (P10).
 type vote struct {
-	rounds   int
-	redraws  int
-	targets  []string // of the round that is under way, if any
-	endsAt   clock.Instant
-	nextAt   clock.Instant
-	distance time.Duration // of the farthest server that has taken a connection
+	rounds  int
+	redraws int
+	targets []string // of the round that is under way, if any
+	endsAt  clock.Instant
+	nextAt  clock.Instant
+	slowest time.Duration // the longest that a server has taken to connect and answer
 	// hasMaster says that some cell which may be meant has one. Until then a session could not be opened anyway.
 	hasMaster bool
 }
@@ -46,6 +47,7 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 	if e.vote == nil {
 		d.beginVote(now)
 	}
+	e.vote.slowest = max(e.vote.slowest, a.roundTrip+now.Sub(a.since))
 	e.vote.hasMaster = e.vote.hasMaster || !w.NoMaster
 	isAsGood := func(b *attempt) bool {
 		return b.stage == held && b.welcome.CellId == w.CellId && (w.NoMaster || !b.welcome.NoMaster)
@@ -60,7 +62,7 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 
 func (d *Dialer) advanceVote(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
-	d.noteDark(now)
+	d.timeTargets(now)
 	isAwaited := func(a *attempt) bool { return a.stage != held && slices.Contains(v.targets, a.server) }
 	if v.targets != nil && (!slices.ContainsFunc(e.attempts, isAwaited) || e.isDue(now, v.endsAt)) { // mutant:identity-advanceVote
 		d.census.EndRound(v.targets)
@@ -80,18 +82,19 @@ func (d *Dialer) advanceVote(now clock.Instant) {
 	}
 }
 
-// noteDark tells the census of each target that has had its time to take a connection, and has none.
-func (d *Dialer) noteDark(now clock.Instant) {
+// timeTargets lets the round last until each handshake has had its turn, and tells the census of the targets that fall behind.
+func (d *Dialer) timeTargets(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
-	for _, a := range e.attempts {
-		v.distance = max(v.distance, a.distance())
-	}
 	for _, server := range v.targets {
-		if e.attemptAt(server, queued) != nil || e.attemptAt(server, greeting) != nil {
+		if e.attemptAt(server, queued) != nil {
 			continue
 		}
-		if a := e.attemptAt(server, connecting); a == nil || e.isDue(now, a.since.Add(stagger+v.distance)) {
-			d.census.Dark(server)
+		a := cmp.Or(e.attemptAt(server, greeting), e.attemptAt(server, connecting))
+		if a != nil && a.stage == greeting {
+			v.endsAt = max(v.endsAt, a.since.Add(turn+a.distance()))
+		}
+		if a == nil || v.hasMaster && e.isDue(now, a.since.Add(minPause+2*v.slowest+a.distance())) {
+			d.census.FellBehind(server)
 		}
 	}
 }
@@ -120,7 +123,6 @@ func (d *Dialer) beginRound(now clock.Instant) {
 	v.targets = d.census.BeginRound(most)
 	v.endsAt = now.Add(turn)
 	v.nextAt = now.Add(d.pause(v.rounds+1-v.redraws, longest))
-	e.isDue(now, now.Add(stagger))
 	for _, server := range v.targets {
 		isRecent := func(a *attempt) bool {
 			return a.stage == greeting && a.server == server && now.Sub(a.since) < longestWait

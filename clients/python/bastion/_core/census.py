@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from . import messages
 from .address import Cell, canonical, has_name, lasting_id, supersedes
 
-MAX_TARGETS = 9  # the most greetings in a round, so that a name with hundreds of proxies costs a new fleet no storm
+MAX_TARGETS = 9  # the most greetings in a round that looks for a master, so that a name with hundreds of proxies costs a new fleet no storm
 
 
 @dataclass
@@ -51,7 +51,7 @@ class Census:
         self._resolved: dict[str, list[str]] = {}  # the servers of each name; none if they will never be known
         self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
         self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
-        self._dark: set[str] = set()  # those that have taken no connection, likewise
+        self._behind: set[str] = set()  # those that have been much slower than the rest, likewise
         self._unjoined: dict[str, messages.Welcome] = {}  # by server, its latest answer as a replica that has joined no cell
         self._cells: dict[int, _Known] = {}
         self._rounds = 0
@@ -76,7 +76,7 @@ class Census:
             self._answers[servers[0]] = welcome.cell_id
         if welcome.cell_id not in self._cells:
             self._tried.clear()  # the outage in which they were silent may have just ended
-            self._dark.clear()
+            self._behind.clear()
         known = self._cells.setdefault(welcome.cell_id, _Known(welcome, welcome))
         if len(welcome.ancestors) > len(known.lineage.ancestors):
             known.lineage = welcome
@@ -89,9 +89,9 @@ class Census:
         """Note that a round's targets have had their time. Their answers still count if they come later."""
         self._tried.update(targets)
 
-    def dark(self, server: str) -> None:
-        """Note that a server has taken no connection in time. If the cell has lost it too, it is awaited no longer."""
-        self._dark.add(server)
+    def fell_behind(self, server: str) -> None:
+        """Note that a server has been much slower than those that have answered."""
+        self._behind.add(server)
 
     # What it needs.
 
@@ -104,11 +104,15 @@ class Census:
         """Return whom to greet next: the given servers that have had no turn, or else those that have waited longest for another.
 
         The members that a cell has listed are among the latter, since one may have a master.
+        But if it may greet several, it greets all that a cell with a master awaits, since any might be its restoration's.
         """
         leads = [] if self._pinned else [address for cell_id in self._candidates() for address in sorted(self._cells[cell_id].leads)]
         due = self._unheard() or self._servers_at(self._given + leads)
         for cell_id in filter(self._is_chosen, self._candidates()):
-            due = self._awaited(cell_id) or due  # nothing else is needed
+            if awaited := self._awaited(cell_id):
+                due = awaited  # nothing else is needed
+                if most > 1 and self._cells[cell_id].has_master():
+                    most = len(due)
         first = self._offset % len(due)
         targets = sorted(due[first:] + due[:first], key=lambda server: self._asked_in.get(server, 0))[:most]
         self._rounds += 1
@@ -141,17 +145,13 @@ class Census:
         return self._is_majority(self._owned_by(cell_id))
 
     def _awaited(self, cell_id: int) -> list[str]:
-        """Return the given servers that must have their time before a cell is taken: those that it does not hear, up to MAX_TARGETS in all."""
+        """Return the given servers that must have their time before a cell is taken. Those that it has lost need only keep up with the rest."""
         known = self._cells[cell_id]
-        heard, listed = set(self._servers_at(known.live_proxies())), set(self._servers_at(known.listed()))
-        excused: set[str] = set()
-        if known.has_master():
-            heard |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
-            excused = listed & self._dark
-        awaited = sorted((server for server in self._unheard() if server not in heard and server not in excused), key=listed.__contains__)
-        dead = self._dark - listed  # these do not count, or enough of them would hide a restoration
-        asked = len(set(self._servers_at(self._given)).difference(heard, awaited, dead))
-        return awaited[: max(MAX_TARGETS - asked, 0)]
+        excused = set(self._servers_at(known.live_proxies()))
+        if known.has_master():  # or else its lists may be of any age
+            excused |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
+            excused |= self._behind.intersection(self._servers_at(known.listed()))
+        return [server for server in self._unheard() if server not in excused]
 
     def _replaces(self, later: int, earlier: int) -> bool:
         return later != earlier and supersedes(self._cells[later].lineage, self._cells[earlier].lineage)

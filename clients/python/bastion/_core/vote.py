@@ -2,7 +2,7 @@
 
 from . import messages
 from .census import MAX_TARGETS, Census
-from .dial_params import LONGEST_WAIT, MIN_PAUSE, STAGGER, TURN
+from .dial_params import LONGEST_WAIT, MIN_PAUSE, TURN
 from .pace import Attempt, Effort, Stage
 
 
@@ -12,7 +12,7 @@ class Vote:
         self._effort = effort
         self._rounds = 0
         self._targets: list[str] = []  # of the round that is under way, if any
-        self._distance = 0  # of the farthest server that has taken a connection
+        self._slowest = 0  # the longest that a server has taken to connect and answer
         self._ends_at = now
         self._next_at = now + 2 * MIN_PAUSE  # look-ups have a head start, since they may spare all greetings
         self._has_master = False  # some cell that may be meant has one; until then no session could be opened anyway
@@ -27,6 +27,7 @@ class Vote:
 
     def hold(self, now: int, a: Attempt, welcome: messages.Welcome) -> bool:
         """Keep an answer's connection unless one as good is kept, and report whether it did. That spares another handshake afterwards."""
+        self._slowest = max(self._slowest, a.round_trip + now - a.since)
         self._has_master |= not welcome.no_master
         kept = [b.welcome for b in self._effort.in_stage(Stage.HELD) if b.welcome and b.welcome.cell_id == welcome.cell_id]
         if welcome.error or any(welcome.no_master or not other.no_master for other in kept):
@@ -38,7 +39,7 @@ class Vote:
     def advance(self, now: int) -> bool:
         """Do what is due, and report whether the cell is known."""
         e = self._effort
-        self._note_dark(now)
+        self._time_targets(now)
         is_awaited = any(a.stage is not Stage.HELD and a.server in self._targets for a in e.attempts)
         if self._targets and (not is_awaited or e.is_due(now, self._ends_at)):
             self._census.end_round(self._targets)
@@ -51,16 +52,17 @@ class Vote:
             self._begin_round(now)
         return False
 
-    def _note_dark(self, now: int) -> None:
-        """Tell the census of each target that has had its time to take a connection, and has none."""
+    def _time_targets(self, now: int) -> None:
+        """Let the round last until each handshake has had its turn, and tell the census of the targets that fall behind."""
         e = self._effort
-        self._distance = max([self._distance, *(a.distance() for a in e.attempts)])
         for server in self._targets:
-            if e.in_stage(Stage.QUEUED, server) or e.in_stage(Stage.GREETING, server):
+            if e.in_stage(Stage.QUEUED, server):
                 continue
-            connecting = e.in_stage(Stage.CONNECTING, server)
-            if not connecting or e.is_due(now, connecting[0].since + STAGGER + self._distance):
-                self._census.dark(server)
+            a = next(iter(e.in_stage(Stage.GREETING, server) or e.in_stage(Stage.CONNECTING, server)), None)
+            if a and a.stage is Stage.GREETING:
+                self._ends_at = max(self._ends_at, a.since + TURN + a.distance())
+            if not a or (self._has_master and e.is_due(now, a.since + MIN_PAUSE + 2 * self._slowest + a.distance())):
+                self._census.fell_behind(server)
 
     def _begin_round(self, now: int) -> None:
         e = self._effort
@@ -68,7 +70,6 @@ class Vote:
         self._targets = self._census.begin_round(MAX_TARGETS if self._has_master else min((self._rounds + 1) // 2, MAX_TARGETS))
         self._ends_at = now + TURN
         self._next_at = now + e.pause(self._rounds + 1, TURN)
-        e.is_due(now, now + STAGGER)
         for server in self._targets:
             if queued := e.in_stage(Stage.QUEUED, server):
                 e.greet(now, queued[0])
