@@ -22,8 +22,22 @@ And every file with which `1c4515cb` could start revokes what it did, since that
 
 The refusal comes when a second authority is added to `ca.crt`, and so before a rotation can give an old number to a new holder. Meanwhile a running program heeds the line for all but servers.
 
-**Not closed.** Two intermediates that are not in `ca.crt` may each give a holder the same number, and a server cannot know of one until it is shown. A number alone then revokes both holders. The error names the number and the issuer, and the line can name either.
-For the same reason a misspelt issuer is only logged. To refuse every issuer that is not in the reader's files would stop each client over a right line about a server. To heed the number without it would shut out the very holder that the issuer was given to spare.
+## Names that are misspelt
+
+At first an issuer or a URI narrowed a number whatever it said, and a server only logged an issuer that it did not know. So a slip in either revoked nothing. Now a name spares a certificate only if the reader can check it.
+
+| option for an issuer that the reader does not know | price |
+|---|---|
+| Log it | The bug. |
+| Heed the number alone | Where clients and servers have an intermediate each, and both count from 1000, three right lines about clients shut out three replicas. |
+| The same, but spare servers | A slip in a line about a stolen server is silent again. |
+| Refuse the line | A right line stops each reader that lacks that intermediate, as after a rotation. |
+| **Refuse it, unless it has the holder's URI; then either name is enough** | Two slips in one line are silent. |
+
+A holder's name cannot be checked at all, so a URI with no issuer now counts only for its role, which can. That shuts out a second client with the same number from another intermediate, and the issuer spares it.
+
+**Not closed.** A number alone may be that of an intermediate which the reader has never seen. One in `ca.crt` now has the line refused. For any other we looked again for a rule that neither trusts a stolen intermediate nor shuts out a sound one, and the same files and chain still come from either intent.
+A running program could spare the intermediates that it has admitted, but a thief's is among those. So it fails closed, with an error that names the line.
 
 A fingerprint would name a certificate exactly, but the holder of an ECDSA certificate can negate its signature and so change the fingerprint. A pasted certificate would too, but `tls.crt` has the intermediate in it. Both are refused.
 

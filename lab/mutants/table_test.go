@@ -669,6 +669,10 @@ var table = []mutant{
 		never("revocation-issuer")},
 	{"revocation", "a holder's serial number revokes an authority", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
 		edit("revocation-authority", "isUnique(Serial(cert))", "true")},
+	{"revocation", "a misspelt issuer revokes nothing", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
+		edit("revocation-unknown", "!isKnown && !hasHolder", "false")},
+	{"revocation", "a serial number alone shuts out a trusted intermediate", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
+		edit("revocation-listed", "known.hasOther(serial)", "false")},
 	{"revocation", "a serial number alone no longer revokes another intermediate", catcher{"trust", "TestASerialNumberRevokesOnlyItsIssuersCertificate"},
 		edit("revocation-alone", "r.hasAlone(serial)", "false")},
 

@@ -1,5 +1,6 @@
 """The file 'revoked'. The rules are those of internal/net/trust, whose revoked.go and revokedfile.go explain them."""
 
+import enum
 import itertools
 import re
 import string
@@ -23,32 +24,61 @@ _URI = re.compile("bastion:(?://([^ ,;\"')]*))?", re.ASCII | re.IGNORECASE)
 _HOLDER = re.compile(r"[\w-]+(?:\.[\w-]+)*/(?:client|admin|backup|proxy|replica)/\w[\w.@-]{0,63}", re.ASCII)
 
 
+class Kind(enum.Flag):
+    """The sorts of certificate."""
+
+    SERVER = enum.auto()
+    CLIENT = enum.auto()  # of any other role
+    AUTHORITY = enum.auto()
+    HOLDER = SERVER | CLIENT
+    ANY = HOLDER | AUTHORITY
+
+
+class Issuer(NamedTuple):
+    name: str
+    key: bytes  # its identifier
+
+    def is_called(self, name: str) -> bool:
+        return name == self.name.translate(_LOWER) or (bool(self.key) and name.replace(":", "") == self.key.hex())
+
+
+class Authorities(NamedTuple):
+    """Those whose certificates a reader has."""
+
+    known: list[Issuer]
+    others: set[int]  # the serial numbers of the trusted intermediates that are not its own
+    are_several: bool  # that issue, among those that it trusts
+
+
 class Revocation(NamedTuple):
+    """Which certificates with a serial number are revoked. A line may come to several."""
+
     serial: int
+    kind: Kind = Kind.ANY
     issuer: str = ""  # a common name or a key's identifier, in lower case
     holder: str = ""  # CELL/ROLE/NAME
-    spares_servers: bool = False  # the line is ambiguous, and has been refused
 
-    def names(self, issuer: str, issuer_key: bytes, holder: str | None) -> bool:
+    def names(self, issuer: Issuer, holder: str | None) -> bool:
         """Report whether this is about a certificate that has its serial number. An authority's has no holder."""
-        is_its_key = bool(issuer_key) and self.issuer.replace(":", "") == issuer_key.hex()
-        if self.issuer and self.issuer != issuer.translate(_LOWER) and not is_its_key:
+        if self.issuer and not issuer.is_called(self.issuer):
             return False
         if holder is None:
-            return _is_unique(self.serial) or bool(self.issuer and not self.holder)
-        if self.spares_servers and holder.split("/")[1] in ("proxy", "replica"):
-            return False
-        return self.holder in ("", holder)
+            return Kind.AUTHORITY in self.kind and (_is_unique(self.serial) or bool(self.issuer))
+        return _kind_of(holder) in self.kind and self.holder in ("", holder)
 
 
-def parse(text: str, several_issuers: bool) -> tuple[set[Revocation], list[str]]:
+def _kind_of(holder: str) -> Kind:
+    return Kind.SERVER if holder.split("/")[1] in ("proxy", "replica") else Kind.CLIENT
+
+
+def parse(text: str, authorities: Authorities) -> tuple[set[Revocation], list[str]]:
     """Return what can be read, and why each other line is refused."""
     revoked: set[Revocation] = set()
     refusals = []
     for number, whole in enumerate(_LINE_END.split(_UNUSUAL.sub(_as_seen, text)), 1):
         if line := whole.partition("#")[0].strip(" "):
             try:
-                _add_line(revoked, line, several_issuers)
+                _add_line(revoked, line, authorities)
             except ValueError as e:
                 refusals.append(f"line {number}, {line[:80]!r}: {e}")
     return revoked, refusals
@@ -62,7 +92,7 @@ def _as_seen(match: re.Match[str]) -> str:
     return " " if match[0] in "\ufffd\t\v\f\x85" or category.startswith("Z") else match[0]
 
 
-def _add_line(revoked: set[Revocation], line: str, several_issuers: bool) -> None:
+def _add_line(revoked: set[Revocation], line: str, authorities: Authorities) -> None:
     """Heed a line's first number even if the rest is refused."""
     first, *rest = _serial_and_words(line) or [""]
     if not _HEX_NUMBER.fullmatch(first):
@@ -82,11 +112,33 @@ def _add_line(revoked: set[Revocation], line: str, several_issuers: bool) -> Non
         holder = _holder(line) if rest and rest[0].startswith("bastion:") else ""
         issuer = _issuer(line)
     finally:
-        is_ambiguous = several_issuers and not holder and not issuer
-        revoked.add(Revocation(serial, issuer, holder, is_ambiguous))
-    if is_ambiguous:
-        raise ValueError("ca.crt has several authorities, and each may have used that serial number; add issuer=NAME, or the holder's URI")
+        refusal = _add_short(revoked, serial, issuer, holder, authorities)
+    if refusal:
+        raise ValueError(refusal)
     _refuse_other_serials(first, list(itertools.takewhile(lambda word: word.partition(":")[0] != "issuer", rest)))
+
+
+def _add_short(revoked: set[Revocation], serial: int, issuer: str, holder: str, authorities: Authorities) -> str:
+    """Take a short number, and return why its line is refused, if it is. Then it revokes what it names, and clients too."""
+    meant = _kind_of(holder) if holder else Kind.ANY
+    is_known = bool(issuer) and any(known.is_called(issuer) for known in authorities.known)
+    refusal = ""
+    if not issuer and authorities.are_several:
+        refusal = "ca.crt has several authorities, and each may have used that serial number; add issuer=NAME"
+    elif not issuer and not holder and serial in authorities.others:
+        refusal = "an intermediate authority has that serial number, and so may a holder; add issuer=NAME"
+    elif not issuer:
+        revoked.add(Revocation(serial, meant))
+    elif not is_known and not holder:
+        advice = "correct that, or put the holder's URI after the number, or add the authority to ca.crt"
+        refusal = f'no authority in ca.crt or tls.crt is called "{issuer}"; {advice}'
+    if issuer:
+        revoked.add(Revocation(serial, meant | Kind.HOLDER, issuer=issuer))
+    if holder and not is_known:
+        revoked.add(Revocation(serial, meant, holder=holder))
+    if refusal and meant != Kind.SERVER:
+        revoked.add(Revocation(serial, Kind.CLIENT))
+    return refusal
 
 
 def _serial_and_words(line: str) -> list[str]:

@@ -114,13 +114,15 @@ class _Bundle:
     def __init__(self, directory: Path, files: dict[str, str]) -> None:
         self.files = files
         self._identity = _identity(_certificates(files, "tls.crt")[0])
-        self._several_issuers = _has_several_issuers(_certificates(files, "ca.crt"))
-        self._revoked, refusals = _revoked.parse(files["revoked"], self._several_issuers)
-        if refusals:
-            raise ValueError(f"revoked: {refusals[0]}")
         self._made: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
         self._context = self._new_context(ssl.PROTOCOL_TLS_CLIENT, directory)
-        self._check_own(self._new_context(ssl.PROTOCOL_TLS_SERVER, directory))
+        self._own = self._check_own(self._new_context(ssl.PROTOCOL_TLS_SERVER, directory))
+        self._authorities = _authorities(_certificates(files, "ca.crt"), self._own)
+        self._revoked, refusals = _revoked.parse(files["revoked"], self._authorities)
+        if refusals:
+            raise ValueError(f"revoked: {refusals[0]}")
+        if self._is_revoked(self._own):
+            raise ValueError("tls.crt has been revoked")
 
     def _new_context(self, protocol: int, directory: Path) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
@@ -140,8 +142,8 @@ class _Bundle:
             context.load_cert_chain(directory / "tls.key", password=_refuse_password)
         return context
 
-    def _check_own(self, judge: ssl.SSLContext) -> None:
-        """Hold our own certificate to the rules that servers will. The ssl module verifies only in a handshake, so do one in memory."""
+    def _check_own(self, judge: ssl.SSLContext) -> list[bytes]:
+        """Verify our own certificate as servers will, and return its chain. The ssl module verifies only in a handshake, so do one in memory."""
         up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._context.verify_mode = ssl.CERT_NONE  # for this connection alone, whose other end is ourselves
         client = self._context.wrap_bio(down, up)
@@ -154,15 +156,13 @@ class _Bundle:
                 pass
             except ssl.SSLCertVerificationError as e:
                 raise ValueError(f"tls.crt does not pass under ca.crt: {e.verify_message}") from e
-        self._own = _verified_chain(server)
-        if self._is_revoked(self._own):
-            raise ValueError("tls.crt has been revoked")
+        return _verified_chain(server)
 
     def _is_revoked(self, chain: list[bytes]) -> bool:
         for certificate in chain:
             serial = _serial(certificate)
             holder = "/".join(_identity(certificate)) if certificate is chain[0] else None
-            if any(line.serial == serial and line.names(*_issuer(certificate), holder) for line in self._revoked):
+            if any(line.serial == serial and line.names(_issuer(certificate), holder) for line in self._revoked):
                 return True
             if _revoked.Revocation(serial) in self._revoked and certificate not in self._own and not _is_root(certificate):
                 return True  # the line gives the number alone, and may be about this authority
@@ -176,7 +176,7 @@ class _Bundle:
 
     def also_revoking(self, text: str) -> "_Bundle":
         """Return a bundle that heeds another list of revocations too, or this one if that adds nothing."""
-        revoked = self._revoked | _revoked.parse(text, self._several_issuers)[0]
+        revoked = self._revoked | _revoked.parse(text, self._authorities)[0]
         if revoked == self._revoked:
             return self
         bundle = copy.copy(self)
@@ -246,6 +246,7 @@ def _verified_chain(sock: Any) -> list[bytes]:
 _INTEGER, _BMP_STRING, _SEQUENCE, _KEY_ID, _URI, _EXTENSIONS = 0x02, 0x1E, 0x30, 0x80, 0x86, 0xA3
 _COMMON_NAME = b"\x55\x04\x03"
 _AUTHORITY_KEY = b"\x55\x1d\x23"
+_SUBJECT_KEY = b"\x55\x1d\x0e"
 _SUBJECT_ALT_NAME = b"\x55\x1d\x11"
 
 
@@ -266,10 +267,15 @@ def _identity(certificate: bytes) -> _Identity:
 
 def _extension(certificate: bytes, kind: bytes) -> Iterator[tuple[int, bytes]]:
     """Yield the elements of an extension that is a sequence."""
+    return _elements(_extension_value(certificate, kind))
+
+
+def _extension_value(certificate: bytes, kind: bytes) -> bytes:
     for _, extension in _elements(_contents(_signed_fields(certificate).get(_EXTENSIONS, b""))):
         parts = [contents for _, contents in _elements(extension)]
         if parts[0] == kind:
-            yield from _elements(_contents(parts[-1]))
+            return _contents(parts[-1])
+    return b""
 
 
 class _Names(NamedTuple):
@@ -288,15 +294,24 @@ def _is_root(certificate: bytes) -> bool:
     return names.issuer == names.subject
 
 
-def _issuer(certificate: bytes) -> tuple[str, bytes]:
-    """Return its common name, and the identifier of its key."""
+def _issuer(certificate: bytes) -> _revoked.Issuer:
+    return _revoked.Issuer(_common_name(_names(certificate).issuer), dict(_extension(certificate, _AUTHORITY_KEY)).get(_KEY_ID, b""))
+
+
+def _common_name(names: bytes) -> str:
     name = ""
-    for _, attributes in _elements(_names(certificate).issuer):
+    for _, attributes in _elements(names):
         for _, attribute in _elements(attributes):
             (_, kind), (tag, value) = _elements(attribute)
             if kind == _COMMON_NAME:
                 name = (value[1::2] if tag == _BMP_STRING else value).decode(errors="replace")  # a line can name only one in ASCII
-    return name, dict(_extension(certificate, _AUTHORITY_KEY)).get(_KEY_ID, b"")
+    return name
+
+
+def _authorities(trusted: list[bytes], own: list[bytes]) -> _revoked.Authorities:
+    known = [_revoked.Issuer(_common_name(_names(authority).subject), _extension_value(authority, _SUBJECT_KEY)) for authority in trusted]
+    others = {_serial(authority) for authority in trusted if not _is_root(authority) and authority not in own}
+    return _revoked.Authorities([*known, *map(_issuer, trusted + own)], others, _has_several_issuers(trusted))
 
 
 def _has_several_issuers(authorities: list[bytes]) -> bool:

@@ -67,9 +67,6 @@ func parseBundle(f files) (b *bundle, err error) {
 	for _, authority := range b.authorities {
 		b.pool.AddCert(authority)
 	}
-	if b.revoked, err = parseRevoked(f[RevokedFile], hasSeveralIssuers(b.authorities)); err != nil {
-		return nil, fmt.Errorf("%s: %w", RevokedFile, err)
-	}
 	if text := f[TicketFile]; text != "" {
 		if b.secret, err = ParseTicketSecret(text); err != nil {
 			return nil, fmt.Errorf("%s: %w", TicketFile, err)
@@ -79,7 +76,17 @@ func parseBundle(f files) (b *bundle, err error) {
 	if err := b.parseOwn(); err != nil {
 		return nil, f.blame(err)
 	}
+	if b.revoked, err = b.parseRevoked(f[RevokedFile]); err != nil {
+		return nil, fmt.Errorf("%s: %w", RevokedFile, err)
+	}
+	if _, err := b.admit(b.own); err != nil {
+		return nil, f.blame(err)
+	}
 	return b, nil
+}
+
+func (b *bundle) parseRevoked(text string) (Revocations, error) {
+	return parseRevoked(text, authorities{trusted: b.authorities, own: b.own, areSeveral: hasSeveralIssuers(b.authorities)})
 }
 
 // blame names the file that keeps the holder's certificate from being used.
@@ -96,7 +103,7 @@ func (f files) blame(err error) error {
 // alsoRevoking returns a bundle that heeds another RevokedFile too, or b itself if that adds nothing.
 func (b *bundle) alsoRevoking(text string) *bundle {
 	text = b.files[RevokedFile] + "\n" + text
-	revoked, _ := parseRevoked(text, hasSeveralIssuers(b.authorities)) // a line that cannot be read must not hide the others
+	revoked, _ := b.parseRevoked(text) // a line that cannot be read must not hide the others
 	if revoked.count() == b.revoked.count() {
 		return b
 	}
@@ -147,7 +154,6 @@ func (b *bundle) parseOwn() (err error) {
 	if err == nil {
 		b.own = chain
 		b.expires = expiry(chain)
-		_, err = b.admit(chain)
 	}
 	if err == nil && b.self.IsServer() {
 		err = b.checkCanServe(shown)

@@ -4,10 +4,12 @@ package trust
 //
 //   - A long number was drawn at random, and names one certificate, whoever issued it.
 //   - A short one with an issuer names that issuer's certificate, which may be an intermediate's.
-//   - A short one with a holder's URI names that holder's certificate.
+//   - A short one with a holder's URI names a server's certificate, or else a client's, as the URI's role says.
 //   - A short one alone names any certificate but a root's and those above our own, which cannot be meant.
-//     Another authority may be, so its holders are shut out, and the error says how to name a holder instead.
-//     The line is refused if several authorities are trusted.
+//
+// A name may be misspelt, so it spares a certificate only if the reader can check it. An issuer can be checked, if the
+// reader has its certificate, and so can a role. If it has not, the URI must stand in for it: both would have to be wrong.
+// A line that the reader's certificates show to be ambiguous is refused.
 //
 // journal/revoked-and-lists.md has the reasons.
 
@@ -15,6 +17,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,14 +31,33 @@ func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
 
 func isUnique(serial string) bool { return len(serial) >= uniqueDigits }
 
-// A revocation is what a line says beside a serial number.
-type revocation struct {
-	issuer string   // a common name or a key's identifier, in lower case; or ""
-	holder Identity // or zero
+// A kind is a set of the sorts of certificate.
+type kind uint8
 
-	// The line is ambiguous, and has been refused. Until it is mended it shuts out clients, but does not stop the cell.
-	sparesServers bool
+const (
+	ofServer kind = 1 << iota
+	ofClient      // of any other role
+	ofAuthority
+
+	ofHolder = ofServer | ofClient
+)
+
+func kindOf(holder Identity) kind {
+	if holder.IsServer() {
+		return ofServer
+	}
+	return ofClient
 }
+
+// A revocation says which certificates with a serial number are revoked. A line may come to several.
+type revocation struct {
+	kind   kind
+	issuer string   // a common name or a key's identifier, in lower case; or "" for any
+	holder Identity // or zero for any
+}
+
+// alone is that of a line which gives only a number.
+var alone = revocation{kind: ofHolder | ofAuthority}
 
 // Revocations are the lines of a RevokedFile, by serial number as Serial spells it.
 type Revocations map[string][]revocation
@@ -51,6 +73,38 @@ func (r Revocations) count() (n int) {
 		n += len(lines)
 	}
 	return n
+}
+
+// addShort takes a short number, with the issuer and the holder that its line gives, if any.
+// A line that is refused revokes what it names, and in case that is wrong, clients too. It cannot stop the cell.
+func (r Revocations) addShort(serial, issuer string, holder Identity, known authorities) (err error) {
+	hasHolder := holder != Identity{}
+	meant := alone.kind
+	if hasHolder {
+		meant = kindOf(holder)
+	}
+	isKnown := issuer != "" && known.has(issuer)
+	switch {
+	case issuer == "" && known.areSeveral:
+		err = fmt.Errorf("%s has several authorities, and each may have used that serial number; add issuer=NAME", AuthorityFile)
+	case issuer == "" && !hasHolder && known.hasOther(serial): // mutant:revocation-listed
+		err = errors.New("an intermediate authority has that serial number, and so may a holder; add issuer=NAME")
+	case issuer == "":
+		r.add(serial, revocation{kind: meant})
+	case !isKnown && !hasHolder: // mutant:revocation-unknown
+		err = fmt.Errorf("no authority in %s or %s is called %q; correct that, or put the holder's URI after the number, or add the authority to %[1]s",
+			AuthorityFile, CertificateFile, issuer)
+	}
+	if issuer != "" {
+		r.add(serial, revocation{kind: meant | ofHolder, issuer: issuer})
+	}
+	if hasHolder && !isKnown {
+		r.add(serial, revocation{kind: meant, holder: holder})
+	}
+	if err != nil && meant != ofServer {
+		r.add(serial, revocation{kind: ofClient})
+	}
+	return err
 }
 
 // Has reports whether a serial number that was drawn at random is revoked.
@@ -83,13 +137,10 @@ func (line revocation) names(cert *x509.Certificate, isHolder bool) bool {
 		return false
 	}
 	if !isHolder {
-		return isUnique(Serial(cert)) || line.issuer != "" && line.holder == Identity{} // mutant:revocation-authority
+		return line.kind&ofAuthority != 0 && (isUnique(Serial(cert)) || line.issuer != "") // mutant:revocation-authority
 	}
 	id, _ := IdentityOf(cert) // one that has none is refused for that
-	if line.sparesServers && id.IsServer() {
-		return false
-	}
-	return line.holder == Identity{} || line.holder == id
+	return line.kind&kindOf(id) != 0 && (line.holder == Identity{} || line.holder == id)
 }
 
 func isIssuedBy(cert *x509.Certificate, issuer string) bool {
@@ -101,24 +152,26 @@ func isCalled(issuer, commonName string, keyID []byte) bool {
 }
 
 // hasAlone reports whether a line gives a serial number with no issuer or holder.
-func (r Revocations) hasAlone(serial string) bool { return slices.Contains(r[serial], revocation{}) }
+func (r Revocations) hasAlone(serial string) bool { return slices.Contains(r[serial], alone) }
 
 func isRoot(cert *x509.Certificate) bool { return bytes.Equal(cert.RawIssuer, cert.RawSubject) }
 
-// unknownIssuers returns those that lines name, and the certificates do not. A peer may yet show one.
-func (r Revocations) unknownIssuers(certs []*x509.Certificate) (issuers []string) {
-	for _, lines := range r {
-		for _, line := range lines {
-			isKnown := func(cert *x509.Certificate) bool {
-				return isIssuedBy(cert, line.issuer) || isCalled(line.issuer, cert.Subject.CommonName, cert.SubjectKeyId)
-			}
-			if line.issuer != "" && !slices.Contains(issuers, line.issuer) && !slices.ContainsFunc(certs, isKnown) {
-				issuers = append(issuers, line.issuer)
-			}
-		}
-	}
-	slices.Sort(issuers)
-	return issuers
+// authorities are those whose certificates a reader has.
+type authorities struct {
+	trusted, own []*x509.Certificate // in its AuthorityFile, and in its own chain
+	areSeveral   bool                // see hasSeveralIssuers
+}
+
+func (a authorities) has(issuer string) bool {
+	return slices.ContainsFunc(slices.Concat(a.trusted, a.own), func(cert *x509.Certificate) bool { return isIssuedBy(cert, issuer) }) ||
+		slices.ContainsFunc(a.trusted, func(cert *x509.Certificate) bool { return isCalled(issuer, cert.Subject.CommonName, cert.SubjectKeyId) })
+}
+
+// hasOther reports whether a serial number is that of a trusted intermediate which is not the reader's own.
+func (a authorities) hasOther(serial string) bool {
+	return slices.ContainsFunc(a.trusted, func(cert *x509.Certificate) bool {
+		return !isRoot(cert) && Serial(cert) == serial && !slices.ContainsFunc(a.own, cert.Equal)
+	})
 }
 
 // hasSeveralIssuers reports whether more than one of the authorities may sign holders' certificates.

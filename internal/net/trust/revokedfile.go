@@ -33,7 +33,7 @@ var (
 )
 
 // ParseRevoked reads the RevokedFile of an authority that draws its serial numbers at random.
-func ParseRevoked(text string) (Revocations, error) { return parseRevoked(text, false) }
+func ParseRevoked(text string) (Revocations, error) { return parseRevoked(text, authorities{}) }
 
 // ParseSerial returns a serial number that is written in any of the ways that a RevokedFile allows, as Serial spells it.
 func ParseSerial(text string) (serial string, ok bool) {
@@ -45,14 +45,14 @@ func ParseSerial(text string) (serial string, ok bool) {
 }
 
 // parseRevoked returns what it could read, even with an error.
-func parseRevoked(text string, severalIssuers bool) (revoked Revocations, failure error) {
+func parseRevoked(text string, known authorities) (revoked Revocations, failure error) {
 	revoked = Revocations{}
 	for i, line := range strings.Split(lineEnds.Replace(strings.Map(asSeen, text)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue
 		}
-		if err := revoked.addLine(line, severalIssuers); err != nil && failure == nil {
+		if err := revoked.addLine(line, known); err != nil && failure == nil {
 			failure = fmt.Errorf("line %d, %.80q: %w", i+1, line, err)
 		}
 	}
@@ -82,7 +82,7 @@ func lowerASCII(text string) string {
 }
 
 // addLine heeds a line's first number even if it refuses the rest.
-func (r Revocations) addLine(line string, severalIssuers bool) error {
+func (r Revocations) addLine(line string, known authorities) error {
 	words := serialAndWords(line)
 	if len(words) == 0 || !hexNumber.MatchString(words[0]) {
 		return errors.New("it does not begin with a serial number in hex, or with #")
@@ -102,12 +102,7 @@ func (r Revocations) addLine(line string, severalIssuers bool) error {
 	}
 
 	named, err := issuerAndHolder(line)
-	if named == (revocation{}) && severalIssuers {
-		named.sparesServers = true
-		err = fmt.Errorf("%s has several authorities, and each may have used that serial number; add issuer=NAME, or the holder's URI", AuthorityFile)
-	}
-	r.add(serial, named)
-	if err != nil {
+	if err := cmp.Or(err, r.addShort(serial, named.issuer, named.holder, known)); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(rest, issuerWord); i >= 0 {
@@ -141,9 +136,9 @@ func isUniqueNumber(word string) bool {
 
 // addUnique takes a long number that has no letters in both bases. The wrong reading names no certificate.
 func (r Revocations) addUnique(number string) {
-	r.add(canonical(number), revocation{})
+	r.add(canonical(number), alone)
 	if n, ok := new(big.Int).SetString(number, 10); ok && isUnique(n.Text(16)) {
-		r.add(n.Text(16), revocation{})
+		r.add(n.Text(16), alone)
 	}
 }
 

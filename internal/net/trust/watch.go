@@ -158,7 +158,4 @@ func (n *changeLogger) warnOfRevoked(b *bundle) {
 				"authority", authority.Subject.CommonName, "serial", Serial(authority))
 		}
 	}
-	for _, issuer := range b.revoked.unknownIssuers(slices.Concat(b.own, b.authorities)) {
-		n.log.Warn("revoked names an issuer that is in neither ca.crt nor tls.crt; if it is misspelt, that line revokes nothing", "issuer", issuer)
-	}
 }
