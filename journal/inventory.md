@@ -19,6 +19,8 @@ That comes before the entry, so a master that died in between left the proxy mis
 **What a roll does about a missing proxy.** To run the command regardless is simplest, but the address may be another team's by now. So the roll asks there. If a proxy of this cell answers it has its turn, if another cell does it has none, and otherwise the roll does not begin.
 
 **What is left.** At cell version 7 nothing can be stored, so each replica keeps the same list in memory, and the old reordering of the roll stays for that version alone. Both can go when the floor is 8.
+A replica of `1c4515cb` does not know which proxies were stopped, and the roll at first took all the silent ones for stopped, and succeeded. Now it asks, and `--without` answers, since such a replica cannot retire one.
+To let a refused connection count as stopped would spare most of the questions, but a proxy that has crashed looks the same, and returns with the old program. A proxy that has been silent since before every replica started is still on no list.
 A proxy is stored within two audits, 0.4 s, of joining. One that is cut off sooner, just as the master fails, is not listed.
 
 **Tests.** `TestARollIncludesACutOffProxyAfterEveryReplicaHasRestarted`, `TestARollWaitsForAMissingProxyUntilItIsRetired`, `TestAZoneIsKnownWhileItsReplicaIsDown`.

@@ -14,7 +14,8 @@ import (
 )
 
 func (g *globals) roll() *cobra.Command {
-	return &cobra.Command{
+	var without []string
+	cmd := &cobra.Command{
 		Use:   "roll [SERVER...] -- COMMAND [ARG...]",
 		Short: "Upgrade or restart a cell's servers, one at a time",
 		Long: `Upgrade or restart a cell's servers one at a time, by running COMMAND here for each.
@@ -27,7 +28,8 @@ A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
 'bastion status' lists during the roll). It refuses to begin while one of those is unreachable, from the
-cell and from here: start it, or if it is gone for good, run 'bastion retire'.
+cell and from here: start it, or if it is gone for good, run 'bastion retire'. At cell version 7 that goes
+for a proxy that was stopped on purpose too, and --without takes the place of 'retire'.
 The command runs twice for a proxy that is cut off, since only its second restart can be seen.
 The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
 		Example: `  bastion roll --timeout 10m -- sh -c 'ssh root@$BASTION_SERVER_HOST systemctl restart bastion-$BASTION_SERVER_ROLE'`,
@@ -42,12 +44,14 @@ The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`
 			if len(targets) == 0 {
 				targets = []string{"replicas", "proxies"}
 			}
-			return g.rollThrough(targets, args[cmd.ArgsLenAtDash():])
+			return g.rollThrough(targets, without, args[cmd.ArgsLenAtDash():])
 		},
 	}
+	cmd.Flags().StringSliceVar(&without, "without", nil, "the `ADDR,...` of silent proxies that are gone for good")
+	return cmd
 }
 
-func (g *globals) rollThrough(targets, command []string) error {
+func (g *globals) rollThrough(targets, without, command []string) error {
 	claim := admin.NewClaim()
 	defer claim.Release()
 	var roll admin.Roll
@@ -55,7 +59,7 @@ func (g *globals) rollThrough(targets, command []string) error {
 		if err := claim.Take(ctx, cell); err != nil {
 			return err
 		}
-		roll, err = cell.PlanRoll(ctx, targets)
+		roll, err = cell.PlanRoll(ctx, targets, without...)
 		return err
 	})
 	if err != nil {

@@ -162,7 +162,7 @@ func TestARollWaitsForAMissingProxyUntilItIsRetired(t *testing.T) {
 	c := Cell{Addrs: cell.Addrs()}
 	status, err := cell.Await(func(s bastion.Status) bool { return isMissing(s, addr) && len(s.Zones) == 1 })
 	must(t, err)
-	if _, err := c.cutOffProxies(ctx, status, nil); err == nil || !strings.Contains(err.Error(), "bastion retire "+addr) {
+	if _, err := c.proxiesToPlan(ctx, status, Roll{processes: map[string]process{}}, nil, []string{"proxies"}); err == nil || !strings.Contains(err.Error(), "bastion retire "+addr) {
 		t.Errorf("a roll of the proxies gives %v", err)
 	}
 	if roll, err := c.PlanRoll(ctx, []string{"proxies", addr}); err != nil || len(roll.Servers) != 1 {
@@ -196,6 +196,36 @@ func TestAProxyThatIsStoppedNeedsNoRetirement(t *testing.T) {
 	awaitListed(t, cell, p.Addr())
 	if roll, err := c.PlanRoll(ctx, []string{"proxies"}); err != nil || len(roll.Servers) != 0 {
 		t.Errorf("the plan is %v, %v", roll.Servers, err)
+	}
+}
+
+// At cell version 7 a replica cannot say whether a proxy was stopped, or has only fallen silent.
+func TestARollAsksAboutASilentProxyOfACellThatStoresNoList(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: cell.Addrs(), Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	status, err := cell.Await(func(s bastion.Status) bool { return s.Master != "" && len(s.Proxies) == 1 })
+	must(t, errors.Join(err, p.Close()))
+	awaitListed(t, cell, p.Addr())
+	status.Version = state.InventoryVersion - 1
+	status.Proxies = nil
+
+	plan := func(without []string, targets ...string) ([]string, error) {
+		roll := Roll{processes: map[string]process{}, without: without}
+		return Cell{Addrs: cell.Addrs()}.proxiesToPlan(ctx, status, roll, nil, targets)
+	}
+	if addrs, err := plan(nil, "proxies"); err == nil || !strings.Contains(err.Error(), "--without "+p.Addr()) {
+		t.Errorf("the plan is %v, %v", addrs, err)
+	}
+	if addrs, err := plan([]string{p.Addr()}, "proxies"); err != nil || len(addrs) != 0 {
+		t.Errorf("without it, the plan is %v, %v", addrs, err)
+	}
+	if addrs, err := plan(nil, "proxies", p.Addr()); err != nil || !slices.Equal(addrs, []string{p.Addr()}) {
+		t.Errorf("with its name, the plan is %v, %v", addrs, err)
 	}
 }
 
