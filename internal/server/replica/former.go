@@ -7,9 +7,9 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,39 +25,50 @@ const (
 	oldCellLifetime = 8 * 24 * time.Hour
 	// rareCallPause is used after that, and at an address that has passed to somebody else.
 	rareCallPause = time.Minute
-	// longestLookUpPause bounds the back-off while a name leads where it did. The replicas do not keep in step, so one of them looks sooner.
-	longestLookUpPause = 4 * time.Second
+	// followersLookUpPause is long, or a cell would flood its name server. The master looks at every heartbeat.
+	followersLookUpPause = 3 * time.Second
 )
 
 // callFormerAddrs returns at once. The calls go on until the replica stops.
 func (r *Replica) callFormerAddrs(addrs []string, restoredAt time.Time) {
-	pause := func(unchangedFor time.Duration) time.Duration {
-		return pauseAfterLookUp(unchangedFor, time.Since(restoredAt))
+	pause := func() time.Duration {
+		return pauseAfterLookUp(r.status.Load().GetState() == "master", time.Since(restoredAt))
 	}
 	for _, addr := range addrs {
 		r.running.Go(func() {
-			atEachMachine(r.ctx, addr, wire.LookUpServers, pause, func(ctx context.Context, machine string) { r.keepCalling(ctx, addr, machine, restoredAt) })
+			atEachMachine(r.ctx, rooted(addr), wire.LookUpServers, pause, func(ctx context.Context, machine string) { r.keepCalling(ctx, addr, machine, restoredAt) })
 		})
 	}
 }
 
-// pauseAfterLookUp is given for how long the name has had one answer. A look-up of a name that is gone can be eight queries.
-func pauseAfterLookUp(unchangedFor, sinceRestore time.Duration) time.Duration {
-	if sinceRestore > oldCellLifetime {
+// pauseAfterLookUp is short for the master, since a container's name may appear, or move, only as its replica starts.
+func pauseAfterLookUp(isMaster bool, sinceRestore time.Duration) time.Duration {
+	switch {
+	case sinceRestore > oldCellLifetime:
 		return rareCallPause
+	case isMaster:
+		return pb.Heartbeat
 	}
-	longest := min(max(unchangedFor, pb.Heartbeat), longestLookUpPause)
-	return longest - rand.N(longest/2)
+	return followersLookUpPause
+}
+
+// rooted marks a full name in Kubernetes as such. A pod's resolver would first try it in each of its search domains, at four times the queries.
+func rooted(addr string) string {
+	return strings.Replace(addr, ".cluster.local:", ".cluster.local.:", 1)
 }
 
 // atEachMachine runs call for each machine to which an address leads, for as long as it does. It returns when ctx has ended, and they have.
 // A name may pass from a member's machine to an old replica's, or lead to both. A look-up with no answer ends no call.
-func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func(unchangedFor time.Duration) time.Duration, call func(context.Context, string)) {
+func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause func() time.Duration, call func(context.Context, string)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	stops := map[string]context.CancelFunc{} // by machine
-	changedAt := time.Now()
-	for isLive := true; isLive; isLive = clock.Sleep(ctx, pause(time.Since(changedAt))) {
+	var lookedAt time.Time
+	for isLive := true; isLive; isLive = clock.Sleep(ctx, pb.Heartbeat) { // at any of which this replica may have become the master
+		if time.Since(lookedAt) < pause() {
+			continue
+		}
+		lookedAt = time.Now()
 		found := lookUp(ctx, addr)
 		if len(found) == 0 {
 			continue
@@ -70,7 +81,6 @@ func atEachMachine(ctx context.Context, addr string, lookUp wire.LookUp, pause f
 			if stops[machine] == nil {
 				wanted, stop := context.WithCancel(ctx)
 				stops[machine] = stop
-				changedAt = time.Now()
 				calls.Go(func() { call(wanted, machine) })
 			}
 		}

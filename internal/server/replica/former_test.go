@@ -69,9 +69,9 @@ func TestEachMachineIsCalledForAsLongAsItsNameLeadsThere(t *testing.T) {
 	})
 }
 
-func justRestored(unchangedFor time.Duration) time.Duration { return pauseAfterLookUp(unchangedFor, 0) }
+func justRestored() time.Duration { return pauseAfterLookUp(true, 0) }
 
-func TestANameWhereNobodyAnswersIsStillFollowed(t *testing.T) {
+func TestANameWhereNobodyAnswersIsFollowedWithinAHeartbeat(t *testing.T) {
 	for name, before := range map[string][]string{"it appears": nil, "it moves": {"off"}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
@@ -87,7 +87,7 @@ func TestANameWhereNobodyAnswersIsStillFollowed(t *testing.T) {
 				if machine != "on" {
 					return
 				}
-				if late := time.Since(changes); late > 4*time.Second {
+				if late := time.Since(changes); late > pb.Heartbeat {
 					t.Errorf("%s, and is called after %v", name, late)
 				}
 				stop()
@@ -96,7 +96,7 @@ func TestANameWhereNobodyAnswersIsStillFollowed(t *testing.T) {
 	}
 }
 
-func TestANameThatDoesNotChangeIsSeldomLookedUp(t *testing.T) {
+func TestAFollowerSeldomLooksUpAName(t *testing.T) {
 	for name, answer := range map[string][]string{"it is gone": nil, "it stays": {"machine"}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), time.Hour)
@@ -106,10 +106,23 @@ func TestANameThatDoesNotChangeIsSeldomLookedUp(t *testing.T) {
 				lookUps++
 				return answer
 			}
-			atEachMachine(ctx, "old:7400", lookUp, justRestored, func(context.Context, string) {})
+			atEachMachine(ctx, "old:7400", lookUp, func() time.Duration { return pauseAfterLookUp(false, 0) }, func(context.Context, string) {})
 			if lookUps < 3600/4 || lookUps > 3600/2 {
 				t.Errorf("%s, and was looked up %d times in an hour", name, lookUps)
 			}
 		})
+	}
+}
+
+func TestOnlyANameThatIsKnownToBeCompleteSkipsTheSearchList(t *testing.T) {
+	for addr, want := range map[string]string{
+		"r-0.replicas.bastion.svc.cluster.local:7400": "r-0.replicas.bastion.svc.cluster.local.:7400",
+		"r-0.replicas.bastion.svc:7400":               "r-0.replicas.bastion.svc:7400",
+		"r1.local:7400":                               "r1.local:7400",
+		"10.0.0.1:7400":                               "10.0.0.1:7400",
+	} {
+		if got := rooted(addr); got != want {
+			t.Errorf("%s is looked up as %s", addr, got)
+		}
 	}
 }
