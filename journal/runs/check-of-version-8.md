@@ -37,4 +37,4 @@ It was made at `3131316b` by a tester that had written none of it.
 - **Numbering:** two upgraded cells were made to take the short tick, with masters' clocks set back by an hour and by ten days. No released proxy or client said that the cell had gone back in time.
 - **Tests:** the new admission had blunted `TestWatchesOfManyBusyNamesDelayNoOther`, which was sharpened. `TestSmallCacheEvictsAndStaysFresh` now caches a little less, and others like it may.
 
-The simulator's `checkRestarts` allows a fixed 100 ms for a change of members to become durable, where the command waits for `MembersAreDurable`. One altered seed failed by that, and others may.
+The simulator's `checkRestarts` allows a fixed 100 ms for a change of members to become durable, where the command waits for `MembersAreDurable`. One altered seed failed by that. It now asks as the command does.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -22,6 +23,7 @@ type lastContact struct {
 	epoch        uint64        // of the last master that could reach that proxy
 	reachedUntil time.Duration // and when it last could
 	lost         bool          // a master has been unable to for a while, since before the lease ended
+	overlookedAt clock.Instant // on the master's clock, when that stopped with nobody to see; or zero
 	grace        time.Duration // the shortest that has been committed since, but no less than granted
 	granted      time.Duration // the grace period of its last renewal
 
@@ -53,6 +55,7 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 		l.observeEcho(at, up)
 		if !r.hostsProxy(up.ProxyId) {
 			r.outsideEchoAt = at
+			l.revealStops(at, clock.Instant(up.ReportSentAt))
 		}
 	}
 }

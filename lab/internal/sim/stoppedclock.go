@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 // stopClock pauses a replica's whole machine, as a live migration does: its clock then goes on from where it was.
@@ -44,12 +46,28 @@ func (r *replica) hostsProxy(id uint64) bool {
 }
 
 // overlookStop takes the stop of a cell of one that no other machine was answering. No system could notice that,
-// so it is no break for the sessions behind the replica's own proxy: see "A clock that stops" in docs/guarantees.md.
+// so as yet it is no break for the sessions behind the replica's own proxy: see "A clock that stops" in docs/guarantees.md.
 func (l *ledger) overlookStop(r *replica, missed time.Duration) {
-	for _, h := range l.contacts {
+	for token, h := range l.contacts {
 		for ; h != nil; h = h.earlier {
-			if r.hostsProxy(h.proxy) {
-				h.reachedUntil += missed
+			if !r.hostsProxy(h.proxy) {
+				continue
+			}
+			if missed > proxyLost && h.reachedUntil < h.leaseEnd(l, token) {
+				h.overlookedAt = r.clockAt(l.now)
+			}
+			h.reachedUntil += missed
+		}
+	}
+}
+
+// revealStops takes another machine's answer to a report that was sent at that time on the master's clock.
+// If that was after a stop, the stop is overlooked no longer, for the sessions whose leases still run.
+func (l *ledger) revealStops(at time.Duration, sentAt clock.Instant) {
+	for token, h := range l.contacts {
+		for ; h != nil; h = h.earlier {
+			if h.overlookedAt != 0 && sentAt > h.overlookedAt && at < h.leaseEnd(l, token) {
+				h.lost = true
 			}
 		}
 	}

@@ -82,6 +82,18 @@ func (f *processFaults) killProcesses() {
 	}
 }
 
+// awaitDurableMembers waits as a command that changes the members does, before it succeeds.
+func (rc *recoveryCheck) awaitDurableMembers() {
+	for deadline := rc.now + restartLimit; ; rc.pass(10 * ms) {
+		if m := rc.world.master(); m != nil && m.node.MembersAreDurable() {
+			return
+		}
+		if rc.now > deadline {
+			rc.fail("P10", "the last change of members is not durable after %v%s", restartLimit, rc.world.describe())
+		}
+	}
+}
+
 // checkRestarts is P10 for a cell that has recovered. As many voters as can be spared
 // are lost for good, and the others' processes crash in any order. No operator helps.
 func (rc *recoveryCheck) checkRestarts() {
@@ -93,7 +105,7 @@ func (rc *recoveryCheck) checkRestarts() {
 	if slices.ContainsFunc(rest, func(r *replica) bool { return r.location != rc.world }) {
 		return // it dials another cell's addresses, so these are no majority that can reach one another
 	}
-	rc.pass(recoveryPoll) // for the stores to take in the last change of members
+	rc.awaitDurableMembers()
 	rc.note("RESTARTS")
 	for _, r := range voters[len(voters)/2+1:] {
 		r.crash(true)

@@ -88,13 +88,13 @@ func (c *zkClient) connect() {
 	})
 }
 
-func (c *zkClient) disconnect(clock.Instant) {
+func (c *zkClient) disconnect(now clock.Instant) {
 	if c.conn == nil {
 		return
 	}
 	switch {
 	case !c.accepted || !c.isSpared():
-	case c.far.hasStarved(c.answers, c.now, c.timeout/3):
+	case c.hasLostPatience(now) && c.far.hasStarved(c.answers, c.now, c.timeout/3): // nothing excuses a server that hangs up
 		c.reach(ZKStarved)
 	default:
 		c.fail("P10", "%s is disconnected, though only masters have failed", c.name)
@@ -110,6 +110,8 @@ func (c *zkClient) disconnect(clock.Instant) {
 	c.later(c.upTo(redialPause), c.connect)
 }
 
+func (c *zkClient) hasLostPatience(now clock.Instant) bool { return now.Sub(c.heardAt) > c.timeout*2/3 }
+
 // isSpared reports whether only masters have failed. After the calm a bare majority is restarted.
 func (c *zkClient) isSpared() bool { return c.settings.liveness && c.answeredIn != calm }
 
@@ -118,7 +120,7 @@ func (c *zkClient) tick(busy float64) {
 	c.later(c.about(c.settings.thinkTime), func() {
 		c.post(func(now clock.Instant) {
 			switch {
-			case now.Sub(c.heardAt) > c.timeout*2/3:
+			case c.hasLostPatience(now):
 				c.disconnect(now)
 			case !c.accepted:
 			case c.phase == calm && c.answeredIn != calm:
