@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -241,20 +242,59 @@ func TestStrayBehindAClientsOwnDialerIsPassedOver(t *testing.T) {
 	}
 }
 
-func TestASlowRestorationBeatsTheOldCell(t *testing.T) {
-	restored := serverOf("prod.1", 1<<40, "x:1")
-	restored.Ancestors = []uint64{1, 1 + 1}
-	moved, silent, former := serverOf("prod", 1, "a:1 b:1 c:1"), serverOf("prod", 1, "a:1 b:1 x:1"), serverOf("prod", 1, "a:1 b:1 c:1")
+// restoration is a server of the cell that has replaced the one with ourID.
+func restoration() *pb.Welcome {
+	w := serverOf("prod.1", 1<<40, "x:1")
+	w.Ancestors = []uint64{1, 1 + 1}
+	return w
+}
+
+// cellsThatHaveLostX list x:1, as a member and as a proxy, and do not hear it.
+func cellsThatHaveLostX() []*pb.Welcome {
+	silent, former := serverOf("prod", 1, "a:1 b:1 x:1"), serverOf("prod", 1, "a:1 b:1 c:1")
 	silent.SilentReplicas = []string{"x:1"}
 	former.FormerProxies = []string{"x:1"}
-	for _, old := range []*pb.Welcome{moved, silent, former} {
-		for _, identity := range []string{"", ourID + "@"} {
-			for range 10 { // the addresses are shuffled
-				id, _, _ := servers{"a:1": old, "b:1": old}.firstCell(t, identity+"a:1,b:1,x:1", slowly(restored, 900*time.Millisecond))
-				if id != restored.CellId {
-					t.Fatalf("beside %v, %q led to cell %d", old, identity, id)
-				}
+	return []*pb.Welcome{silent, former}
+}
+
+func wantRestoration(t *testing.T, old *pb.Welcome, given string, fault wire.Dialer) {
+	t.Helper()
+	for range 10 { // the addresses are shuffled
+		if id, _, _ := (servers{"a:1": old, "b:1": old}).firstCell(t, given, fault); id != restoration().CellId {
+			t.Fatalf("beside %v, %s led to cell %d", old, given, id)
+		}
+	}
+}
+
+// At an address that the old cell lists, a slower one looks just like a frozen server: see the next test.
+func TestASlowRestorationBeatsTheOldCell(t *testing.T) {
+	for _, identity := range []string{"", ourID + "@"} {
+		wantRestoration(t, serverOf("prod", 1, "a:1 b:1 c:1"), identity+"a:1,b:1,x:1", slowly(restoration(), 900*time.Millisecond))
+		for _, old := range cellsThatHaveLostX() {
+			wantRestoration(t, old, identity+"a:1,b:1,x:1", slowly(restoration(), 20*time.Millisecond))
+		}
+	}
+}
+
+func TestAServerThatTheCellHasLostHoldsUpNoClient(t *testing.T) {
+	for _, ours := range cellsThatHaveLostX() {
+		for _, fault := range []wire.Dialer{dropPackets, hang} {
+			var times []time.Duration
+			for range 40 { // a third begin at that server, and lose their turn there
+				_, took, _ := servers{"a:1": ours, "b:1": ours}.firstCell(t, ourID+"@a:1,b:1,x:1", fault)
+				times = append(times, took)
+			}
+			if slices.Min(times) > 25*time.Millisecond || slices.Max(times) > time.Second {
+				t.Errorf("beside %v, it took from %v to %v", ours, slices.Min(times), slices.Max(times))
 			}
 		}
 	}
+}
+
+func TestAFarRestorationBeatsTheOldCell(t *testing.T) {
+	wantRestoration(t, serverOf("prod", 1, "a:1 b:1 c:1"), ourID+"@a:1,b:1,x:1", func(ctx context.Context, _ string) (net.Conn, error) {
+		const roundTrip = 600 * time.Millisecond
+		clock.Sleep(ctx, roundTrip)
+		return welcoming(restoration(), 2*roundTrip), nil
+	})
 }

@@ -79,6 +79,7 @@ func (d *Dialer) advanceVote(now clock.Instant) {
 	case v.targets != nil:
 	case v.rounds == 0 && !e.isLookingUp(), e.isDue(now, v.nextAt):
 		d.beginRound(now)
+		d.advanceVote(now) // a target that was greeted earlier may have had its time
 	}
 }
 

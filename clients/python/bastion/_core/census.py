@@ -148,7 +148,7 @@ class Census:
         """Return the given servers that must have their time before a cell is taken. Those that it has lost need only keep up with the rest."""
         known = self._cells[cell_id]
         excused = set(self._servers_at(known.live_proxies()))
-        if known.has_master():  # or else its lists may be of any age
+        if known.has_master():
             excused |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
             excused |= self._behind.intersection(self._servers_at(known.listed()))
         return [server for server in self._unheard() if server not in excused]

@@ -50,6 +50,7 @@ class Vote:
         may_begin_early = not self._rounds and not any(host.is_pending for host in e.table.names.values())
         if not self._targets and (may_begin_early or e.is_due(now, self._next_at)):
             self._begin_round(now)
+            return self.advance(now)  # a target that was greeted earlier may have had its time
         return False
 
     def _time_targets(self, now: int) -> None:
