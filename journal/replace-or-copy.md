@@ -23,17 +23,31 @@ Inside the program the zero value is now the copy, which harms nobody.
 
 The first idea was to trust all that a cell lists. That is wrong twice: a restoration usually keeps some of the old members' addresses, and its proxies are the old cell's former ones. So a silent member and a former proxy are greeted too, and a proxy now says which members it does not hear.
 
-That would have cost every command a second for as long as one machine was dark. So an address that the cell has itself lost gets 100 ms and two round trips to take a connection, and the whole second only if it does. (A flat 250 ms, counted from the start of the round, broke the 200 ms of `TestAnOrdinaryStartTakesOneGreeting`.) An address that the cell has never listed always gets the second.
-At most nine are greeted, or a dark zone of proxies would cost each new client dozens of connections.
-An independent test put twelve dead addresses before the restoration's, and got either cell by chance. So an unlisted address that takes no connection is not among the nine.
+### How long to wait
 
-**What it costs.** A caller with an id now asks for the list of proxies, as the others did. A restoration that is slower than those times, or is beyond the nine, counts as out of reach.
+At first each such address had a second once it took the connection, and at most nine were greeted. Independent tests found both wrong. Nine unlisted addresses that took connections hid a restoration. And `Dial` took 1 s beside a frozen replica, where `1c4515cb` took 4 ms.
+
+No rule can be both quick and free of a time limit. Until it answers, a slow restoration is a frozen server, and beside a frozen server the caller must take the cell.
+
+| option | result |
+|---|---|
+| Wait for no address that the cell lists | 4 ms. But a restoration usually has the old cell's proxies, so the shuffle would choose between two cells that both answer at once. |
+| Wait without limit for an unlisted address that takes the connection | No slow restoration is missed. But a member that was replaced because its machine hung would shut out every client with the old list. |
+| Take the cell at once, go on greeting, and end the session if a restoration answers | Not built. A command has written by then. |
+| Have the cell say which silent members it can connect to | Not built. It does not call its former proxies, and `1c4515cb` says nothing. |
+| **Greet all at once. An address that the cell lists must keep up with its others, and any other has a turn for each step** | Chosen. It replaced the cap, and the count of which addresses took connections. |
+
+FIGURES
+
+**What it costs.** A restoration that is only at addresses which the old cell lists, and is cut off from it, is missed if it is some 25 ms slower. That was 0.1 s to connect and a second to answer, and `TestASlowRestorationBeatsTheOldCell` had to give those up for such addresses.
+A new caller greets every unlisted or lost address in its list, where it greeted nine. A client that has a session greets none. An unlisted address that is dark still costs a second.
 
 ## What went
 
 - `unrecorded.go` rebuilt the first state that `b30bd03c` would have made of a backup, to recognise that release's restorations by a hash. It read the backup twice more for each neighbour, and worked only beside the old directory.
 - A running client gave up on its cell when an address answered with a *name* such as `prod.1`. A copy with that name ended it too, and a restoration with another name did not. It now goes by the ids.
-- Each replica looked up each old host name ten times a second, unless a member answered there. With a pod's search list that was 711 queries a second from a cell of three. It now backs off to between 2 and 4 s, which measured 26 a second (77 for five), and the state that told the two cases apart is gone.
-  The cost: an old cell whose names have only just come back can serve for up to 4 s before it is called, where that was 0.1 s. Leaving the quick look-ups to the master would have kept that time, and still made 400 queries a second in a cell of five.
+- Each replica looked up each old host name ten times a second, unless a member answered there. With a pod's search list that was 711 queries a second from a cell of three. The first fix backed off to between 2 and 4 s, which measured 26 a second (77 for five), and the state that told the two cases apart is gone.
+  The cost: an old cell whose names have only just come back can serve for up to 4 s before it is called, where that was 0.1 s. That loosened a test, and a review took it back: the old cell elects a master in less.
+  Now the master alone looks at every heartbeat, and the others every 3 s. A name in `cluster.local` is looked up with a final dot, which spares the search list. With a pod's resolver that measured 64 queries a second for three replicas, and 114 for five. Other names that are gone cost a pod four times as much.
 
-**Tests.** Eleven worlds of `TestWhichCellIsMeant`, in Go and Python; `TestCallersPassOverAnOldCellThatHasMoved`; `TestRedialDoesNotTakeACopyForARestoration`; `cmd/bastion/testdata/backup.txt`.
+**Tests.** Fifteen worlds of `TestWhichCellIsMeant`, in Go and Python; `TestCallersPassOverAnOldCellThatHasMoved`; `TestRedialDoesNotTakeACopyForARestoration`; `cmd/bastion/testdata/backup.txt`.

@@ -42,6 +42,7 @@ The second found a grace period that nobody had earned, when the way to a succes
 - Nobody can notice a stop of a majority's clocks together, or of a sole voter's that no proxy elsewhere is answering. [The manual](../docs/guarantees.md#a-clock-that-stops) says so.
   Two of 12,600 further seeds met it, and failed in just the same way without this rule. In 675 a sole voter had only its own proxy, and in 13764 its other proxy was paused and cut off.
   So the simulator now overlooks the stop of a cell of one that no other machine had answered for 310 ms, for the sessions behind its own proxy, and nothing else.
+  A review narrowed that: the stop counts again if another machine answers before the lease has ended. It also found that clients' clocks, which are in their KeepAlives, could report such a stop. That part is a known issue.
 
 ## A slow handover
 
