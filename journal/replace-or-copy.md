@@ -37,7 +37,13 @@ No rule can be both quick and free of a time limit. Until it answers, a slow res
 | Have the cell say which silent members it can connect to | Not built. It does not call its former proxies, and `1c4515cb` says nothing. |
 | **Greet all at once. An address that the cell lists must keep up with its others, and any other has a turn for each step** | Chosen. It replaced the cap, and the count of which addresses took connections. |
 
-FIGURES
+`bastion ls` by a bare list of five replicas of `1c4515cb`, one of them frozen, on two cores of a shared machine. Each program ran 21 times, in turn. All three lose a second when the shuffle puts the frozen one first.
+
+| program | median, ms | worst, ms | runs over 0.9 s |
+|---|---|---|---|
+| `1c4515cb` | 25 | 1,031 | 4 |
+| the first rule | 1,029 | 2,036 | 21 |
+| now | 56 | 1,053 | 4 |
 
 **What it costs.** A restoration that is only at addresses which the old cell lists, and is cut off from it, is missed if it is some 25 ms slower. That was 0.1 s to connect and a second to answer, and `TestASlowRestorationBeatsTheOldCell` had to give those up for such addresses.
 A new caller greets every unlisted or lost address in its list, where it greeted nine. A client that has a session greets none. An unlisted address that is dark still costs a second.
