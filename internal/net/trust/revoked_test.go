@@ -107,3 +107,8 @@ func TestAServerSaysWhichLinesMayDoLessThanWasMeant(t *testing.T) {
 	expect.Equal(t, strings.Count(log.String(), `authority="Issuing CA" serial=1000`), 1)
 	expect.Equal(t, strings.Count(log.String(), "revoked"), 1)
 }
+
+func TestAnAuthorityKeepsLinesAboutOtherIssuers(t *testing.T) {
+	revoked := expect.That(ParseRevoked("1000 issuer=another\n7d3f09a1c25b48e6")).OK(t)
+	expect.Equal(t, revoked.Has("7d3f09a1c25b48e6"), true)
+}
