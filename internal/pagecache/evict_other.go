@@ -7,3 +7,6 @@ func Evict(uintptr) (gone bool, err error) { return true, nil }
 
 // Bypass does nothing, so reads may come from the cache.
 func Bypass(uintptr) error { return nil }
+
+// Load does nothing, since Evict has dropped nothing.
+func Load(uintptr, int) {}

@@ -94,6 +94,7 @@ type Dir struct {
 	unusable error
 	wasFull  bool        // RemoveLeftovers has been needed
 	lockFile os.FileInfo // nil unless it is on a real disk
+	syncs    syncTimes
 
 	relabelling sync.Mutex
 	version     uint32 // the cell version that the label states
@@ -108,6 +109,7 @@ var errUnformatted = errors.New("data directory is empty: format it first")
 func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	opts = opts.withDefaults()
 	opts.fullDisk = &fullDisk{}
+	opts.FS = withGradualRemoval(opts.FS, opts.fullDisk)
 	d := &Dir{root: folder{retryingFS{opts.FS, opts.fullDisk, always}, path}, id: id}
 	if err := d.root.create(); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)

@@ -84,10 +84,23 @@ func (f folder) write(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(data); err != nil {
+	for at := 0; at < len(data) && err == nil; at += writeBackStep {
+		end := min(at+writeBackStep, len(data))
+		if _, err = file.Write(data[at:end]); err == nil && end < len(data) {
+			err = startWriteBack(file, int64(end))
+		}
+	}
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// startWriteBack sends the first bytes of a file to the disk, once those that it last sent have arrived. So
+// little is ever dirty or queued ahead of a sync. It makes nothing durable, but its failure counts as that of a sync.
+func startWriteBack(file vfs.File, length int64) error {
+	_, err := file.SyncTo(length)
+	return err
 }
 
 // IsShortage reports whether the system lacked descriptors or memory, which says nothing of the disk.

@@ -19,10 +19,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 const (
-	// writeThreshold is how much Append buffers before it writes without waiting for Sync.
+	// writeThreshold is how much Append buffers before it sends that to the disk without waiting for Sync.
 	writeThreshold = 1 << 20
 	// Zeros written ahead halve the time of a small sync, but double the bytes.
 	// When syncs average this much it is bytes that the disk is short of.
@@ -42,6 +44,7 @@ type Log struct {
 	summary     logSummary
 	recycler    *segmentRecycler
 	segmentSize int64
+	times       *syncTimes
 	err         error
 
 	file    vfs.File // the current segment
@@ -169,7 +172,7 @@ func (l *Log) record(c *change) error {
 	if len(l.buf) < writeThreshold {
 		return nil
 	}
-	if err := l.write(); err != nil {
+	if err := inOrder(l.write, func() error { return startWriteBack(l.file, l.written) }); err != nil {
 		return l.fail(err)
 	}
 	return nil
@@ -193,7 +196,9 @@ func (l *Log) commit(next *nextSegment) error {
 	if next != nil {
 		l.buffer(&change{flags: endsSegment})
 	}
+	l.times.begin(clock.Now())
 	err := inOrder(l.write, l.file.SyncData)
+	l.times.finish(clock.Now())
 	l.synced, l.dirty, l.syncs = l.written, false, l.syncs+1
 	if err == nil {
 		defer l.noteExtent()

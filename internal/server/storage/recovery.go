@@ -3,8 +3,10 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -38,7 +40,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 	if err := inOrder(d.root.finishRenewals, r.list, r.dir.settleNames, settle, r.readSecret, r.replay, r.trim, renew); err != nil { // mutant:S3-log
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
-	log, err := r.resume(d.opts, d.beginsSegments)
+	log, err := r.resume(d.opts, d.beginsSegments, &d.syncs)
 	if err != nil {
 		return nil, nil, fmt.Errorf("reopen raft log: %w", err)
 	}
@@ -85,15 +87,19 @@ func (r *recovery) list() error {
 }
 
 // settle settles the segments in which a sync may have failed. A process stops at its first failure, so if
-// each one has done this at its start, those are the spares and the last two that have frames, of which one may be only begun.
+// each one has done this at its start, those are the last two that have frames, of which one may be only begun, and the first spare.
 // To keep the others in the cache spares a restart from reading the whole Log from the disk.
 func (r *recovery) settle(settledAtEachStart bool) error {
+	suspects := r.present
+	if settledAtEachStart {
+		suspects = r.withoutLaterSpares()
+	}
 	withFrames := 0
-	for _, id := range slices.Backward(r.present) {
+	for _, id := range slices.Backward(suspects) {
 		if err := r.dir.settle(id.name()); err != nil {
 			return err
 		}
-		if r.startsWithFrame(id) {
+		if isUsed, _ := r.startsWithFrame(id); isUsed {
 			withFrames++
 		}
 		if withFrames == 2 && settledAtEachStart { // mutant:S3-segments
@@ -101,6 +107,17 @@ func (r *recovery) settle(settledAtEachStart bool) error {
 		}
 	}
 	return nil
+}
+
+// withoutLaterSpares leaves out the spares that cannot have been written since they were made or retired. A spare is opened
+// only once the segment before it has a durable frame, which no failed sync can hide. The first may have lost its own since.
+func (r *recovery) withoutLaterSpares() []segmentID {
+	for i, id := range slices.Backward(r.present) {
+		if isUsed, err := r.startsWithFrame(id); isUsed || err != nil {
+			return r.present[:min(i+2, len(r.present))] // mutant:S3-later-spares
+		}
+	}
+	return r.present
 }
 
 // lastUsed returns the names of the last two segments that were replayed. A sync may have failed as either grew.
@@ -111,17 +128,20 @@ func (r *recovery) lastUsed() (names []string) {
 	return names
 }
 
-// startsWithFrame reports false for a spare that has not been begun, and for a segment that cannot be read.
-func (r *recovery) startsWithFrame(id segmentID) bool {
-	file, err := r.dir.fs.Open(r.dir.join(id.name()))
+// startsWithFrame reports false for a spare that has not been begun.
+func (r *recovery) startsWithFrame(id segmentID) (bool, error) {
+	file, err := r.dir.fs.Open(r.dir.join(id.name()), vfs.RandomReadsOption)
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer func() { _ = file.Close() }() // only read
 	header := make([]byte, frameHeaderLen)
-	n, _ := file.ReadAt(header, 0)
+	n, err := file.ReadAt(header, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
 	_, ok := r.format.readSecret(id, header[:n])
-	return ok
+	return ok, nil
 }
 
 // readSecret learns the secret from the oldest file, which is never a spare.
@@ -217,7 +237,7 @@ func (r *recovery) trim() error {
 
 // resume ends the last segment and opens the Log on the next. Writing on in the
 // old one could bring a frame beyond a torn tail back to life.
-func (r *recovery) resume(opts Options, begins func() bool) (*Log, error) {
+func (r *recovery) resume(opts Options, begins func() bool, times *syncTimes) (*Log, error) {
 	last := r.summary.current().id
 	recycler := &segmentRecycler{
 		dir: r.dir, secret: r.secret, begins: begins, segmentSize: opts.SegmentSize, inline: opts.InlineMaintenance,
@@ -231,7 +251,7 @@ func (r *recovery) resume(opts Options, begins func() bool) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(err, next.Close())
 	}
-	l := &Log{secret: r.secret, summary: r.summary, recycler: recycler, segmentSize: opts.SegmentSize, file: file, written: r.end}
+	l := &Log{secret: r.secret, summary: r.summary, recycler: recycler, segmentSize: opts.SegmentSize, times: times, file: file, written: r.end}
 	if err := l.commit(next); err != nil {
 		return nil, errors.Join(err, l.file.Close())
 	}

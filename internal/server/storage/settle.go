@@ -65,7 +65,10 @@ func (f folder) syncAndEvict(name string) (gone bool, err error) {
 	if file.Fd() == vfs.InvalidFd {
 		return true, nil // it is not on a real disk
 	}
-	return pagecache.Evict(file.Fd())
+	if gone, err = pagecache.Evict(file.Fd()); gone {
+		pagecache.Load(file.Fd(), writeBackStep) // it is about to be read
+	}
+	return gone, err
 }
 
 // replaceWithCopy leaves behind the pages that the kernel would not drop.

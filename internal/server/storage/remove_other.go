@@ -1,0 +1,13 @@
+//go:build !linux
+
+package storage
+
+import "os"
+
+// Only Linux can say whether another program has a file open, so elsewhere none is cut.
+
+func isWorthCutting(os.FileInfo) bool { return false }
+
+func claimNameless(*os.File) int64 { return 0 }
+
+func isClaimed(*os.File) bool { return false }
