@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
 // A Server is a proxy or a replica.
@@ -65,6 +66,7 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		out.replica(v)
 		out.space(v)
 		out.master(v)
+		out.slowestSyncs(r)
 		gauge(out, "replica_has_witness", "Whether this replica has a witness, without which a restart of its process is like one of its machine.", oneIf(r.HasWitness()))
 		out.counter("replica_backups_sent_total", "Backups that this replica has sent, and that their callers have verified and saved.", r.BackupsSent())
 		if size, err := r.QuarantineBytes(); err == nil {
@@ -174,6 +176,19 @@ func (out scrape) replica(v *replica.Metrics) {
 		const poolHelp = "The most that all sessions may take. Only the master knows."
 		gauge(out, "session_pool_bytes", poolHelp, v.SessionPools.Memory, "resource", "memory")
 		gauge(out, "session_pool_bytes", poolHelp, v.SessionPools.Disk, "resource", "disk")
+	}
+}
+
+// slowestSyncs shows the single stall that a histogram hides, and when it was.
+func (out scrape) slowestSyncs(r *replica.Replica) {
+	now := clock.Now()
+	for label, window := range map[string]time.Duration{"2s": 2 * time.Second, "1m": storage.SyncHistory} {
+		s := r.SlowestSyncSince(now.Add(-window))
+		if s.Took == 0 {
+			continue
+		}
+		gauge(out, "replica_slowest_sync_seconds", "The slowest sync of the log in a window, or one that is still under way.", s.Took.Seconds(), "window", label)
+		gauge(out, "replica_slowest_sync_age_seconds", "Since that sync began.", now.Sub(s.Began).Seconds(), "window", label)
 	}
 }
 

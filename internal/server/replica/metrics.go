@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/core/stats"
+	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
 // Metrics are a snapshot of a replica. The loop publishes one at each heartbeat,
@@ -32,6 +33,11 @@ func (r *Replica) publishMetrics(now clock.Instant) {
 
 // Metrics returns the latest snapshot.
 func (r *Replica) Metrics() *Metrics { return r.metrics.Load() }
+
+// SlowestSyncSince is the storage.Dir's. Unlike Metrics it is current even while the replica is stalled.
+func (r *Replica) SlowestSyncSince(since clock.Instant) storage.SyncTime {
+	return r.disk.dir.SlowestSyncSince(since)
+}
 
 // ProxyStats describes the embedded proxy.
 func (r *Replica) ProxyStats() relay.Stats { return r.proxy.ProxyStats() }
