@@ -62,6 +62,9 @@ func TestAPackedRunSaysSoAndCountsWhatItLeftOut(t *testing.T) {
 	if reads := r.Ops["read"]; reads.Completed < 15_000 || reads.Completed > 17_000 || r.CheckedOps >= uint64(reads.Completed) {
 		t.Errorf("%d reads and %d answers checked, want about 16,000 and fewer", reads.Completed, r.CheckedOps)
 	}
+	if r.Syncs == nil || r.FinalRSSMiB == 0 || r.PeakRSSMiB < r.FinalRSSMiB*0.9 {
+		t.Errorf("the syncs are %v, and the memory %v MiB at the end and %v at its peak", r.Syncs, r.FinalRSSMiB, r.PeakRSSMiB)
+	}
 	if _, isCounted := r.MasterTraffic["keep_alives"]; !isCounted || r.DriverDelayP99Ms == 0 {
 		t.Errorf("the master's traffic is %v, and the drivers' delay %v", r.MasterTraffic, r.DriverDelayP99Ms)
 	}

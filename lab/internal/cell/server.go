@@ -32,6 +32,7 @@ type Server struct {
 	host                      func(Signal) // nil unless it is hosted
 	kills, pauses, isolations int
 	spent                     time.Duration // CPU time of the processes that are gone
+	peakResident              int64         // the most bytes of any of them
 }
 
 type process struct {
@@ -118,6 +119,7 @@ func (s *Server) Kill() {
 	s.kills++
 	s.signalHost(Kill)
 	if p := s.process; p != nil {
+		s.peakResident = max(s.peakResident, processPeak(p.Pid))
 		p.killed.Store(true)
 		s.signal(syscall.SIGKILL)
 		<-p.gone

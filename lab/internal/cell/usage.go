@@ -34,6 +34,28 @@ func (s *Server) Usage() (cpu time.Duration, resident int64) {
 	return s.spent + used, resident
 }
 
+// PeakResident adds up the most bytes that each server has ever had resident, in any of its processes.
+func (c *Cell) PeakResident() (sum int64) {
+	for _, s := range c.Servers() {
+		s.mu.Lock()
+		sum += s.peakResident
+		if s.process != nil {
+			sum += max(processPeak(s.process.Pid)-s.peakResident, 0)
+		}
+		s.mu.Unlock()
+	}
+	return sum
+}
+
+// processPeak returns zero for a process that has exited.
+func processPeak(pid int) (resident int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, line, _ := bytes.Cut(status, []byte("VmHWM:"))
+	var kib int64
+	_, _ = fmt.Sscan(string(line), &kib)
+	return kib << 10
+}
+
 // ProcessUsage is Cell.Usage for any process. It returns zeros for one that has exited.
 func ProcessUsage(pid int) (cpu time.Duration, resident int64) {
 	const (

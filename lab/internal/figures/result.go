@@ -65,11 +65,15 @@ type Servers struct {
 	UnprovokedElections int            `json:"unprovoked_elections"`
 	CPUSeconds          float64        `json:"server_cpu_s"`
 	RSSMiB              float64        `json:"server_rss_mib"`
+	FinalRSSMiB         float64        `json:"server_final_rss_mib"`
+	PeakRSSMiB          float64        `json:"server_peak_rss_mib"`
 	ReplicaCPUSeconds   float64        `json:"replica_cpu_s"`
 	ReplicaRSSMiB       float64        `json:"replica_rss_mib"`
 	DriverCPUSeconds    float64        `json:"driver_cpu_s"`
 	DriverRSSMiB        float64        `json:"driver_rss_mib"`
 	LinkLagMs           float64        `json:"link_lag_ms,omitempty"`
+
+	Syncs *Syncs `json:"log_syncs,omitempty"`
 
 	MasterTraffic map[string]float64 `json:"master_traffic,omitempty"` // by kind, in a second
 	MasterBusy    map[string]float64 `json:"master_busy,omitempty"`    // by goroutine, from 0 to 1
@@ -225,9 +229,11 @@ func (r *Result) Print(w io.Writer) error {
 			line("%s", j.describe())
 		}
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
+		line("their memory: %.0f MiB at the end, and %.0f at each one's peak, with the set-up", r.FinalRSSMiB, r.PeakRSSMiB)
 		line("replicas alone: %.1f s of CPU, %.0f MiB", r.ReplicaCPUSeconds, r.ReplicaRSSMiB)
 		line("drivers: %.1f s of CPU, %.0f MiB, a delay of %.1f ms at p99", r.DriverCPUSeconds, r.DriverRSSMiB, r.DriverDelayP99Ms)
 		r.printTraffic(line)
+		r.Syncs.print(line)
 		if r.LinkLagMs > 0 {
 			line("slowed packets came %.2f ms later than was asked for, on average", r.LinkLagMs)
 		}

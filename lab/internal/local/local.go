@@ -262,11 +262,17 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 			masterBusy <- busy
 		}
 	})
+	var syncs *figures.Syncs // set before traffic is sent
 	traffic := make(chan map[string]float64, 1)
-	players.Go(func() { traffic <- r.countTraffic(playing, begin) })
+	players.Go(func() {
+		var counts map[string]float64
+		counts, syncs = r.countTraffic(playing, begin)
+		traffic <- counts
+	})
 	beside := r.startBeside(ctx, begin)
 	servers := r.measure(ctx, fleet, start, begin)
 	servers.MasterTraffic = <-traffic
+	servers.Syncs = syncs
 	servers.MasterBusy = <-masterBusy
 	parts, err := fleet.finish(ctx)
 	return parts, servers, errors.Join(err, <-beside)
@@ -295,6 +301,7 @@ func (r *run) measure(ctx context.Context, drivers *fleet, start, begin time.Tim
 		ofReplicas.sample()
 		ofDrivers.sample()
 	}
+	_, residentAtEnd := r.cell.Usage()
 	changes, unprovoked := r.masters.changesSince(start, begin)
 	return &figures.Servers{
 		MasterChanges:       changes,
@@ -302,6 +309,8 @@ func (r *run) measure(ctx context.Context, drivers *fleet, start, begin time.Tim
 		LinkLagMs:           float64(r.cell.LinkLag().Microseconds()) / 1000,
 		CPUSeconds:          ofServers.cpu.Seconds(),
 		RSSMiB:              float64(ofServers.peak >> 20),
+		FinalRSSMiB:         float64(residentAtEnd >> 20),
+		PeakRSSMiB:          float64(r.cell.PeakResident() >> 20),
 		ReplicaCPUSeconds:   ofReplicas.cpu.Seconds(),
 		ReplicaRSSMiB:       float64(ofReplicas.peak >> 20),
 		DriverCPUSeconds:    ofDrivers.cpu.Seconds(),

@@ -62,21 +62,36 @@ var trafficKinds = map[string]string{
 
 var masterMetric = regexp.MustCompile(`^bastion_master_(\w+) (\S+)`)
 
-// Traffic asks a Profiled replica how much of each kind it has dealt with as master, since it started.
-func Traffic(ctx context.Context, n cell.Node) (map[string]float64, error) {
+var slowestSyncMetric = regexp.MustCompile(`^bastion_replica_slowest_sync_(seconds|age_seconds)\{window="2s"\} (\S+)`)
+
+// A Sample is what the lab reads from a replica's metrics.
+type Sample struct {
+	// Traffic is how much of each kind it has dealt with as master, since it started.
+	Traffic map[string]float64
+	// SlowestSync is that of its log in the last two seconds, and began SyncAge ago. Both are in seconds, and zero if it does not say.
+	SlowestSync, SyncAge float64
+}
+
+// TakeSample asks a Profiled replica for one.
+func TakeSample(ctx context.Context, n cell.Node) (Sample, error) {
 	text, err := fetch(ctx, n, "metrics")
 	if err != nil {
-		return nil, err
+		return Sample{}, err
 	}
-	counts := map[string]float64{}
+	sample := Sample{Traffic: map[string]float64{}}
 	for line := range strings.Lines(string(text)) {
 		if match := masterMetric.FindStringSubmatch(line); match != nil && trafficKinds[match[1]] != "" {
-			if counts[trafficKinds[match[1]]], err = strconv.ParseFloat(match[2], 64); err != nil {
-				return nil, err
-			}
+			sample.Traffic[trafficKinds[match[1]]], err = strconv.ParseFloat(match[2], 64)
+		} else if match := slowestSyncMetric.FindStringSubmatch(line); match != nil && match[1] == "seconds" {
+			sample.SlowestSync, err = strconv.ParseFloat(match[2], 64)
+		} else if match != nil {
+			sample.SyncAge, err = strconv.ParseFloat(match[2], 64)
+		}
+		if err != nil {
+			return Sample{}, err
 		}
 	}
-	return counts, nil
+	return sample, nil
 }
 
 func fetch(ctx context.Context, n cell.Node, path string) ([]byte, error) {
