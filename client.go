@@ -288,6 +288,8 @@ type Stats struct {
 	Hits, Misses  uint64 // of Read, Stat and List
 	Invalidations uint64
 	Reconnects    uint64
+	Voided        uint64 // times that the whole cache was distrusted, as after a long outage
+	Revalidated   uint64 // cached answers that the cell was asked to confirm
 }
 
 // Stats returns the counts so far.
@@ -295,5 +297,5 @@ func (c *Client) Stats() Stats {
 	c.driver.mu.Lock()
 	defer c.driver.mu.Unlock()
 	s := c.driver.session.Stats()
-	return Stats{s.Hits, s.Misses, s.Invalidations, c.driver.reconnects}
+	return Stats{s.Hits, s.Misses, s.Invalidations, c.driver.reconnects, s.Voided, s.Revalidated}
 }

@@ -47,7 +47,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and why a proxy carries no administrator |
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
 | [audits](audits.md) | comparing replicas' states |
-| [horizon](horizon.md) | a failover that voids no cache: modelled, and not yet built |
+| [horizon](horizon.md) | a failover that voids no cache: the rule, its models, and what it gained |
 | [timekeepers](timekeepers.md) | how a master learns that its own clock has stopped, and what a slow handover earns |
 | [confirmation](confirmation.md) | answers and saves that wait for a majority's sum, and no longer rest on the master's clock |
 | [listings](listings.md) | a record of recent changes on every replica, whole listings in the cache, and turns for groups that churn |

@@ -1,7 +1,5 @@
 # A failover that voids no cache
 
-**Modelled, and not built.** This page has what it takes to build it. The rule has passed the models. The fields, the places in the code and the last two sections are by reading.
-
 ## The problem
 
 A client whose cache lease has lapsed keeps its cache if the same master renews it, since that master knows what it missed (C6). A new master does not, so the client revalidates everything.
@@ -81,7 +79,7 @@ Delete the advice to set `--cache-lease 4s` from `docs/deploying.md` and `docs/p
 Each has the switch `HORIZON=1`, and its invariant is as before: whatever a cache would return is current, and may be read by its principal.
 Without the switch `cache WATCHES=0`, `wide` and `notice` have just the states that they had.
 
-[The models' page](../model/README.md#the-horizon-modelled-and-not-yet-built) lists the 13 searches, all of which are safe. The quick ones have up to 3,100,561 states, and with the controls take about two minutes of one core.
+[The models' page](../model/README.md#the-horizon) lists the 13 searches, all of which are safe. The quick ones have up to 3,100,561 states, and with the controls take about two minutes of one core.
 The largest has moves, restarts and stops with a lease of two steps: 41,276,420 states, in four minutes and 5 GB. We did not try that with rosters too.
 
 Every control fails. Each model also has `NeverKept`, which shows that a lapsed cache is sometimes kept.

@@ -9,7 +9,7 @@
 
 #define LEASE 3       /* the cache lease, in steps of time */
 #ifndef HORIZON
-#define HORIZON 0     /* with 1, a failover may lose what the proxy knew, and a cache can outlive that. It is not built yet: see journal/horizon.md */
+#define HORIZON 0     /* with 1, a failover may lose what the proxy knew, and a cache can outlive that. See journal/horizon.md */
 #endif
 #ifndef BREAK
 #define BREAK Nothing

@@ -6,7 +6,7 @@
  */
 
 #ifndef HORIZON
-#define HORIZON 0 /* with 1, one may instead outwait the cache lease, and a cache can outlive a failover. That is not built yet: see journal/horizon.md */
+#define HORIZON 0 /* with 1, one may instead outwait the cache lease, and a cache can outlive a failover. See journal/horizon.md */
 #endif
 #ifndef BREAK
 #define BREAK Nothing

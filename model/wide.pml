@@ -18,7 +18,7 @@
 #define MOVES 1       /* with 0, the client stays where it opened its session */
 #endif
 #ifndef HORIZON
-#define HORIZON 0     /* with 1, a lapsed cache can outlive a failover, and proxies restart. That rule is not built yet: see journal/horizon.md */
+#define HORIZON 0     /* with 1, a lapsed cache can outlive a failover, and proxies restart. See journal/horizon.md */
 #endif
 #ifndef STOPS
 #define STOPS 0       /* with 1, and HORIZON, the master's clock may stand still in any step */

@@ -872,8 +872,9 @@ type Renewal struct {
 	// Unless it is zero, unacknowledged has all that the session has missed in this epoch. So a client whose
 	// last renewal had the same epoch may keep the rest of its cache, though its cache lease has lapsed since.
 	// Only compare it for equality: a proxy may disguise it on a new connection.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"` // see proto/README.md
+	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Checksum      uint32   `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"` // see proto/README.md
+	Horizon       *Horizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`     // it means nothing without an epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +942,13 @@ func (x *Renewal) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Renewal) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
 }
 
 type Invalidation struct {
@@ -1173,14 +1181,15 @@ const file_frame_proto_rawDesc = "" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
 	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x12\n" +
 	"\x04stay\x18Z \x01(\bR\x04stay\x12\x1a\n" +
-	"\brevision\x18\x0f \x01(\x04R\brevision\"\xbe\x01\n" +
+	"\brevision\x18\x0f \x01(\x04R\brevision\"\xed\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x126\n" +
 	"\x0eunacknowledged\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"y\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12-\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x13.bastion.v1.HorizonR\ahorizon\"y\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
 	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -1223,6 +1232,7 @@ var file_frame_proto_goTypes = []any{
 	(*Forget)(nil),       // 13: bastion.v1.Forget
 	(*Reply)(nil),        // 14: bastion.v1.Reply
 	(*Leases)(nil),       // 15: bastion.v1.Leases
+	(*Horizon)(nil),      // 16: bastion.v1.Horizon
 }
 var file_frame_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.Hello.role:type_name -> bastion.v1.Hello.Role
@@ -1240,11 +1250,12 @@ var file_frame_proto_depIdxs = []int32{
 	3,  // 12: bastion.v1.ServerFrame.move:type_name -> bastion.v1.Move
 	15, // 13: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
 	8,  // 14: bastion.v1.Renewal.unacknowledged:type_name -> bastion.v1.Invalidation
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 15: bastion.v1.Renewal.horizon:type_name -> bastion.v1.Horizon
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_frame_proto_init() }

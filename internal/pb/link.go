@@ -119,12 +119,12 @@ func (d *Downlink) Split(yield func(*Downlink) bool) {
 		d.Fanouts, d.Renewals = nil, lastRenewals
 	}
 	for _, part := range fanouts {
-		if !yield(&Downlink{Epoch: d.Epoch, Fanouts: part}) {
+		if !yield(&Downlink{Epoch: d.Epoch, TermClock: d.TermClock, Fanouts: part}) {
 			return
 		}
 	}
 	for _, part := range renewals {
-		if !yield(&Downlink{Epoch: d.Epoch, Renewals: part}) {
+		if !yield(&Downlink{Epoch: d.Epoch, TermClock: d.TermClock, Renewals: part}) {
 			return
 		}
 	}

@@ -82,6 +82,7 @@ type Uplink struct {
 	Acks       []*Acks                `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
 	WideAcks   []uint64               `protobuf:"varint,27,rep,packed,name=wide_acks,json=wideAcks,proto3" json:"wide_acks,omitempty"`        // the ids of wide invalidations that wait for none of this proxy's clients
 	WideSilent []uint64               `protobuf:"fixed64,28,rep,packed,name=wide_silent,json=wideSilent,proto3" json:"wide_silent,omitempty"` // for each of those, a session whose lease it waited out, or zero; for operators only
+	Reckoning  int64                  `protobuf:"varint,98,opt,name=reckoning,proto3" json:"reckoning,omitempty"`                             // with wide_acks: the proxy's estimate of the term clock, or zero if it has none (C6)
 	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"`                                      // asks any replica for a Report
 	Calls      []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"` // ignored, but a batch of them counts against a window of a proxy of 1c4515cb
@@ -175,6 +176,13 @@ func (x *Uplink) GetWideSilent() []uint64 {
 		return x.WideSilent
 	}
 	return nil
+}
+
+func (x *Uplink) GetReckoning() int64 {
+	if x != nil {
+		return x.Reckoning
+	}
+	return 0
 }
 
 func (x *Uplink) GetProbe() uint64 {
@@ -401,6 +409,8 @@ type Downlink struct {
 	Throttled       *Throttled `protobuf:"bytes,65,opt,name=throttled,proto3" json:"throttled,omitempty"`                                      // repeated every few milliseconds while it names any, and sent once more when it does not
 	Revision        uint64     `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                                       // of the master's state when it made the rest
 	RenewedEpoch    uint64     `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"`           // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
+	RenewedHorizon  *Horizon   `protobuf:"bytes,97,opt,name=renewed_horizon,json=renewedHorizon,proto3" json:"renewed_horizon,omitempty"`      // Renewal.horizon for those in renewed
+	TermClock       int64      `protobuf:"varint,98,opt,name=term_clock,json=termClock,proto3" json:"term_clock,omitempty"`                    // with epoch: the master's, and no less than in any Horizon that it has made (C6)
 	RenewedChecksum uint32     `protobuf:"fixed32,95,opt,name=renewed_checksum,json=renewedChecksum,proto3" json:"renewed_checksum,omitempty"` // Renewal.checksum for those in renewed
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -572,6 +582,20 @@ func (x *Downlink) GetRevision() uint64 {
 func (x *Downlink) GetRenewedEpoch() uint64 {
 	if x != nil {
 		return x.RenewedEpoch
+	}
+	return 0
+}
+
+func (x *Downlink) GetRenewedHorizon() *Horizon {
+	if x != nil {
+		return x.RenewedHorizon
+	}
+	return nil
+}
+
+func (x *Downlink) GetTermClock() int64 {
+	if x != nil {
+		return x.TermClock
 	}
 	return 0
 }
@@ -1904,7 +1928,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rhistory.proto\x1a\rrequest.proto\"\xc6\x06\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rhistory.proto\x1a\rrequest.proto\"\xe4\x06\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1912,7 +1936,8 @@ const file_link_proto_rawDesc = "" +
 	"\x04acks\x18\x03 \x03(\v2\x10.bastion.v1.AcksR\x04acks\x12\x1b\n" +
 	"\twide_acks\x18\x1b \x03(\x04R\bwideAcks\x12\x1f\n" +
 	"\vwide_silent\x18\x1c \x03(\x06R\n" +
-	"wideSilent\x12\x14\n" +
+	"wideSilent\x12\x1c\n" +
+	"\treckoning\x18b \x01(\x03R\treckoning\x12\x14\n" +
 	"\x05probe\x18\x04 \x01(\x04R\x05probe\x12&\n" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
@@ -1936,7 +1961,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xf7\x05\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xd4\x06\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1958,7 +1983,10 @@ const file_link_proto_rawDesc = "" +
 	"\x06shared\x18< \x01(\bR\x06shared\x123\n" +
 	"\tthrottled\x18A \x01(\v2\x15.bastion.v1.ThrottledR\tthrottled\x12\x1a\n" +
 	"\brevision\x18Z \x01(\x04R\brevision\x12#\n" +
-	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\x12)\n" +
+	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\x12<\n" +
+	"\x0frenewed_horizon\x18a \x01(\v2\x13.bastion.v1.HorizonR\x0erenewedHorizon\x12\x1d\n" +
+	"\n" +
+	"term_clock\x18b \x01(\x03R\ttermClock\x12)\n" +
 	"\x10renewed_checksum\x18_ \x01(\aR\x0frenewedChecksum\"+\n" +
 	"\tThrottled\x12\x1e\n" +
 	"\n" +
@@ -2110,20 +2138,21 @@ var file_link_proto_goTypes = []any{
 	(*HistoryReply)(nil),    // 23: bastion.v1.HistoryReply
 	(*ProxyStatus)(nil),     // 24: bastion.v1.ProxyStatus
 	(*Leases)(nil),          // 25: bastion.v1.Leases
-	(*ReplicaStatus)(nil),   // 26: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 27: bastion.v1.Address
-	(*Renewal)(nil),         // 28: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 29: bastion.v1.Invalidation
-	(*Ack)(nil),             // 30: bastion.v1.Ack
-	(*Request)(nil),         // 31: bastion.v1.Request
-	(*Reply)(nil),           // 32: bastion.v1.Reply
-	(*HistoryQuery)(nil),    // 33: bastion.v1.HistoryQuery
-	(*Principal)(nil),       // 34: bastion.v1.Principal
-	(*Act)(nil),             // 35: bastion.v1.Act
-	(*HistoryPosition)(nil), // 36: bastion.v1.HistoryPosition
-	(*HistoryBlock)(nil),    // 37: bastion.v1.HistoryBlock
-	(*Error)(nil),           // 38: bastion.v1.Error
-	(*HistoryPage)(nil),     // 39: bastion.v1.HistoryPage
+	(*Horizon)(nil),         // 26: bastion.v1.Horizon
+	(*ReplicaStatus)(nil),   // 27: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 28: bastion.v1.Address
+	(*Renewal)(nil),         // 29: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 30: bastion.v1.Invalidation
+	(*Ack)(nil),             // 31: bastion.v1.Ack
+	(*Request)(nil),         // 32: bastion.v1.Request
+	(*Reply)(nil),           // 33: bastion.v1.Reply
+	(*HistoryQuery)(nil),    // 34: bastion.v1.HistoryQuery
+	(*Principal)(nil),       // 35: bastion.v1.Principal
+	(*Act)(nil),             // 36: bastion.v1.Act
+	(*HistoryPosition)(nil), // 37: bastion.v1.HistoryPosition
+	(*HistoryBlock)(nil),    // 38: bastion.v1.HistoryBlock
+	(*Error)(nil),           // 39: bastion.v1.Error
+	(*HistoryPage)(nil),     // 40: bastion.v1.HistoryPage
 }
 var file_link_proto_depIdxs = []int32{
 	11, // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
@@ -2141,36 +2170,37 @@ var file_link_proto_depIdxs = []int32{
 	19, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
 	20, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
 	4,  // 14: bastion.v1.Downlink.throttled:type_name -> bastion.v1.Throttled
-	26, // 15: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	27, // 16: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	7,  // 17: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
-	6,  // 18: bastion.v1.Report.history:type_name -> bastion.v1.History
-	24, // 19: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
-	8,  // 20: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
-	9,  // 21: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
-	10, // 22: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
-	0,  // 23: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
-	28, // 24: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	14, // 25: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
-	29, // 26: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	16, // 27: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
-	30, // 28: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	31, // 29: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	32, // 30: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	33, // 31: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
-	34, // 32: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
-	35, // 33: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
-	36, // 34: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
-	37, // 35: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
-	38, // 36: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
-	39, // 37: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
-	37, // 38: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
-	36, // 39: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	26, // 15: bastion.v1.Downlink.renewed_horizon:type_name -> bastion.v1.Horizon
+	27, // 16: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	28, // 17: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	7,  // 18: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
+	6,  // 19: bastion.v1.Report.history:type_name -> bastion.v1.History
+	24, // 20: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	8,  // 21: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
+	9,  // 22: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
+	10, // 23: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
+	0,  // 24: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
+	29, // 25: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	14, // 26: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
+	30, // 27: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	16, // 28: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
+	31, // 29: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	32, // 30: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	33, // 31: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	34, // 32: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
+	35, // 33: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
+	36, // 34: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
+	37, // 35: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
+	38, // 36: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
+	39, // 37: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
+	40, // 38: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
+	38, // 39: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
+	37, // 40: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

@@ -49,6 +49,13 @@ func (m *Uplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reckoning != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reckoning))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LastFragment {
 		i--
 		if m.LastFragment {
@@ -386,6 +393,25 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermClock))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.RenewedHorizon != nil {
+		size, err := m.RenewedHorizon.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.RenewedChecksum != 0 {
 		i -= 4
@@ -2060,6 +2086,9 @@ func (m *Uplink) SizeVT() (n int) {
 	if m.LastFragment {
 		n += 3
 	}
+	if m.Reckoning != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reckoning))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2168,6 +2197,13 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	if m.RenewedChecksum != 0 {
 		n += 6
+	}
+	if m.RenewedHorizon != nil {
+		l = m.RenewedHorizon.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TermClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3415,6 +3451,25 @@ func (m *Uplink) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LastFragment = bool(v != 0)
+		case 98:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reckoning", wireType)
+			}
+			m.Reckoning = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reckoning |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4166,6 +4221,61 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RenewedChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 97:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedHorizon", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RenewedHorizon == nil {
+				m.RenewedHorizon = &Horizon{}
+			}
+			if err := m.RenewedHorizon.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 98:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermClock", wireType)
+			}
+			m.TermClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

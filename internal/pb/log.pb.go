@@ -70,7 +70,7 @@ func (x SessionRecord_Ending) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRecord_Ending.Descriptor instead.
 func (SessionRecord_Ending) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8, 0}
+	return file_log_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // A Batch is the data of one log entry.
@@ -81,9 +81,9 @@ type Batch struct {
 	AddedInterests   []*Interest            `protobuf:"bytes,3,rep,name=added_interests,json=addedInterests,proto3" json:"added_interests,omitempty"`
 	RemovedInterests []*Interest            `protobuf:"bytes,4,rep,name=removed_interests,json=removedInterests,proto3" json:"removed_interests,omitempty"`
 	Audit            *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
-	Waiting          []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
+	Waiting          []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state keeps them from cell version 8
 	// For each of those, from the first, the nanoseconds until all copies will have expired. Where that
-	// is zero or missing, it is a whole cache lease. A negative number withdraws the wait. From cell version 3; the state ignores it too.
+	// is zero or missing, it is a whole cache lease. A negative number withdraws the wait. From cell version 3.
 	WaitingLeft []int64      `protobuf:"varint,17,rep,packed,name=waiting_left,json=waitingLeft,proto3" json:"waiting_left,omitempty"`
 	Roster      *ProxyRoster `protobuf:"bytes,24,opt,name=roster,proto3" json:"roster,omitempty"` // from cell version 4; the state ignores it
 	// The cell version under which this entry and all later ones are applied (V1).
@@ -96,9 +96,10 @@ type Batch struct {
 	// From cell version 4: the sum of the proposer's state. Unless that is zero, or a recent sum
 	// of the state that the entry meets, its commands and interests have no effect: see state/basis.go.
 	Basis         uint64    `protobuf:"fixed64,80,opt,name=basis,proto3" json:"basis,omitempty"`
-	Confirmed     *StateSum `protobuf:"bytes,81,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // from cell version 4: the latest that a majority had confirmed; the state ignores it
-	Time          uint64    `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`           // from cell version 5, with commands: the master's time of day, in milliseconds since 1970
-	Age           uint64    `protobuf:"varint,8,opt,name=age,proto3" json:"age,omitempty"`             // from cell version 7: the cell's, in milliseconds; see state/age.go
+	Confirmed     *StateSum `protobuf:"bytes,81,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                   // from cell version 4: the latest that a majority had confirmed; the state ignores it
+	Time          uint64    `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`                             // from cell version 5, with commands: the master's time of day, in milliseconds since 1970
+	Age           uint64    `protobuf:"varint,8,opt,name=age,proto3" json:"age,omitempty"`                               // from cell version 7: the cell's, in milliseconds; see state/age.go
+	TermClock     int64     `protobuf:"varint,98,opt,name=term_clock,json=termClock,proto3" json:"term_clock,omitempty"` // from cell version 8: the master's; see master/horizon.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +249,13 @@ func (x *Batch) GetTime() uint64 {
 func (x *Batch) GetAge() uint64 {
 	if x != nil {
 		return x.Age
+	}
+	return 0
+}
+
+func (x *Batch) GetTermClock() int64 {
+	if x != nil {
+		return x.TermClock
 	}
 	return 0
 }
@@ -819,6 +827,8 @@ type CellRecord struct {
 	RecentSums          []uint64               `protobuf:"fixed64,82,rep,packed,name=recent_sums,json=recentSums,proto3" json:"recent_sums,omitempty"`                    // from cell version 4: the sums before the last few entries, newest first
 	Incarnation         uint64                 `protobuf:"varint,91,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                                            // from cell version 8; before that it is the top 16 bits of the revision
 	IncarnationStart    uint64                 `protobuf:"varint,92,opt,name=incarnation_start,json=incarnationStart,proto3" json:"incarnation_start,omitempty"`          // likewise: the revision from which that incarnation counts
+	RecentEpochs        []uint64               `protobuf:"varint,97,rep,packed,name=recent_epochs,json=recentEpochs,proto3" json:"recent_epochs,omitempty"`               // from cell version 8: see state/epochs.go
+	ChangedAt           int64                  `protobuf:"varint,98,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`                               // likewise
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -972,6 +982,117 @@ func (x *CellRecord) GetIncarnationStart() uint64 {
 	return 0
 }
 
+func (x *CellRecord) GetRecentEpochs() []uint64 {
+	if x != nil {
+		return x.RecentEpochs
+	}
+	return nil
+}
+
+func (x *CellRecord) GetChangedAt() int64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
+// From cell version 8: the long waits for cachers (F5), in order of name.
+type WaitsRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waits         []*WaitRecord          `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitsRecord) Reset() {
+	*x = WaitsRecord{}
+	mi := &file_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitsRecord) ProtoMessage() {}
+
+func (x *WaitsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitsRecord.ProtoReflect.Descriptor instead.
+func (*WaitsRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WaitsRecord) GetWaits() []*WaitRecord {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+type WaitRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	EndAge        uint64                 `protobuf:"varint,2,opt,name=end_age,json=endAge,proto3" json:"end_age,omitempty"` // the cell's age by which all copies will have expired
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitRecord) Reset() {
+	*x = WaitRecord{}
+	mi := &file_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitRecord) ProtoMessage() {}
+
+func (x *WaitRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitRecord.ProtoReflect.Descriptor instead.
+func (*WaitRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WaitRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WaitRecord) GetEndAge() uint64 {
+	if x != nil {
+		return x.EndAge
+	}
+	return 0
+}
+
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
 type SessionRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -993,7 +1114,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1126,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1139,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -1112,7 +1233,7 @@ type InterestLogRecord struct {
 
 func (x *InterestLogRecord) Reset() {
 	*x = InterestLogRecord{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1245,7 @@ func (x *InterestLogRecord) String() string {
 func (*InterestLogRecord) ProtoMessage() {}
 
 func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1258,7 @@ func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestLogRecord.ProtoReflect.Descriptor instead.
 func (*InterestLogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InterestLogRecord) GetFirst() uint64 {
@@ -1182,7 +1303,7 @@ type InterestLogPage struct {
 
 func (x *InterestLogPage) Reset() {
 	*x = InterestLogPage{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1315,7 @@ func (x *InterestLogPage) String() string {
 func (*InterestLogPage) ProtoMessage() {}
 
 func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1328,7 @@ func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestLogPage.ProtoReflect.Descriptor instead.
 func (*InterestLogPage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InterestLogPage) GetSessions() []uint64 {
@@ -1265,7 +1386,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1398,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1411,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeRecord) GetDir() bool {
@@ -1431,7 +1552,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1564,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1577,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockRecord) GetGeneration() uint64 {
@@ -1497,7 +1618,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1630,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1643,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimRecord) GetToken() uint64 {
@@ -1599,7 +1720,7 @@ type ProxyRoster struct {
 
 func (x *ProxyRoster) Reset() {
 	*x = ProxyRoster{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1732,7 @@ func (x *ProxyRoster) String() string {
 func (*ProxyRoster) ProtoMessage() {}
 
 func (x *ProxyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1745,7 @@ func (x *ProxyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyRoster.ProtoReflect.Descriptor instead.
 func (*ProxyRoster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProxyRoster) GetComplete() bool {
@@ -1653,7 +1774,7 @@ type HandoverState_Failover struct {
 
 func (x *HandoverState_Failover) Reset() {
 	*x = HandoverState_Failover{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1786,7 @@ func (x *HandoverState_Failover) String() string {
 func (*HandoverState_Failover) ProtoMessage() {}
 
 func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1835,7 @@ type HandoverState_Proxy struct {
 
 func (x *HandoverState_Proxy) Reset() {
 	*x = HandoverState_Proxy{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1847,7 @@ func (x *HandoverState_Proxy) String() string {
 func (*HandoverState_Proxy) ProtoMessage() {}
 
 func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1899,7 @@ type HandoverState_Session struct {
 
 func (x *HandoverState_Session) Reset() {
 	*x = HandoverState_Session{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1911,7 @@ func (x *HandoverState_Session) String() string {
 func (*HandoverState_Session) ProtoMessage() {}
 
 func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1972,7 @@ type HandoverState_Delay struct {
 
 func (x *HandoverState_Delay) Reset() {
 	*x = HandoverState_Delay{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1984,7 @@ func (x *HandoverState_Delay) String() string {
 func (*HandoverState_Delay) ProtoMessage() {}
 
 func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2025,7 @@ type HandoverState_Clock struct {
 
 func (x *HandoverState_Clock) Reset() {
 	*x = HandoverState_Clock{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2037,7 @@ func (x *HandoverState_Clock) String() string {
 func (*HandoverState_Clock) ProtoMessage() {}
 
 func (x *HandoverState_Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2073,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\rhistory.proto\x1a\n" +
-	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xa0\x05\n" +
+	"link.proto\x1a\rrequest.proto\x1a\x0fzookeeper.proto\"\xbf\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1971,7 +2092,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05basis\x18P \x01(\x06R\x05basis\x122\n" +
 	"\tconfirmed\x18Q \x01(\v2\x14.bastion.v1.StateSumR\tconfirmed\x12\x12\n" +
 	"\x04time\x18\a \x01(\x04R\x04time\x12\x10\n" +
-	"\x03age\x18\b \x01(\x04R\x03age\"2\n" +
+	"\x03age\x18\b \x01(\x04R\x03age\x12\x1d\n" +
+	"\n" +
+	"term_clock\x18b \x01(\x03R\ttermClock\"2\n" +
 	"\bStateSum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"O\n" +
@@ -2042,7 +2165,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"keep_lanes\x18I \x01(\rR\tkeepLanes\x12!\n" +
 	"\ftrim_through\x18J \x01(\x04R\vtrimThrough\x12!\n" +
-	"\x03act\x18C \x01(\v2\x0f.bastion.v1.ActR\x03act\"\xdf\x04\n" +
+	"\x03act\x18C \x01(\v2\x0f.bastion.v1.ActR\x03act\"\xa3\x05\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -2064,7 +2187,16 @@ const file_log_proto_rawDesc = "" +
 	"\vrecent_sums\x18R \x03(\x06R\n" +
 	"recentSums\x12 \n" +
 	"\vincarnation\x18[ \x01(\x04R\vincarnation\x12+\n" +
-	"\x11incarnation_start\x18\\ \x01(\x04R\x10incarnationStart\"\xcc\x03\n" +
+	"\x11incarnation_start\x18\\ \x01(\x04R\x10incarnationStart\x12#\n" +
+	"\rrecent_epochs\x18a \x03(\x04R\frecentEpochs\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18b \x01(\x03R\tchangedAt\";\n" +
+	"\vWaitsRecord\x12,\n" +
+	"\x05waits\x18\x01 \x03(\v2\x16.bastion.v1.WaitRecordR\x05waits\"9\n" +
+	"\n" +
+	"WaitRecord\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aend_age\x18\x02 \x01(\x04R\x06endAge\"\xcc\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -2151,7 +2283,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0),      // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),                  // 1: bastion.v1.Batch
@@ -2162,68 +2294,71 @@ var file_log_proto_goTypes = []any{
 	(*HandoverState)(nil),          // 6: bastion.v1.HandoverState
 	(*Command)(nil),                // 7: bastion.v1.Command
 	(*CellRecord)(nil),             // 8: bastion.v1.CellRecord
-	(*SessionRecord)(nil),          // 9: bastion.v1.SessionRecord
-	(*InterestLogRecord)(nil),      // 10: bastion.v1.InterestLogRecord
-	(*InterestLogPage)(nil),        // 11: bastion.v1.InterestLogPage
-	(*NodeRecord)(nil),             // 12: bastion.v1.NodeRecord
-	(*LockRecord)(nil),             // 13: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),            // 14: bastion.v1.ClaimRecord
-	(*ProxyRoster)(nil),            // 15: bastion.v1.ProxyRoster
-	(*HandoverState_Failover)(nil), // 16: bastion.v1.HandoverState.Failover
-	(*HandoverState_Proxy)(nil),    // 17: bastion.v1.HandoverState.Proxy
-	(*HandoverState_Session)(nil),  // 18: bastion.v1.HandoverState.Session
-	(*HandoverState_Delay)(nil),    // 19: bastion.v1.HandoverState.Delay
-	(*HandoverState_Clock)(nil),    // 20: bastion.v1.HandoverState.Clock
-	(*Interest)(nil),               // 21: bastion.v1.Interest
-	(*Inventory)(nil),              // 22: bastion.v1.Inventory
-	(*Error)(nil),                  // 23: bastion.v1.Error
-	(*Change)(nil),                 // 24: bastion.v1.Change
-	(*Open)(nil),                   // 25: bastion.v1.Open
-	(*Sequencer)(nil),              // 26: bastion.v1.Sequencer
-	(*Leases)(nil),                 // 27: bastion.v1.Leases
-	(*Act)(nil),                    // 28: bastion.v1.Act
-	(*Reply)(nil),                  // 29: bastion.v1.Reply
-	(*Principal)(nil),              // 30: bastion.v1.Principal
-	(*ACL)(nil),                    // 31: bastion.v1.ACL
-	(*ZKNodeRecord)(nil),           // 32: bastion.v1.ZKNodeRecord
+	(*WaitsRecord)(nil),            // 9: bastion.v1.WaitsRecord
+	(*WaitRecord)(nil),             // 10: bastion.v1.WaitRecord
+	(*SessionRecord)(nil),          // 11: bastion.v1.SessionRecord
+	(*InterestLogRecord)(nil),      // 12: bastion.v1.InterestLogRecord
+	(*InterestLogPage)(nil),        // 13: bastion.v1.InterestLogPage
+	(*NodeRecord)(nil),             // 14: bastion.v1.NodeRecord
+	(*LockRecord)(nil),             // 15: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),            // 16: bastion.v1.ClaimRecord
+	(*ProxyRoster)(nil),            // 17: bastion.v1.ProxyRoster
+	(*HandoverState_Failover)(nil), // 18: bastion.v1.HandoverState.Failover
+	(*HandoverState_Proxy)(nil),    // 19: bastion.v1.HandoverState.Proxy
+	(*HandoverState_Session)(nil),  // 20: bastion.v1.HandoverState.Session
+	(*HandoverState_Delay)(nil),    // 21: bastion.v1.HandoverState.Delay
+	(*HandoverState_Clock)(nil),    // 22: bastion.v1.HandoverState.Clock
+	(*Interest)(nil),               // 23: bastion.v1.Interest
+	(*Inventory)(nil),              // 24: bastion.v1.Inventory
+	(*Error)(nil),                  // 25: bastion.v1.Error
+	(*Change)(nil),                 // 26: bastion.v1.Change
+	(*Open)(nil),                   // 27: bastion.v1.Open
+	(*Sequencer)(nil),              // 28: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 29: bastion.v1.Leases
+	(*Act)(nil),                    // 30: bastion.v1.Act
+	(*Reply)(nil),                  // 31: bastion.v1.Reply
+	(*Principal)(nil),              // 32: bastion.v1.Principal
+	(*ACL)(nil),                    // 33: bastion.v1.ACL
+	(*ZKNodeRecord)(nil),           // 34: bastion.v1.ZKNodeRecord
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	21, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
-	21, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
+	23, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
+	23, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
 	5,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	15, // 4: bastion.v1.Batch.roster:type_name -> bastion.v1.ProxyRoster
+	17, // 4: bastion.v1.Batch.roster:type_name -> bastion.v1.ProxyRoster
 	4,  // 5: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
 	3,  // 6: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
-	22, // 7: bastion.v1.Batch.inventory:type_name -> bastion.v1.Inventory
+	24, // 7: bastion.v1.Batch.inventory:type_name -> bastion.v1.Inventory
 	2,  // 8: bastion.v1.Batch.confirmed:type_name -> bastion.v1.StateSum
-	16, // 9: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
-	17, // 10: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
-	18, // 11: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
-	19, // 12: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
-	20, // 13: bastion.v1.HandoverState.clocks:type_name -> bastion.v1.HandoverState.Clock
-	23, // 14: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	24, // 15: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	25, // 16: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	26, // 17: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	27, // 18: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	28, // 19: bastion.v1.Command.act:type_name -> bastion.v1.Act
-	27, // 20: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	18, // 9: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
+	19, // 10: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
+	20, // 11: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
+	21, // 12: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
+	22, // 13: bastion.v1.HandoverState.clocks:type_name -> bastion.v1.HandoverState.Clock
+	25, // 14: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	26, // 15: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	27, // 16: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	28, // 17: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	29, // 18: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	30, // 19: bastion.v1.Command.act:type_name -> bastion.v1.Act
+	29, // 20: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
 	4,  // 21: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
 	3,  // 22: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
-	29, // 23: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	30, // 24: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 25: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	31, // 26: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	32, // 27: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
-	13, // 28: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
-	14, // 29: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	14, // 30: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	10, // 23: bastion.v1.WaitsRecord.waits:type_name -> bastion.v1.WaitRecord
+	31, // 24: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	32, // 25: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 26: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	33, // 27: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	34, // 28: bastion.v1.NodeRecord.zk:type_name -> bastion.v1.ZKNodeRecord
+	15, // 29: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	16, // 30: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	16, // 31: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2235,14 +2370,14 @@ func file_log_proto_init() {
 	file_link_proto_init()
 	file_request_proto_init()
 	file_zookeeper_proto_init()
-	file_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_log_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -237,7 +237,7 @@ func (x FeedChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FeedChange_Kind.Descriptor instead.
 func (FeedChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15, 0}
+	return file_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Op_Kind int32
@@ -307,7 +307,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24, 0}
+	return file_request_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -882,6 +882,7 @@ type Opened struct {
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`          // public
 	Leases        *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`   // counted from when Open was first sent
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`    // as in a Renewal
+	Horizon       *Horizon               `protobuf:"bytes,5,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +945,84 @@ func (x *Opened) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Opened) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+// A Horizon lets a client keep a lapsed cache through a failover: see "After a lapse" in proto/README.md.
+// Its times are nanoseconds on a master's term clock, which means nothing in another epoch.
+type Horizon struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GrantedAt int64                  `protobuf:"varint,1,opt,name=granted_at,json=grantedAt,proto3" json:"granted_at,omitempty"` // this master counts the cache lease from then, or later
+	// The epochs before this one, newest first. None but the last of them made a change. A proxy disguises them as it does the epoch.
+	EarlierEpochs []uint64 `protobuf:"fixed64,2,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
+	ChangedAt     int64    `protobuf:"varint,3,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"` // when the last of those made its last change, or zero if it made none
+	Checksum      uint32   `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`                   // see proto/README.md
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Horizon) Reset() {
+	*x = Horizon{}
+	mi := &file_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Horizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Horizon) ProtoMessage() {}
+
+func (x *Horizon) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
+func (*Horizon) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Horizon) GetGrantedAt() int64 {
+	if x != nil {
+		return x.GrantedAt
+	}
+	return 0
+}
+
+func (x *Horizon) GetEarlierEpochs() []uint64 {
+	if x != nil {
+		return x.EarlierEpochs
+	}
+	return nil
+}
+
+func (x *Horizon) GetChangedAt() int64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
+func (x *Horizon) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // Leases are in nanoseconds.
 type Leases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -956,7 +1035,7 @@ type Leases struct {
 
 func (x *Leases) Reset() {
 	*x = Leases{}
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1047,7 @@ func (x *Leases) String() string {
 func (*Leases) ProtoMessage() {}
 
 func (x *Leases) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1060,7 @@ func (x *Leases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leases.ProtoReflect.Descriptor instead.
 func (*Leases) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{6}
+	return file_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leases) GetSession() int64 {
@@ -1032,7 +1111,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1123,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1136,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{7}
+	return file_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetName() string {
@@ -1150,7 +1229,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1241,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1254,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{8}
+	return file_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -1276,7 +1355,7 @@ type PackedListing struct {
 
 func (x *PackedListing) Reset() {
 	*x = PackedListing{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1367,7 @@ func (x *PackedListing) String() string {
 func (*PackedListing) ProtoMessage() {}
 
 func (x *PackedListing) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1380,7 @@ func (x *PackedListing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedListing.ProtoReflect.Descriptor instead.
 func (*PackedListing) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PackedListing) GetSince() uint64 {
@@ -1345,7 +1424,7 @@ type ListingEdit struct {
 
 func (x *ListingEdit) Reset() {
 	*x = ListingEdit{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1436,7 @@ func (x *ListingEdit) String() string {
 func (*ListingEdit) ProtoMessage() {}
 
 func (x *ListingEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1449,7 @@ func (x *ListingEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingEdit.ProtoReflect.Descriptor instead.
 func (*ListingEdit) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListingEdit) GetAt() uint32 {
@@ -1417,7 +1496,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1508,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1521,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Feed) GetPath() string {
@@ -1524,7 +1603,7 @@ type FeedPages struct {
 
 func (x *FeedPages) Reset() {
 	*x = FeedPages{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1615,7 @@ func (x *FeedPages) String() string {
 func (*FeedPages) ProtoMessage() {}
 
 func (x *FeedPages) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1628,7 @@ func (x *FeedPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPages.ProtoReflect.Descriptor instead.
 func (*FeedPages) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedPages) GetPages() []*FeedPage {
@@ -1578,7 +1657,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1669,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1682,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedPage) GetSince() uint64 {
@@ -1681,7 +1760,7 @@ type FeedChanges struct {
 
 func (x *FeedChanges) Reset() {
 	*x = FeedChanges{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1772,7 @@ func (x *FeedChanges) String() string {
 func (*FeedChanges) ProtoMessage() {}
 
 func (x *FeedChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1785,7 @@ func (x *FeedChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChanges.ProtoReflect.Descriptor instead.
 func (*FeedChanges) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FeedChanges) GetChanges() []*FeedChange {
@@ -1741,7 +1820,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1832,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1845,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedChange) GetRevision() uint64 {
@@ -1828,7 +1907,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1919,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1932,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revalidate) GetEntries() []*Revalidate_Entry {
@@ -1873,7 +1952,7 @@ type Revalidated struct {
 
 func (x *Revalidated) Reset() {
 	*x = Revalidated{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1964,7 @@ func (x *Revalidated) String() string {
 func (*Revalidated) ProtoMessage() {}
 
 func (x *Revalidated) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1977,7 @@ func (x *Revalidated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidated.ProtoReflect.Descriptor instead.
 func (*Revalidated) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revalidated) GetGood() []bool {
@@ -1920,7 +1999,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2011,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2024,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Forget) GetName() string {
@@ -1983,7 +2062,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2074,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2087,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stat) GetDir() bool {
@@ -2101,7 +2180,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2192,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2205,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ACL) GetRead() string {
@@ -2161,7 +2240,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2252,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2265,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirEntry) GetName() string {
@@ -2234,7 +2313,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2325,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2338,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -2337,7 +2416,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2428,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2441,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -2402,7 +2481,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2493,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2506,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -2535,7 +2614,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2626,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2639,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Acquire) GetPath() string {
@@ -2616,7 +2695,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2707,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2720,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -2663,7 +2742,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2754,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2767,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -2728,7 +2807,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2819,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2832,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28}
+	return file_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inspect) GetPath() string {
@@ -2777,7 +2856,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2868,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2881,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{29}
+	return file_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -2855,7 +2934,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2946,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2959,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{30}
+	return file_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Quota) GetPrincipal() string {
@@ -2935,7 +3014,7 @@ type UsageQuery struct {
 
 func (x *UsageQuery) Reset() {
 	*x = UsageQuery{}
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3026,7 @@ func (x *UsageQuery) String() string {
 func (*UsageQuery) ProtoMessage() {}
 
 func (x *UsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3039,7 @@ func (x *UsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
 func (*UsageQuery) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{31}
+	return file_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UsageQuery) GetPrincipal() string {
@@ -2989,7 +3068,7 @@ type StagedTree struct {
 
 func (x *StagedTree) Reset() {
 	*x = StagedTree{}
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3080,7 @@ func (x *StagedTree) String() string {
 func (*StagedTree) ProtoMessage() {}
 
 func (x *StagedTree) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[32]
+	mi := &file_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3093,7 @@ func (x *StagedTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedTree.ProtoReflect.Descriptor instead.
 func (*StagedTree) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{32}
+	return file_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StagedTree) GetPath() string {
@@ -3053,7 +3132,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[33]
+	mi := &file_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3144,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[33]
+	mi := &file_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3157,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{33}
+	return file_request_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -3150,7 +3229,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[34]
+	mi := &file_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3241,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[34]
+	mi := &file_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3254,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{34}
+	return file_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -3277,7 +3356,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[35]
+	mi := &file_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3368,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[35]
+	mi := &file_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3381,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{35}
+	return file_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -3373,7 +3452,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3464,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3477,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{36}
+	return file_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -3532,7 +3611,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3623,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3636,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{37}
+	return file_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Program) GetRelease() string {
@@ -3592,7 +3671,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3683,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3696,7 @@ func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate_Entry.ProtoReflect.Descriptor instead.
 func (*Revalidate_Entry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16, 0}
+	return file_request_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Revalidate_Entry) GetName() string {
@@ -3653,7 +3732,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[39]
+	mi := &file_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3744,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[39]
+	mi := &file_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3757,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{29, 0}
+	return file_request_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -3782,12 +3861,20 @@ const file_request_proto_rawDesc = "" +
 	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12\x14\n" +
 	"\x05grace\x18\x04 \x01(\x03R\x05grace\x12\x1c\n" +
-	"\tzookeeper\x180 \x01(\bR\tzookeeper\"r\n" +
+	"\tzookeeper\x180 \x01(\bR\tzookeeper\"\xa1\x01\n" +
 	"\x06Opened\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
 	"\x06leases\x18\x03 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"N\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12-\n" +
+	"\ahorizon\x18\x05 \x01(\v2\x13.bastion.v1.HorizonR\ahorizon\"\x8a\x01\n" +
+	"\aHorizon\x12\x1d\n" +
+	"\n" +
+	"granted_at\x18\x01 \x01(\x03R\tgrantedAt\x12%\n" +
+	"\x0eearlier_epochs\x18\x02 \x03(\x06R\rearlierEpochs\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18\x03 \x01(\x03R\tchangedAt\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"N\n" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +
@@ -4104,7 +4191,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -4116,112 +4203,114 @@ var file_request_proto_goTypes = []any{
 	(*Principal)(nil),        // 7: bastion.v1.Principal
 	(*Open)(nil),             // 8: bastion.v1.Open
 	(*Opened)(nil),           // 9: bastion.v1.Opened
-	(*Leases)(nil),           // 10: bastion.v1.Leases
-	(*Read)(nil),             // 11: bastion.v1.Read
-	(*Answer)(nil),           // 12: bastion.v1.Answer
-	(*PackedListing)(nil),    // 13: bastion.v1.PackedListing
-	(*ListingEdit)(nil),      // 14: bastion.v1.ListingEdit
-	(*Feed)(nil),             // 15: bastion.v1.Feed
-	(*FeedPages)(nil),        // 16: bastion.v1.FeedPages
-	(*FeedPage)(nil),         // 17: bastion.v1.FeedPage
-	(*FeedChanges)(nil),      // 18: bastion.v1.FeedChanges
-	(*FeedChange)(nil),       // 19: bastion.v1.FeedChange
-	(*Revalidate)(nil),       // 20: bastion.v1.Revalidate
-	(*Revalidated)(nil),      // 21: bastion.v1.Revalidated
-	(*Forget)(nil),           // 22: bastion.v1.Forget
-	(*Stat)(nil),             // 23: bastion.v1.Stat
-	(*ACL)(nil),              // 24: bastion.v1.ACL
-	(*DirEntry)(nil),         // 25: bastion.v1.DirEntry
-	(*Change)(nil),           // 26: bastion.v1.Change
-	(*Txn)(nil),              // 27: bastion.v1.Txn
-	(*Op)(nil),               // 28: bastion.v1.Op
-	(*Acquire)(nil),          // 29: bastion.v1.Acquire
-	(*Await)(nil),            // 30: bastion.v1.Await
-	(*Sequencer)(nil),        // 31: bastion.v1.Sequencer
-	(*Inspect)(nil),          // 32: bastion.v1.Inspect
-	(*LockInfo)(nil),         // 33: bastion.v1.LockInfo
-	(*Quota)(nil),            // 34: bastion.v1.Quota
-	(*UsageQuery)(nil),       // 35: bastion.v1.UsageQuery
-	(*StagedTree)(nil),       // 36: bastion.v1.StagedTree
-	(*Usage)(nil),            // 37: bastion.v1.Usage
-	(*CellStatus)(nil),       // 38: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 39: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 40: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 41: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 42: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 43: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 44: bastion.v1.Question
-	(*HistoryQuery)(nil),     // 45: bastion.v1.HistoryQuery
-	(*ZKCall)(nil),           // 46: bastion.v1.ZKCall
-	(*Diagnostics)(nil),      // 47: bastion.v1.Diagnostics
-	(*HistoryPage)(nil),      // 48: bastion.v1.HistoryPage
-	(*ZKReply)(nil),          // 49: bastion.v1.ZKReply
+	(*Horizon)(nil),          // 10: bastion.v1.Horizon
+	(*Leases)(nil),           // 11: bastion.v1.Leases
+	(*Read)(nil),             // 12: bastion.v1.Read
+	(*Answer)(nil),           // 13: bastion.v1.Answer
+	(*PackedListing)(nil),    // 14: bastion.v1.PackedListing
+	(*ListingEdit)(nil),      // 15: bastion.v1.ListingEdit
+	(*Feed)(nil),             // 16: bastion.v1.Feed
+	(*FeedPages)(nil),        // 17: bastion.v1.FeedPages
+	(*FeedPage)(nil),         // 18: bastion.v1.FeedPage
+	(*FeedChanges)(nil),      // 19: bastion.v1.FeedChanges
+	(*FeedChange)(nil),       // 20: bastion.v1.FeedChange
+	(*Revalidate)(nil),       // 21: bastion.v1.Revalidate
+	(*Revalidated)(nil),      // 22: bastion.v1.Revalidated
+	(*Forget)(nil),           // 23: bastion.v1.Forget
+	(*Stat)(nil),             // 24: bastion.v1.Stat
+	(*ACL)(nil),              // 25: bastion.v1.ACL
+	(*DirEntry)(nil),         // 26: bastion.v1.DirEntry
+	(*Change)(nil),           // 27: bastion.v1.Change
+	(*Txn)(nil),              // 28: bastion.v1.Txn
+	(*Op)(nil),               // 29: bastion.v1.Op
+	(*Acquire)(nil),          // 30: bastion.v1.Acquire
+	(*Await)(nil),            // 31: bastion.v1.Await
+	(*Sequencer)(nil),        // 32: bastion.v1.Sequencer
+	(*Inspect)(nil),          // 33: bastion.v1.Inspect
+	(*LockInfo)(nil),         // 34: bastion.v1.LockInfo
+	(*Quota)(nil),            // 35: bastion.v1.Quota
+	(*UsageQuery)(nil),       // 36: bastion.v1.UsageQuery
+	(*StagedTree)(nil),       // 37: bastion.v1.StagedTree
+	(*Usage)(nil),            // 38: bastion.v1.Usage
+	(*CellStatus)(nil),       // 39: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 40: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 41: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 42: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 43: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 44: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 45: bastion.v1.Question
+	(*HistoryQuery)(nil),     // 46: bastion.v1.HistoryQuery
+	(*ZKCall)(nil),           // 47: bastion.v1.ZKCall
+	(*Diagnostics)(nil),      // 48: bastion.v1.Diagnostics
+	(*HistoryPage)(nil),      // 49: bastion.v1.HistoryPage
+	(*ZKReply)(nil),          // 50: bastion.v1.ZKReply
 }
 var file_request_proto_depIdxs = []int32{
 	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
-	11, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	26, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	30, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	31, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	32, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	44, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	35, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
-	20, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
-	22, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
-	15, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
-	45, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
-	46, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
+	12, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
+	27, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	31, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	32, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	33, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	45, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	36, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	21, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
+	23, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
+	16, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
+	46, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
+	47, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
 	6,  // 13: bastion.v1.Reply.error:type_name -> bastion.v1.Error
 	9,  // 14: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	12, // 15: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	31, // 16: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	33, // 17: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	38, // 18: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	47, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
-	37, // 20: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	21, // 21: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	16, // 22: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
-	48, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
-	49, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
-	17, // 25: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
-	23, // 26: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
+	13, // 15: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	32, // 16: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	34, // 17: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	39, // 18: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	48, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	38, // 20: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	22, // 21: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	17, // 22: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
+	49, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
+	50, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
+	18, // 25: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
+	24, // 26: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
 	0,  // 27: bastion.v1.Error.code:type_name -> bastion.v1.Code
 	1,  // 28: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
 	7,  // 29: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	10, // 30: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	23, // 31: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	25, // 32: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	14, // 33: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
-	13, // 34: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
-	25, // 35: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
-	17, // 36: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
-	19, // 37: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
-	19, // 38: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
-	2,  // 39: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
-	23, // 40: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	42, // 41: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	24, // 42: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	27, // 43: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	29, // 44: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	34, // 45: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	46, // 46: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
-	28, // 47: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	3,  // 48: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	31, // 49: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	24, // 50: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	43, // 51: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	43, // 52: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	34, // 53: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	36, // 54: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
-	40, // 55: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	39, // 56: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	39, // 57: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
-	41, // 58: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	11, // 30: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	10, // 31: bastion.v1.Opened.horizon:type_name -> bastion.v1.Horizon
+	24, // 32: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	26, // 33: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	15, // 34: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	14, // 35: bastion.v1.Answer.listing:type_name -> bastion.v1.PackedListing
+	26, // 36: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	18, // 37: bastion.v1.FeedPages.pages:type_name -> bastion.v1.FeedPage
+	20, // 38: bastion.v1.FeedChanges.changes:type_name -> bastion.v1.FeedChange
+	20, // 39: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
+	2,  // 40: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
+	24, // 41: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
+	43, // 42: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	25, // 43: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	28, // 44: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	30, // 45: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	35, // 46: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	47, // 47: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	29, // 48: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	3,  // 49: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	32, // 50: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	25, // 51: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	44, // 52: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	44, // 53: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	35, // 54: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	37, // 55: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
+	41, // 56: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	40, // 57: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	40, // 58: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
+	42, // 59: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -4233,15 +4322,15 @@ func file_request_proto_init() {
 	file_question_proto_init()
 	file_zookeeper_proto_init()
 	file_request_proto_msgTypes[1].OneofWrappers = []any{}
-	file_request_proto_msgTypes[24].OneofWrappers = []any{}
 	file_request_proto_msgTypes[25].OneofWrappers = []any{}
+	file_request_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

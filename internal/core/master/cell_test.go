@@ -44,6 +44,7 @@ type cell struct {
 	logged        int // bytes, likewise
 	index, term   uint64
 	waits         master.WaitHistory
+	appliedAt     clock.Instant // when the next master applied the last entry
 	leases        *pb.Leases
 	sessionMemory int
 	budget        budget.Server
@@ -171,6 +172,7 @@ func (c *cell) electWith(handover *pb.HandoverState, waits *master.WaitHistory) 
 	if err := errors.Join(old.Damage(), c.state.Restored()); err != nil || old.Sum() != c.state.Sum() {
 		c.t.Fatalf("the sum %x was read back as %x: %v", old.Sum(), c.state.Sum(), err)
 	}
+	c.state.Age(c.appliedAt)
 	c.term++
 	c.note(nil)
 	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease, MinGrace: pb.MinGrace}
@@ -338,6 +340,7 @@ func (c *cell) apply(entry []byte) []state.Outcome {
 	c.largestEntry = max(c.largestEntry, len(batch.Commands))
 	c.commands += len(batch.Commands)
 	c.logged += len(entry)
+	c.appliedAt = c.now
 	defer c.note(batch)
 	return c.state.Apply(c.term, batch)
 }

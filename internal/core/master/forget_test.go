@@ -41,8 +41,8 @@ func TestEveryDroppedEntryLosesItsInterest(t *testing.T) {
 				t.Fatalf("there are %d interests to begin with", n)
 			}
 
-			// A lapse across a failover voids every entry, and they are dropped once they have been unread for 10 s.
-			c.script("a freeze\nadvance 5s\nfailover\na thaw\nadvance 6s")
+			// A change during a lapse, and then a failover, voids every entry, and they are dropped once they have been unread for 10 s.
+			c.script("a freeze\nadvance 5s\nw write /0 x\nfailover\na thaw\nadvance 6s")
 			c.script(script.before + "\nadvance 4s\n" + script.after + "\nadvance 2m")
 			if n := c.interests(names); n > 0 {
 				t.Errorf("%d interests are left", n)

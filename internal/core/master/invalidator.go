@@ -40,7 +40,7 @@ type invalidator struct {
 	activeIDs []uint64                        // theirs, to be searched without a visit to each
 	blocked   int                             // changes that wait for an open invalidation
 
-	// inheritedRevocations counts the pending writes that are revocations and came from the last master (F5).
+	// inheritedRevocations counts the pending writes that are revocations and came from earlier masters (F5).
 	// Any other revocation has that of its list beside it.
 	inheritedRevocations int
 
@@ -78,9 +78,9 @@ type pendingWrite struct {
 
 	hasHistory bool // and so it is among the invalidator's reviews
 	history    changeHistory
-	inherited  bool // from the last master, and no change has been applied since (F5)
 
-	redeclared redeclaration // it stays inherited until this is notInLog
+	inherited   bool // from an earlier master, and no change has been applied since (F5)
+	isWithdrawn bool // that wait's withdrawal is in the log, or on its way there
 }
 
 // blocksCaching reports whether the name, of which w may be nil, is being kept out of caches.
@@ -215,7 +215,7 @@ func (iv *invalidator) tick(now clock.Instant) *ready {
 func (iv *invalidator) end(now clock.Instant, name string) {
 	w := iv.pending.Get(name)
 	w.changes--
-	w.inherited, w.redeclared = false, notInLog
+	w.inherited = false
 	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
 	hadCachers := w.invalidation != nil && !w.invalidation.Message.All // mutant:C9-end
 	if hadCachers && !w.hasHistory && len(iv.reviews) < maxHistories {
@@ -249,7 +249,7 @@ func (iv *invalidator) review(now clock.Instant) {
 		if w.changes == 0 && now.Add(reviewEvery) >= quietAt {
 			iv.withdrawWait(w) // in time for the next review
 		}
-		if w.changes > 0 || now < quietAt || w.redeclared != notInLog { // mutant:C9-review
+		if w.changes > 0 || now < quietAt || iv.state.HasWait(w.name) { // mutant:C9-review
 			iv.keepHistory(now, w)
 			continue
 		}

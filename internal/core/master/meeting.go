@@ -93,9 +93,12 @@ func (m *Master) meet() {
 		m.invalidate(u.change, u.touches)
 	}
 	for _, a := range m.agenda.arrivals {
-		m.proceed(m.invalidator.acknowledgeWide(m.now, a.up))
+		m.acknowledgeWide(a.up)
 		if !a.batch.From.Closed {
 			a.batch.Via = m.sessions.Receive(a.batch.ArrivedAt, a.batch.From, a.up)
+			if len(a.batch.Tokens) > 0 {
+				a.batch.Horizon = m.horizonAt(a.batch.ArrivedAt) // mutant:C6-horizonAt
+			}
 			m.shards.Add(m.now, a.batch)
 		}
 	}

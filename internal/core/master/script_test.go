@@ -76,9 +76,11 @@ func (c *cell) run(words []string) {
 	case "restart": // a failover to a replica that has just started
 		c.depose()
 		c.waits = master.WaitHistory{}
+		c.appliedAt = c.now
 		c.elect(nil)
 	case "failover-unaware": // to a replica that has just started, while the one after it has heard everything
 		c.depose()
+		c.appliedAt = c.now
 		c.electWith(nil, &master.WaitHistory{})
 	case "restore-status":
 		fmt.Fprintf(&c.out, "status: %q\n", c.master.RestoreStatus(c.now))
@@ -119,6 +121,8 @@ func (c *cell) runFor(cl *client, verb string, args []string) {
 		cl.frozen = verb == "freeze"
 	case "cut", "heal":
 		cl.cut = verb == "cut"
+	case "voided":
+		c.say(cl, "cache voided %d times", cl.session.Stats().Voided)
 	case "mute":
 		cl.mute = true
 	case "deaf":

@@ -1,11 +1,8 @@
 package master_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const silentMember = "open root\nas alice a\nroot members team alice\nroot acl / read=team\nroot write /f secret\na read /f\na reconnect\na cut"
@@ -24,15 +21,12 @@ func TestRevocationEndsThoughMastersKeepChanging(t *testing.T) {
 	}
 }
 
-// A replica that has just started has not heard the declaration, and so cannot pass it on.
+// A replica that has just started has not heard the declaration, but finds it in the state.
 func TestWaitOutlastsMastersThatHaveJustRestarted(t *testing.T) {
 	c := newCell(t)
 	c.script("open a w\na read /f\na reconnect\na cut\nw write /f x")
-	knownbug.Expect(t, func() error {
-		c.script("repeat 5 advance 1s; restart")
-		if !strings.Contains(c.out.String(), "write /f: ok") {
-			return errors.New("the write still waits after 5 s, for a cache lease of 4 s")
-		}
-		return nil
-	})
+	c.script("repeat 5 advance 1s; restart")
+	if !strings.Contains(c.out.String(), "write /f: ok") {
+		t.Error("the write still waits after 5 s, for a cache lease of 4 s")
+	}
 }

@@ -75,7 +75,14 @@ func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock
 	return inv // mutant:C2-startWide
 }
 
-// acknowledgeWide takes a proxy's word that wide invalidations wait for none of its clients.
+// acknowledgeWide takes a proxy's word, if a batch has any, that wide invalidations wait for none of its clients.
+func (m *Master) acknowledgeWide(up *pb.Uplink) {
+	if len(up.WideAcks) > 0 {
+		m.batcher.termClock.hearReckoning(m.now, up.Reckoning, m.sessions.LongestCacheLease()) // mutant:C6-hearReckoning
+		m.proceed(m.invalidator.acknowledgeWide(m.now, up))
+	}
+}
+
 func (iv *invalidator) acknowledgeWide(now clock.Instant, up *pb.Uplink) *ready {
 	iv.ready.reset()
 	for _, ended := range iv.wide.Acknowledge(up) {

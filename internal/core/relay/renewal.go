@@ -29,6 +29,7 @@ func (r *Relay) completeRenewal(c *client, renewal *pb.Renewal, list *pb.Interes
 	whole.Unacknowledged = appendMissing(whole.Unacknowledged, cache.inherited)
 	if renewal.Epoch != 0 {
 		whole.Epoch = renewal.Epoch ^ cache.epochSalt
+		whole.Horizon = renewal.Horizon.Salted(renewal.Epoch, cache.epochSalt)
 	}
 	if len(cache.owed) > maxOwed {
 		cache.summaryAt = r.nextEvent() // mutant:C5-completeRenewal-2

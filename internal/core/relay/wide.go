@@ -33,6 +33,8 @@ type wideInvalidations struct {
 	lastAt, lastAllAt event
 	lastByKey         [1024]event
 
+	reckoning reckoning
+
 	untrackedAt clock.Instant // when an untracked connection was last given a lease, or leave that we could not record
 }
 

@@ -25,6 +25,7 @@ type fleet struct {
 	calls          []*pb.Call // that the master has yet to answer
 	acknowledged   []uint64
 	lastKeepAlives *pb.Uplink
+	lastReckoning  int64
 	heard          map[ClientID][]*pb.ServerFrame
 }
 
@@ -43,6 +44,9 @@ func newFleet(t testing.TB, clients int) *fleet {
 func (f *fleet) ToReplica(_ string, batch *pb.Uplink) {
 	f.calls = append(f.calls, batch.Calls...)
 	f.acknowledged = append(f.acknowledged, batch.WideAcks...)
+	if len(batch.WideAcks) > 0 {
+		f.lastReckoning = batch.Reckoning
+	}
 	if batch.KeepAlives != nil {
 		f.lastKeepAlives = batch
 	}

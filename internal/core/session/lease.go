@@ -31,6 +31,8 @@ type lease struct {
 
 	epoch  uint64 // of the latest renewal
 	inTime bool   // some of the cache lease was left when that came
+	// horizon is when that renewal's cache lease ends by its master's term clock. It is zero if that is not known, or the renewal came too late.
+	horizon int64
 }
 
 // A keepAlive has the lease's now and stepped as it was sent.
@@ -100,10 +102,22 @@ func (l *lease) accepts(r *pb.Renewal) bool {
 }
 
 // leavesGap reports whether there may have been changes that neither a renewal nor any before it accounts for (C6).
-// While the cache lease had lapsed a master was free to write without telling us, and only that master knows what.
+// While the cache lease had lapsed a master was free to write without telling us, and only that master knows what. See master/horizon.go.
 func (l *lease) leavesGap(r *pb.Renewal) bool {
 	sameMaster := r.Epoch != 0 && r.Epoch == l.epoch // mutant:C6-leavesGap
-	return !l.coversCache(l.now) && !sameMaster
+	return !l.coversCache(l.now) && !sameMaster && !l.missedNothingBefore(r)
+}
+
+// missedNothingBefore reports whether a renewal shows that our last master made no change past our horizon, and
+// that no master since has made any, but the renewal's own. A change before the horizon waited for us to hear of it.
+func (l *lease) missedNothingBefore(r *pb.Renewal) bool {
+	h := r.SoundHorizon()
+	i := slices.Index(h.GetEarlierEpochs(), l.epoch)
+	if i < 0 || l.horizon == 0 { // mutant:C6-unnamed
+		return false
+	}
+	madeChanges := i == len(h.EarlierEpochs)-1
+	return !madeChanges || h.ChangedAt < l.horizon // mutant:C6-horizon
 }
 
 // expectsCacheBack reports whether the cache lease has lapsed, and the next renewal is likely to restore it.
@@ -138,6 +152,10 @@ func (l *lease) extend(r *pb.Renewal, overloaded bool) {
 	l.grace = time.Duration(r.Leases.Grace)
 	l.epoch = r.Epoch
 	l.inTime = l.coversCache(l.now)
+	l.horizon = 0
+	if h := r.SoundHorizon(); h != nil && l.now < sentAt.Add(clock.LessDrift(cacheLease)-lost) { // mutant:C6-lateHorizon
+		l.horizon = h.GrantedAt + int64(clock.LessDrift(cacheLease)) // mutant:C6-extend
+	}
 	// A deadline in the past would be taken for a late timer.
 	l.renewAt = min(l.renewAt, max(l.lastKeepAlive.Add(l.renewEvery), l.now))
 }

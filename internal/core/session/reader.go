@@ -183,6 +183,9 @@ func (r *reader) invalidate(inv *pb.Invalidation) {
 
 // invalidateAll voids the cache, and every answer on its way to it (C6).
 func (r *reader) invalidateAll() {
+	if len(r.cache.all) > 0 {
+		r.stats.Voided++
+	}
 	r.cache.invalidateAll()
 	for _, e := range r.cache.all {
 		e.noticeUntil = 0 // mutant:C12-invalidateAll

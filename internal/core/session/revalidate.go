@@ -68,6 +68,7 @@ func (r *reader) revalidate() {
 		q.inFlight = false
 		return
 	}
+	r.stats.Revalidated += uint64(len(batch))
 	r.calls.submit(&Call{request: &pb.Request{Revalidate: request}, window: &r.calls.reads, done: func(reply *pb.Reply, _ error) {
 		good := reply.GetRevalidated().GetGood()
 		for i, v := range batch {

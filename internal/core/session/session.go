@@ -59,7 +59,12 @@ type Config struct {
 }
 
 // Stats counts what the cache has done.
-type Stats struct{ Hits, Misses, Invalidations uint64 }
+type Stats struct {
+	Hits, Misses, Invalidations uint64
+
+	Voided      uint64 // times that the whole cache was distrusted, while it had any entry
+	Revalidated uint64 // entries that were asked after (C8)
+}
 
 // Session is one session. It is not safe for concurrent use.
 type Session struct {
@@ -126,7 +131,7 @@ func (s *Session) opened(o *pb.Opened) {
 	askedAt := s.firstConnected // no Open can have left sooner (L2)
 	s.secret, s.id = o.Secret, o.Id
 	s.lease.opened(askedAt, time.Duration(o.Leases.GetGrace()))
-	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases, Epoch: o.Epoch})
+	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases, Epoch: o.Epoch, Horizon: o.Horizon})
 	// A fleet that starts all at once should not renew all at once.
 	s.lease.renewAt = max(askedAt.Add(jitter(s.rand, s.lease.renewEvery)), s.lease.now)
 }

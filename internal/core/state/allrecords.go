@@ -16,6 +16,7 @@ func (s *State) Export(stored func(key string) []byte, visit func(Record) error)
 	e := &exporter{State: s, visit: visit}
 	s.changes.mark(cellKey)
 	s.changes.mark(inventoryKey)
+	s.changes.mark(waitsKey)
 	// This is about the order of the keys, which spares the new store most compactions.
 	for _, markAll := range []func(){e.markSessions, e.logInterestsAfresh, e.markNodes, e.markLocks, e.markQuotas} {
 		markAll()

@@ -32,6 +32,7 @@ type Outcome struct {
 
 func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.events.noteVersion(b)
+	raisesVersion := b.Version > s.meta.version
 	s.noteRise(b.Version)
 	s.raiseVersion(b.Version)
 	s.meta.skip(b.SkipTo)
@@ -42,6 +43,10 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
 	s.meta.noteInventory(b.Inventory)
+	if b.Epoch == s.Epoch(term) {
+		s.meta.noteEpoch(b, raisesVersion)
+		s.meta.noteWaits(b)
+	}
 	logged := s.Interests.log.bytes
 	s.loseInterests(b.RemovedInterests)
 	gainsLast := s.meta.version >= UncachedVersion // or they would put off commands that no cache can yet be behind

@@ -89,6 +89,12 @@ func (m *cellMeta) computeSum() uint64 {
 	if m.inventorySum != 0 {
 		h = h.number(m.inventorySum)
 	}
+	if m.version >= HorizonVersion {
+		h = h.number(m.waits.sum).number(uint64(m.recentEpochs.ChangedAt))
+	}
+	for _, epoch := range m.recentEpochs.Epochs {
+		h = h.number(epoch)
+	}
 	var caps uint64
 	for member, limit := range m.memberCaps {
 		caps += cellChecksum.number(member).footprint(limit).end()

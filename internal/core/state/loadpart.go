@@ -84,7 +84,7 @@ func (p *LoadPart) add(key, value []byte) error {
 		return decode(r, value)
 	case isPageKey(asString(key)):
 		return p.addPage(string(key), value)
-	case asString(key) == inventoryKey:
+	case asString(key) == inventoryKey, asString(key) == waitsKey:
 	case kind == kindCell:
 		if err := new(cellMeta).restore(value); err != nil {
 			return err

@@ -37,6 +37,9 @@ type cellMeta struct {
 	inventory    *pb.Inventory
 	inventorySum uint64
 
+	recentEpochs RecentEpochs
+	waits        waitTable // like the inventory, it has a record of its own
+
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool
 	ephemeralsUnblocked         bool // set only while locks are blocked
@@ -137,6 +140,8 @@ func (m *cellMeta) reincarnate(number uint64) error {
 	}
 	m.locksBlocked, m.writesBlocked = true, true
 	m.ephemeralsUnblocked = false
+	m.recentEpochs = RecentEpochs{}
+	m.waits = waitTable{}
 	m.setInventory(nil)          // its servers are the old cell's
 	m.memberCaps = nil           // a founder's id goes by its name, so a new one would be taken for its namesake
 	m.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
@@ -162,6 +167,8 @@ func (m *cellMeta) record() *pb.CellRecord {
 	r.Gaps = m.gaps
 	r.ZkRevision = m.zkRevision
 	r.Age = uint64(m.age)
+	r.RecentEpochs = m.recentEpochs.Epochs
+	r.ChangedAt = m.recentEpochs.ChangedAt
 	r.Sum = m.savedSum
 	if m.version >= SumVersion {
 		r.Outcomes = uint64(m.outcomes)
@@ -193,6 +200,7 @@ func (m *cellMeta) restore(value []byte) error {
 	m.gaps = r.Gaps
 	m.zkRevision = r.ZkRevision
 	m.age = age(r.Age)
+	m.recentEpochs = RecentEpochs{r.RecentEpochs, r.ChangedAt}
 	m.savedSum = r.Sum
 	m.outcomes = checksum(r.Outcomes)
 	copy(m.recentSums[:], r.RecentSums)

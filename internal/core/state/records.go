@@ -113,6 +113,9 @@ func (s *State) record(key string) pb.Message {
 		if key == inventoryKey {
 			return s.meta.inventoryRecord()
 		}
+		if key == waitsKey {
+			return s.meta.waitsRecord()
+		}
 		return s.meta.record()
 	case kindSession:
 		return s.Sessions.record(rest)

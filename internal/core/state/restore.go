@@ -209,6 +209,8 @@ func (s *State) restore(key string, value []byte) error {
 	switch kind, rest := key[0], key[1:]; {
 	case key == inventoryKey:
 		return s.meta.restoreInventory(value)
+	case key == waitsKey:
+		return s.meta.restoreWaits(value)
 	case kind == kindCell:
 		err := s.meta.restore(value)
 		s.Contents.takenRevision, s.Contents.savedRevision = s.meta.revision, s.meta.revision

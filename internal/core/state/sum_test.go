@@ -31,6 +31,7 @@ func newSampleCell(t *testing.T) *sampleCell {
 		Version: c.VersionToPropose(), Cap: &pb.Footprint{Disk: 1 << 30, Memory: 1 << 30}, MemberCaps: []*pb.MemberCap{{Member: 1, Disk: 2, Memory: 3}},
 		Inventory: &pb.Inventory{Zones: []*pb.MemberZone{{Member: "r1", Zone: "a"}}, Proxies: []*pb.ListedProxy{{Addr: "p:1", Zone: "b"}}},
 		Commands:  []*pb.Command{{Leases: &pb.Leases{Session: 3, Cache: 2, Grace: 1}}},
+		Waiting:   []string{"/waiting"},
 	})
 	run := func(command *pb.Command) Outcome {
 		c.request++
@@ -182,6 +183,8 @@ func emptyRecord(key string) proto.Message {
 	switch {
 	case key == cellKey:
 		return &pb.CellRecord{}
+	case key == waitsKey:
+		return &pb.WaitsRecord{}
 	case key == inventoryKey:
 		return &pb.Inventory{}
 	case key[0] == kindSession && len(key) == 1+tokenLen:

@@ -82,6 +82,9 @@ func (g *generator) propose(b *pb.Batch) {
 	if g.version >= state.AgeVersion {
 		b.Age = 1 + 100*uint64(len(g.lines))
 	}
+	if g.version >= state.HorizonVersion {
+		b.TermClock = 1 + int64(len(g.lines))
+	}
 	if g.version >= state.StampVersion && b.Time == 0 {
 		b.Time = 1_800_000_000_000 + uint64(len(g.lines))
 	}

@@ -73,6 +73,10 @@ func (g *generator) exerciseRareRules() {
 	if g.version >= state.ActVersion {
 		g.propose(&pb.Batch{Commands: []*pb.Command{{Act: &pb.Act{Id: 1, Principal: "root", Detail: "purged", Purge: "/rare"}}}})
 	}
+	if g.version >= state.HorizonVersion {
+		g.propose(&pb.Batch{Waiting: []string{paths[0], "/waits", "/withdrawn", "/briefly"}, WaitingLeft: []int64{0, 0, 0, 5e6}})
+		g.propose(&pb.Batch{Waiting: []string{"/withdrawn"}, WaitingLeft: []int64{-1}})
+	}
 	if g.version >= state.StagingVersion {
 		g.open(&pb.Principal{Name: "erin"}).stageSubtrees(g.open(principals[0]))
 	}

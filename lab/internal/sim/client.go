@@ -131,7 +131,7 @@ func (c *client) receive(now clock.Instant, frame []byte) {
 	f := &pb.ServerFrame{}
 	must(f.UnmarshalVT(frame))
 	c.note("%s gets %v", c.name, f)
-	c.session.Receive(now, f)
+	c.deliver(now, f)
 	if c.cellID == 0 && c.session.Secret() != 0 {
 		c.cellID = c.metID
 		c.dialer.Opened(now, "", c.cellID)

@@ -21,10 +21,25 @@ const rounding = time.Microsecond
 type leaseView struct {
 	openedAt  clock.Instant // when it first sent its Open
 	safeUntil time.Duration // it says that it is Safe until then
+	epoch     uint64        // of the last renewal that it was given
 
 	// Each is when the renewals that it has received may end, if the master
 	// counted from the KeepAlive's sending and has the fastest clock.
 	cacheUntil, sessionUntil, graceUntil time.Duration
+}
+
+// deliver gives the session a frame, and notes whether that has brought back a cache that lapsed under another master (C6).
+func (c *client) deliver(now clock.Instant, f *pb.ServerFrame) {
+	hadLapsed, voided := now >= c.session.CacheUntil(), c.session.Stats().Voided
+	c.session.Receive(now, f)
+	if f.Renewal == nil {
+		return
+	}
+	isBack := hadLapsed && now < c.session.CacheUntil() && c.session.Stats().Voided == voided
+	if isBack && c.session.Stats().Hits > 0 && slices.Contains(f.Renewal.Horizon.GetEarlierEpochs(), c.leaseView.epoch) {
+		c.reach(CacheOutlivedMaster)
+	}
+	c.leaseView.epoch = f.Renewal.Epoch
 }
 
 // observeFrame notes what a frame entitles the client to.

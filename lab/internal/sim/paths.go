@@ -68,6 +68,7 @@ const (
 
 	CacheHit                Path = "cache hit"
 	CacheLeaseLapsed        Path = "renewal after the cache lease lapsed"
+	CacheOutlivedMaster     Path = "lapsed cache kept through a failover"
 	RenewalWithInvalidation Path = "renewal carried an invalidation"
 	Revalidated             Path = "cached answer revalidated by version"
 	RevalidatedGood         Path = "revalidation found an entry good"

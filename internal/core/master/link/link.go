@@ -129,6 +129,7 @@ func (t *Table) WithClients() (n int) {
 // A Turn is what all the batches of one Flush have in common.
 type Turn struct {
 	Epoch, Revision uint64
+	TermClock       int64
 	Shared          bool // several principals are calling (B3)
 	// A proxy may send as many more batches of each kind as were taken from it, if there is room for that kind.
 	RoomForReads, RoomForCalls bool
@@ -163,6 +164,7 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 	for _, batches := range [...][]*pb.Downlink{q.full, q.bulk} {
 		for _, batch := range batches {
 			batch.Epoch = turn.Epoch
+			batch.TermClock = turn.TermClock
 			batch.Shared = turn.Shared
 			batch.Revision = turn.Revision
 			batch.AddChecksums()

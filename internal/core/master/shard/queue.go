@@ -19,6 +19,7 @@ type Batch struct {
 	Tokens  []uint64 // of the sessions that sent KeepAlives
 	Stamps  []int64  // one for each
 	Via     *lease.Streak
+	Horizon *pb.Horizon // for their renewals; it is shared, and never changed
 	Tracker uint64
 	Tracked bool // the proxy knows what these sessions may cache
 	// VoidsCaches says that the next master might not wait for this proxy (F6).

@@ -106,8 +106,10 @@ func (s *shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) 
 	}
 	granted := rn.Sessions.Renew(now, sess, record, b.Via)
 	s.renewals++
-	if len(r.Owed) > 0 || r.Interests != nil || granted != rn.Sessions.Lengths() { // the short form has no room for invalidations (C5), or for lengths of its own // mutant:C5-keepAlive
-		long := &pb.Renewal{KeepAlive: k.stamp, Leases: granted, Unacknowledged: r.Owed, Epoch: r.Epoch}
+	// The short form has no room for invalidations (C5), or for lengths of its own. Those in it share an epoch.
+	needsLongForm := r.Interests != nil || r.Epoch == 0 || granted != rn.Sessions.Lengths()
+	if len(r.Owed) > 0 || needsLongForm { // mutant:C5-keepAlive
+		long := &pb.Renewal{KeepAlive: k.stamp, Leases: granted, Unacknowledged: r.Owed, Epoch: r.Epoch, Horizon: b.Horizon}
 		b.From.OfShard.Renew(&pb.SessionRenewal{Session: k.Token, Renewal: long, Interests: r.Interests})
 		return
 	}
@@ -118,7 +120,9 @@ func (s *shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) 
 		out.Renewed.Sessions = make([]uint64, 0, len(b.Tokens))
 		out.Renewed.Stamps = make([]int64, 0, len(b.Tokens))
 	}
-	out.RenewedEpoch = min(out.RenewedEpoch, r.Epoch)
+	if out.RenewedHorizon == nil || b.Horizon.GrantedAt < out.RenewedHorizon.GrantedAt { // mutant:C6-leastHorizon
+		out.RenewedHorizon = b.Horizon
+	}
 	out.Renewed.Sessions = append(out.Renewed.Sessions, k.Token)
 	out.Renewed.Stamps = append(out.Renewed.Stamps, k.stamp)
 }
