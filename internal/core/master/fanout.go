@@ -29,9 +29,6 @@ const (
 
 	// An invalidation of up to sentAtOnce cachers is sent as it begins, while their leases are in the processor's cache.
 	sentAtOnce = 32
-
-	// maxOffers bounds how often one invalidation names a session to a proxy that may not have it.
-	maxOffers = 1 << 20
 )
 
 // A fanout is an invalidation that is being sent, or else watchers who are being answered.

@@ -25,7 +25,6 @@ type invalidation struct {
 
 	sending bool // it is in the fanoutQueue
 	sent    int  // to so many cachers, from the first
-	offers  int  // see maxOffers
 
 	declared       bool          // to the log (F5)
 	inheritedUntil clock.Instant // when the wait of an earlier master ends; zero unless this is one
@@ -76,7 +75,7 @@ func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidati
 	return inv
 }
 
-// send sends an invalidation to up to so many more of its cachers, and returns how many frames that took.
+// send sends an invalidation to up to so many more of its cachers, and returns to how many it did.
 //
 // A cacher whose route is not known is offered to every proxy. That is all
 // of them just after a failover, and spares us a roll call.
@@ -86,14 +85,10 @@ func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sen
 		if now >= c.Until {
 			continue
 		}
-		switch lease := iv.sessions.Of(c.Session); {
-		case lease.Reachable():
+		if lease := iv.sessions.Of(c.Session); lease.Reachable() {
 			lease.Route.Invalidate(inv.Message, c.Session.Token)
-		case inv.offers < maxOffers:
-			inv.offers += len(iv.links.Open)
-			for _, l := range iv.links.Open {
-				l.Invalidate(inv.Message, c.Session.Token)
-			}
+		} else {
+			iv.links.Offer(inv.Message, c.Session.Token)
 		}
 		sent++
 	}

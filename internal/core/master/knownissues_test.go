@@ -6,14 +6,24 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-// The proxy that dies has no cacher of the name.
+// The proxy that dies has no cacher of the names.
 func TestKnownIssuePopularWriteWaitsForADeadProxy(t *testing.T) {
-	writeTakes := func(cachers int) time.Duration {
+	writeTakes := func(cachers, moreNames int) time.Duration {
 		c := newWatchedCell(t, cachers)
+		write := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}
+		for i := range moreNames {
+			path := fmt.Sprint("/", i)
+			write.Ops = append(write.Ops, &pb.Op{Kind: pb.Op_WRITE, Path: path})
+			for _, cl := range c.clients[1:] {
+				cl.session.Watch(c.now, path, func(*session.Answer, error) {})
+			}
+			c.settle()
+		}
 		c.write("/f")
 		c.advance(3 * time.Second)
 		c.script("failover")
@@ -25,19 +35,20 @@ func TestKnownIssuePopularWriteWaitsForADeadProxy(t *testing.T) {
 		c.master.Receive(c.now, dead, &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, Tracked: true, KeepAlives: keepAlive})
 		c.advance(100 * time.Millisecond)
 		c.master.LinkDown(dead)
-		began := c.now
-		for revision := c.write("/f"); *revision == 0; c.advance(100 * time.Millisecond) {
+		began, isWritten := c.now, false
+		c.clients[0].session.Change(c.now, write, func(_ *pb.Reply, err error) { isWritten = err == nil })
+		for c.advance(2 * tick); !isWritten; c.advance(100 * time.Millisecond) {
 			if c.now.Sub(began) > 5*time.Second {
 				t.Fatal("the write has outlasted every cache lease")
 			}
 		}
 		return c.now.Sub(began)
 	}
-	if took := writeTakes(300); took > time.Second {
-		t.Fatalf("with few cachers it took %v", took)
+	if took := writeTakes(1700, 0); took > time.Second {
+		t.Fatalf("with cachers that one turn can list it took %v", took)
 	}
 	knownbug.Expect(t, func() error {
-		if took := writeTakes(1700); took > time.Second {
+		if took := writeTakes(600, 55); took > time.Second {
 			return fmt.Errorf("the write took %v", took)
 		}
 		return nil

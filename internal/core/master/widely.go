@@ -16,7 +16,7 @@ import (
 
 const (
 	// If it would be prompt, an invalidation is wide from so many cachers. Just after a failover
-	// it is from fewer, since each cacher that is listed must then be offered to every proxy.
+	// it is from fewer, since every proxy is then sent the whole list.
 	wideFrom              = 256
 	wideFromAfterFailover = 32
 
@@ -24,8 +24,6 @@ const (
 	// much room again, so that they seldom suffer for the large. For alwaysListed or fewer a wide one would cost no less.
 	maxTurnCachers = 1 << 15
 	alwaysListed   = 8
-	// So many offers cost as much as to list a cacher.
-	offersPerCacher = 4
 
 	// With more open than this, an untracked session's renewal carries a summary.
 	maxWideChecked = 256
@@ -45,19 +43,18 @@ func (iv *invalidator) shouldList(now clock.Instant, cachers int) bool {
 	if iv.alwaysWideFrom > 0 {
 		return cachers < iv.alwaysWideFrom
 	}
-	from, cost, room := wideFrom, cachers, maxTurnCachers
+	from, room := wideFrom, maxTurnCachers
 	if now < iv.sessions.InheritedCacheUntil() {
 		from = wideFromAfterFailover
-		cost *= max(max(len(iv.links.Open), iv.wide.Proxies())/offersPerCacher, 1)
 	}
 	if cachers < wideFrom {
 		room += maxTurnCachers
 	}
-	isOverBudget := cachers > alwaysListed && iv.listed+cost > room
+	isOverBudget := cachers > alwaysListed && iv.listed+cachers > room
 	if isOverBudget || cachers >= from && iv.wide.IsPrompt(now) {
 		return false
 	}
-	iv.listed += cost
+	iv.listed += cachers
 	return true
 }
 

@@ -71,6 +71,8 @@ func (l *Link) ShardCallerOf(call *pb.Call) Caller {
 type Table struct {
 	Open   []*Link // oldest first
 	Shards int     // among which they are divided; zero is one
+
+	offers []*pb.Fanout // for every link
 }
 
 // Add opens a link.
@@ -138,7 +140,12 @@ type Turn struct {
 
 // Flush hands over what is queued. The coordinator's goes first, so that no renewal overtakes a wide invalidation (C10).
 func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
+	offers := slices.Clip(t.offers)
+	t.offers = nil
 	for _, l := range t.Open {
+		if offers != nil {
+			l.full = append(l.full, &pb.Downlink{Fanouts: offers})
+		}
 		if l.Taken > 0 && turn.RoomForCalls {
 			l.batch(false).Taken, l.Taken = l.Taken, 0
 		}
@@ -180,17 +187,28 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 // Invalidate adds a session to the invalidation's one message for this proxy.
 func (l *Link) Invalidate(message *pb.Invalidation, token uint64) {
 	out := l.UrgentBatch()
-	if n := len(out.Fanouts); n == 0 || out.Fanouts[n-1].Invalidation != message {
+	out.Fanouts = withCacher(out.Fanouts, message, token)
+}
+
+// Offer is Invalidate for a session that may be behind any proxy. All links share one list of those, so nothing may change it once it is flushed.
+// It keeps the tokens: a proxy that told all its cachers of the name would tell one that has lost the right to read it (A2).
+func (t *Table) Offer(message *pb.Invalidation, token uint64) {
+	t.offers = withCacher(t.offers, message, token)
+}
+
+func withCacher(fanouts []*pb.Fanout, message *pb.Invalidation, token uint64) []*pb.Fanout {
+	if n := len(fanouts); n == 0 || fanouts[n-1].Invalidation != message {
 		one := &struct { // one allocation, not two
 			pb.Fanout
 			sessions [2]uint64
 		}{}
 		one.Invalidation = message
 		one.Sessions = one.sessions[:0]
-		out.Fanouts = append(out.Fanouts, &one.Fanout)
+		fanouts = append(fanouts, &one.Fanout)
 	}
-	f := out.Fanouts[len(out.Fanouts)-1]
+	f := fanouts[len(fanouts)-1]
 	f.Sessions = append(f.Sessions, token)
+	return fanouts
 }
 
 // Renew queues a renewal in the long form. Any number may come in one turn, and a frame has a bound.

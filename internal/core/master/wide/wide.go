@@ -196,6 +196,3 @@ func (t *Table) linked() map[uint64]bool {
 	}
 	return ids
 }
-
-// Proxies returns how many have lately had clients.
-func (t *Table) Proxies() int { return len(t.roster.proxies) }
