@@ -56,6 +56,11 @@ MUTANTS = [
     ("C5", "hit_that_a_step_overlaps", "_driver.py", "if self._steps == steps else", "if True else"),
     ("C6", "renewal_after_a_lapse", "_core/session.py", "not leases.covers_cache(leases.now)", "False"),
     ("C6", "renewal_after_a_lapse", "_core/session.py", "covers_cache(leases.now)", "covers_cache(renewal.keep_alive)"),
+    ("C6", "only_within_its_horizon", "_core/lease.py", "changed_at < self._horizon", "changed_at <= self._horizon"),
+    ("C6", "only_within_its_horizon", "_core/lease.py", " or self.epoch not in horizon.earlier_epochs", ""),
+    ("C6", "only_within_its_horizon", "_core/lease.py", "if horizon and in_time else", "if horizon else"),
+    ("C6", "only_within_its_horizon", "_core/checksums.py", "renewal.epoch == 0 or ", ""),
+    ("S4", "only_within_its_horizon", "_core/checksums.py", "horizon.checksum == of_horizon(renewal.epoch, horizon)", "True"),
     ("C6", "pause_before_a_renewal_is_read", "_driver.py", "frames = self.link.read()\n",
         "early, frames = _clock.now(), self.link.read()\n        self.session.advance(early)\n"
         "        while frames:\n            self.link.receive(frames.pop(0))\n"),

@@ -7,6 +7,7 @@ from bastion import State, errors
 from bastion._core import checksums, codec
 from bastion._core import messages as m
 from bastion._core.calls import Call
+from bastion._core.lease import less_drift
 from bastion._core.protocol import MILLISECOND, SECOND, Code
 from bastion._core.session import Session
 
@@ -55,12 +56,12 @@ class SessionTest(unittest.TestCase):
     def answer(self, request, version, cacheable=True, **fields):
         self.reply(request, answer=m.Answer(version=version, cacheable=cacheable, **fields))
 
-    def renew(self, delay=0, unacknowledged=(), epoch=0):
+    def renew(self, delay=0, unacknowledged=(), epoch=0, horizon=None):
         """Have a KeepAlive sent now, on a new connection, and answer it after a delay."""
         self.step(self.session.connected)
         sent_at = self.now
         self.now += int(delay * SECOND)
-        self.receive(renewal=m.Renewal(sent_at, LEASES, list(unacknowledged), epoch))
+        self.receive(renewal=m.Renewal(sent_at, LEASES, list(unacknowledged), epoch, horizon=horizon))
 
     def invalidate(self, name):
         self.receive(invalidations=[m.Invalidation(epoch=3, id=7, name=name)])
@@ -326,6 +327,32 @@ class Cache(SessionTest):
         self.wait(5)
         self.renew(epoch=4)
         self.assertIsNone(self.cached("/same"))
+
+    def renew_with_horizon(self, epoch: int, horizon: m.Horizon, delay: float = 0) -> None:
+        horizon.checksum ^= checksums.of_horizon(epoch, horizon)
+        self.renew(delay=delay, epoch=epoch, horizon=horizon)
+
+    def test_a_lapsed_cache_outlives_a_failover_only_within_its_horizon(self) -> None:
+        end = 1000 + less_drift(LEASES.cache)
+        for case, delay, epoch, horizon, is_kept in [
+            ("the last change was just within it", 0, 7, m.Horizon(1, [5], end - 1), True),
+            ("the last change was at it", 0, 7, m.Horizon(1, [5], end), False),
+            ("a master between made no change", 0, 7, m.Horizon(1, [6, 5], end - 1), True),
+            ("a master between made one", 0, 7, m.Horizon(1, [6], 1), False),
+            ("only an earlier master made one", 0, 7, m.Horizon(1, [5, 4], 2 * end), True),
+            ("the new renewal has no epoch", 0, 0, m.Horizon(1, [5], 1), False),
+            ("its horizon is altered", 0, 7, m.Horizon(1, [5], 1, checksum=1), False),
+            ("the last renewal came too late", 4, 7, m.Horizon(1, [5, 4], 0), False),
+        ]:
+            with self.subTest(case):
+                self.setUp()
+                self.renew_with_horizon(5, m.Horizon(1000))
+                self.fill("/f", 1)
+                self.wait(1)
+                self.renew_with_horizon(5, m.Horizon(1000), delay)
+                self.wait(5)
+                self.renew_with_horizon(epoch, horizon)
+                self.assertEqual(self.cached("/f") is not None, is_kept)
 
     def lapse(self, *names):
         """Cache the names, void them all, and return the request that a read of the first then makes."""

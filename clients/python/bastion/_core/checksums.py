@@ -88,6 +88,19 @@ def _renewal(renewal: messages.Renewal) -> bytes:
     return _leases(renewal.leases) + struct.pack("<Q", renewal.epoch) + b"".join(map(_invalidation, renewal.unacknowledged))
 
 
+def of_horizon(epoch: int, horizon: messages.Horizon) -> int:
+    numbers = (epoch, horizon.granted_at, horizon.changed_at, *horizon.earlier_epochs)
+    return zlib.crc32(struct.pack(f"<{len(numbers)}Q", *numbers))
+
+
+def sound_horizon(renewal: messages.Renewal) -> messages.Horizon | None:
+    """Return a renewal's horizon, unless the renewal has no epoch, or the horizon fails its checksum."""
+    horizon = renewal.horizon
+    if renewal.epoch == 0 or horizon is None:
+        return None
+    return horizon if horizon.checksum == of_horizon(renewal.epoch, horizon) else None
+
+
 def _result(reply: messages.Reply) -> bytes:
     if reply.error:
         return struct.pack("<Q?", reply.error.code, reply.error.shed)

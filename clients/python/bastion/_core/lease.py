@@ -51,6 +51,7 @@ class Leases:
         self.now = now  # of the step being taken; it never goes back
         self.state = State.OPENING  # as of now
         self.epoch = 0  # of the latest renewal
+        self._horizon = 0  # when its cache lease ends by its master's term clock; zero if that is not known, or it came too late
         # Each is counted from when a KeepAlive was sent (L2), and goes back only for a step of the wall clock.
         self.cache_until = self.session_until = self.grace_until = 0
         self.sure_until = 0  # session_until, or sooner while a renewal is awaited after such a step
@@ -101,11 +102,21 @@ class Leases:
         """Report whether a renewal can be the answer to a KeepAlive that we sent."""
         return sent_at in self._asked and leases.cache > 0 and leases.session > 0
 
-    def extend(self, sent_at: int, leases: messages.Leases, *, overloaded: bool) -> None:
+    def missed_nothing_before(self, horizon: messages.Horizon | None) -> bool:
+        """Report whether our last master made no change past our horizon, and no master since has made any, but the renewal's own (C6)."""
+        if horizon is None or self._horizon == 0 or self.epoch not in horizon.earlier_epochs:
+            return False
+        made_changes = self.epoch == horizon.earlier_epochs[-1]
+        return not made_changes or horizon.changed_at < self._horizon
+
+    def extend(self, sent_at: int, leases: messages.Leases, horizon: messages.Horizon | None, *, overloaded: bool) -> None:
         self._asked = {at: stepped for at, stepped in self._asked.items() if at >= sent_at}
         lost = self.stepped - self._asked.get(sent_at, 0)
         # Count from the send: we cannot know how long the answer travelled (L2).
-        self.cache_until = max(self.cache_until, sent_at + less_drift(min(leases.cache, MAX_CACHE_LEASE)) - lost)
+        cache_lease = less_drift(min(leases.cache, MAX_CACHE_LEASE))
+        self.cache_until = max(self.cache_until, sent_at + cache_lease - lost)
+        in_time = self.now < sent_at + cache_lease - lost
+        self._horizon = horizon.granted_at + cache_lease if horizon and in_time else 0
         self.sure_until = max(self.sure_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)) - lost)
         self.session_until = max(self.session_until, self.sure_until)
         self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)

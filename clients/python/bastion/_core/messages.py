@@ -36,11 +36,20 @@ class Open:
 
 
 @dataclass(slots=True)
+class Horizon:
+    granted_at: int = scalar(1, "uint")
+    earlier_epochs: list[int] = repeated(2, "fixed64")
+    changed_at: int = scalar(3, "uint")
+    checksum: int = scalar(4, "fixed32")
+
+
+@dataclass(slots=True)
 class Opened:
     secret: int = scalar(1, "fixed64")
     id: int = scalar(2, "uint")
     leases: Leases | None = optional(3, Leases)
     epoch: int = scalar(4, "uint")
+    horizon: Horizon | None = optional(5, Horizon)
 
 
 @dataclass(slots=True)
@@ -350,6 +359,7 @@ class Renewal:
     unacknowledged: list[Invalidation] = repeated(3, Invalidation)
     epoch: int = scalar(4, "uint")
     checksum: int = scalar(5, "fixed32")
+    horizon: Horizon | None = optional(6, Horizon)
 
 
 @dataclass(slots=True)

@@ -76,7 +76,7 @@ class Session:
             asked_at = self._first_connected  # no Open can have left sooner (L2)
             self.secret, self.id = result.opened.secret, result.opened.id
             self.leases.opened(asked_at, result.opened.leases.grace)
-            self._renew(messages.Renewal(asked_at, result.opened.leases, epoch=result.opened.epoch))
+            self._renew(messages.Renewal(asked_at, result.opened.leases, epoch=result.opened.epoch, horizon=result.opened.horizon))
             # A fleet that starts all at once should not renew all at once.
             self.leases.renew_at = asked_at + jitter(self._rand, self.leases.renew_every)
         elif not self.leases.state.final:
@@ -229,12 +229,13 @@ class Session:
             return
         # While our lease had lapsed a master was free to write without telling us, and only it knows what (C6).
         same_master = renewal.epoch != 0 and renewal.epoch == leases.epoch
-        if not leases.covers_cache(leases.now) and not same_master:
+        horizon = checksums.sound_horizon(renewal)
+        if not leases.covers_cache(leases.now) and not same_master and not leases.missed_nothing_before(horizon):
             self.reader.invalidate_all()
         leases.epoch = renewal.epoch
         for invalidation in renewal.unacknowledged:
             self._invalidate(invalidation)  # before anything can be read under the new lease (C5)
-        leases.extend(renewal.keep_alive, renewal.leases, overloaded=self.monitor.overloaded)
+        leases.extend(renewal.keep_alive, renewal.leases, horizon, overloaded=self.monitor.overloaded)
         self.monitor.renewed(leases.now, renewal.keep_alive, renewal.leases.session)
         if leases.state is State.OPENING:
             # A renewal takes two of an Open's three round trips.
