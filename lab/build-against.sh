@@ -21,5 +21,6 @@ cp -r lab "$tree"
 tags=against
 grep -qs '^func WithZone' "$tree"/*.go || tags+=,noterms
 grep -qs ') WatchAll(' "$tree"/*.go || tags+=,channels
+grep -qs 'Revalidated  *uint64' "$tree"/*.go || tags+=,novoids
 go build -C "$tree" -buildvcs=false -o "$out/bastion" ./cmd/bastion
 go build -C "$tree/lab" -buildvcs=false -mod=mod -tags "$tags" -o "$out/bastion-lab" ./cmd/bastion-lab

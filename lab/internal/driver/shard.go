@@ -212,6 +212,8 @@ func (sh *Shard) measure(ctx context.Context) {
 	during.Hits -= before.Hits
 	during.Misses -= before.Misses
 	during.Invalidations -= before.Invalidations
+	during.Voided -= before.Voided
+	during.Revalidated -= before.Revalidated
 	sh.meter.update(func(p *figures.Part) { p.Sessions, p.Connections, p.Cache = sessions, connections, during })
 }
 

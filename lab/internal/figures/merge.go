@@ -130,6 +130,10 @@ func (r *run) sumCounts(result *Result) {
 	}
 	result.CacheHitRatio = float64(cache.Hits) / float64(max(cache.Hits+cache.Misses, 1))
 	result.InvalidationsPerS = float64(cache.Invalidations) / r.Duration.Seconds()
+	if system.CountsVoids {
+		result.CachesVoided = &cache.Voided
+		result.EntriesRevalidated = &cache.Revalidated
+	}
 }
 
 func (r *run) sumOps(result *Result) {

@@ -45,15 +45,17 @@ type Result struct {
 	StaleWrites       StaleWrites        `json:"stale_writes"`
 	Unfinished        bool               `json:"unfinished,omitempty"`
 
-	Sessions          int     `json:"sessions"`
-	Connections       int     `json:"connections"`
-	StoredBytes       int64   `json:"stored_bytes"`
-	CacheHitRatio     float64 `json:"cache_hit_ratio"`
-	CachesLapsed      int     `json:"caches_lapsed"`
-	InvalidationsPerS float64 `json:"invalidations_per_s"`
-	DriverLagP99Ms    float64 `json:"driver_lag_p99_ms"`
-	DriverDelayP99Ms  float64 `json:"driver_delay_p99_ms"`
-	DriversKeptUp     bool    `json:"drivers_kept_up"`
+	Sessions           int     `json:"sessions"`
+	Connections        int     `json:"connections"`
+	StoredBytes        int64   `json:"stored_bytes"`
+	CacheHitRatio      float64 `json:"cache_hit_ratio"`
+	CachesLapsed       int     `json:"caches_lapsed"`
+	CachesVoided       *uint64 `json:"caches_voided"`       // nil if the client does not count them
+	EntriesRevalidated *uint64 `json:"entries_revalidated"` // likewise
+	InvalidationsPerS  float64 `json:"invalidations_per_s"`
+	DriverLagP99Ms     float64 `json:"driver_lag_p99_ms"`
+	DriverDelayP99Ms   float64 `json:"driver_delay_p99_ms"`
+	DriversKeptUp      bool    `json:"drivers_kept_up"`
 
 	*Servers // nil unless the lab ran them
 }
@@ -221,6 +223,9 @@ func (r *Result) Print(w io.Writer) error {
 	line("%d changes held by silent cachers (%.2f%%): p99 %.1f ms, max %.1f ms", r.Held.Count, 100*r.Held.Share, r.Held.P99Ms, r.Held.MaxMs)
 	line("cache hit ratio %.3f, %d caches lapsed, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms",
 		r.CacheHitRatio, r.CachesLapsed, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
+	if r.CachesVoided != nil {
+		line("%d caches voided, %d entries revalidated", *r.CachesVoided, *r.EntriesRevalidated)
+	}
 	if !r.DriversKeptUp {
 		line("THE DRIVERS DID NOT KEEP UP: they delayed their own work by %.1f ms at p99, which the waits include", r.DriverDelayP99Ms)
 	}

@@ -40,6 +40,7 @@ func (c *client) makeHitsVoidedBy(f *pb.ServerFrame) {
 		c.makeHits("")
 	}
 	if r := f.Renewal; r != nil {
+		// The cache may well outlive a failover. To keep the hits is right either way.
 		isSameMaster := r.Epoch != 0 && r.Epoch == c.epoch
 		if hasLapsed := c.now >= c.core.CacheUntil(); hasLapsed && !isSameMaster {
 			c.keepHits()

@@ -234,7 +234,8 @@ func (c *client) Err() error { return c.c.Err() }
 
 func (c *client) Stats() Stats {
 	s := c.c.Stats()
-	return Stats{s.Hits, s.Misses, s.Invalidations}
+	voided, revalidated := voidsOf(s)
+	return Stats{s.Hits, s.Misses, s.Invalidations, voided, revalidated}
 }
 
 func (c *client) Close(ctx context.Context) error {

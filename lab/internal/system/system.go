@@ -151,11 +151,18 @@ type Lock struct {
 }
 
 // Stats count what a session's cache has done.
-type Stats struct{ Hits, Misses, Invalidations uint64 }
+type Stats struct {
+	Hits, Misses, Invalidations uint64
+
+	Voided      uint64 // times that all of it was distrusted
+	Revalidated uint64 // entries that were then asked after
+}
 
 // Add adds other to s.
 func (s *Stats) Add(other Stats) {
 	s.Hits += other.Hits
 	s.Misses += other.Misses
 	s.Invalidations += other.Invalidations
+	s.Voided += other.Voided
+	s.Revalidated += other.Revalidated
 }
