@@ -545,8 +545,10 @@ type ClientFrame struct {
 	// To a server that takes_fragments: send only so many more bytes of replies, and then wait for the next allowance.
 	// It replaces the last. Until there has been one there is no limit. See ServerFrame.fragment.
 	ReplyAllowance uint32 `protobuf:"varint,42,opt,name=reply_allowance,json=replyAllowance,proto3" json:"reply_allowance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Answers ServerFrame.wants_receipt. A client that will do so also sets this with its acks, and no other is asked.
+	Receipt       bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -642,6 +644,13 @@ func (x *ClientFrame) GetReplyAllowance() uint32 {
 	return 0
 }
 
+func (x *ClientFrame) GetReceipt() bool {
+	if x != nil {
+		return x.Receipt
+	}
+	return false
+}
+
 type ServerFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -675,7 +684,8 @@ type ServerFrame struct {
 	// With pong, which may come unasked: the wait is expected, so keep this connection, and ping seldom. Either the
 	// Open has a place in a queue that is moving, or there is an outage, and other clients are trying the replicas.
 	Stay          bool   `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
-	Revision      uint64 `protobuf:"varint,15,opt,name=revision,proto3" json:"revision,omitempty"` // with replies: they rest on none that is higher. Give the highest as Hello.seen.
+	WantsReceipt  bool   `protobuf:"varint,11,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"` // send ClientFrame.receipt at once: the proxy paces a fan-out by how long that takes
+	Revision      uint64 `protobuf:"varint,15,opt,name=revision,proto3" json:"revision,omitempty"`                             // with replies: they rest on none that is higher. Give the highest as Hello.seen.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +863,13 @@ func (x *ServerFrame) GetNoRoom() bool {
 func (x *ServerFrame) GetStay() bool {
 	if x != nil {
 		return x.Stay
+	}
+	return false
+}
+
+func (x *ServerFrame) GetWantsReceipt() bool {
+	if x != nil {
+		return x.WantsReceipt
 	}
 	return false
 }
@@ -1146,7 +1163,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xc8\x02\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xe2\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.bastion.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -1157,7 +1174,8 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xd4\x05\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\x12\x18\n" +
+	"\areceipt\x18\a \x01(\bR\areceipt\"\xf9\x05\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1180,7 +1198,8 @@ const file_frame_proto_rawDesc = "" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
 	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x12\n" +
-	"\x04stay\x18Z \x01(\bR\x04stay\x12\x1a\n" +
+	"\x04stay\x18Z \x01(\bR\x04stay\x12#\n" +
+	"\rwants_receipt\x18\v \x01(\bR\fwantsReceipt\x12\x1a\n" +
 	"\brevision\x18\x0f \x01(\x04R\brevision\"\xed\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +

@@ -62,6 +62,9 @@ type client struct {
 	awaitsLogin              bool          // the loginQueues'
 	scoutedAt                clock.Instant // the scouts'
 	patience                 patience      // likewise
+	timed                    timedFrame    // the fanoutWindow's
+	roundTrip                time.Duration // likewise: the least that the network takes
+	givesReceipts            bool          // likewise
 	unsent                   unsent        // the uplink's
 	lastPingPeriod           clock.Instant // the busyDetector's
 }

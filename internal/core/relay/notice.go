@@ -17,7 +17,7 @@ import (
 const (
 	// Notice is counted from when an acknowledgement arrives, which is about a window after its cacher was told.
 	// So it is shorter by the time for this many, and a fan-out of no more has none.
-	cachersWithoutNotice = 2 * fanoutWindow
+	cachersWithoutNotice = 1536
 	maxNotice            = 250 * time.Millisecond
 	// firstTimePerCacher is about the least that any machine takes.
 	firstTimePerCacher = 4 * time.Microsecond

@@ -73,7 +73,7 @@ func TestNoticeLastsUntilAboutTheEndOfTheFanout(t *testing.T) {
 	f := newFleet(t, clients)
 	f.invalidate(1, "/f")
 	for c := range ClientID(clients) {
-		f.FanOut()
+		f.FanOut(f.time)
 		f.time = f.time.Add(time.Millisecond / 10)
 		f.acknowledge(c+1, 1)
 	}

@@ -1,76 +1,93 @@
 package relay
 
-// A fan-out is one frame for each of many clients. Sent all at once, 15,000 would keep the proxy from all else for a
-// fifth of a second. So a fan-out goes a part at a time, and those under way take turns. A small one is a single part,
-// and so never waits for a large one. The caller sets the pace, by asking for a part when it has written the last.
-// Invalidations also wait for their acknowledgements, or those would pile up unread ahead of other clients' calls.
+// A fan-out is one frame for each of many clients. Sent as fast as sockets take them, they would queue ahead of every other
+// call: at clients that share a machine, for this proxy's cores, and on the way back. So a fan-out goes a part at a time,
+// within a window that keeps those queues short (fanoutwindow.go). Those under way take turns. A small one is a single
+// part, and so never waits for a large one. The caller asks for each part when it has a thread free to write it.
+
+import "github.com/tallowmere/bastion/internal/clock"
 
 const (
-	// fanoutPart is how many frames can be written in about a millisecond.
-	fanoutPart = 96
-	// No part is sent while so many invalidations are unacknowledged, but for one at each Tick.
-	fanoutWindow = 8 * fanoutPart
+	// fanoutPart is how many frames can be written in about half a millisecond.
+	fanoutPart = 32
+	// So many of a fan-out's frames go as it starts, and so many are sure to go between two Ticks, whatever the window.
+	assuredFrames = 4 * fanoutPart
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
 )
 
 type fanoutQueue struct {
-	turns          []fanout
-	unsent         int // frames, in all of them
-	unacknowledged int // about; those of silent clients are soon forgotten
+	// The answers to callers who wait are calls like any other: they go first, and need no room in the window.
+	calls, news fanoutTurns
+	window      fanoutWindow
+
+	unsent        int // frames, in all of them
+	sentSinceTick int // frames of news
 }
+
+type fanoutTurns []fanout
 
 type fanout struct {
 	next, end int
 	send      func(i int)
 }
 
-// start has send called for each number below n, in order, and for the first few at once.
-func (q *fanoutQueue) start(n int, send func(i int)) {
+// start has send called for each number below n, in order, and for the first few at once. The turns are q's calls or its news.
+func (q *fanoutQueue) start(turns *fanoutTurns, n int, send func(i int)) {
 	q.unsent += n
-	most := fanoutPart
+	most := assuredFrames
 	if q.unsent > maxUnsentFrames {
 		most = n
 	}
-	q.sendPart(fanout{end: n, send: send}, most)
+	q.sendPart(turns, fanout{end: n, send: send}, most)
 }
 
-func (q *fanoutQueue) sendPart(f fanout, most int) {
+// sendPart returns how many frames it has sent.
+func (q *fanoutQueue) sendPart(turns *fanoutTurns, f fanout, most int) int {
+	first := f.next
 	for end := min(f.next+most, f.end); f.next < end; f.next++ {
 		q.unsent--
 		f.send(f.next)
 	}
 	if f.next < f.end {
-		q.turns = append(q.turns, f)
+		*turns = append(*turns, f)
 	}
+	return f.next - first
 }
 
-func (q *fanoutQueue) noteAck() { q.unacknowledged = max(q.unacknowledged-1, 0) }
+// sendNext is sendPart for the fan-out whose turn it is.
+func (q *fanoutQueue) sendNext(turns *fanoutTurns) int {
+	f := (*turns)[0]
+	(*turns)[0] = fanout{}
+	*turns = (*turns)[1:]
+	return q.sendPart(turns, f, fanoutPart)
+}
 
-// tick keeps silent clients from holding up the rest.
+// tick keeps slow or silent clients from holding up the rest.
 func (q *fanoutQueue) tick() {
-	q.unacknowledged = q.unacknowledged * 7 / 8
-	q.sendNext()
+	q.window.tick(len(q.news) == 0)
+	for sent := 0; sent < assuredFrames && len(q.calls) > 0; {
+		sent += q.sendNext(&q.calls)
+	}
+	for q.sentSinceTick < assuredFrames && len(q.news) > 0 {
+		q.sentSinceTick += q.sendNext(&q.news)
+	}
+	q.sentSinceTick = 0
 }
 
 // FanningOut reports whether FanOut has anything to send now.
 func (r *Relay) FanningOut() bool {
-	return len(r.fanouts.turns) > 0 && r.fanouts.unacknowledged < fanoutWindow
+	q := &r.fanouts
+	return len(q.calls) > 0 || len(q.news) > 0 && q.window.hasRoom()
 }
 
 // FanOut sends the next part of a fan-out, if one may go.
-func (r *Relay) FanOut() {
-	if r.FanningOut() {
-		r.fanouts.sendNext()
+func (r *Relay) FanOut(now clock.Instant) {
+	r.advance(now)
+	switch q := &r.fanouts; {
+	case len(q.calls) > 0:
+		q.sendNext(&q.calls)
+	case r.FanningOut():
+		q.sentSinceTick += q.sendNext(&q.news)
 	}
-}
-
-func (q *fanoutQueue) sendNext() {
-	if len(q.turns) == 0 {
-		return
-	}
-	f := q.turns[0]
-	q.turns[0] = fanout{}
-	q.turns = q.turns[1:]
-	q.sendPart(f, fanoutPart)
 }

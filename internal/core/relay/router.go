@@ -108,9 +108,8 @@ func (r *Router) Send(replica string, batch *pb.Uplink) {
 
 // Receive takes a batch from a link. Only the link in use speaks to the relay.
 func (r *Router) Receive(now clock.Instant, id LinkID, d *pb.Downlink) {
-	if d.Report != nil { // its echo needs a reading from after it came, and the process may have frozen since the last step
-		r.relay.advance(now) // mutant:verified-Receive
-	}
+	// An echo needs a reading from after its report came, and the process may have frozen since the last step.
+	r.relay.advance(now) // mutant:verified-Receive
 	rt, l := r.find(id)
 	if l == nil || l != rt.active && d.Report != nil && r.relay.cell.isForeign(d.Report) {
 		return // a link to another cell is never put to use (P13)

@@ -139,7 +139,11 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
-	r.fanouts.start(len(earlier), func(i int) {
+	turns := &r.fanouts.calls
+	if s.question.wait {
+		turns = &r.fanouts.news
+	}
+	r.fanouts.start(turns, len(earlier), func(i int) {
 		for _, next := range prefetch.Next(earlier, i) {
 			prefetch.Object(next.client)
 		}
@@ -151,7 +155,9 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 		case k == nil, r.uplink.number != link: // then it has been sent again, and must have only one reply
 		case suitsAnother(reply.Answer, r.confirmedAt(c, key, k.Read)):
 			r.stats.SharedReads++
-			r.finishCall(c, k.Id, reply)
+			f := r.endCall(c, k, reply)
+			f.WantsReceipt = s.question.wait && r.fanouts.window.noteAnswer(r.now, c)
+			r.out.ToClient(c.id, f, false)
 		default:
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, c, k)

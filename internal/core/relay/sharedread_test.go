@@ -111,7 +111,7 @@ func BenchmarkPublish(b *testing.B) {
 	f := newFleet(b, clients)
 	finish := func() {
 		for f.FanningOut() {
-			f.FanOut()
+			f.FanOut(f.time)
 		}
 	}
 	id := uint64(0)

@@ -23,6 +23,9 @@ func (r *Relay) Connect(id ClientID, principal *pb.Principal, secret uint64) {
 // SetClientAddr says where a client has connected from, for the master to tell operators.
 func (r *Relay) SetClientAddr(id ClientID, addr netip.AddrPort) { r.clients.byID[id].addr = addr }
 
+// SetClientRoundTrip says how long the network takes to reach a client and come back, at the least.
+func (r *Relay) SetClientRoundTrip(c Handle, d time.Duration) { c.roundTrip = d }
+
 // Disconnect removes a client. Its session is the master's business (L4).
 func (r *Relay) Disconnect(id ClientID) {
 	c := r.clients.byID[id]
@@ -85,9 +88,12 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 		r.uplink.queueKeepAlive(c)
 		r.uplink.isRenewalAwaited = r.uplink.isRenewalAwaited || c.awaitsRenewals
 	}
+	if len(f.Acks) > 0 || f.Receipt {
+		c.givesReceipts = f.Receipt
+		r.fanouts.window.noteReply(now, c)
+	}
 	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
 		c.pendingAcks--
-		r.fanouts.noteAck()
 		if !r.takeWideAck(c, ack) {
 			r.uplink.queueAck(c.token, ack)
 		}

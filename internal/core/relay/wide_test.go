@@ -236,41 +236,17 @@ func TestDepartedCacherIsWaitedForUnlessItsSessionEnded(t *testing.T) {
 }
 
 func TestLargeFanoutIsPacedButNoRenewalOvertakesIt(t *testing.T) {
-	const last = 4 * fanoutPart
+	const last = 2 * assuredFrames
 	f := newFleet(t, last)
 	f.keepAlive(last)
 	f.invalidate(1, "/f")
-	if len(f.heard) != fanoutPart {
+	if len(f.heard) != assuredFrames {
 		t.Fatalf("%d were told at once", len(f.heard))
 	}
 	f.renew()
-	for f.FanningOut() {
-		f.FanOut()
-	}
+	f.wait(10 * time.Millisecond)
 	f.wantHeard(last-1, "drop /f")
 	f.wantHeard(last, "renewal with drop /f")
-}
-
-func TestFanoutGoesNoFasterThanItIsAcknowledged(t *testing.T) {
-	const clients = 3 * fanoutWindow
-	f := newFleet(t, clients)
-	wantTold := func(want int) {
-		t.Helper()
-		for f.FanningOut() {
-			f.FanOut()
-		}
-		if len(f.heard) != want {
-			t.Fatalf("%d have been told, want %d", len(f.heard), want)
-		}
-	}
-	f.invalidate(1, "/f")
-	wantTold(fanoutWindow)
-	f.acknowledge(1, 1)
-	wantTold(fanoutWindow + fanoutPart)
-	for range clients / fanoutPart {
-		f.wait(10 * time.Millisecond)
-	}
-	wantTold(clients)
 }
 
 func TestOvertakenLeaveIsWithheld(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -164,6 +165,15 @@ func (s *socket) inFlight(writing bool) (yes bool) {
 		yes = nearby && (info.Unacked > 0 || writing && info.Notsent_bytes == 0)
 	})
 	return yes
+}
+
+func (s *socket) roundTrip() (least time.Duration) {
+	s.inspect(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != math.MaxUint32 {
+			least = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return least
 }
 
 func (s *socket) isUnreachable() (yes bool) {

@@ -29,6 +29,7 @@ func (*socket) awaitRoom() bool     { return false }
 func (*socket) drain() error        { return nil }
 
 func (*socket) failIfStuckFor(time.Duration) {}
+func (*socket) roundTrip() time.Duration     { return 0 }
 
 func newLoop(func(), *atomic.Bool) (*loop, error) { return nil, nil }
 func (*loop) setPeers(int)                        {}

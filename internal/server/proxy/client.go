@@ -57,12 +57,14 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn.OnProgress(func() { conn.Send(receiving, true) })
 	var id relay.ClientID
 	from := &sender{proxy: p, fragments: wire.Assembler{Conn: conn}}
+	roundTrip := conn.RoundTrip()
 	p.stepAsNewcomer(func() {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
 		from.client = p.relay.Handle(id)
 		conn.PrefetchWith(from, from.client)
+		p.relay.SetClientRoundTrip(from.client, roundTrip)
 		p.relay.SetClientSeen(id, hello.Seen)
 		p.relay.SetClientZone(id, hello.Zone)
 		p.relay.SetClientAddr(id, remoteAddr(nc))

@@ -1,19 +1,23 @@
 package proxy
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
 
 // startFanouts starts the goroutines that send the relay's fan-outs. Each takes a part only when it has written the
-// last, so they go as fast as the sockets do. They are half of the threads, which leaves the rest for other traffic.
+// last, so they go as fast as the sockets do. The relay's window keeps them from crowding out other traffic.
 func (p *Proxy) startFanouts() {
 	p.fanningOut = make(chan struct{}, 1)
-	for range max(runtime.GOMAXPROCS(0)/2, 1) {
+	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		p.running.Go(func() {
 			for {
 				select {
 				case <-p.ctx.Done():
 					return
 				case <-p.fanningOut:
-					part := p.stepUnwritten(p.relay.FanOut)
+					part := p.stepUnwritten(func() { p.relay.FanOut(clock.Now()) })
 					part.Flush()
 					runtime.Gosched() // or on one thread all else would wait for it to be preempted
 				}
