@@ -78,17 +78,17 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 
 var fragmentTaken = &pb.ServerFrame{FragmentTaken: true}
 
-// decodeFrame reports false for a fragment, unless that makes a frame whole.
-func decodeFrame(f *pb.ClientFrame, fragments *wire.Assembler, frame []byte) (isWhole bool, err error) {
+// decodeFrame returns the size of the frame that it has decoded. That is zero for a fragment, unless it makes a frame whole.
+func decodeFrame(f *pb.ClientFrame, fragments *wire.Assembler, frame []byte) (size int, err error) {
 	if err := f.Decode(frame); err != nil || len(f.Fragment) == 0 {
-		return err == nil, err
+		return len(frame), err
 	}
 	fragments.Conn.Send(fragmentTaken, true)
 	whole, err := fragments.Add(f.Fragment, f.LastFragment)
 	if whole == nil {
-		return false, err
+		return 0, err
 	}
-	return true, f.Decode(whole)
+	return len(whole), f.Decode(whole)
 }
 
 // A sender is what the reader of a client's connection keeps.
@@ -100,8 +100,9 @@ type sender struct {
 
 func (s *sender) receiveFrame(frame []byte) error {
 	p, fragments := s.proxy, &s.fragments
-	f := &pb.ClientFrame{} // on the stack
-	if isWhole, err := decodeFrame(f, fragments, frame); err != nil || !isWhole {
+	f := clientFrames.Get().(*pb.ClientFrame)
+	size, err := decodeFrame(f, fragments, frame)
+	if err != nil || size == 0 {
 		return err
 	}
 	if slices.ContainsFunc(f.Requests, (*pb.Request).IsZK) { // mutant:Z-onlyForLocals
@@ -110,11 +111,7 @@ func (s *sender) receiveFrame(frame []byte) error {
 	if f.ReplyAllowance > 0 {
 		fragments.Conn.Allow(int(min(f.ReplyAllowance, pb.MaxClientFrame)))
 	}
-	now := clock.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.relay.SetReadWait(s.client, fragments.Conn.TurnWait())
-	p.relay.FromHandle(now, s.client, f)
+	p.accept(arrival{s.client, f, fragments.Conn.TurnWait()}, size)
 	return nil
 }
 

@@ -1,10 +1,6 @@
 package proxy
 
-import (
-	"runtime"
-
-	"github.com/tallowmere/bastion/internal/clock"
-)
+import "runtime"
 
 // startFanouts starts the goroutines that send the relay's fan-outs. Each takes a part only when it has written the
 // last, so they go as fast as the sockets do. The relay's window keeps them from crowding out other traffic.
@@ -17,7 +13,7 @@ func (p *Proxy) startFanouts() {
 				case <-p.ctx.Done():
 					return
 				case <-p.fanningOut:
-					part := p.stepUnwritten(func() { p.relay.FanOut(clock.Now()) })
+					part := p.stepUnwritten(func() { p.relay.FanOut(p.now) })
 					part.Flush()
 					runtime.Gosched() // or on one thread all else would wait for it to be preempted
 				}

@@ -22,7 +22,7 @@ type Locals struct {
 var errOnlyForLocals = errors.New("ZooKeeper's calls are taken only at a --zookeeper port, in its protocol")
 
 // WithLocals runs f as one step of the proxy, so that all that it sends shares a batch.
-func (p *Proxy) WithLocals(f func(Locals)) { p.step(func() { f(Locals{p, clock.Now()}) }) }
+func (p *Proxy) WithLocals(f func(Locals)) { p.step(func() { f(Locals{p, p.now}) }) }
 
 // Budget returns how the process's memory is divided.
 func (p *Proxy) Budget() budget.Server { return p.pacer.Budget }
