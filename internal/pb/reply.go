@@ -4,7 +4,14 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 
 // For returns the reply to one request, sharing all but its Id with r.
 func (r *Reply) For(id uint64) *Reply {
-	return &Reply{
+	copied := new(Reply)
+	r.CopyFor(id, copied)
+	return copied
+}
+
+// CopyFor is For into memory that the caller has.
+func (r *Reply) CopyFor(id uint64, into *Reply) {
+	*into = Reply{
 		Id: id, Error: r.Error, Opened: r.Opened, Answer: r.Answer, Revision: r.Revision,
 		Grant: r.Grant, Lock: r.Lock, Status: r.Status, Diagnostics: r.Diagnostics, Usage: r.Usage, Revalidated: r.Revalidated,
 		Fingerprint: r.Fingerprint, Unreadable: r.Unreadable, Feed: r.Feed, Results: r.Results, Zk: r.Zk, ZkEvents: r.ZkEvents,

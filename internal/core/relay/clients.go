@@ -116,7 +116,8 @@ func (t *clientTable) remove(id ClientID) {
 	for _, k := range c.calls.all() {
 		k.charge.Release()
 	}
-	c.calls, c.opening, c.unsent.calls = smallMap[*call]{}, nil, [classes][]*call{} // it may stay in the uplink's queues for a while
+	c.calls, c.opening = smallMap[*call]{}, nil
+	c.unsent.dropCalls() // it may stay in the uplink's queues for a while
 }
 
 // isCurrent reports whether a connection is the one that its session is using.

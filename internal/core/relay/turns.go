@@ -184,7 +184,7 @@ func (u *uplink) queueCall(now clock.Instant, c *client, k *call) {
 	}
 	u.noteCaller(now, c)
 	class := k.class()
-	c.unsent.calls[class] = append(c.unsent.calls[class], k)
+	c.unsent.push(class, k)
 	switch {
 	case len(c.unsent.calls[class]) > 1:
 	case class >= classCacheFill:
@@ -280,8 +280,7 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 			if k == nil {
 				return 0
 			}
-			c.unsent.calls[t.class][0] = nil
-			c.unsent.calls[t.class] = c.unsent.calls[t.class][1:]
+			c.unsent.pop(t.class)
 			q.push(t)
 			switch {
 			case k.tooLate(now):

@@ -60,8 +60,26 @@ type uplink struct {
 // unsent is what one client has in the uplink's queues.
 type unsent struct {
 	calls     [classes][]*call // oldest first; the client has a turn in each class that is not empty
+	first     [classes]*call   // the memory of each that has only one
 	keepAlive bool
 }
+
+func (u *unsent) push(class class, k *call) {
+	if len(u.calls[class]) == 0 {
+		u.first[class] = k
+		u.calls[class] = u.first[class : class+1 : class+1]
+		return
+	}
+	u.calls[class] = append(u.calls[class], k)
+	u.first[class] = nil
+}
+
+func (u *unsent) pop(class class) {
+	u.calls[class][0] = nil
+	u.calls[class] = u.calls[class][1:]
+}
+
+func (u *unsent) dropCalls() { *u = unsent{keepAlive: u.keepAlive} }
 
 func (u *uplink) queueKeepAlive(c *client) {
 	if u.master != "" && c.unrenewed && !c.unsent.keepAlive {
@@ -131,7 +149,14 @@ func (u *uplink) queueAck(token uint64, ack *pb.Ack) {
 		if u.acksOf == nil {
 			u.acksOf = map[uint64]*pb.Acks{}
 		}
-		acks = &pb.Acks{Ack: &pb.Ack{Epoch: ack.Epoch, Id: ack.Id}}
+		whole := new(struct {
+			acks     pb.Acks
+			ack      pb.Ack
+			sessions [4]uint64
+		})
+		whole.ack = pb.Ack{Epoch: ack.Epoch, Id: ack.Id}
+		whole.acks = pb.Acks{Ack: &whole.ack, Sessions: whole.sessions[:0]}
+		acks = &whole.acks
 		u.acksOf[ack.Id], u.acks = acks, append(u.acks, acks)
 	}
 	acks.Sessions = append(acks.Sessions, token)

@@ -3,7 +3,6 @@ package session
 import (
 	"container/list"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -75,18 +74,19 @@ type callTable struct {
 	lease *lease // only read
 	rand  *rand.Rand
 
-	lastID     uint64
-	inFlight   map[uint64]*Call // by id
-	repliesDue int              // how many of them may not block
-	unsent     []*Call          // for the next flush; some may have finished since
+	lastID      uint64
+	inFlight    callIndex
+	repliesDue  int      // how many of them may not block
+	unsent      []*Call  // for the next flush; some may have finished since
+	firstUnsent [1]*Call // its memory, while it has only one
 
 	reads, changes window
 	// The polls of watches have windows of their own, and jeopardy does not fail them.
 	// The master may hold back those in longPolls, which must not delay the others.
 	polls, longPolls window
-	// abandoned has, by id, the reads that were cancelled while they were unanswered. The cell
+	// abandoned has the reads that were cancelled while they were unanswered. The cell
 	// still holds each and will send its answer, so it keeps its place in its window until then.
-	abandoned map[uint64]*Call
+	abandoned callIndex
 
 	refused   []*Call // by an overloaded cell; all go again at retryAt
 	retryAt   clock.Instant
@@ -97,8 +97,6 @@ func newCallTable(l *lease, r *rand.Rand) callTable {
 	return callTable{
 		lease:     l,
 		rand:      r,
-		inFlight:  map[uint64]*Call{},
-		abandoned: map[uint64]*Call{},
 		reads:     window{limit: maxReads},
 		polls:     window{limit: maxReads / 2},
 		longPolls: window{limit: maxReads / 2},
@@ -138,6 +136,10 @@ func (t *callTable) enqueue(c *Call) {
 		t.dispatch(c)
 		return
 	}
+	if c.window.admit(c) {
+		t.dispatch(c)
+		return
+	}
 	c.phase = queued
 	c.window.push(c)
 	t.fill(c.window)
@@ -167,7 +169,10 @@ func (t *callTable) dispatch(c *Call) {
 	if !c.mayBlock {
 		t.repliesDue++
 	}
-	t.inFlight[c.request.Id] = c
+	t.inFlight.add(c)
+	if t.unsent == nil {
+		t.unsent = t.firstUnsent[:0]
+	}
 	t.unsent = append(t.unsent, c)
 }
 
@@ -184,7 +189,7 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 			f, urgent, size = nil, false, 0
 		}
 		if f == nil {
-			f = &pb.ClientFrame{}
+			f = newFrame()
 		}
 		if c.deadline != 0 && c.sends > 0 && !c.mayHaveArrived() { // the proxy sheds it by the time that is left now
 			c.request = &pb.Request{Id: c.request.Id, Change: c.request.Change, Checksum: c.request.Checksum, Timeout: max(int64(c.deadline.Sub(t.lease.now)), 1)}
@@ -198,18 +203,21 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 	if f != nil {
 		send(f, urgent)
 	}
-	t.unsent = nil
+	t.dropUnsent()
 	return replyDue
 }
 
 // dropUnsent is flush while there is no connection. The calls stay in flight, for resend.
-func (t *callTable) dropUnsent() { t.unsent = nil }
+func (t *callTable) dropUnsent() {
+	t.unsent = nil
+	t.firstUnsent[0] = nil
+}
 
 // receive takes a reply, and whether its frame said NoRoom. If that says that the session has expired, it only reports so.
 func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
-	c := t.inFlight[r.Id]
+	c := t.inFlight.get(r.Id)
 	if c == nil { // cancelled, or answered already
-		if read := t.abandoned[r.Id]; read != nil {
+		if read := t.abandoned.get(r.Id); read != nil {
 			t.freeLane(read)
 		}
 		t.shedLimit.noteLateReply(t.lease.now, t.changes.taken())
@@ -281,7 +289,7 @@ func (t *callTable) finish(c *Call, r *pb.Reply, err error) {
 	case inFlight:
 		t.untrack(c)
 		if c.unanswered && c.request.Read != nil {
-			t.abandoned[c.request.Id] = c
+			t.abandoned.add(c)
 		} else {
 			t.freeLane(c)
 		}
@@ -291,7 +299,7 @@ func (t *callTable) finish(c *Call, r *pb.Reply, err error) {
 
 // untrack takes a call out of flight. Its lane is still taken.
 func (t *callTable) untrack(c *Call) {
-	delete(t.inFlight, c.request.Id)
+	t.inFlight.remove(c.request.Id)
 	if c.window != nil {
 		c.window.bytes -= c.size
 	}
@@ -302,7 +310,7 @@ func (t *callTable) untrack(c *Call) {
 }
 
 func (t *callTable) freeLane(c *Call) {
-	delete(t.abandoned, c.request.Id)
+	t.abandoned.remove(c.request.Id)
 	if w := c.window; w != nil {
 		w.release(c.lane)
 		t.fill(w)
@@ -346,23 +354,15 @@ func (t *callTable) cancelAll(cause error) {
 // all returns the calls in the order in which to cancel them: first those that are
 // queued, lest they be dispatched into the lanes that the others free.
 func (t *callTable) all() []*Call {
-	return slices.Concat(t.reads.queued(), t.polls.queued(), t.longPolls.queued(), t.changes.queued(), byID(t.inFlight))
-}
-
-// byID returns calls in the order of their ids.
-func byID(calls map[uint64]*Call) (sorted []*Call) {
-	for _, id := range slices.Sorted(maps.Keys(calls)) {
-		sorted = append(sorted, calls[id])
-	}
-	return sorted
+	return slices.Concat(t.reads.queued(), t.polls.queued(), t.longPolls.queued(), t.changes.queued(), t.inFlight.sorted())
 }
 
 // resend has all that is in flight sent again, on a new connection.
 func (t *callTable) resend() {
-	for _, c := range byID(t.abandoned) {
+	for _, c := range t.abandoned.sorted() {
 		t.freeLane(c) // its answer went with the old connection
 	}
-	t.unsent = byID(t.inFlight)
+	t.unsent = t.inFlight.sorted()
 	for _, c := range t.unsent {
 		c.unanswered = false
 		c.moves++
@@ -372,7 +372,7 @@ func (t *callTable) resend() {
 
 // keepsMoving reports whether some call has been started again so often that the next proxy is unlikely to do better.
 func (t *callTable) keepsMoving() bool {
-	for _, c := range t.inFlight {
+	for c := range t.inFlight.all() {
 		if !c.mayBlock && c.moves >= maxCongestedMoves {
 			return true
 		}

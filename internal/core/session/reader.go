@@ -94,15 +94,26 @@ func (r *reader) fetch(read *pb.Read, done func(*Answer, error)) *Call {
 	return r.calls.submit(c)
 }
 
+// A readKind has the fields of a pb.Read that its entry does not decide.
+type readKind struct{ statOnly, wait bool }
+
 // newRead makes, but does not submit, a call that fills an entry. The known answer may be nil.
-func (r *reader) newRead(e *entry, read *pb.Read, known *Answer, w *window, done func(*Answer, error)) *Call {
+func (r *reader) newRead(e *entry, kind readKind, known *Answer, w *window, done func(*Answer, error)) *Call {
+	whole := new(struct { // one allocation
+		call    Call
+		request pb.Request
+		read    pb.Read
+	})
+	c, read := &whole.call, &whole.read
+	whole.request.Read = read
+	read.StatOnly, read.Wait = kind.statOnly, kind.wait
 	read.Name, read.Interest = e.name, e.interest
 	read.First, e.interestSent = !e.interestSent, true
 	if known != nil {
 		read.Known = known.Version
 	}
 	e.pendingReads++
-	c := &Call{request: &pb.Request{Read: read}, window: w, mayBlock: read.Wait, generation: r.cache.generation(e), known: known}
+	*c = Call{request: &whole.request, window: w, mayBlock: read.Wait, generation: r.cache.generation(e), known: known}
 	c.askPacked(w != &r.calls.reads)
 	c.done = func(reply *pb.Reply, err error) {
 		e.pendingReads--
@@ -124,7 +135,7 @@ func (r *reader) newRead(e *entry, read *pb.Read, known *Answer, w *window, done
 
 // startSharedRead sends a read for which later reads of the entry will wait.
 func (r *reader) startSharedRead(e *entry, statOnly bool, done func(*Answer, error)) *Call {
-	e.sharedRead = r.newRead(e, &pb.Read{StatOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
+	e.sharedRead = r.newRead(e, readKind{statOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
 		e.sharedRead = nil
 		done(a, err)
 		r.resumeWaiters(e)
@@ -134,7 +145,7 @@ func (r *reader) startSharedRead(e *entry, statOnly bool, done func(*Answer, err
 
 // join makes a read that is not sent, but waits among others.
 func (r *reader) join(e *entry, others *[]*Call, statOnly bool, done func(*Answer, error)) *Call {
-	c := r.newRead(e, &pb.Read{StatOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, done)
+	c := r.newRead(e, readKind{statOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, done)
 	c.phase, *others = joined, append(*others, c)
 	return c
 }

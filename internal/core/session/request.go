@@ -15,7 +15,15 @@ func (s *Session) Change(now clock.Instant, txn *pb.Txn, done func(*pb.Reply, er
 // ChangeBy is Change for a caller who will cancel it at a deadline, unless that is zero.
 func (s *Session) ChangeBy(now, deadline clock.Instant, txn *pb.Txn, done func(*pb.Reply, error)) *Call {
 	s.advance(now)
-	return s.calls.submit(&Call{request: &pb.Request{Change: &pb.Change{Txn: txn}}, window: &s.calls.changes, deadline: deadline, done: done})
+	whole := new(struct { // one allocation
+		call    Call
+		request pb.Request
+		change  pb.Change
+	})
+	whole.change.Txn = txn
+	whole.request.Change = &whole.change
+	whole.call = Call{request: &whole.request, window: &s.calls.changes, deadline: deadline, done: done}
+	return s.calls.submit(&whole.call)
 }
 
 // SetQuota is Change for a quota.

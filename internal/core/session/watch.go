@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
@@ -125,7 +124,7 @@ func (r *reader) poll(e *entry) {
 		window = &r.calls.longPolls
 	}
 	var c *Call
-	c = r.newRead(e, &pb.Read{Wait: long}, known, window, func(a *Answer, err error) {
+	c = r.newRead(e, readKind{wait: long}, known, window, func(a *Answer, err error) {
 		g := &e.watchers
 		if g.poll != c { // mutant:F4-poll
 			return // it was abandoned
@@ -189,7 +188,7 @@ func (r *reader) shortenQueuedPolls() {
 // can have its answer only as a cache hit.
 func (r *reader) notifyWatches(e *entry, a *Answer, err error) {
 	cached := r.current(r.lease.now, e, false)
-	for _, w := range slices.Clone(e.watchers.watches) {
+	for _, w := range append(make([]*Watch, 0, 4), e.watchers.watches...) { // a copy, since some may end
 		switch {
 		case w.polled && err != nil:
 			r.endWatch(w, err)

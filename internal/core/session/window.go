@@ -13,8 +13,8 @@ const windowBytes = 16 << 20
 // a lane, a small number that no other has meanwhile. The cell remembers each lane's last change (F3).
 type window struct {
 	limit int
-	lanes uint32    // ever used
-	free  []uint32  // of those, highest first
+	lanes uint32    // none from this one on is taken
+	free  []uint32  // of those below it, highest first
 	bytes int       // of the requests in flight
 	queue list.List // of *Call; any may be cancelled
 }
@@ -31,18 +31,35 @@ func (w *window) next() *Call {
 		return nil
 	}
 	c := w.queue.Remove(w.queue.Front()).(*Call)
+	w.giveLane(c)
+	return c
+}
+
+// admit gives a call a lane, and reports true, if it need not queue for one.
+func (w *window) admit(c *Call) bool {
+	if w.queue.Len() > 0 || w.full() {
+		return false
+	}
+	w.giveLane(c)
+	return true
+}
+
+func (w *window) giveLane(c *Call) {
 	if n := len(w.free); n > 0 {
 		c.lane, w.free = w.free[n-1], w.free[:n-1]
 	} else {
 		c.lane = w.lanes
 		w.lanes++
 	}
-	return c
 }
 
 // release frees a lane. The lowest is taken first, since a cell that is short
 // of memory accepts changes only in the lanes that it already remembers.
 func (w *window) release(lane uint32) {
+	if lane == w.lanes-1 {
+		w.lanes--
+		return
+	}
 	at, _ := slices.BinarySearchFunc(w.free, lane, func(a, b uint32) int { return cmp.Compare(b, a) })
 	w.free = slices.Insert(w.free, at, lane)
 }

@@ -19,6 +19,10 @@ type Queue[F comparable, T any] struct {
 
 	paused   []*flow[F, T]
 	mustWait func(next T) bool // see Pause
+
+	// Most items come to an empty queue, and should not each cost a new flow and a new tenant.
+	spareFlow   *flow[F, T]
+	spareTenant *tenant[F, T]
 }
 
 // A tenant is a principal that has flows which are not paused.
@@ -68,7 +72,8 @@ func (q *Queue[F, T]) Push(principal string, name F, item T) {
 			q.flows = map[flowKey[F]]*flow[F, T]{}
 			q.principals = map[string]*tenant[F, T]{}
 		}
-		f = &flow[F, T]{key: key}
+		f = takeSpare(&q.spareFlow)
+		f.key = key
 		q.flows[key] = f
 		q.activate(f)
 	}
@@ -83,8 +88,7 @@ func (q *Queue[F, T]) Pop(serve func(T) (cost int)) {
 	t := q.turns.next()
 	f := t.turns.next()
 	item := f.items[0]
-	clear(f.items[:1])
-	f.items = f.items[1:]
+	f.items = dropFirst(f.items)
 	q.len--
 
 	cost := serve(item)
@@ -93,12 +97,14 @@ func (q *Queue[F, T]) Pop(serve func(T) (cost int)) {
 
 	if len(f.items) == 0 {
 		delete(q.flows, f.key)
+		q.spareFlow = f
 	} else if !q.pauseIfDue(f) {
 		return
 	}
 	t.turns.dropFirst()
 	if len(t.turns) == 0 {
 		delete(q.principals, f.key.principal)
+		q.spareTenant = t
 		q.turns.dropFirst()
 	}
 }
@@ -129,7 +135,7 @@ func (q *Queue[F, T]) Pause(mustWait func(next T) bool) {
 func (q *Queue[F, T]) activate(f *flow[F, T]) {
 	t := q.principals[f.key.principal]
 	if t == nil {
-		t = &tenant[F, T]{}
+		t = takeSpare(&q.spareTenant)
 		q.principals[f.key.principal] = t
 		q.turns.add(t)
 	}
@@ -157,10 +163,7 @@ type place[H any] struct {
 
 func (r *rotation[H]) add(holder H) { *r = append(*r, place[H]{holder: holder}) }
 
-func (r *rotation[H]) dropFirst() {
-	clear((*r)[:1])
-	*r = (*r)[1:]
-}
+func (r *rotation[H]) dropFirst() { *r = dropFirst(*r) }
 
 // next returns the one whose turn it is. One that has overspent misses turns until it has paid.
 func (r *rotation[H]) next() H {
@@ -173,4 +176,26 @@ func (r *rotation[H]) next() H {
 		*r = append(*r, first)
 	}
 	return (*r)[0].holder
+}
+
+// dropFirst keeps a slice's memory for the next item, if this was the only one that it had room for.
+func dropFirst[T any](s []T) []T {
+	clear(s[:1])
+	switch {
+	case len(s) > 1:
+		return s[1:]
+	case cap(s) == 1:
+		return s[:0]
+	}
+	return nil
+}
+
+// takeSpare returns the spare if there is one, or else a new value.
+func takeSpare[T any](spare **T) *T {
+	v := *spare
+	*spare = nil
+	if v == nil {
+		return new(T)
+	}
+	return v
 }

@@ -33,8 +33,9 @@ type Outbox struct {
 }
 
 // Send is Conn.Send, but nothing may be written before Flush.
-func (o *Outbox) Send(c *Conn, m pb.Message, urgent bool) {
-	f := frame{m, m.SizeVT()}
+func (o *Outbox) Send(c *Conn, m pb.Message, urgent bool) { o.add(c, frame{m, m.SizeVT()}, urgent) }
+
+func (o *Outbox) add(c *Conn, f frame, urgent bool) {
 	if c.enqueue(f, urgent) {
 		o.conns, o.bytes = append(o.conns, c), o.bytes+f.size
 	}

@@ -115,7 +115,7 @@ type flight struct {
 func (p *Pacer) Send(out *Outbox, c *Conn, m pb.Message) {
 	size := m.SizeVT()
 	if size < pacedFrame {
-		out.Send(c, m, false)
+		out.add(c, frame{m, size}, false)
 		return
 	}
 	if p.heldBytes > p.Budget.HeldAnswers() && p.isBehind(c.principal()) {
@@ -156,7 +156,7 @@ func (p *Pacer) Release(now clock.Instant, out *Outbox) {
 		c := p.next()
 		for _, f := range p.held[c] {
 			p.count(c.principal(), f, -1)
-			out.Send(c, f.message, false)
+			out.add(c, f, false)
 			p.charge(now, c, f.size)
 		}
 		delete(p.held, c)
