@@ -37,6 +37,8 @@ No rule can be both quick and free of a time limit. Until it answers, a slow res
 | Have the cell say which silent members it can connect to | Not built. It does not call its former proxies, and `1c4515cb` says nothing. |
 | **Greet all at once. An address that the cell lists must keep up with its others, and any other has a turn for each step** | Chosen. It replaced the cap, and the count of which addresses took connections. |
 
+The first version of that forgot the caller's own stalls, after which the restoration's answer could be waiting unread. It now allows more by how late its timer was.
+
 `bastion ls` by a bare list of five replicas of `1c4515cb`, one of them frozen, on two cores of a shared machine. Each program ran 21 times, in turn. All three lose a second when the shuffle puts the frozen one first.
 
 | program | median, ms | worst, ms | runs over 0.9 s |

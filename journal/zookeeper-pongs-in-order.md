@@ -49,7 +49,7 @@ A frozen client whose slow replies still flow [keeps its session](bugs/frozen-cl
 Its clients now keep pings in their queue of requests, and the port fails a seed that sends more answers than it has read packets.
 Its faults are unchanged: now and then a server reads nothing of a connection for up to 8 s. No server can keep that client without an unasked packet, and of 400 seeds 21 disconnected one so.
 Where only masters fail, a disconnection is allowed only if the client's oldest unanswered packet is unread, or was read late and under a third of the timeout ago. There the session must survive too, which was not checked before.
-That still excused a server that hung up just after a late reading. So the client must also have given up by itself, after two thirds of its timeout.
+That still excused a server that hung up just after a late reading. So the client must also have given up by itself, after two thirds of its timeout. With such a server put in, 40 seeds passed before, and four fail now.
 
 **Seed 85600676** was the checker's fault. A sole master's clock stopped twice, which lengthened its leases, and the ledger did not know.
 It now adds such a stop, if no term began meanwhile. So that this cannot be looser than the truth, a session that expires before the ledger's time fails the seed.

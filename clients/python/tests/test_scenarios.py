@@ -214,3 +214,13 @@ class ScenariosTest(unittest.TestCase):
                 for seed, outage in zip(range(max(SEEDS, len(outages))), itertools.cycle(outages)):
                     run = Run(dict(lines), outage, seed)
                     self.assertTrue(run.has_passed(), (seed, outage, run.served_by, run.refusal, run.dialled, run.handshakes, run.most_open))
+
+    def test_a_client_that_was_stalled_does_not_take_the_old_cell(self):
+        """The restoration's answer may be waiting to be read."""
+        lines = ["given r[01]", "id", "when new", "lost r*", "fault r* hung after=1", "unserved 0.01"]
+        run = Run({word: [args] for word, *args in map(str.split, lines)}, 0, 0)
+        run.now = run.connector.deadline() + 100 * MILLISECOND
+        run.until(run.now)
+        self.assertIsNone(run.served_by)
+        run.until(SECOND)
+        self.assertIsNotNone(run.served_by)

@@ -195,3 +195,22 @@ func TestASessionWhoseRenewalIsOverdueMayAlwaysDial(t *testing.T) {
 		t.Errorf("it began %d handshakes", len(begun))
 	}
 }
+
+// The restoration's answer may be waiting to be read.
+func TestCallerThatWasStalledDoesNotTakeTheOldCell(t *testing.T) {
+	d := expect.That(New(Caller{Cell: pb.CellID(1) + "@a:1,b:1"}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	other := map[string]string{"a:1": "b:1", "b:1": "a:1"}[first[0].Addr]
+	d.Answered(0, first[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1, FormerProxies: []string{other}})
+	greetings(d, 0)
+	now := d.Deadline().Add(stagger)
+	d.RanLate(stagger)
+	if greetings(d, now); d.isConnected() {
+		t.Error("it took the cell as soon as it woke")
+	}
+	now = d.Deadline()
+	d.RanLate(0)
+	if greetings(d, now); !d.isConnected() || now >= clock.Instant(turn) {
+		t.Errorf("at %v it is connected: %v", now, d.isConnected())
+	}
+}

@@ -94,7 +94,7 @@ func (d *Dialer) timeTargets(now clock.Instant) {
 		if a != nil && a.stage == greeting {
 			v.endsAt = max(v.endsAt, a.since.Add(turn+a.distance()))
 		}
-		if a == nil || v.hasMaster && e.isDue(now, a.since.Add(minPause+2*v.slowest+a.distance())) {
+		if a == nil || v.hasMaster && e.isDue(now, a.since.Add(minPause+2*v.slowest+a.distance()+lagFactor*e.lag)) {
 			d.census.FellBehind(server)
 		}
 	}

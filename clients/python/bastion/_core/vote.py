@@ -4,6 +4,7 @@ from . import messages
 from .census import MAX_TARGETS, Census
 from .dial_params import LONGEST_WAIT, MIN_PAUSE, TURN
 from .pace import Attempt, Effort, Stage
+from .protocol import NEVER
 
 
 class Vote:
@@ -13,6 +14,7 @@ class Vote:
         self._rounds = 0
         self._targets: list[str] = []  # of the round that is under way, if any
         self._slowest = 0  # the longest that a server has taken to connect and answer
+        self._behind_at = NEVER  # when the next target falls behind
         self._ends_at = now
         self._next_at = now + 2 * MIN_PAUSE  # look-ups have a head start, since they may spare all greetings
         self._has_master = False  # some cell that may be meant has one; until then no session could be opened anyway
@@ -56,14 +58,19 @@ class Vote:
     def _time_targets(self, now: int) -> None:
         """Let the round last until each handshake has had its turn, and tell the census of the targets that fall behind."""
         e = self._effort
+        self._slowest = max(self._slowest, now - self._behind_at)  # if we were stalled, an answer may be waiting to be read
+        self._behind_at = NEVER
         for server in self._targets:
             if e.in_stage(Stage.QUEUED, server):
                 continue
             a = next(iter(e.in_stage(Stage.GREETING, server) or e.in_stage(Stage.CONNECTING, server)), None)
             if a and a.stage is Stage.GREETING:
                 self._ends_at = max(self._ends_at, a.since + TURN + a.distance())
-            if not a or (self._has_master and e.is_due(now, a.since + MIN_PAUSE + 2 * self._slowest + a.distance())):
+            behind_at = a.since + MIN_PAUSE + 2 * self._slowest + a.distance() if a else now
+            if not a or (self._has_master and e.is_due(now, behind_at)):
                 self._census.fell_behind(server)
+            elif self._has_master:
+                self._behind_at = min(self._behind_at, behind_at)
 
     def _begin_round(self, now: int) -> None:
         e = self._effort
