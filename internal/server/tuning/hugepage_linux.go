@@ -58,6 +58,7 @@ func prefault(start uintptr, size uint64) {
 	for _, class := range []string{"objects", "unused", "free", "stacks"} {
 		heap = append(heap, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
 	}
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	var last uint64
 	for range time.Tick(every) {
 		metrics.Read(heap)
@@ -67,7 +68,10 @@ func prefault(start uintptr, size uint64) {
 		}
 		if used > max(last, small) {
 			ahead := max(min(used/16, most), min(4*(used-last), used/4, 8*most)) // the second is for a state that is loading
-			populate(start+uintptr(used&^(page-1)), start+uintptr(min(used+ahead, size)), most)
+			// Go gives back only pages that it has used, so any beyond its goal would stay for good.
+			metrics.Read(goal)
+			end := min(used+ahead, goal[0].Value.Uint64(), size)
+			populate(start+uintptr(used&^(page-1)), start+uintptr(end), most)
 		}
 		last = used
 	}
