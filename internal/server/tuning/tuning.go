@@ -20,19 +20,21 @@ const (
 
 	// Garbage may pile up to what is made in this long, so that a busy server is seldom collecting.
 	garbageTime = 10 * time.Second
-	// It may always reach the first of these, and passes the second only in proportion to a large live heap.
-	minGarbage   = 16 << 20
-	usualGarbage = 416 << 20
-	// A collection's cost is in the objects that have pointers. So a log that is long for a while earns no more garbage.
-	garbagePerScanned = 3
+	minGarbage  = 16 << 20
+	// A collection's cost is in the objects that have pointers. So the log and the files' contents earn no more garbage.
+	garbagePerScanned = 2
+	// However cheap it is, it has a fixed cost too. So there need be only this many in garbageTime, up to so much garbage for each.
+	mostCollections = 3
+	heavyGarbage    = 416 << 20
 	// The heap shrinks only this slowly. Memory that Go gives back to the
 	// system and then wants again has lost its huge pages. But a large heap keeps only so much more than is wanted.
 	shrinkTime      = 10 * time.Minute
-	maxSlackPercent = 25
+	maxSlackPercent = 10
+	smallSlack      = 64 << 20
 
 	// A proxy's heap is some fifty small objects for each connection. To mark them takes every thread that
 	// it has, for tens of milliseconds. So it spends up to an eighth of its memory on collecting so many times less often.
-	spareFactor  = 4
+	spareFactor  = 2
 	spareDivisor = 8
 
 	tuneEvery = 250 * time.Millisecond
@@ -111,11 +113,12 @@ func (h *heapSizer) update(live, scannable, allocated uint64) (percent int) {
 	live = max(live, minGarbage/4)
 	h.lately += allocated - h.allocated - h.lately/uint64(garbageTime/tuneEvery)
 	h.allocated = allocated
+	earned := max(min(live, garbagePerScanned*h.scanned), min(h.lately/mostCollections, heavyGarbage))
 	// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
-	forLoad := min(h.lately, live*3/2, max(min(live, garbagePerScanned*h.scanned), usualGarbage), h.kind.maxGarbage)
+	forLoad := min(h.lately, live*3/2, earned, h.kind.maxGarbage)
 	spare := min(spareFactor*min(h.lately, h.scanned, live), h.kind.maxSpare)
 	wanted := live + max(forLoad, spare, live*uint64(h.kind.percent)/100, minGarbage)
 	h.size = max(wanted, h.size-h.size/uint64(shrinkTime/tuneEvery))
-	h.size = min(h.size, wanted+max(wanted*maxSlackPercent/100, usualGarbage))
+	h.size = min(h.size, wanted+max(wanted*maxSlackPercent/100, smallSlack))
 	return int(100 * (h.size - live) / live)
 }

@@ -21,8 +21,8 @@ func TestGarbageFollowsTheHeapAndTheLoad(t *testing.T) {
 		{"a million sessions", Replica, 2000, 400, 2000},
 		{"a large heap that is idle", Replica, 2000, 0, 500},
 		{"a busy proxy with little memory", Proxy.within(512 * mib), 60, 50, 64},
-		{"one with more", Proxy.within(1024 * mib), 100, 50, 128},
-		{"one with plenty", Proxy.within(2000 * mib), 100, 50, 200},
+		{"one with more", Proxy.within(1024 * mib), 150, 50, 128},
+		{"one with plenty", Proxy.within(2000 * mib), 150, 50, 150},
 		{"the same, when it is idle", Proxy.within(2000 * mib), 100, 0, 75},
 	} {
 		sizer, percent := heapSizer{kind: c.kind}, 0
@@ -31,6 +31,18 @@ func TestGarbageFollowsTheHeapAndTheLoad(t *testing.T) {
 		}
 		if got := c.live * uint64(percent) / 100; got > c.want || got < c.want*97/100 {
 			t.Errorf("%s may have %d MiB of garbage, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestBytesWithoutPointersEarnNoGarbage(t *testing.T) {
+	for perSecond, want := range map[uint64]uint64{30: 160, 90: 300, 900: 416} {
+		sizer, percent := heapSizer{kind: Replica}, 0
+		for i := range uint64(2 * time.Minute / tuneEvery) {
+			percent = sizer.update(600*mib, 80*mib, i*perSecond*mib/uint64(time.Second/tuneEvery))
+		}
+		if got := 6 * uint64(percent); got > want || got < want*97/100 {
+			t.Errorf("at %d MiB a second it may have %d MiB of garbage, want %d", perSecond, got, want)
 		}
 	}
 }
@@ -46,7 +58,7 @@ func TestHeapShrinksSlowly(t *testing.T) {
 	if size := sizeAfter(time.Second, 800); size != 1000 {
 		t.Fatalf("the heap may grow to %d MiB", size)
 	}
-	if size := sizeAfter(10*time.Second, 500); size < 970 || size > 1000 {
+	if size := sizeAfter(10*time.Second, 730); size < 970 || size > 1000 {
 		t.Errorf("soon after the live heap has dipped, it may grow to %d MiB", size)
 	}
 	if size := sizeAfter(shrinkTime, 400); size != 500 {
@@ -64,7 +76,7 @@ func TestALongLogLeavesNoLargeHeap(t *testing.T) {
 		}
 		return size
 	}
-	if during, after := sizeWith(2000), sizeWith(500); during > 2500 || after > 1400 {
+	if during, after := sizeWith(2000), sizeWith(500); during > 2500 || after > 1010 {
 		t.Errorf("the heap may grow to %d MiB, and afterwards to %d", during, after)
 	}
 }
