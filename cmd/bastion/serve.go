@@ -118,7 +118,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	cmd.Flags().Var((*listenAddress)(&cfg.Listen), "listen", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
 	cmd.Flags().StringVar(&cfg.WitnessDir, "witness-dir", "", "a `directory` in a tmpfs, for the record that lets a restarted process count at once (default /dev/shm/bastion-UID)")
 	cmd.Flags().AddFlagSet(timingFlags(&cfg))
-	contentsMiB := cmd.Flags().Uint32("contents-cache", 0, "`MiB` of files' contents to keep in memory; the rest is read from disk (default: a 128th of its memory, from 32 to 256)")
+	contentsMiB := cmd.Flags().Uint32("contents-cache", 0, "`MiB` of files' contents to keep in memory; the rest is read from disk (default: a 128th of its memory, from 32 to 64)")
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cfg.Logger = g.out.logger()

@@ -95,7 +95,7 @@ func (s Server) MasterPool() int { return part(s.memory, 64, 16*mib, 128*mib) }
 func (s Server) MasterReserve() int { return s.MasterPool() / 4 }
 
 // RecentContents is for the contents of files that a replica has lately written or read.
-func (s Server) RecentContents() int { return part(s.memory, 128, 32*mib, 256*mib) }
+func (s Server) RecentContents() int { return part(s.memory, 128, 32*mib, 64*mib) }
 
 // RecentChanges is for the changes that a replica keeps for feeds.
 func (s Server) RecentChanges() int { return part(s.memory, 128, 4*mib, 64*mib) }
