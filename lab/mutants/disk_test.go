@@ -22,6 +22,8 @@ func init() {
 			edit("S2-cut-linked", "stat.Nlink > 0", "false")},
 		{"S2", "a file that is open elsewhere is cut", catcher{"storage", "TestFileThatSomebodyStillHasIsNotCut"},
 			edit("S2-cut-open", "isClaimed(file)", "true")},
+		{"B2", "a bulk load runs far ahead of the stores", catcher{"node", "TestBulkLoadWaitsForTheStores"},
+			edit("B2-unsaved", "n.saves.room()", "1<<40")},
 		{"S3", "pages that stay in the cache are believed", noHole,
 			edit("S3-copy", "!gone", "!gone && false")},
 		{"S3", "the log stays in its folder", catcher{"storage", "TestLogKeepsItsNamesAfterAFailedSyncWithoutAJournal"},
