@@ -38,7 +38,7 @@ func main() {
 		SilenceUsage:  true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(runCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
+	root.AddCommand(runCommand(), demoCommand(), setupCommand(), shardCommand(), sampleCommand(), mergeCommand())
 	root.AddCommand(compareCommand(), peakCommand(), etcdCommand())
 	root.AddCommand(overloadCommand(), offerCommand(), neighboursCommand(), fleetCommand())
 	root.AddCommand(ownCommands()...)

@@ -233,6 +233,7 @@ func parseTime(text string) (history.Time, error) {
 func mergeCommand() *cobra.Command {
 	var jsonFile string
 	var clockError time.Duration
+	var usageFiles []string
 	cmd := &cobra.Command{
 		Use:   "merge PART... --clock-error DURATION",
 		Short: "Check and sum up the histories of a setup and all its shards",
@@ -247,14 +248,20 @@ func mergeCommand() *cobra.Command {
 					return err
 				}
 			}
+			sources, err := loadSamples(usageFiles)
+			if err != nil {
+				return err
+			}
 			result, err := figures.Merge(parts, nil, clockError)
 			if err != nil {
 				return err
 			}
+			result.AddUsage(sources)
 			return conclude(result, jsonFile)
 		},
 	}
 	cmd.Flags().StringVar(&jsonFile, "json", "", "write the result to this `file`")
+	cmd.Flags().StringSliceVar(&usageFiles, "usage", nil, "the `files` that sample wrote, with commas")
 	cmd.Flags().DurationVar(&clockError, "clock-error", 0, "the most that any two of the machines' clocks differed by")
 	return cmd
 }

@@ -56,6 +56,16 @@ func processPeak(pid int) (resident int64) {
 	return kib << 10
 }
 
+// Pid returns the id of the server's process, or 0 while it has none.
+func (s *Server) Pid() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.process == nil {
+		return 0
+	}
+	return s.process.Pid
+}
+
 // ProcessUsage is Cell.Usage for any process. It returns zeros for one that has exited.
 func ProcessUsage(pid int) (cpu time.Duration, resident int64) {
 	const (

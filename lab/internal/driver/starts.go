@@ -26,15 +26,19 @@ func (sh *Shard) startFleet(ctx context.Context) error {
 		}
 		opened = append(opened, sessions...)
 	}
+	current := make([]history.Time, len(opened))
 	if err := sh.inParallel(ctx, len(opened), func(ctx context.Context, i int) error {
 		if err := opened[i].subscribe(ctx); err != nil {
 			return err
 		}
 		opened[i].begin()
-		return opened[i].readUnwatched(ctx)
+		err := opened[i].readUnwatched(ctx)
+		current[i] = history.Now()
+		return err
 	}); err != nil {
 		return while("reading and watching the working sets", err)
 	}
+	sh.meter.update(func(p *figures.Part) { p.FirstCurrent = current })
 	sh.reportBatch(figures.Batch{Occurrence: figures.FirstStart, Sessions: len(opened), Due: due, Current: history.Now()})
 	return nil
 }

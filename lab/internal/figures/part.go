@@ -39,6 +39,7 @@ type Part struct {
 	Publications []Timing
 	Watchers     []Watcher
 	Batches      []Batch
+	FirstCurrent []history.Time // when each session of the first start was current
 
 	Sessions, Connections int          // at the end of the warm-up
 	Cache                 system.Stats // from then to the end

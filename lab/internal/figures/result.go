@@ -33,6 +33,7 @@ type Result struct {
 	Publishes            []Publish            `json:"publishes"`
 	WatchMs              WatchMs              `json:"watch_ms"`
 	Starts               []Start              `json:"starts"`
+	Phases               []Phase              `json:"phases"`
 	HandoverMs           Handovers            `json:"handover_ms"`
 
 	Violations        int                `json:"violations"`
@@ -206,6 +207,7 @@ func (r *Result) Print(w io.Writer) error {
 		o := r.Ops[name]
 		line("%-12s %10d %10d %8d %10.2f %10.2f %10.2f %10.2f", name, o.Offered, o.Completed, o.Failed, o.P50Ms, o.P99Ms, o.P999Ms, o.MaxMs)
 	}
+	r.printPhases(line)
 	r.printEvents(line)
 	line("")
 	for i, p := range r.Publishes {

@@ -17,7 +17,8 @@ type delivery struct {
 }
 
 // sumWatchers times the publications, and all other changes that were watched.
-func (r *run) sumWatchers(result *Result) {
+// It returns the one with the most watchers that was not held, or nil.
+func (r *run) sumWatchers(result *Result) (widest *delivery) {
 	var publications, changes []*delivery
 	for _, p := range r.shards {
 		for _, c := range p.Publications {
@@ -30,7 +31,10 @@ func (r *run) sumWatchers(result *Result) {
 		}
 	}
 	changes = append(changes, publications...)
-	r.deliver(changes)
+	r.deliver(changes, func(d *delivery, seen history.Time, _ int) {
+		d.watchers++
+		d.last = max(d.last, seen)
+	})
 
 	slices.SortFunc(publications, func(a, b *delivery) int { return cmp.Compare(a.Due, b.Due) })
 	result.Publishes = []Publish{}
@@ -41,9 +45,21 @@ func (r *run) sumWatchers(result *Result) {
 	for _, d := range changes {
 		if d.watchers > 0 && !r.isHeld(d.Timing) {
 			waits = append(waits, wait(d.Due, d.last))
+			if widest == nil || d.watchers > widest.watchers {
+				widest = d
+			}
 		}
 	}
 	result.WatchMs = WatchMs{len(waits), quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
+	return widest
+}
+
+// sightingsOf returns how long a change took to reach each of its live watchers.
+func (r *run) sightingsOf(d *delivery) (finishes []finish) {
+	r.deliver([]*delivery{{Timing: d.Timing}}, func(d *delivery, seen history.Time, driver int) {
+		finishes = append(finishes, finish{wait(d.Due, seen), driver})
+	})
+	return finishes
 }
 
 // announcements returns a shard's writes of leaders' addresses and of ephemeral files.
@@ -58,8 +74,8 @@ func (r *run) announcements(p *Part) (writes []Timing) {
 	return writes
 }
 
-// deliver finds each change's live watchers, and when the last of them had it.
-func (r *run) deliver(changes []*delivery) {
+// deliver finds each change's live watchers, and tells when each had it.
+func (r *run) deliver(changes []*delivery, tell func(d *delivery, seen history.Time, driver int)) {
 	byName := map[string][]*delivery{}
 	for _, d := range changes {
 		for _, name := range r.namesChanged(d.Timing) {
@@ -75,13 +91,13 @@ func (r *run) deliver(changes []*delivery) {
 	}
 	for _, p := range r.shards {
 		for _, w := range p.Watchers {
-			r.deliverTo(w, byName[w.Path], deletions[w.Path])
+			r.deliverTo(w, byName[w.Path], deletions[w.Path], func(d *delivery, seen history.Time) { tell(d, seen, p.Shard) })
 		}
 	}
 }
 
 // deliverTo takes the changes and the deletions of a watcher's name, both by revision.
-func (r *run) deliverTo(w Watcher, changes []*delivery, deletions []*history.Change) {
+func (r *run) deliverTo(w Watcher, changes []*delivery, deletions []*history.Change, tell func(d *delivery, seen history.Time)) {
 	next := 0 // the first sighting of a version at or above the change's
 	for _, d := range changes {
 		for next < len(w.Sightings) && w.Sightings[next].Version < d.Revision {
@@ -93,8 +109,7 @@ func (r *run) deliverTo(w Watcher, changes []*delivery, deletions []*history.Cha
 			seen = w.sighted(next, deletions[later:])
 		}
 		if r.wasLive(w, d.Due, seen) {
-			d.watchers++
-			d.last = max(d.last, seen)
+			tell(d, seen)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/usage"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
@@ -88,6 +89,7 @@ type run struct {
 	certs    string
 	logs     system.Logged // nil for a peer
 	restarts restarts
+	sources  []*usage.Source
 
 	serverCores, driverCores cell.Cores
 }
@@ -131,7 +133,10 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	}
 	r.Report("checking every answer")
 	servers.Rejoins = r.restarts.rejoins
-	return figures.Merge(parts, servers, history.LocalClockError)
+	if result, err = figures.Merge(parts, servers, history.LocalClockError); err == nil {
+		result.AddUsage(r.sources)
+	}
+	return result, err
 }
 
 func (r *run) secure() (err error) {
@@ -182,6 +187,7 @@ func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *fig
 	})
 	r.masters = &masterWatch{system: r.System, replicas: r.cell.Replicas, report: r.Report}
 	watchers.Go(func() { r.masters.watch(ctx) })
+	defer r.sample(ctx, r.serverSources())()
 
 	setup, err := r.setUp(ctx)
 	if err == nil && r.Before != nil {
@@ -225,6 +231,7 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 	if err != nil {
 		return nil, nil, err
 	}
+	defer r.sample(ctx, fleet.sources())()
 	playing, stop := context.WithCancel(ctx)
 	var players sync.WaitGroup
 	defer r.restarts.following.Wait()
@@ -320,19 +327,19 @@ func (r *run) measure(ctx context.Context, drivers *fleet, start, begin time.Tim
 
 // A usageMeter has the CPU time that some processes have used since it was made, and the peak of their memory.
 type usageMeter struct {
-	usage       func() (cpu time.Duration, resident int64)
+	read        func() (cpu time.Duration, resident int64)
 	before, cpu time.Duration
 	peak        int64
 }
 
-func newUsageMeter(usage func() (time.Duration, int64)) *usageMeter {
-	m := &usageMeter{usage: usage}
-	m.before, m.peak = usage()
+func newUsageMeter(read func() (time.Duration, int64)) *usageMeter {
+	m := &usageMeter{read: read}
+	m.before, m.peak = read()
 	return m
 }
 
 func (m *usageMeter) sample() {
-	cpu, resident := m.usage()
+	cpu, resident := m.read()
 	m.cpu = max(m.cpu, cpu-m.before) // a driver that has exited counts for nothing
 	m.peak = max(m.peak, resident)
 }
