@@ -13,7 +13,7 @@ var weaknesses = []struct {
 	mutations []mutation
 }{
 	{"a master whose fixed lease has lapsed answers nothing", []mutation{
-		edit("V4-serving", "return n.isMaster(now) && !n.inDoubt()", "return n.isMaster(now) && !n.inDoubt() && now < n.consensus.Mastership(now).Until"),
+		edit("V4-serving", "return c.isMaster(now) && !c.inDoubt()", "return c.isMaster(now) && !c.inDoubt() && now < c.consensus.Mastership(now).Until"),
 		edit("P10-begin", "l.wanted, l.fitAt = max(inherited, least), now.Add(fitEvery)", "l.wanted, l.fitAt = 190*time.Millisecond, clock.Never"),
 	}},
 	{"a master ignores complaints that it is slow", []mutation{

@@ -5,7 +5,7 @@ package mutants
 // change of timing in a core does not shift them.
 var table = []mutant{
 	{"L1", "renewals are not held for the lease", catcher{"node", "TestMasterThatWakesPastItsLeaseRenewsNothing"},
-		edit("L1-sendAnswers", "n.outbox.put(needs, to, batch)", "if len(batch.Renewed.GetSessions()) > 0 { n.out.ToProxy(to, batch) } else { n.outbox.put(needs, to, batch) }")},
+		edit("L1-sendAnswers", "c.outbox.put(needs, to, batch)", "if len(batch.Renewed.GetSessions()) > 0 { c.out.ToProxy(to, batch) } else { c.outbox.put(needs, to, batch) }")},
 	{"L1", "a master that lowers the length keeps its longer lease", catcher{"consensus", "TestLoweringTheLengthCutsTheLeaseShort"},
 		skip("L1-declare")},
 	{"L1", "entries in flight earn more than a lowered length", catcher{"consensus", "TestLoweringTheLengthCutsTheLeaseShort"},
@@ -623,7 +623,7 @@ var table = []mutant{
 	{"V4", "another release's majority has a replica set aside", catcher{"node", "TestReplicaOutvotedByAnotherReleaseKeepsItsData"},
 		edit("V4-sides", "proto.Equal(d.Program, ourProgram)", "proto.Equal(d.Program, d.Program)")},
 	{"V4", "a master that is outnumbered serves", catcher{"node", "TestDoubtOutlastsAuditsOfOtherFiles"},
-		edit("V4-serving", " && !n.inDoubt()", "")},
+		edit("V4-serving", " && !c.inDoubt()", "")},
 	{"V4", "a digest that differed is sent only once", catcher{"node", "TestDoubtEndsThoughTheDecidingDigestWasLost"},
 		edit("V4-digestToRepeat-2", "return a.own", "return nil")},
 	{"V4", "only a replica that is in doubt sends its digest again", catcher{"node", "TestDoubtEndsThoughTheDecidingDigestWasLost"},

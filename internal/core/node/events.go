@@ -20,6 +20,7 @@ func (n *Node) ProposeAct(now clock.Instant, act *pb.Act) *pb.Error {
 // SaveSoon ends the wait for the next Save, since somebody wants its events.
 func (n *Node) SaveSoon(now clock.Instant) {
 	n.saves.saveAt = min(n.saves.saveAt, now.Add(-maxSaveDelay))
+	n.saves.lookAt = 0
 }
 
 // Guards returns those of some paths for a principal, and the state's revision.

@@ -109,36 +109,39 @@ func (n *Node) startFetches(now clock.Instant) {
 }
 
 // Fetched reports that a Fetch is done.
-func (n *Node) Fetched(now clock.Instant, f *Fetch) {
-	n.fetches.done = append(n.fetches.done, f)
-	n.takeFetched(now)
-}
+func (n *Node) Fetched(f *Fetch) { n.fetches.done = append(n.fetches.done, f) }
 
 // takeFetched takes in the contents that have come, unless shards are reading the state.
 func (n *Node) takeFetched(now clock.Instant) {
 	if n.master != nil && !n.master.IsMeeting() {
 		return
 	}
-	done := n.fetches.done
+	done, isHalted := n.fetches.done, n.halted != nil
 	n.fetches.done = nil
-	for _, f := range done {
-		n.takeContents(now, f)
+	var damage error
+	n.unlocked(func() {
+		for _, f := range done {
+			scrubbed := n.fetches.finish(f)
+			if n.incoming == nil && !isHalted && damage == nil { // a snapshot may have taken the store ahead of our state
+				damage = n.takeContents(now, f, scrubbed)
+			}
+		}
+	})
+	if damage != nil {
+		n.diverge(n.now, damage)
 	}
 }
 
-func (n *Node) takeContents(now clock.Instant, f *Fetch) {
-	scrubbed := n.fetches.finish(f)
-	if n.incoming != nil || n.halted != nil {
-		return // a snapshot may have taken the store ahead of our state
-	}
+func (n *Node) takeContents(now clock.Instant, f *Fetch, scrubbed bool) error {
 	n.state.Contents.PrefetchFetched(f.Files)
 	for _, file := range f.Files {
 		if err := n.state.Contents.Verify(file); err != nil {
-			n.diverge(now, err)
-			return
+			return err
 		}
 		if n.master != nil && !scrubbed {
+			n.stopReaders()
 			n.master.Fetched(now, file)
 		}
 	}
+	return nil
 }

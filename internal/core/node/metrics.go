@@ -31,7 +31,9 @@ type Metrics struct {
 // Metrics takes constant time.
 func (n *Node) Metrics(now clock.Instant) Metrics {
 	status := n.consensus.Status(now)
-	n.stopShards()
+	if n.master != nil {
+		n.master.StopShards()
+	}
 	v := Metrics{Term: status.Term, ElectionsWon: n.electionsWon, Size: n.state.Size(), Stats: n.masterStats, Disagreements: n.audits.disagreements}
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
 	v.UnreadFiles = n.state.Contents.CountUnread()

@@ -55,6 +55,8 @@ type replica struct {
 	report    *pb.Report // the latest
 	damage    error      // which fails a test that leaves it here
 	halt      error      // likewise
+
+	whileUnlocked func() // if set, is called whenever the coordinator gives up the lock
 }
 
 func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
@@ -80,7 +82,7 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ..
 				t.Error(err)
 			}
 		})
-		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds, RaiseAfter: raiseAfter}
+		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds, RaiseAfter: raiseAfter, Lock: r}
 		r.position, r.logging = founding, consensus.NewWitness(&r.witness)
 		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding, Witness: r.logging}, r.state, r); err != nil {
 			t.Fatal(err)
@@ -99,14 +101,18 @@ func (c *cell) run(d time.Duration) {
 			if r.paused {
 				continue
 			}
-			inbox := r.inbox
-			r.inbox = nil
-			for _, input := range inbox {
-				input()
-			}
+			r.takeInbox()
 			r.node.Tick(c.now)
 			r.node.Process(c.now)
 		}
+	}
+}
+
+func (r *replica) takeInbox() {
+	inbox := r.inbox
+	r.inbox = nil
+	for _, input := range inbox {
+		input()
 	}
 }
 
@@ -121,6 +127,14 @@ func (c *cell) awaitMaster() *replica {
 	}
 	c.t.Fatal("no master was elected")
 	return nil
+}
+
+func (r *replica) Lock() {}
+
+func (r *replica) Unlock() {
+	if r.whileUnlocked != nil {
+		r.whileUnlocked()
+	}
 }
 
 func (r *replica) epoch() uint64 { return r.node.Status(r.now).Epoch }
@@ -211,7 +225,7 @@ func (r *replica) Fetch(f *node.Fetch) {
 		file.Found = r.store[file.Key()]
 	}
 	if !r.readsHang {
-		r.inbox = append(r.inbox, func() { r.node.Fetched(r.now, f) })
+		r.inbox = append(r.inbox, func() { r.node.Fetched(f) })
 	}
 }
 

@@ -15,27 +15,34 @@ type lastHeartbeat struct {
 	askedAt int64
 }
 
+// A heardReading waits for the coordinator.
+type heardReading struct {
+	master.Reading
+	heardAt clock.Instant
+}
+
 // addReading takes a message that consensus is sending.
-func (n *Node) addReading(now clock.Instant, m *pb.PeerMessage) {
+func (c *ConsensusStage) addReading(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case m.Kind == pb.PeerMessage_HEARTBEAT:
 		m.AskedAt = int64(now)
-	case m.Kind == pb.PeerMessage_HEARTBEAT_REPLY && m.Term == n.heartbeat.term:
-		m.AskedAt = n.heartbeat.askedAt
+	case m.Kind == pb.PeerMessage_HEARTBEAT_REPLY && m.Term == c.heartbeat.term:
+		m.AskedAt = c.heartbeat.askedAt
 		m.AnsweredAt = int64(now)
 	}
 }
 
 // takeReading takes any message from another replica.
-func (n *Node) takeReading(now clock.Instant, m *pb.PeerMessage) {
+func (c *ConsensusStage) takeReading(now clock.Instant, m *pb.PeerMessage) {
 	switch m.Kind {
 	case pb.PeerMessage_HEARTBEAT:
-		if m.Term >= n.heartbeat.term && n.consensus.FromMember(m) {
-			n.heartbeat = lastHeartbeat{m.Term, m.AskedAt}
+		if m.Term >= c.heartbeat.term && c.consensus.FromMember(m) {
+			c.heartbeat = lastHeartbeat{m.Term, m.AskedAt}
 		}
 	case pb.PeerMessage_HEARTBEAT_REPLY, pb.PeerMessage_POLL_REPLY:
-		if n.master != nil && n.masterOf(m.Term) && n.consensus.FromVoter(m) { // mutant:verified-takeReading
-			n.master.HearFollower(now, master.Reading{From: m.FromRun, AskedAt: clock.Instant(m.AskedAt), AnsweredAt: clock.Instant(m.AnsweredAt)})
+		if m.Term == c.office.term && c.consensus.FromVoter(m) { // mutant:verified-takeReading
+			r := master.Reading{From: m.FromRun, AskedAt: clock.Instant(m.AskedAt), AnsweredAt: clock.Instant(m.AnsweredAt)}
+			c.unseen.readings = append(c.unseen.readings, heardReading{r, now})
 		}
 	default:
 	}

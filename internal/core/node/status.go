@@ -56,7 +56,7 @@ func addDetail(detail, more string) string {
 }
 
 // Cell returns the id of this replica's cell, or zero if it has none yet.
-func (n *Node) Cell() uint64 { return n.consensus.Cell() }
+func (c *ConsensusStage) Cell() uint64 { return c.consensus.Cell() }
 
 // Lineage returns what tells this cell from those that it was restored from, and from their other restorations.
 func (n *Node) Lineage(now clock.Instant) *pb.Welcome {
@@ -70,8 +70,8 @@ func (n *Node) Lineage(now clock.Instant) *pb.Welcome {
 func (n *Node) ID() consensus.MemberID { return n.consensus.ID() }
 
 // IsMember reports whether the member of that name has that id, as far as this replica knows.
-func (n *Node) IsMember(name string, id uint64) bool {
-	return n.consensus.Position().HasMember(name, id)
+func (c *ConsensusStage) IsMember(name string, id uint64) bool {
+	return c.consensus.Position().HasMember(name, id)
 }
 
 // Replicas returns the cell's members, as far as this one knows, and the addresses at which it calls them (addresses.go).

@@ -39,6 +39,14 @@ func stateSumFrom(s *pb.StateSum) stateSum { return stateSum{s.GetIndex(), s.Get
 
 func (s stateSum) proto() *pb.StateSum { return &pb.StateSum{Index: s.index, Sum: s.sum} }
 
+// maxEarlySums allows for a few followers that are each ahead by all the entries in flight.
+const maxEarlySums = 64
+
+type voterSum struct {
+	voter memberKey
+	stateSum
+}
+
 // A sumHistory holds this replica's recent sums, and knows how far they are confirmed.
 type sumHistory struct {
 	// changes has the sum at each entry that changed it, oldest first. It is empty
@@ -47,6 +55,7 @@ type sumHistory struct {
 	applied   uint64
 	confirmed stateSum             // ours, and a majority's
 	agreed    map[memberKey]uint64 // the last index at which each other voter has given our sum
+	early     []voterSum           // that were given for entries which we had yet to apply
 	isCounted bool                 // nothing has come since the last count
 
 	// expected is a sum that ours must match, or else a later one that is confirmed, before this
@@ -57,7 +66,7 @@ type sumHistory struct {
 
 // reset begins again with the state that a store holds, which is confirmed. Its sum is zero below cell version 4.
 func (h *sumHistory) reset(stored stateSum) {
-	h.changes = nil
+	h.changes, h.early = nil, nil
 	h.agreed = map[memberKey]uint64{}
 	h.confirmed = stateSum{}
 	if stored.index >= h.expected.index { // mutant:V4-reset
@@ -76,6 +85,11 @@ func (h *sumHistory) add(own stateSum) {
 	}
 	if own.sum != h.latest().sum {
 		h.changes = append(h.changes[max(len(h.changes)-maxSums, 0):], own)
+	}
+	early := h.early
+	h.early = h.early[:0]
+	for _, e := range early {
+		h.hearVoter(e.voter, e.stateSum)
 	}
 }
 
@@ -139,6 +153,9 @@ func (h *sumHistory) hearConfirmed(confirmed stateSum) {
 
 // hearVoter takes the sum with which another voter has answered a poll, and reports whether it is known to differ from ours.
 func (h *sumHistory) hearVoter(voter memberKey, theirs stateSum) (differs bool) {
+	if theirs.index > h.applied && len(h.early) < maxEarlySums {
+		h.early = append(h.early, voterSum{voter, theirs}) // mutant:P10-earlySum
+	}
 	known, same := h.compare(theirs)
 	if same { // mutant:V4-hearVoter
 		h.agreed[voter] = max(h.agreed[voter], theirs.index)

@@ -17,7 +17,7 @@ func (n *Node) HasAllContents() bool {
 
 // Refilled reports that the store has the contents of an unread file again.
 func (n *Node) Refilled(key string) {
-	n.stopShards()
+	n.stopReaders()
 	n.state.Contents.Refilled(key)
 }
 

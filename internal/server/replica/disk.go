@@ -38,14 +38,14 @@ func (r *Replica) writeLog() {
 			return
 		}
 		took := clock.Now().Sub(began)
-		report := r.inputs.runUrgently
+		report := r.runInConsensus
 		if len(r.writer.writes) > 0 {
-			report = r.inputs.postUrgent
+			report = r.postToConsensus
 		}
 		report(func(now clock.Instant) {
 			r.logWrites.Observe(took)
 			for _, w := range group {
-				r.node.Written(now, w)
+				r.consensus.Written(now, w)
 			}
 		})
 	}
@@ -74,5 +74,5 @@ func (r *Replica) fetch(f *node.Fetch) {
 			return
 		}
 	}
-	r.inputs.postUrgent(func(now clock.Instant) { r.node.Fetched(now, f) })
+	r.inputs.postUrgent(func(clock.Instant) { r.node.Fetched(f) })
 }

@@ -102,3 +102,20 @@ func (r *Replica) FlushUntilStopped(ctx context.Context) {
 
 // Damage stops a running replica as a check that found its store damaged would.
 func (r *Replica) Damage() { r.stop(storage.ErrDamaged) }
+
+// HoldLoop keeps the loop of a running replica in one input, as a long step would, until the function is called.
+func (r *Replica) HoldLoop() (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	r.inputs.post(r.inputs.leases, func(clock.Instant) {
+		close(held)
+		<-released
+	})
+	<-held
+	return func() { close(released) }
+}
+
+// Applied returns the index of the last entry that a running replica has applied.
+func (r *Replica) Applied() (index uint64) {
+	r.inputs.ask(func(now clock.Instant) { index = r.node.Status(now).Applied })
+	return index
+}

@@ -10,19 +10,13 @@ import (
 	"runtime/debug"
 )
 
-// runUrgently is postUrgent, but may run a pass before it returns. The caller must hold no lock.
-func (q *inputQueues) runUrgently(in input) bool {
-	if !q.enqueue(q.urgent, in) {
-		return false
-	}
-	switch {
-	case !q.passIsShort.Load():
-		q.wakeLoop()
-	case q.owner.TryLock():
-		defer crashOnPanic()
+// runPassIfShort has a pass taken, by the caller if that will not take long. The caller must hold no lock.
+func (q *inputQueues) runPassIfShort() {
+	if q.passIsShort.Load() && q.owner.TryLock() {
 		q.release(q.pass())
+	} else {
+		q.wakeLoop()
 	}
-	return true
 }
 
 // crashOnPanic, deferred, ends the process without its caller's deferred calls. Those may wait for the pass, as closing a connection does.
@@ -33,7 +27,7 @@ func crashOnPanic() {
 	}
 }
 
-// release gives up the node. An input that was queued by a goroutine that then failed to take it is noticed here.
+// release gives up the node.
 func (q *inputQueues) release(more bool) {
 	q.owner.Unlock()
 	if more || q.isDue() {
@@ -44,9 +38,4 @@ func (q *inputQueues) release(more bool) {
 // isDue reports whether some input should have a pass now.
 func (q *inputQueues) isDue() bool { return len(q.urgent) > 0 || !q.gathers.Load() && q.waiting() > 0 }
 
-func (q *inputQueues) wakeLoop() {
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
+func (q *inputQueues) wakeLoop() { signal(q.wake) }

@@ -18,6 +18,11 @@ func shortPassQueues() *inputQueues {
 	return q
 }
 
+func (q *inputQueues) runUrgently(in input) {
+	q.enqueue(q.urgent, in)
+	q.runPassIfShort()
+}
+
 func TestOnlyShortPassesAreRunWithoutTheLoop(t *testing.T) {
 	for _, isShort := range []bool{true, false} {
 		q, ran := shortPassQueues(), false

@@ -20,7 +20,7 @@ type downlink struct {
 // A linkWriter measures, encodes and writes the batches of some of the links, in order. It never waits for
 // the network. When it is behind, all that has gathered for a link goes in one write, so it catches up.
 type linkWriter struct {
-	added []downlink // since the last flush; only the loop uses it
+	added []downlink // since the last flush; the consensus stage's lock guards it
 
 	mu      sync.Mutex
 	queued  []downlink

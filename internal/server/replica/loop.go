@@ -1,9 +1,9 @@
 package replica
 
-// One goroutine, the loop, owns the node. All others do I/O, and post what they
-// learn to one of its four queues:
+// One goroutine, the loop, is the node's coordinator. Peers' messages and the log's writes go to its consensus
+// stage (consensus.go). Whatever else the other goroutines learn, they post to one of the loop's four queues:
 //
-//	peers, disk and snapshots ─────────────────────────────── urgent ─┐
+//	the store, snapshots and operators ────────────────────── urgent ─┐
 //	KeepAlives and acknowledgements ───────────────────────── leases ─┤
 //	clients' changes and checks ────────────────────────────── calls ─┼─ loop
 //	clients' reads ─────────────────────────────────────────── reads ─┘
@@ -35,10 +35,10 @@ func (r *Replica) loop() {
 	defer ticker.Stop()
 	defer close(r.inputs.ended)
 	defer r.shards.Close()
+	defer r.planner.Close()
 	defer r.aside.Close()
-	defer r.flush(0) // closing a connection waits for its writer
-	defer close(r.writer.saves)
-	alarm := &alarm{timer: time.NewTimer(tick), at: clock.Never}
+	defer r.closeStage()
+	alarm := new(newAlarm())
 	defer alarm.timer.Stop()
 	r.inputs.owner.Lock() // it still has that when it ends, so no pass follows
 	r.inputs.pass = func() bool { return r.ctx.Err() == nil && r.pass(alarm, false) }
@@ -63,25 +63,46 @@ func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
 	case <-r.inputs.wake: // this pass serves it
 	default:
 	}
-	r.inputs.runUrgent()
+	if len(r.inputs.urgent) > 0 {
+		r.stage.Lock()
+		r.inputs.runUrgent()
+		r.stage.Unlock()
+	}
 	r.inputs.takeTurns()
 	r.takeCalls()
+
+	r.stage.Lock()
+	defer r.stage.Unlock()
+	r.stage.runInputs()
+	now := clock.Now()
+	r.stage.passedAt = now // mutant:P10-passedAt
 	if ticked {
-		r.tick(clock.Now())
+		r.tick(now)
 	}
 	if r.ctx.Err() != nil { // as after a Save that has failed
 		return false
 	}
-	now := clock.Now()
 	more = r.node.Process(now)
 	r.publishCell() // before any report says that this replica has joined
 	at := r.node.Deadline()
 	alarm.set(now, at)
 	r.inputs.gathers.Store(r.inputs.isLarge && now < at && at <= now.Add(maxGathering))
 	r.inputs.passIsShort.Store(r.node.IsQuietFollower())
-	r.flush(time.Since(began))
+	r.peers.writesAside = r.node.IsLargeMaster()
+	took := time.Since(began)
+	r.endStep(now, took >= longPass && r.inputs.waiting() > 0)
 	r.busy += time.Since(began)
 	return more
+}
+
+// closeStage ends all steps of the consensus stage.
+func (r *Replica) closeStage() {
+	r.stage.Lock()
+	defer r.stage.Unlock()
+	r.endStep(clock.Now(), false) // closing a connection waits for its writer
+	r.stage.isClosed = true
+	r.stage.alarm.timer.Stop()
+	close(r.writer.saves)
 }
 
 // await gives up the node until there is something to do, and reports whether that is a tick.
@@ -104,6 +125,8 @@ type alarm struct {
 	at    clock.Instant
 }
 
+func newAlarm() alarm { return alarm{timer: time.NewTimer(tick), at: clock.Never} }
+
 func (a *alarm) set(now, at clock.Instant) {
 	if at != a.at && now < at && at < now.Add(tick) {
 		a.at = at
@@ -112,14 +135,6 @@ func (a *alarm) set(now, at clock.Instant) {
 		a.at = clock.Never
 		a.timer.Stop()
 	}
-}
-
-// flush writes what a pass of the loop has sent.
-func (r *Replica) flush(pass time.Duration) {
-	isLarge := r.node.IsLargeMaster()
-	flushOutbox(&r.peers.out, isLarge)
-	r.flushLinks(isLarge, pass >= longPass && r.inputs.waiting() > 0)
-	r.peers.writesAside = isLarge
 }
 
 // flushOutbox encodes and writes in the caller's goroutine, or aside in another.
@@ -136,6 +151,7 @@ func (r *Replica) tick(now clock.Instant) {
 	if gap := r.peers.repeater.takePause(); gap > 0 {
 		r.node.Paused(gap)
 	}
+	r.stage.tickedAt = now
 	r.node.Tick(now)
 	r.inputs.isLarge = r.node.IsLargeMaster()
 	if now >= r.refreshAt {

@@ -5,13 +5,14 @@ import (
 	"net"
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A peerNetwork holds the connections to and from the other replicas, and chooses one
-// for each message. Only the loop may send, or change the callers.
+// for each message. Only the holder of the consensus stage's lock may send, or change the callers.
 type peerNetwork struct {
 	// There are three connections to each peer: see consensus.Connection.
 	entries, control, probes *wire.Mesh
@@ -69,10 +70,10 @@ func (p *peerNetwork) removeCaller(run uint64, conn *wire.Conn) (wasLast bool) {
 // elsewhere is never drawn in. But it answers a caller on that caller's own
 // connection if we have no other way to it, as when a master joined while we were
 // away, or if it is being refused. Safety rests on none of this: the ids in the
-// message say whom it is for.
-func (p *peerNetwork) send(m *pb.PeerMessage, toMember bool) {
+// message say whom it is for. The loop was last known to be running at passedAt.
+func (p *peerNetwork) send(m *pb.PeerMessage, toMember bool, passedAt clock.Instant) {
 	for _, which := range consensus.ConnectionsFor(m.Kind) {
-		p.sendBy(p.connTo(m.To, which), m, toMember)
+		p.sendBy(p.connTo(m.To, which), m, toMember, passedAt)
 	}
 	if m.Kind == pb.PeerMessage_POLL {
 		flushOutbox(&p.out, p.writesAside) // now, so that the follower applies what is committed while the master does
@@ -80,7 +81,7 @@ func (p *peerNetwork) send(m *pb.PeerMessage, toMember bool) {
 }
 
 // sendBy takes our own connection, or nil if we have none.
-func (p *peerNetwork) sendBy(conn *wire.Conn, m *pb.PeerMessage, toMember bool) {
+func (p *peerNetwork) sendBy(conn *wire.Conn, m *pb.PeerMessage, toMember bool, passedAt clock.Instant) {
 	callers := p.callers[m.ToRun]
 	if len(callers) > 0 && (conn == nil || m.Kind == pb.PeerMessage_REFUSAL || !toMember) {
 		conn = callers[len(callers)-1]
@@ -90,7 +91,7 @@ func (p *peerNetwork) sendBy(conn *wire.Conn, m *pb.PeerMessage, toMember bool) 
 	}
 	p.out.Send(conn, m, false)
 	if m.Kind == pb.PeerMessage_HEARTBEAT {
-		p.repeater.repeat(m, conn)
+		p.repeater.repeat(m, conn, passedAt)
 	}
 }
 

@@ -25,7 +25,7 @@ const minRepeatTime = time.Second
 // a goroutine of its own. So the followers can use a short timeout for a master that
 // has stopped altogether, and still bear with one whose loop has a long step to take.
 type repeater struct {
-	// timeout is for how long one heartbeat is repeated. A loop that is stuck for longer is deposed.
+	// timeout is for how long after a pass of the loop heartbeats are sent. A loop that is stuck for longer is deposed.
 	timeout time.Duration
 	wake    chan struct{} // says that beats is no longer empty
 	pause   atomic.Int64  // see takePause
@@ -44,8 +44,8 @@ func newRepeater(timeout time.Duration) *repeater {
 	return &repeater{timeout: max(timeout, minRepeatTime), wake: make(chan struct{}, 1), beats: map[string]beat{}}
 }
 
-// repeat takes a heartbeat that is being sent on conn.
-func (r *repeater) repeat(heartbeat *pb.PeerMessage, conn *wire.Conn) {
+// repeat takes a heartbeat that is being sent on conn, and when the loop was last known to be running.
+func (r *repeater) repeat(heartbeat *pb.PeerMessage, conn *wire.Conn, passedAt clock.Instant) {
 	again := proto.CloneOf(heartbeat)
 	again.Repeated = true
 	r.mu.Lock()
@@ -54,7 +54,7 @@ func (r *repeater) repeat(heartbeat *pb.PeerMessage, conn *wire.Conn) {
 		r.wake <- struct{}{}
 	}
 	now := clock.Now()
-	r.beats[heartbeat.To] = beat{message: again, conn: conn, from: now.Add(consensus.RepeatDelay(heartbeat)), until: now.Add(r.timeout)}
+	r.beats[heartbeat.To] = beat{message: again, conn: conn, from: now.Add(consensus.RepeatDelay(heartbeat)), until: passedAt.Add(r.timeout)}
 }
 
 func (r *repeater) run(ctx context.Context) {

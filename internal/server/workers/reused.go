@@ -4,7 +4,7 @@ import "sync"
 
 // Reused runs each function in a goroutine that has finished another, if there is one. A new goroutine
 // must first grow its stack, which costs more than a write to a socket. The zero Reused is ready.
-// Only one goroutine may call its methods.
+// Only one goroutine at a time may call its methods.
 type Reused struct {
 	idle    chan func()
 	running sync.WaitGroup

@@ -21,6 +21,7 @@ var (
 var asIfLarge = []overlay.Patch{
 	{File: "internal/server/replica/replica.go", Old: "Runner: r.shards},", New: "Runner: r.shards, RunFrom: 1}, AlwaysWideFrom: 2,"},
 	{File: "internal/server/workers/workers.go", Old: "range min(p.threads, len(shards))", New: "range shards"},
+	{File: "internal/server/workers/planner.go", Old: "leastPlanned = 64", New: "leastPlanned = 1"},
 	{File: "internal/core/relay/notice.go", Old: "cmp.Or(p.fixed, ", New: "cmp.Or(20*time.Millisecond, "},
 	{File: "internal/core/relay/sharedread.go", Old: "defaultShareFrom = 8", New: "defaultShareFrom = 2"},
 }

@@ -117,7 +117,7 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 	to, dialled := r.peerConn(m.To), true
 	c := r.callers[m.ToRun]
 	calls := c.replica != nil && c.up && c.boot == c.replica.boot && c.peerConns[r.member] == r
-	if calls && (to == nil || m.Kind == pb.PeerMessage_REFUSAL || !r.node.IsMember(m.To, m.ToId)) {
+	if calls && (to == nil || m.Kind == pb.PeerMessage_REFUSAL || !r.stage.IsMember(m.To, m.ToId)) {
 		to, dialled = c.replica, false
 	}
 	if to == nil {
@@ -137,5 +137,5 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 // hears keeps the other cell away from an empty directory. That belongs to no cell,
 // and would rightly join whichever called first, which the oracles cannot follow.
 func (r *replica) hears(from *replica) bool {
-	return from.world == r.world || r.node.Cell() != 0 || r.disk.store.at.Index != 0
+	return from.world == r.world || r.stage.Cell() != 0 || r.disk.store.at.Index != 0
 }

@@ -226,7 +226,7 @@ func (r *replica) writeLog() {
 			r.finishFetches()
 		}
 		r.writeLog()
-		r.post(func(now clock.Instant) {
+		r.postToConsensus(func(now clock.Instant) {
 			for _, w := range group {
 				r.written(now, w)
 			}

@@ -61,9 +61,9 @@ func (r *replica) report(f *fetch) {
 	}
 	r.disk.fetches = slices.Delete(r.disk.fetches, i, i+1)
 	r.post(func(now clock.Instant) {
-		parked := r.node.Metrics(now).Backlog.Reads
-		if r.node.Fetched(now, f.Fetch); r.node.Metrics(now).Backlog.Reads < parked {
+		if r.node.Metrics(now).Backlog.FetchBytes > 0 {
 			r.reach(ReadFetched)
 		}
+		r.node.Fetched(f.Fetch)
 	})
 }

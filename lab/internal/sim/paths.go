@@ -31,6 +31,8 @@ const (
 	HeartbeatRepeated        Path = "heartbeat repeated"
 	PeerHungUp               Path = "replica told that a peer's connections had closed"
 	AlarmRang                Path = "replica woken at its deadline"
+	ConsensusOvertook        Path = "consensus took a step in the midst of the coordinator's"
+	PlannedAhead             Path = "entry planned before it was committed"
 	ServedThroughGrayFailure Path = "every client served while a sickness lasted"
 	UnhealthyMasterReplaced  Path = "sick master replaced in time"
 

@@ -64,11 +64,11 @@ func (r *replica) transmit(m *pb.PeerMessage, to *replica, dialled bool) {
 			to.pong(m, r)
 			return
 		}
-		to.post(func(now clock.Instant) {
+		to.postToConsensus(func(now clock.Instant) {
 			to.noteCaller(from, m, dialled)
 			if to.hears(r) || m.Kind == pb.PeerMessage_REFUSAL {
 				to.noteRelease(m)
-				to.node.FromPeer(now, m)
+				to.stage.FromPeer(now, m)
 			}
 		})
 	})
@@ -102,16 +102,16 @@ func (r *replica) closePeerConnections() {
 func (r *replica) hangUpOn(to *replica) {
 	member, run := r.member, r.id
 	r.net.datagram(r.machine, to.machine, func() {
-		to.post(func(now clock.Instant) {
+		to.postToConsensus(func(now clock.Instant) {
 			r.reach(PeerHungUp)
-			to.node.Disconnected(now, member, run)
+			to.stage.Disconnected(now, member, run)
 		})
 	})
 }
 
 // setAlarm has the node settled at its deadline, if that comes before the next tick.
 func (r *replica) setAlarm(now clock.Instant) {
-	at := r.node.Deadline()
+	at := min(r.node.Deadline(), r.stage.ConsensusDeadline())
 	if at == r.alarmAt || at <= now || at >= now.Add(r.settings.tick) {
 		return
 	}

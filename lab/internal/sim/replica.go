@@ -36,6 +36,8 @@ type run struct {
 	timing    timing
 	wallError time.Duration // how far its wall clock is ahead
 	node      *node.Node
+	stage     *node.ConsensusStage
+	stages    *stages
 	sharded   master.Shards
 	links     map[master.LinkID]*end
 	lastLink  master.LinkID
@@ -128,6 +130,7 @@ func (r *replica) start() {
 	r.seeds, r.callers, r.peerConns = r.configuredMembers(), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	r.sharded = r.shards()
+	r.stages = r.newStages()
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
 		Consensus: consensus.Config{
@@ -143,9 +146,12 @@ func (r *replica) start() {
 		AlwaysWideFrom: r.settings.alwaysWideFrom,
 		FanoutRate:     r.settings.fanoutRate,
 		SessionMemory:  r.settings.sessionMemory,
+		Lock:           r.stages,
+		Planner:        r.stages,
 		Shards:         r.sharded,
 	}, found, r.state, r)
 	must(err)
+	r.stage = r.node.ConsensusStage
 	r.checkInheritedProof()
 	if !r.settings.leavesEmptyDisks {
 		r.node.VouchEmpty()
@@ -220,7 +226,7 @@ func (r *replica) refresh(now clock.Instant) {
 func (r *replica) settleNode(now clock.Instant) {
 	r.served, r.answered, r.granted = 0, false, nil
 	r.probe(now)
-	if r.node.Process(now) {
+	if r.stages.process(now) {
 		r.later(0, func() { r.post(func(clock.Instant) {}) })
 	}
 	r.setAlarm(now)
@@ -294,7 +300,7 @@ func (r *replica) written(now clock.Instant, w consensus.Write) {
 		r.state = r.incoming
 		r.forgetWrongState()
 	}
-	r.node.Written(now, w)
+	r.stage.Written(now, w)
 }
 
 // accept takes a proxy's connection.

@@ -29,6 +29,7 @@ func (f *processFaults) spoilState() {
 		if threads, ok := r.sharded.Runner.(interface{ Wait() }); ok {
 			threads.Wait() // or this fault would be a data race too
 		}
+		r.stages.Wait()
 		c.Invalidated = r.state.Touches(c)
 		r.state.Apply(0, &pb.Batch{Epoch: r.state.Epoch(0), Commands: []*pb.Command{c}})
 		r.note("%s wrongly applies %v", r.name, c)

@@ -1,0 +1,46 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestSumThatComesWhileTheMasterAppliesIsCounted(t *testing.T) {
+	c, rs := cellWithFile(t, 3)
+	master, stage := rs[0], rs[0].node.ConsensusStage
+	var replies []*pb.PeerMessage
+	early := 0
+	master.whileUnlocked = func() {
+		for _, follower := range rs[1:] { // they are quicker, and apply the entry first
+			c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+				if m.Kind != pb.PeerMessage_POLL_REPLY {
+					return m
+				}
+				replies = append(replies, m)
+				return nil
+			}
+			follower.takeInbox()
+			follower.node.Process(c.now)
+		}
+		for _, m := range replies {
+			if m.Sum.Sum != master.state.Sum() {
+				early++
+			}
+			stage.FromPeer(c.now, m)
+		}
+		replies = nil
+	}
+	master.call(&pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/g"}}}}})
+	for i := 0; early == 0; i++ {
+		if i == 100 {
+			t.Fatal("no sum came early")
+		}
+		master.sent = nil
+		c.run(time.Millisecond)
+	}
+	if len(master.sent) == 0 {
+		t.Error("the reply waits for another poll")
+	}
+}
