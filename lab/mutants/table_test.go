@@ -464,7 +464,7 @@ var table = []mutant{
 	{"A1", "the right to write gives the right to change", script("acl"),
 		edit("A1-permit-2", "need = toChange", "need = toWrite")},
 	{"A1", "a lock needs only the right to read", script("acl"),
-		edit("A1-permitClaim", "lt.access.permit(sess, toWrite, a.Path, n)", "lt.access.permit(sess, toRead, a.Path, n)")},
+		edit("A1-permitClaim", "toWrite", "toRead")},
 	{"A1", "the lists inherit the root's ACL", script("acl_lists"),
 		never("A1-inherit")},
 
@@ -513,7 +513,7 @@ var table = []mutant{
 		edit("Q1-gain", "in.Number, it.accounts.CanAddInterest(sess))", "in.Number, true)")},
 
 	{"Q2", "a refusal for rate is not remembered", script("quota_rate"),
-		edit("Q2-applyForSession", "out.Reply.Error = c.Refusal", "out.Reply.Error = c.Refusal; return")},
+		edit("Q2-applyForSession", "!= nil:", "!= nil: return;")},
 	{"Q2", "a refused claim creates its file", script("locks_create"),
 		skip("Q2-offer")},
 	{"Q2", "a claim creates its file behind a rival's claim and a deletion", catcher{"master", "TestClaimThatLosesToARivalAheadCreatesNothing"},
@@ -563,7 +563,7 @@ var table = []mutant{
 	{"S1", "a fetch that a write overtook is believed", script("fetch"),
 		edit("S1-fetchedNode", "n.isExternal() && n.generation == f.generation", "n.isExternal()")},
 	{"S1", "contents leave memory before they are saved", catcher{"state", "TestContentsSpillOnlyOnceSaved"},
-		edit("S1-markEdit", "path, old, n := e.path, e.old, e.next", "path, old, n := e.path, e.old, e.next; if n.isExternal() { cs.saving = append(cs.saving, cachedContents{path, n.generation, n.size()}) }")},
+		edit("S1-markEdit", "path, old, n := e.path, e.oldNode(), e.next", "path, old, n := e.path, e.oldNode(), e.next; if n.isExternal() { cs.saving = append(cs.saving, cachedContents{path, n.generation, n.size()}) }")},
 
 	{"S2", "every log has the same secret", catcher{"storage", "TestContentsInReusedSegmentsAreNotFrames"},
 		edit("S2-newLogSecret", "return logSecret(le.Uint64(b[:]))", "return 0xba57109c")},

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -86,13 +85,13 @@ func (at *AccountTable) prune(a *account) {
 	}
 }
 
-// chargeNode moves the cost of a path from its old node's writer to its new one's. Either node may be nil.
-func (at *AccountTable) chargeNode(path string, old, n *node) {
-	if n != nil {
-		at.countNode(path, n, +1)
+// chargeEdit moves the cost of a path from its old node's writer to its new one's.
+func (at *AccountTable) chargeEdit(e *sealedEdit) {
+	if e.next != nil {
+		at.countNode(e.next, e.nextFootprints, +1)
 	}
-	if old != nil {
-		at.countNode(path, old, -1)
+	if old := e.oldNode(); old != nil {
+		at.countNode(old, e.oldFootprints, -1)
 		at.prune(old.writer)
 		if old.author != nil {
 			at.prune(old.author)
@@ -101,16 +100,13 @@ func (at *AccountTable) chargeNode(path string, old, n *node) {
 }
 
 // countNode adds a node to its writer's account and the cell's footprints, or with a sign of -1 takes it away.
-func (at *AccountTable) countNode(path string, n *node, sign int) {
+func (at *AccountTable) countNode(n *node, f [reckonings]Footprint, sign int) {
 	n.writer.count(n, sign)
 	if n.author != nil {
 		n.author.authored += sign
 	}
-	if path == name.Root {
-		return
-	}
 	for by := range reckonings {
-		at.countFootprint(n.writer, by, n.class(), n.footprint(path, by), sign)
+		at.countFootprint(n.writer, by, n.class(), f[by], sign)
 	}
 }
 

@@ -126,7 +126,7 @@ func TestSessionEndsThoughItsClaimIsTurnedAway(t *testing.T) {
 	do(s, principals[0], writeList("x", "alice"), &pb.Op{Kind: pb.Op_SET_ACL, Path: name.Root, Acl: &pb.ACL{Write: "x"}})
 	sess, _ := do(s, principals[1], &pb.Op{Path: name.Root})
 	for _, id := range []uint64{3, 2} {
-		if _, err := s.Locks.acquire(sess, id, &pb.Acquire{Path: name.Root, Wait: true}); err != nil {
+		if _, err := s.Locks.acquire(sess, id, &pb.Acquire{Path: name.Root, Wait: true}, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -1,10 +1,9 @@
 package state
 
 import (
-	"github.com/cespare/xxhash/v2"
+	"cmp"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // An Outcome is what came of one command.
@@ -30,15 +29,30 @@ type Outcome struct {
 	Published []string
 }
 
-func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
+// A decision is what can be worked out of a command without changing the state. Most of that is in its Outcome, and in the planner.
+type decision struct {
+	revision uint64 // the state's before it
+	commits  int    // how many the planner has after it
+	session  *Session
+	isNew    bool // it has no PriorReply
+
+	claimRefusal *pb.Error // from permitNode
+	fences       []fence
+
+	// Set by a plan, if earlier commands may have changed these:
+	checksSession, checksFences bool
+}
+
+func (s *State) applyBatch(p *Plan) {
+	term, b := p.term, p.batch
 	s.events.noteVersion(b)
 	raisesVersion := b.Version > s.meta.version
 	s.noteRise(b.Version)
 	s.raiseVersion(b.Version)
 	s.meta.skip(b.SkipTo)
 	s.Locks.beginEntry()
-	s.limits = s.meta.limits(capOf(b))
-	s.time = stamp(min(b.Time, maxStamp))
+	s.planner.beginEntry(b) // again, since the version may have risen
+	s.events.time = s.planner.time
 	s.meta.raiseAge(age(b.Age))
 	s.meta.noteCap(capOf(b))
 	s.meta.noteMemberCaps(b.MemberCaps)
@@ -49,26 +63,80 @@ func (s *State) applyBatch(term uint64, b *pb.Batch, outcomes []Outcome) {
 	}
 	logged := s.Interests.log.bytes
 	s.loseInterests(b.RemovedInterests)
-	gainsLast := s.meta.version >= UncachedVersion // or they would put off commands that no cache can yet be behind
-	if !gainsLast {
+	if !s.gainsComeLast() {
 		s.gainInterests(b.AddedInterests)
 	}
-	for i, c := range b.Commands {
-		s.writePrefetcher.forCommands(&s.View, prefetch.NextPart(b.Commands, i, PrefetchChanges))
-		if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
-			outcomes[i].Redo = true // its invalidations were another master's (C2)
-			continue
-		}
-		s.apply(c, &outcomes[i])
+	if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
+		putOff(p.outcomes) // their invalidations were another master's (C2)
+	} else {
+		s.installCommands(p)
 	}
-	if gainsLast {
+	if s.gainsComeLast() {
 		s.gainInterests(b.AddedInterests)
 	}
 	s.Interests.compactLog(b, s.Interests.log.bytes-logged)
 }
 
-func (s *State) apply(c *pb.Command, out *Outcome) {
-	s.events.noteCommand(c)
+// decide does the part of a command that only reads the state, and commits its drafts.
+func (s *State) decide(c *pb.Command, out *Outcome) decision {
+	p := &s.planner
+	p.fences = nil
+	p.history.isExpiring = c.Expire
+	d := decision{revision: p.revision()}
+	switch {
+	case len(c.Reap) > 0:
+		s.reap(c, out)
+	case c.Change != nil || c.Expire:
+		s.decideForSession(c, &d, out)
+	}
+	d.commits = len(p.commits)
+	d.fences = p.fences
+	return d
+}
+
+func (s *State) decideForSession(c *pb.Command, d *decision, out *Outcome) {
+	sess := s.Session(c.Session)
+	d.session = sess
+	out.Reply = s.Sessions.PriorReply(sess, c)
+	d.isNew = out.Reply == nil
+	switch {
+	case !d.isNew:
+	case c.Change.GetZk() != nil:
+		s.decideZK(sess, c, out)
+	default:
+		s.decideChange(sess, c, out)
+	}
+	if a := c.Change.GetAcquire(); a != nil && d.isNew {
+		d.claimRefusal = s.planner.permitNode(sess, a, false)
+	}
+}
+
+func (s *State) decideChange(sess *Session, c *pb.Command, out *Outcome) {
+	d, err := s.planner.draft(sess, c)
+	if refusal := d.checkCap(); refusal != nil {
+		d, err = nil, refusal
+	}
+	if out.Redo = !s.mayCommit(d, c, s.maySkipUncached(c), out); out.Redo {
+		return
+	}
+	s.commit(d)
+	out.KeptWriters = d != nil && d.keepsWriters
+	out.Reply = &pb.Reply{Id: c.Request, Error: cmp.Or(c.Refusal, err), Fingerprint: c.Change.GetFingerprint()}
+	if out.Reply.Error != nil || ends(c) || c.Change.Acquire != nil || c.Change.Release != 0 || c.Change.Quota != nil {
+		return
+	}
+	out.Reply.Revision = s.planner.revision()
+	out.Notice = describeAdminChange(sess, c.Change.Txn)
+	if d != nil {
+		out.Reply.Results = d.results
+		out.Unannounced = append(out.Unannounced, d.sequential...)
+		out.Published = d.published
+	}
+}
+
+// conclude does the rest of a command.
+func (s *State) conclude(c *pb.Command, d *decision, out *Outcome) {
+	s.storeCommits(d.commits)
 	switch {
 	case c.Act != nil: // it is only an event
 	case c.Open != nil:
@@ -88,99 +156,36 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.Sessions.trimLanes(c)
 	case c.EndDelay != nil:
 		s.Locks.endDelay(c.EndDelay, out)
-	case len(c.Reap) > 0:
-		s.reap(c, out)
 	case c.Promote != "":
 		s.Locks.promote(c.Promote, out)
+	case len(c.Reap) > 0:
+	case c.Change == nil && !c.Expire: // it sets nothing, and so is for no session
+		out.Reply = &pb.Reply{Id: c.Request, Error: ErrExpired}
+	case !d.isNew || out.Redo:
+	case c.Change.GetZk() != nil:
+		s.concludeZK(d.session, c, out)
 	default:
-		s.applyForSession(c, out)
+		s.concludeChange(c, d, out)
 	}
 }
 
-func (s *State) applyForSession(c *pb.Command, out *Outcome) {
-	sess := s.Session(c.Session)
-	out.Reply = s.Sessions.PriorReply(sess, c)
-	if out.Reply != nil {
-		return
-	}
-	if c.Change.GetZk() != nil {
-		s.applyZK(sess, c, out)
-		return
-	}
-	d, err := s.draft(sess, c)
-	if refusal := d.checkCap(); refusal != nil {
-		d, err = nil, refusal
-	}
-	if out.Redo = !s.mayCommit(d, c, s.maySkipUncached(c), out); out.Redo {
-		return
-	}
-	s.commit(d)
-	out.KeptWriters = d != nil && d.keepsWriters
-
-	out.Reply = &pb.Reply{Id: c.Request, Error: err, Fingerprint: c.Change.GetFingerprint()}
+func (s *State) concludeChange(c *pb.Command, d *decision, out *Outcome) {
+	sess := d.session
 	switch {
-	case c.Refusal != nil:
-		out.Reply.Error = c.Refusal // mutant:Q2-applyForSession
+	case c.Refusal != nil: // mutant:Q2-applyForSession
 	case ends(c):
 		s.end(sess, c.Expire, out)
 		return
-	case err != nil:
+	case out.Reply.Error != nil:
 	case c.Change.Acquire != nil:
-		out.Reply.Grant, out.Reply.Error = s.Locks.acquire(sess, c.Request, c.Change.Acquire)
+		out.Reply.Grant, out.Reply.Error = s.Locks.acquire(sess, c.Request, c.Change.Acquire, d.claimRefusal)
 	case c.Change.Release != 0:
 		s.Locks.release(sess, c, out)
 	case c.Change.Quota != nil:
 		out.Reply.Error = s.Accounts.setQuota(sess, c.Change.Quota, out)
 		s.events.noteQuota(sess, out)
-	default:
-		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
-		if d != nil {
-			out.Reply.Results = d.results
-			out.Unannounced = append(out.Unannounced, d.sequential...)
-			out.Published = d.published
-		}
 	}
 	s.Sessions.finish(sess, c, out.Reply)
-}
-
-// commit makes the edits of a draft, which may be nil.
-func (s *State) commit(d *draft) {
-	if d == nil {
-		return
-	}
-	s.spareNodes = s.spareNodes[d.copies:] // mutant:S1-spareNodes
-	s.meta.nextRevision()
-	s.events.noteDraft(d)
-	s.recent.record(d)
-	for e := range d.edits.made {
-		if n := e.next; n != nil && !n.dir && n.generation == d.revision {
-			n.checksum = xxhash.Sum64String(n.contents) // only now, or the master would work it out twice
-		}
-		s.replace(e.path, e.old, e.next)
-		s.Contents.markEdit(e)
-	}
-	s.recordForFeeds(d)
-	s.recordZK(d)
-}
-
-// replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.
-func (s *State) replace(path string, old, n *node) {
-	if n == nil {
-		s.Locks.forgetIdle(path)
-	}
-	s.tree.replace(path, old, n)
-	if before, after := s.Access.reloadList(path, old, n); before != after {
-		s.feed.rights.noteList(before, after, s.meta.revision)
-		s.zkRights.noteListAt(path, before, after, s.meta.revision)
-	}
-	s.Accounts.chargeNode(path, old, n)
-	s.Sessions.trackEphemeral(path, old, n)
-	if old.isZK() || n.isZK() {
-		s.reapable.replace(path, old, n)
-	}
-	if n.isZK() {
-		s.zkRights.lists.add(n.acl.GetRead())
-	}
 }
 
 // ends reports whether the command ends its session.

@@ -24,6 +24,10 @@ func (c cancellations) has(id uint64) bool {
 	return found || at == 0 && len(c) == maxCancellations
 }
 
+func (sess *Session) hasCancelled(c *pb.Command) bool {
+	return c.Change.GetAcquire() != nil && sess.cancelled.has(c.Request)
+}
+
 func (c *cancellations) add(id uint64) {
 	if c.has(id) {
 		return

@@ -99,10 +99,10 @@ func (d demand) fits(class nodeClass) bool {
 
 // checkCap refuses a draft, which may be nil, that the cell has no room for.
 func (d *draft) checkCap() *pb.Error {
-	if d == nil || d.state.limits.cap == (Footprint{}) {
+	if d == nil || d.drafter.limits.cap == (Footprint{}) {
 		return nil
 	}
-	limit, by := d.state.limits.cap, d.state.meta.reckoning()
+	limit, by := d.drafter.limits.cap, d.state.meta.reckoning()
 	var changed footprints
 	for e := range d.edits.made {
 		changed.count(e.path, e.next, by, +1)
@@ -111,7 +111,8 @@ func (d *draft) checkCap() *pb.Error {
 	if err := d.checkGrowth(limit, &changed); err != nil {
 		return err
 	}
-	after := d.state.Accounts.footprints[by].total()
+	cell := d.drafter.cellFootprints()
+	after := cell.total()
 	after.add(changed.total(), +1)
 	if d.state.meta.version < ownGrowthVersion || limit.excess(after) == (Footprint{}) {
 		return nil
@@ -169,8 +170,8 @@ func (d *draft) keepWriters() {
 
 // checkGrowth refuses a draft that changes the footprints by so much, if there is no room for that.
 func (d *draft) checkGrowth(limit Footprint, changed *footprints) *pb.Error {
-	reserve, by := d.state.limits.reserve, d.state.meta.reckoning()
-	cell, own := &d.state.Accounts.footprints[by], &d.session.account.footprints[by]
+	reserve, cell := d.drafter.limits.reserve, d.drafter.cellFootprints()
+	_, own := d.drafter.usageOf(d.session.account)
 	added := changed.growth() // mutant:B1-checkGrowth
 	disk := demand{limit.Disk, reserve.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
 	memory := demand{limit.Memory, reserve.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}

@@ -60,9 +60,9 @@ func (c *changeSet) markSession(sess *Session) {
 	}
 }
 
-// markNode takes a node as it is now in the tree. Its item remembers its place likewise.
-func (c *changeSet) markNode(t *tree, changed changedNode) {
-	if p := t.nodes.find(changed.path); p != nil {
+// markNode takes a node as it is now in the tree. Its item, unless that is nil, remembers its place likewise.
+func (c *changeSet) markNode(p packedNode, changed changedNode) {
+	if p != nil {
 		if earlier := c.likelyChange(p); earlier != nil && earlier.path == changed.path {
 			changed.withContents = changed.withContents || earlier.withContents
 			*earlier = changed
@@ -88,7 +88,7 @@ func (c *changeSet) likelyChange(p packedNode) *changedNode {
 func (c *changeSet) markPath(t *tree, path string) {
 	if n := t.get(path); n != nil {
 		n.detach()
-		c.markNode(t, changedNode{path: path, node: n})
+		c.markNode(t.nodes.find(path), changedNode{path: path, node: n})
 	}
 }
 

@@ -34,10 +34,20 @@ type childIndex struct {
 	leaves *btree.BTreeG[leaf]
 	len    int    // of children
 	last   uint32 // the last leaf's sum; zero if there is none, as is the first one's previous
+
+	trail  trail
+	unmade []childEdit // len has counted them
 }
 
-func newChildIndex(found *corruption) childIndex {
-	return childIndex{corruption: found, leaves: btree.NewG(32, func(a, b leaf) bool { return a.key.isBefore(b.key) })}
+// A childEdit is a child that has come or gone.
+type childEdit struct {
+	path   string
+	kind   childKind
+	isGone bool
+}
+
+func newChildIndex(found *corruption) *childIndex {
+	return &childIndex{corruption: found, leaves: btree.NewG(32, func(a, b leaf) bool { return a.key.isBefore(b.key) })}
 }
 
 // fill puts runs in an index that is empty. They may be in any order, but none may have a child between two of another's.
@@ -96,26 +106,38 @@ func (x *childIndex) leavesFrom(place childKey, visit func(leaf) (more bool)) bo
 	return true
 }
 
-// insert takes a node whose path is absent.
-func (x *childIndex) insert(path string, n *node) {
+// insert takes a path that is absent.
+func (x *childIndex) insert(path string, kind childKind) {
 	x.len++
-	if x.change(path, n) {
-		x.corruption.report("%q is missing, but is still listed", path)
-	}
+	x.unmade = append(x.unmade, childEdit{path: path, kind: kind})
+	x.trail.fallBehind()
 }
 
 // remove takes a path that is present.
 func (x *childIndex) remove(path string) {
 	x.len--
-	if !x.change(path, nil) {
-		x.corruption.report("the listing is broken at %q", path)
-	}
+	x.unmade = append(x.unmade, childEdit{path: path, isGone: true})
+	x.trail.fallBehind()
 }
 
-// change adds a child, or removes it if n is nil. It reports whether the child was there.
-func (x *childIndex) change(path string, n *node) (had bool) {
+func (x *childIndex) settle() {
+	x.trail.catchUp(func() {
+		for _, e := range x.unmade {
+			switch had := x.change(e); {
+			case had && !e.isGone:
+				x.corruption.report("%q is missing, but is still listed", e.path)
+			case !had && e.isGone:
+				x.corruption.report("the listing is broken at %q", e.path)
+			}
+		}
+		x.unmade = emptied(x.unmade)
+	})
+}
+
+// change makes an edit, and reports whether the child was there.
+func (x *childIndex) change(e childEdit) (had bool) {
 	near := make([]leaf, 0, 3) // the child's, one that it may absorb, and the one that then follows
-	isSound := x.leavesFrom(childAt(path), func(l leaf) bool {
+	isSound := x.leavesFrom(childAt(e.path), func(l leaf) bool {
 		near = append(near, l)
 		return len(near) < 2 || len(near) < 3 && near[0].run.count <= minRunChildren
 	})
@@ -127,7 +149,7 @@ func (x *childIndex) change(path string, n *node) (had bool) {
 		old = near[0]
 		near = near[1:]
 	}
-	run, had := old.run.with(path, n)
+	run, had := old.run.with(e)
 	if run.count < minRunChildren && len(run.data) < maxRunBytes && len(near) > 0 {
 		run = run.join(near[0].run)
 		x.leaves.Delete(near[0])
@@ -152,6 +174,7 @@ func (x *childIndex) change(path string, n *node) (had bool) {
 
 // ascend visits the children from a place on, for as long as visit asks for more. A path is good only during its visit.
 func (x *childIndex) ascend(from childKey, visit func(childKey, childKind) (more bool)) {
+	x.settle() // mutant:S5-settle
 	var c childCursor
 	hasBegun := false
 	x.leavesFrom(from, func(l leaf) bool {

@@ -142,8 +142,9 @@ func (r childRun) split() (left, right childRun) {
 	return left, childRun{string(appendChild(nil, "", c.path(), c.kind)) + c.rest, r.count - left.count}
 }
 
-// with returns the run with a child added, or removed if n is nil. It reports whether the child was there.
-func (r childRun) with(path string, n *node) (changed childRun, had bool) {
+// with returns the run with an edit made. It reports whether the child was there.
+func (r childRun) with(e childEdit) (changed childRun, had bool) {
+	path := e.path
 	c, previous := childCursor{rest: r.data}, childCursor{rest: r.data}
 	place := childAt(path)
 	more := c.next()
@@ -156,9 +157,9 @@ func (r childRun) with(path string, n *node) (changed childRun, had bool) {
 		more = c.next()
 	}
 	middle, before := make([]byte, 0, 256), previous.path()
-	if n != nil {
+	if !e.isGone {
 		changed.count++
-		middle = appendChild(middle, before, path, n.childKind())
+		middle = appendChild(middle, before, path, e.kind)
 		before = path
 	}
 	if more {

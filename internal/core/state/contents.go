@@ -59,6 +59,8 @@ type ContentStore struct {
 	recent      []cachedContents // saved and still in memory, oldest first
 	recentBytes int              // the sum of their sizes
 
+	moves uint64 // how often a file's contents have left memory or come back
+
 	takenRevision uint64 // the state's, at the last TakeChanges
 	savedRevision uint64 // the store's; never above takenRevision
 
@@ -90,14 +92,14 @@ func (cs *ContentStore) setContents(n *node, path string, contents []byte) {
 func (n *node) isExternal() bool { return n != nil && !n.dir && n.count > 0 }
 func (n *node) spilled() bool    { return n.isExternal() && n.contents == "" }
 
-// markEdit marks the records that an edit has changed.
-func (cs *ContentStore) markEdit(e edit) {
-	path, old, n := e.path, e.old, e.next // mutant:S1-markEdit
+// markEdit marks the records that an edit has changed. It takes the item that the edit has left, or nil.
+func (cs *ContentStore) markEdit(e *sealedEdit, item packedNode) {
+	path, old, n := e.path, e.oldNode(), e.next // mutant:S1-markEdit
 	keepsContents := old != nil && n != nil && old.generation == n.generation
 	if !keepsContents { // mutant:S6-markEdit
 		delete(cs.unread, path)
 	}
-	cs.changes.markNode(cs.tree, changedNode{path: path, node: n, withContents: !keepsContents && (old.isExternal() || n.isExternal())})
+	cs.changes.markNode(item, changedNode{path: path, node: n, withContents: !keepsContents && (old.isExternal() || n.isExternal())})
 }
 
 // take notes that a node's external contents are about to be saved.
@@ -138,12 +140,17 @@ func (cs *ContentStore) spill() (done bool) {
 		cs.tree.nodes.prefetchPaths(paths[:n])
 		for _, oldest := range cs.recent[:n] {
 			if p := cs.tree.nodes.find(oldest.path); p != nil && p.header().generation == oldest.generation {
-				cs.tree.nodes.hold(p, "")
+				cs.hold(p, "")
 			}
 		}
 		cs.recent = cs.recent[n:]
 	}
 	return cs.recentBytes <= cs.limits.Recent
+}
+
+func (cs *ContentStore) hold(p packedNode, contents string) {
+	cs.tree.nodes.hold(p, contents)
+	cs.moves++
 }
 
 // contentsHash stands for one file's contents in a sum, which is the same in any order.

@@ -55,7 +55,7 @@ func (t *tree) readersIn(path string, p packedNode) string {
 	return readers
 }
 
-// rememberReadersOf is readersOf for a directory, and an entry that is being applied.
+// rememberReadersOf is readersOf for a directory, and the planner.
 func (t *tree) rememberReadersOf(dir string) string {
 	if len(dir) > len(dirReadersSlot{}.path) {
 		return t.readersIn(dir, t.nodes.find(dir))
@@ -74,12 +74,17 @@ func (t *tree) rememberReadersOf(dir string) string {
 	return readers
 }
 
+// hasSameReaders takes two nodes, of which either may be nil.
+func (n *node) hasSameReaders(m *node) bool {
+	return n.sameInstance(m) && n.aclGeneration == m.aclGeneration && n.zkACL() == m.zkACL()
+}
+
 // noteReplaced takes a change to the tree. Either node may be nil.
 func (c *dirReaders) noteReplaced(path string, old, n *node) {
 	if old == nil || !old.hasListing() {
 		return
 	}
-	if !old.sameInstance(n) || old.aclGeneration != n.aclGeneration || old.zkACL() != n.zkACL() { // mutant:A1-dirReaders
+	if !old.hasSameReaders(n) { // mutant:A1-dirReaders
 		*c.slot(path) = dirReadersSlot{}
 	}
 }

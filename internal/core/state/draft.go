@@ -22,7 +22,7 @@ type draft struct {
 	revision   uint64
 	edits      edits
 	copies     int      // how many of the spareNodes it has used
-	ephemerals int      // that the session would own
+	ephemerals int      // that the session would gain
 	results    []string // as in a Reply
 	sequential []string // both names of each path that it has chosen
 	published  []string // the roots of staged subtrees
@@ -38,18 +38,19 @@ type draft struct {
 // draft works out what a command does to the tree.
 func (dr *Drafter) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	s := dr.state
+	dr.fences = nil
 	switch {
 	case ends(c):
 		return dr.draftEnd(sess), nil
-	case c.Change.Acquire != nil && sess.cancelled.has(c.Request): // mutant:F3-draft
+	case sess.hasCancelled(c): // mutant:F3-draft
 		return nil, errCancelled
 	}
-	ops := s.tree.operations(c.Change)
+	ops := operations(c.Change, dr.has)
 	if len(ops) == 0 {
 		return nil, nil
 	}
 	if s.meta.boundsWork() {
-		if err := s.tree.checkWork(ops); err != nil {
+		if err := checkWork(ops, dr.has); err != nil {
 			return nil, err
 		}
 	}
@@ -72,9 +73,9 @@ func (dr *Drafter) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	return d, nil
 }
 
-// operations returns what a change would do to the tree if it were applied now.
-func (t *tree) operations(c *pb.Change) []*pb.Op {
-	if a := c.GetAcquire(); a.GetCreate() && !t.has(a.Path) {
+// operations returns what a change would do to a tree that has some paths.
+func operations(c *pb.Change, has func(path string) bool) []*pb.Op {
+	if a := c.GetAcquire(); a.GetCreate() && !has(a.Path) {
 		return []*pb.Op{{Kind: pb.Op_CREATE, Path: a.Path, Parents: true, IfInstance: a.IfInstance}}
 	}
 	return c.GetTxn().GetOps()
@@ -82,7 +83,7 @@ func (t *tree) operations(c *pb.Change) []*pb.Op {
 
 func (dr *Drafter) draftEnd(sess *Session) *draft {
 	d := dr.newDraft(sess)
-	for path := range sess.ephemerals.nextToGo {
+	for path := range dr.ephemeralsOf(sess).nextToGo {
 		d.unlink(path)
 	}
 	return d
@@ -90,7 +91,7 @@ func (dr *Drafter) draftEnd(sess *Session) *draft {
 
 func (dr *Drafter) newDraft(sess *Session) *draft {
 	d := &dr.lastDraft
-	*d = draft{state: dr.state, drafter: dr, session: sess, revision: dr.state.meta.revision + 1, ephemerals: sess.ephemerals.len()}
+	*d = draft{state: dr.state, drafter: dr, session: sess, revision: dr.revision() + 1}
 	d.edits.all = d.edits.first[:0]
 	return d
 }
@@ -135,15 +136,15 @@ func (d *draft) touchedIn(names []string) []string {
 	return names
 }
 
-func (d *draft) at(path string) *node     { return d.edits.at(&d.state.tree, path).next }
-func (d *draft) set(path string, n *node) { d.edits.at(&d.state.tree, path).next = n }
+func (d *draft) at(path string) *node     { return d.edits.at(d.drafter, path).next }
+func (d *draft) set(path string, n *node) { d.edits.at(d.drafter, path).next = n }
 
 // peek is at, but leaves no record of the look.
 func (d *draft) peek(path string) *node {
 	if e := d.edits.find(path); e != nil {
 		return e.next
 	}
-	return d.state.tree.find(path)
+	return d.drafter.find(path, new(node))
 }
 
 func (d *draft) do(op *pb.Op) *pb.Error {
@@ -192,7 +193,7 @@ func (d *draft) do(op *pb.Op) *pb.Error {
 
 func (d *draft) checkPreconditions(op *pb.Op, n *node) *pb.Error {
 	if op.IfHeld != nil {
-		if err := d.state.Locks.Check(op.IfHeld); err != nil {
+		if err := d.drafter.checkFence(op.IfHeld); err != nil {
 			return err
 		}
 	}
@@ -221,20 +222,22 @@ func checkInstance(path string, n *node, want uint64) *pb.Error {
 
 func (d *draft) create(op *pb.Op) *pb.Error {
 	n := newNode(d.revision, d.session.account)
-	n.stamps = stamps{created: d.state.time, modified: d.state.time}
+	n.stamps = stamps{created: d.drafter.time, modified: d.drafter.time}
 	n.dir = op.Kind == pb.Op_MKDIR
 	if !n.dir {
 		d.state.Contents.setContents(n, op.Path, op.Contents)
 	}
 	if op.Ephemeral {
 		d.ephemerals++
-		if d.ephemerals > maxEphemerals {
+		if d.ownedEphemerals() > maxEphemerals {
 			return pb.Errorf(pb.Code_LIMIT, "%s: a session may have %d ephemeral files at most", op.Path, maxEphemerals)
 		}
 		n.owner = d.session.Token
 	}
 	return d.link(op.Path, n, op.Parents)
 }
+
+func (d *draft) ownedEphemerals() int { return d.drafter.ephemeralCount(d.session) + d.ephemerals }
 
 func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	switch {
@@ -249,7 +252,7 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	n := d.copyOf(old)
 	n.generation, n.writer = d.revision, d.session.account
 	n.author = nil
-	n.modified = d.state.time
+	n.modified = d.drafter.time
 	d.state.Contents.setContents(n, op.Path, op.Contents)
 	d.set(op.Path, n)
 	return nil

@@ -13,10 +13,19 @@ type Drafter struct {
 	lastDraft  draft
 	spareNodes []node // see draft.copyOf
 	events     zkEventDraft
+	fences     []fence // that the last drafts have checked
+	overlay    overlay
+
+	// Of the entry that is being applied. Only the planner needs them.
+	limits   capLimits
+	time     stamp
+	entryAge age
 }
 
 // NewDrafter returns one for another goroutine than the state's owner.
 func (s *View) NewDrafter() *Drafter { return &Drafter{state: s} }
+
+func (dr *Drafter) age() age { return max(dr.state.meta.age, dr.entryAge) }
 
 // Touches returns, in order, the names whose answers the command would change
 // if it were applied now, and the revocations that it would bring.
@@ -46,7 +55,7 @@ func (dr *Drafter) PreviewNew(sess *Session, c *pb.Command, room []string) (touc
 // RefuseClaim takes a claim that may create its file. If the locks would refuse it now, it
 // returns the command's error, which a master must log in its place, or the file would be made.
 func (dr *Drafter) RefuseClaim(sess *Session, c *pb.Command) *pb.Error {
-	refusal := dr.state.Locks.refuse(sess, c.Request, c.Change.Acquire)
+	refusal := dr.state.Locks.refuse(sess, c.Request, c.Change.Acquire, dr.permitNode(sess, c.Change.Acquire, true))
 	if refusal == nil {
 		return nil
 	}

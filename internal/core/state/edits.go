@@ -7,6 +7,7 @@ const fewEdits = 8
 // one that would be. Either may be nil, and they are the same if it only looked.
 type edit struct {
 	path      string
+	hash      uint32
 	old, next *node
 
 	isUncached bool // no cache can know of its path, so it needs no invalidation: see sequential.go and staging.go
@@ -36,16 +37,16 @@ func (e *edits) find(path string) *edit {
 }
 
 // at returns the edit of a path, which is good until the next call.
-func (e *edits) at(t *tree, path string) *edit {
+func (e *edits) at(dr *Drafter, path string) *edit {
 	if found := e.find(path); found != nil {
 		return found
 	}
-	i := len(e.all)
+	i, hash := len(e.all), dr.state.tree.hash(path)
 	var n *node
 	if i < len(e.firstOld) {
-		n = t.nodes.get(path, &e.firstOld[i])
+		n = dr.get(hash, path, &e.firstOld[i])
 	} else {
-		n = t.get(path)
+		n = dr.get(hash, path, new(node))
 	}
 	if i == fewEdits {
 		e.index = map[string]int{}
@@ -53,7 +54,7 @@ func (e *edits) at(t *tree, path string) *edit {
 	if i >= fewEdits {
 		e.index[path] = i
 	}
-	e.all = append(e.all, edit{path: path, old: n, next: n})
+	e.all = append(e.all, edit{path: path, hash: hash, old: n, next: n})
 	return &e.all[i]
 }
 

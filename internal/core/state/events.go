@@ -46,6 +46,8 @@ type eventLog struct {
 
 	next       uint64 // the next event's number; zero unless NoteEventsOf has been called since the last take
 	isExpiring bool   // the command that is being applied is a session's expiry
+	isWanted   bool   // NoteEventsOf has ever been called
+	time       stamp  // of the entry
 
 	spareEvents []pb.HistoryEvent
 	spareNodes  []pb.PastNode
@@ -54,6 +56,10 @@ type eventLog struct {
 // NoteEventsOf has the events noted of the log entry that is about to be installed.
 func (s *State) NoteEventsOf(index uint64) {
 	l := &s.events
+	if !l.isWanted {
+		l.isWanted = true
+		s.plan.decisions = nil // they have no events
+	}
 	if l.next == 0 {
 		l.Revision = s.meta.revision
 	}
@@ -69,7 +75,7 @@ func (l *eventLog) take() Events {
 	if l.next == 0 {
 		taken.Revision = taken.LastRevision
 	}
-	*l = eventLog{state: l.state}
+	*l = eventLog{state: l.state, isWanted: l.isWanted, time: l.time}
 	return taken
 }
 
@@ -84,7 +90,7 @@ func (l *eventLog) add(op pb.HistoryEvent_Op, path string, by *Session) *pb.Hist
 	e.Path = path
 	e.Revision = l.state.meta.revision
 	e.Number = l.next
-	e.Time = uint64(l.state.time)
+	e.Time = uint64(l.time)
 	if by != nil && by.account != nil {
 		e.Principal = by.Principal()
 		e.Session = by.ID
@@ -94,11 +100,20 @@ func (l *eventLog) add(op pb.HistoryEvent_Op, path string, by *Session) *pb.Hist
 	return e
 }
 
-// noteDraft takes one whose revision has been drawn, and whose edits have yet to be made.
-func (l *eventLog) noteDraft(d *draft) {
+// adopt takes the planner's events of a draft that has just been stored.
+func (l *eventLog) adopt(events []*pb.HistoryEvent) {
 	if l.next == 0 {
 		return
 	}
+	for _, e := range events {
+		e.Number = l.next
+		l.next++
+	}
+	l.List = append(l.List, events...)
+}
+
+// noteDraft takes one that is about to be committed.
+func (l *eventLog) noteDraft(d *draft) {
 	for e := range d.shownEdits {
 		old, n := e.old, e.next
 		switch {
@@ -130,6 +145,7 @@ func (l *eventLog) noteNewInstance(d *draft, e edit) {
 // noteChange takes two nodes, of which one may be nil.
 func (l *eventLog) noteChange(op pb.HistoryEvent_Op, d *draft, path string, old, n *node) {
 	e := l.add(op, path, d.session)
+	e.Revision = d.revision
 	switch {
 	case op == pb.HistoryEvent_PUT:
 		e.Size = uint32(n.size())

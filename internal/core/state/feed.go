@@ -1,6 +1,6 @@
 package state
 
-// The answers to a Feed: master/feed/README.md has the design. Nothing here writes to the state.
+// The answers to a Feed: master/feed/README.md has the design. All here are queries.
 
 import (
 	"iter"
@@ -51,6 +51,7 @@ func (s *View) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.Fe
 	if _, err := s.Access.PermitRead(sess, s.Lookup(f.Path)); err != nil {
 		return nil, 0, err
 	}
+	s.feed.settle(&s.tree) // mutant:P14-settle
 	page = &pb.FeedPage{Since: f.Since, Next: f.Scan, NamesUnreadable: true}
 	if f.Since == 0 {
 		page.Since = s.meta.revision
@@ -92,6 +93,7 @@ func (s *View) hasIssued(revision uint64) bool {
 // ChangedAfter yields each path that has changed after a revision, with the revision at which it did.
 // A path is good only until the next Apply. It reports whether the record reaches back so far.
 func (s *View) ChangedAfter(revision uint64) (changes iter.Seq2[string, uint64], ok bool) {
+	s.feed.settle(&s.tree) // mutant:P14-settle-2
 	return func(yield func(string, uint64) bool) {
 		for r := range s.feed.after(revision, wholeTree, &s.corruption) {
 			for e := range r.entries {

@@ -226,21 +226,3 @@ func TestAnAlteredRecordIsNotFed(t *testing.T) {
 		t.Errorf("alice is told %q; damage: %v", got, c.Damage())
 	}
 }
-
-// BenchmarkRecordForFeeds is all that a write pays for feeds in a cell that has no subscriber.
-func BenchmarkRecordForFeeds(b *testing.B) {
-	for _, path := range []string{"/admin/e/f/g", "/d/e/f/g"} {
-		for _, size := range []int{100, 1000} {
-			b.Run(fmt.Sprint(path[1:], "/", size), func(b *testing.B) {
-				c := newListedCell()
-				c.feed.limit = 64 << 20
-				c.do(writing(path, size))
-				d, _ := c.draft(c.Session(c.token), &pb.Command{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{writing(path, size)}}}})
-				b.ReportAllocs()
-				for b.Loop() {
-					c.recordForFeeds(d)
-				}
-			})
-		}
-	}
-}

@@ -60,12 +60,13 @@ func (g readGuard) above() readGuard {
 	return readGuard{g.links, linkRef(link.number())}
 }
 
-// A guardWriter makes the guards of a draft that has just been made.
+// A guardWriter makes the guards of a draft whose edits are in the overlay.
 type guardWriter struct {
 	draft *draft
 	links []byte
 	known map[guardAbove]linkRef // nil for a small draft
 	long  map[string]linkRef     // the first link with each of the long readers
+	plain *plainChains           // nil if they may have changed
 
 	isUnmade bool // the draft is still being worked out, as it is for ZooKeeper's events
 }
@@ -78,9 +79,25 @@ type guardAbove struct {
 	drafted  *node  // the directory as an unmade draft has it, for that may delete it and make another
 }
 
+// plainChains remembers, for one entry, where some chains have ended. Most of its changes are below the same few directories.
+type plainChains [32]plainChain
+
+// A plainChain is a directory that needs no link after one with some ACL name, and nor does any above it.
+type plainChain struct{ dir, below string }
+
+func (c *plainChains) place(dir string) *plainChain { return &c[len(dir)%len(c)] }
+
+// has is false for nil.
+func (c *plainChains) has(dir, below string) bool {
+	return c != nil && *c.place(dir) == plainChain{dir, below}
+}
+
 // newGuardWriter takes memory to use again.
-func newGuardWriter(d *draft, links []byte) guardWriter {
+func newGuardWriter(d *draft, links []byte, plain *plainChains) guardWriter {
 	w := guardWriter{draft: d, links: links[:0]}
+	if !d.drafter.overlay.changesReaders { // mutant:A1-feed-plain
+		w.plain = plain
+	}
 	if len(d.edits.all) > fewEdits {
 		w.known = map[guardAbove]linkRef{}
 	}
@@ -140,6 +157,9 @@ func (w *guardWriter) above(path, last string, isBefore bool) linkRef {
 		return noLink
 	}
 	dir, _ := name.Split(path)
+	if w.plain.has(dir, last) {
+		return noLink
+	}
 	key := guardAbove{dir, last, isBefore, w.drafted(dir)}
 	ref, ok := w.known[key]
 	if ok {
@@ -152,6 +172,9 @@ func (w *guardWriter) above(path, last string, isBefore bool) linkRef {
 	}
 	if w.known != nil {
 		w.known[key] = ref
+	}
+	if ref == noLink && w.plain != nil && len(last) <= maxCopiedZKACL {
+		*w.plain.place(dir) = plainChain{dir, last}
 	}
 	return ref
 }
@@ -181,13 +204,19 @@ func (w *guardWriter) readersOf(dir string, isBefore bool) string {
 		if n := w.drafted(dir); n != nil {
 			return n.acl.GetRead()
 		}
-		readers, _ := w.draft.state.tree.readersOf(dir)
+		readers, ok := w.draft.drafter.changedReadersOf(dir)
+		if !ok {
+			readers, _ = w.draft.state.tree.readersOf(dir)
+		}
 		return aclNameIn(readers)
 	}
 	if isBefore {
 		if e := w.draft.edits.find(dir); e != nil && e.old != nil {
 			return e.old.readers()
 		}
+	}
+	if readers, ok := w.draft.drafter.changedReadersOf(dir); ok {
+		return readers
 	}
 	return w.draft.state.tree.rememberReadersOf(dir)
 }

@@ -28,10 +28,11 @@ type feedRecord struct {
 	blocks       []feedBlock // oldest first; none is empty
 	floor        uint64      // that revision
 	latest       uint64      // the last that it has, or else the floor
-	scratch      []byte
-	linksScratch []byte
 	rights       rightsHistory
 	published    publicationHistory
+
+	trail   trail
+	unadded []byte // for each revision its number, and a field with its entries and links
 }
 
 // A feedBlock is whole revisions, end to end.
@@ -177,11 +178,36 @@ func (r sealedRevision) entries(yield func(feedEntry) bool) {
 	}
 }
 
-// recordForFeeds takes a draft that has just been made.
-func (s *State) recordForFeeds(d *draft) {
-	b := beginField(s.feed.scratch[:0])
+// leave takes what is to be unadded, once the record has settled. It returns an empty slice with some room.
+func (q *feedRecord) leave(unadded []byte) []byte {
+	if len(unadded) == 0 {
+		return unadded
+	}
+	spare := q.unadded[:0]
+	q.unadded = unadded
+	q.trail.fallBehind()
+	return spare
+}
+
+// settle must come before any look at the revisions, or at the floor.
+func (q *feedRecord) settle(t *tree) {
+	q.trail.catchUp(func() {
+		for rest := fields(q.unadded); len(rest) > 0; {
+			revision := rest.number()
+			q.add(revision, rest.bytes())
+			q.indexLatest(t)
+		}
+	})
+}
+
+// recordForFeeds takes a draft whose edits are in the overlay. It reports whether that sets the readers of a node.
+func (p *planner) recordForFeeds(d *draft) (setsReaders bool) {
+	const lengthBytes = 4
+	b := appendNumbers(p.feed, d.revision)
+	start := len(b)
+	b = beginField(beginField(b))
 	emptyLen := len(b)
-	w := newGuardWriter(d, s.feed.linksScratch)
+	w := newGuardWriter(d, p.links, &p.above)
 	for e := range d.shownEdits {
 		kind := pb.FeedChange_ACL_SET
 		switch {
@@ -195,7 +221,7 @@ func (s *State) recordForFeeds(d *draft) {
 			continue // only its listing has changed
 		}
 		if e.old.sameInstance(e.next) && e.next.aclGeneration == d.revision && e.old.readers() != e.next.readers() {
-			s.feed.rights.readersSet = d.revision
+			setsReaders = true
 		}
 		if e.old.isStagedRoot() { // to a subscriber, it and all below it have become visible // mutant:import-feed
 			e.old = nil
@@ -206,15 +232,10 @@ func (s *State) recordForFeeds(d *draft) {
 		b = endField(appendNode(beginField(b), e.next, kind), len(b))
 	}
 	if len(b) > emptyLen {
-		b = append(endField(b, 0), w.links...)
-		s.feed.add(d.revision, b)
-		s.feed.indexLatest(&s.tree)
+		p.feed = endField(append(endField(b, start+lengthBytes), w.links...), start)
 	}
-	for _, root := range d.published {
-		s.feed.published.add(root, d.revision, s.feed.floor)
-	}
-	s.feed.scratch = b
-	s.feed.linksScratch = w.links
+	p.links = w.links
+	return setsReaders
 }
 
 // parentNode marks, in the record alone, a directory or a ZooKeeper node that has children.

@@ -78,6 +78,17 @@ func (n *node) footprint(path string, by reckoning) Footprint {
 	return f
 }
 
+// footprints returns what a node is charged by each reckoning. The root is free.
+func (n *node) footprints(path string) (f [reckonings]Footprint) {
+	if path == name.Root {
+		return f
+	}
+	for by := range reckonings {
+		f[by] = n.footprint(path, by)
+	}
+	return f
+}
+
 // A nodeClass is how much right a node has to the reserve. Each class has more than those before it.
 type nodeClass int
 
@@ -105,6 +116,12 @@ type footprints [nodeClasses]Footprint
 func (f *footprints) count(path string, n *node, by reckoning, sign int) {
 	if n != nil && path != name.Root {
 		f[n.class()].add(n.footprint(path, by), sign)
+	}
+}
+
+func (f *footprints) add(g *footprints) {
+	for class := range f {
+		f[class].add(g[class], +1)
 	}
 }
 

@@ -23,7 +23,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	for _, token := range s.Sessions.tokens() {
 		sess := s.Session(token)
 		for hasFiles := true; hasFiles; hasFiles = sess.ephemerals.len() > 0 {
-			s.commit(s.draftEnd(sess))
+			s.commitAlone(func(dr *Drafter) *draft { return dr.draftEnd(sess) })
 		}
 		s.Accounts.removeSession(sess)
 	}

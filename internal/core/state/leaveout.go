@@ -40,7 +40,15 @@ func (cs *ContentStore) FindUnread(isEmpty func(key string) bool) {
 func (s *State) LeaveOut(path string) (isDeleted bool) {
 	s.meta.verify()
 	defer s.meta.reseal()
-	d := s.newDraft(&Session{account: s.tree.get(path).writer})
+	s.commitAlone(func(dr *Drafter) *draft {
+		d := dr.newDraft(&Session{account: s.tree.get(path).writer})
+		isDeleted = d.leaveOut(path)
+		return d
+	})
+	return isDeleted
+}
+
+func (d *draft) leaveOut(path string) (isDeleted bool) {
 	parent, _ := name.Split(path)
 	n := d.at(path)
 	isDeleted = !mustStay(n, d.at(parent)) && !n.isStagedRoot()
@@ -54,7 +62,6 @@ func (s *State) LeaveOut(path string) (isDeleted bool) {
 	default:
 		_ = d.overwrite(&pb.Op{Path: path}, n) // which refuses only a directory or an ephemeral file
 	}
-	s.commit(d)
 	return isDeleted
 }
 

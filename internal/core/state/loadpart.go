@@ -136,7 +136,7 @@ func (p *LoadPart) addNode(path string, value []byte) error {
 	p.bytes += n.size()
 	p.hasReapable = p.hasReapable || n.life().length != 0
 	p.noteZKReaders(&n)
-	p.accounts.countNode(path, &n, +1)
+	p.accounts.countNode(&n, n.footprints(path), +1)
 	packed := packedNode(p.nodes.items.at(p.nodes.pack(path, &n, nil, p.locks.countInNode(path, r.Lock))))
 	p.children.add(packed.path(), n.childKind())
 	return nil

@@ -125,34 +125,45 @@ func (lt *LockTable) admits(l *lock, c *Claim) bool { return !lt.meta.locksBlock
 
 // acquire makes a claim. If it was to create its file, that has been done, and stays done even if
 // the claim is refused. So a master logs no such claim unless it is sure to be taken: see RefuseClaim.
-func (lt *LockTable) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
-	if err := lt.permitClaim(sess, id, a, false); err != nil {
+func (lt *LockTable) acquire(sess *Session, id uint64, a *pb.Acquire, byNode *pb.Error) (*pb.Sequencer, *pb.Error) {
+	if err := sess.permitClaim(id, a, byNode); err != nil {
 		return nil, err
 	}
 	return lt.claim(sess, id, a)
 }
 
-// permitClaim refuses a claim that the session may not make, whoever has the lock. If the
-// node is about to be created it need not exist: the right to create it is the right to write it.
-func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creating bool) *pb.Error {
-	if sess.Evicted { // mutant:L4-permitClaim
-		return ErrEvicted
-	}
-	if root := lt.tree.nodes.stages.rootOf(a.Path); root != "" && a.Create {
+// permitNode refuses a claim for what is at its path. If the node is about
+// to be created it need not exist: the right to create it is the right to write it.
+func (dr *Drafter) permitNode(sess *Session, a *pb.Acquire, creating bool) *pb.Error {
+	s := dr.state
+	if root := s.tree.nodes.stages.rootOf(a.Path); root != "" && a.Create {
 		return errStaged(root)
 	}
-	n := lt.tree.findPublished(a.Path, new(node))
+	var n *node
+	if !s.tree.isStaged(a.Path) {
+		n = dr.find(a.Path, new(node))
+	}
 	if n != nil {
-		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil { // mutant:A1-permitClaim
+		if err := s.Access.permit(sess, toWrite, a.Path, n); err != nil { // mutant:A1-permitClaim
 			return err
 		}
 	}
 	if err := checkInstance(a.Path, n, a.GetIfInstance()); err != nil {
 		return err
 	}
-	switch {
-	case n == nil && !creating:
+	if n == nil && !creating {
 		return notFound(a.Path)
+	}
+	return nil
+}
+
+// permitClaim refuses a claim that the session may not make, whoever has the lock. It takes what permitNode has said.
+func (sess *Session) permitClaim(id uint64, a *pb.Acquire, byNode *pb.Error) *pb.Error {
+	switch {
+	case sess.Evicted: // mutant:L4-permitClaim
+		return ErrEvicted
+	case byNode != nil:
+		return byNode
 	case sess.Claim(id) != nil:
 		return pb.Errorf(pb.Code_INVALID, "request %d has already made a claim in another lane", id)
 	case !sess.HasRoomForClaims(1):
@@ -165,8 +176,8 @@ func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creati
 func (sess *Session) HasRoomForClaims(n int) bool { return sess.claims.len()+n <= MaxClaims }
 
 // refuse returns the error that acquire would, once the node exists. It changes nothing.
-func (lt *LockTable) refuse(sess *Session, id uint64, a *pb.Acquire) *pb.Error {
-	if err := lt.permitClaim(sess, id, a, true); err != nil {
+func (lt *LockTable) refuse(sess *Session, id uint64, a *pb.Acquire, byNode *pb.Error) *pb.Error {
+	if err := sess.permitClaim(id, a, byNode); err != nil {
 		return err
 	}
 	l := cmp.Or(lt.find(a.Path), &lock{})

@@ -145,8 +145,7 @@ func (t *nodeTable) releaseSlots(p packedNode) {
 }
 
 // put adds or replaces the node at a path. Neither may share an item's bytes.
-func (t *nodeTable) put(path string, n *node) packedNode {
-	hash := t.byPath.hashName(path)
+func (t *nodeTable) put(hash uint32, path string, n *node) packedNode {
 	old, oldAt := t.locate(hash, path)
 	at := t.pack(path, n, old, idleLock{})
 	switch {
@@ -161,8 +160,7 @@ func (t *nodeTable) put(path string, n *node) packedNode {
 	return t.items.at(at)
 }
 
-func (t *nodeTable) remove(path string) {
-	hash := t.byPath.hashName(path)
+func (t *nodeTable) remove(hash uint32, path string) {
 	if p, at := t.locate(hash, path); p != nil {
 		t.releaseSlots(p)
 		t.byPath.remove(hash, at)

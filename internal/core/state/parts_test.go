@@ -83,11 +83,11 @@ func TestTreeKeepsItsListingAndSizeInStep(t *testing.T) {
 			t.Errorf("the root lists %q, with %d bytes; want %q, with %d", got, tr.bytes, want, bytes)
 		}
 	}
-	tr.replace("/a", nil, file)
+	tr.store(tr.sealed("/a", nil, file))
 	check(3, "a false")
-	tr.replace("/a", file, dir)
+	tr.store(tr.sealed("/a", file, dir))
 	check(0, "a true")
-	tr.replace("/a", dir, nil)
+	tr.store(tr.sealed("/a", dir, nil))
 	check(0)
 }
 
@@ -103,12 +103,12 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 		t.Fatal("the session is not in every index, or is not charged")
 	}
 	file := &node{writer: sess.account, contents: "abc"}
-	accounts.chargeNode("/f", nil, file)
+	accounts.chargeEdit(&sealedEdit{next: file})
 	sessions.remove(sess)
 	if a := accounts.byName["alice"]; a == nil || a.bytes != 3 || accounts.sessionWeight.Memory != 0 || sessions.Len() != 0 {
 		t.Fatalf("once the session has gone the account is %+v", a)
 	}
-	accounts.chargeNode("/f", file, nil)
+	accounts.chargeEdit(&sealedEdit{hasOld: true, old: *file})
 	if len(accounts.byName) != 0 || accounts.footprints != ([reckonings]footprints{}) {
 		t.Errorf("%d accounts are left, with %+v", len(accounts.byName), accounts.footprints)
 	}
@@ -125,7 +125,7 @@ func TestLockTableGrantsInOrderOfArrival(t *testing.T) {
 	sessions.open(&pb.Open{}, &opened)
 	sess := opened.Opened
 	for i, shared := range []bool{false, true, true, false, true} {
-		if _, err := locks.acquire(sess, uint64(i+1), &pb.Acquire{Path: name.Root, Shared: shared, Wait: true}); err != nil {
+		if _, err := locks.acquire(sess, uint64(i+1), &pb.Acquire{Path: name.Root, Shared: shared, Wait: true}, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -1,10 +1,16 @@
 package state
 
-// An entry is applied in three steps, and readers must stand still only for the second:
+// An entry is applied in three steps, and readers stand still only for the second:
 //
-//	Plan     does all that can be done without writing anything that a query reads
-//	Install  makes the changes
-//	Settle   brings up to date what may trail them
+//	Plan     decides each command (apply.go), against an overlay that has what the earlier ones will have done
+//	Install  stores what they changed in the tree, and makes their changes to sessions and locks
+//	Settle   brings up to date what trails the state (trailing.go)
+//
+// The overlay has nodes and their usage, which is most of what a decision rests on. It only guesses
+// the rest: that a session's lanes, and the locks, are as stored; and how many revisions grants will draw.
+// Install checks each guess before it acts on it. From the first that is wrong, or the first command that
+// Plan could not decide, it decides each command itself and stores it at once, by the same code.
+// So the result never depends on how far a plan held. journal/plan-and-install.md has the alternatives.
 
 import (
 	"github.com/tallowmere/bastion/internal/pb"
@@ -15,7 +21,14 @@ import (
 type Plan struct {
 	term  uint64
 	batch *pb.Batch // nil once it is installed
-	sum   uint64    // of the state that it was made from
+
+	// Of the state that it was made from:
+	sum           uint64
+	contentsMoves uint64
+
+	outcomes  []Outcome
+	decisions []decision // of the first commands
+	guesses   guesses
 }
 
 // Apply takes all three steps, for a caller that has no readers.
@@ -25,37 +38,98 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	return outcomes
 }
 
-// Plan takes the entry that was committed in the given term. It may run beside queries. The owner's next call,
-// other than a query, must be Install; or else the plan is given up, which does no harm. The state keeps parts of the batch.
+// Plan takes an entry of the given term. It may run beside queries, and the plan may be dropped.
+// The state keeps parts of the batch, and does not write to it.
 func (s *State) Plan(term uint64, b *pb.Batch) *Plan {
-	s.plan = Plan{term: term, batch: b, sum: s.Sum()}
-	p := &s.writePrefetcher
-	p.forCommands(&s.View, prefetch.FirstPart(b.Commands, PrefetchChanges))
-	p.forLosses(&s.View, prefetch.FirstPart(b.RemovedInterests, PrefetchBatch))
-	p.forGains(&s.View, prefetch.FirstPart(b.AddedInterests, PrefetchBatch))
-	return &s.plan
+	p := &s.plan
+	p.term = term
+	p.batch = b
+	p.sum = s.Sum()
+	p.contentsMoves = s.Contents.moves
+	p.outcomes = make([]Outcome, len(b.Commands))
+	p.decisions = emptied(p.decisions)
+	p.guesses.reset()
+	s.planner.clear()
+	s.planner.beginEntry(b)
+
+	changesRules := b.Version > s.meta.version || s.meta.wouldSkip(b.SkipTo)
+	if !changesRules { // mutant:V4-plan-rules
+		s.planCommands(p)
+	}
+	s.writePrefetcher.forLosses(&s.View, prefetch.FirstPart(b.RemovedInterests, PrefetchBatch))
+	s.writePrefetcher.forGains(&s.View, prefetch.FirstPart(b.AddedInterests, PrefetchBatch))
+	return p
+}
+
+func (s *State) planCommands(p *Plan) {
+	b, o := p.batch, &s.planner.overlay
+	o.mayLoseInterests = len(b.RemovedInterests) > 0                     // mutant:V4-plan-losses
+	o.mayGainInterests = len(b.AddedInterests) > 0 && !s.gainsComeLast() // mutant:V4-plan-gains
+	for i, c := range b.Commands {
+		if i%PrefetchChanges == 0 {
+			s.writePrefetcher.forCommands(&s.View, prefetch.FirstPart(b.Commands[i:], PrefetchChanges))
+		}
+		d := s.decide(c, &p.outcomes[i])
+		if o.isUnsure {
+			return
+		}
+		isLast := !s.guessAfter(c, &d, &p.outcomes[i])
+		p.decisions = append(p.decisions, d)
+		if isLast {
+			return
+		}
+	}
 }
 
 // Install returns an outcome for each of the entry's commands. No query may run beside it.
 func (s *State) Install(p *Plan) []Outcome {
-	b, before := p.batch, s.Sum()
+	b, outcomes, before := p.batch, p.outcomes, s.Sum()
 	if p != &s.plan || b == nil || p.sum != before { // mutant:V4-Install
 		panic("state: a plan was made from another state")
 	}
-	p.batch = nil
+	s.Settle()
 	s.meta.verify()
-	outcomes := make([]Outcome, len(b.Commands))
 	if s.Follows(b.Basis) { // mutant:V4-Apply
-		s.applyBatch(p.term, b, outcomes)
+		s.applyBatch(p)
 	} else {
-		for i := range outcomes {
-			outcomes[i].Redo = true
-		}
+		putOff(outcomes)
 	}
 	s.meta.noteEntry(before, outcomes) // mutant:V4-chain
 	s.meta.reseal()
+	s.planner.leaveTrail(&s.View)
+	p.batch = nil
+	p.outcomes = nil
 	return outcomes
 }
 
-// Settle counts as a query. Nothing depends on it but speed.
-func (s *View) Settle() {}
+func putOff(outcomes []Outcome) {
+	for i := range outcomes {
+		outcomes[i] = Outcome{Redo: true}
+	}
+}
+
+func (s *State) installCommands(p *Plan) {
+	commands, decisions := p.batch.Commands, p.decisions
+	if p.contentsMoves != s.Contents.moves { // its nodes may have contents that have since been spilled
+		decisions = nil
+	}
+	held := 0
+	for ; held < len(decisions) && s.holds(commands[held], &decisions[held]); held++ {
+		s.events.noteCommand(commands[held])
+		s.conclude(commands[held], &decisions[held], &p.outcomes[held])
+	}
+	s.planned += uint64(held)
+	s.unplanned += uint64(len(commands) - held)
+
+	s.planner.dropUnstored()
+	for i := held; i < len(commands); i++ {
+		s.writePrefetcher.forCommands(&s.View, prefetch.NextPart(commands, i, PrefetchChanges))
+		p.outcomes[i] = Outcome{}
+		s.events.noteCommand(commands[i])
+		d := s.decide(commands[i], &p.outcomes[i])
+		s.conclude(commands[i], &d, &p.outcomes[i])
+	}
+}
+
+// Planned returns how many commands have been installed as they were planned, and how many were decided while readers stood still.
+func (s *State) Planned() (planned, unplanned uint64) { return s.planned, s.unplanned }

@@ -232,12 +232,6 @@ func (p *WritePrefetcher) rehearse(s *View, commands []*pb.Command) {
 		if sess := p.sessions[i]; sess != nil && c.Change != nil {
 			s.Locks.rehearse(sess, c)
 		}
-		names := few(c.Invalidated)
-		for j := 1; j < len(names); j++ {
-			if followsListing := strings.HasSuffix(names[j-1], "/"); followsListing && names[j] != "" {
-				s.tree.index.rehearse(names[j])
-			}
-		}
 	}
 }
 
@@ -258,13 +252,6 @@ func (lt *LockTable) rehearse(sess *Session, c *pb.Command) {
 		prefetch.Object(lt.byPath[path])
 		sess.Claim(id)
 	}
-}
-
-func (x *childIndex) rehearse(path string) {
-	x.leaves.DescendLessOrEqual(leaf{key: childAt(path)}, func(l leaf) bool {
-		prefetch.String(l.run.data)
-		return false
-	})
 }
 
 // addParents notes the directories of some paths, since a feed needs to know who may read them.

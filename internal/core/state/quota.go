@@ -73,7 +73,8 @@ func (d *draft) overQuota() *pb.Error {
 		return nil
 	}
 	var added fileUsage
-	isOver := q.Files != 0 && uint64(a.files) > q.Files
+	used, _ := d.drafter.usageOf(a)
+	isOver := q.Files != 0 && uint64(used.files) > q.Files
 	for e := range d.edits.made {
 		if e.next != nil && e.next.writer == a {
 			added.count(e.next, +1)
@@ -86,9 +87,9 @@ func (d *draft) overQuota() *pb.Error {
 		}
 	}
 	switch {
-	case exceeds(q.Files, a.files, added.files) && !d.isClaimWithoutRoom(isOver):
+	case exceeds(q.Files, used.files, added.files) && !d.isClaimWithoutRoom(isOver):
 		return OverQuota(a.name, q.Files, "files")
-	case exceeds(q.Bytes, a.bytes, added.bytes):
+	case exceeds(q.Bytes, used.bytes, added.bytes):
 		return OverQuota(a.name, q.Bytes, "bytes")
 	}
 	return nil

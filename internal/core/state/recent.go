@@ -57,29 +57,62 @@ type recentChanges struct {
 	dropped, added uint64 // it has the numbers after the first, through the second
 	bytes          int
 	latest         map[string]changeRef // by directory; each key is part of that change's path
+
+	trail   trail
+	unadded []recentChange
 }
 
 func (q *recentChanges) at(number uint64) *recentChange {
 	return &q.blocks[(number-1)/recentBlock-q.dropped/recentBlock][(number-1)%recentBlock]
 }
 
-// record takes a draft that is about to be made.
-func (q *recentChanges) record(d *draft) {
+// appendRecent takes a draft that is about to be committed.
+func appendRecent(changes []recentChange, d *draft) []recentChange {
+	first := len(changes)
 	for e := range d.shownEdits {
 		if e.old.isStagedRoot() {
 			e.old = nil
 		}
 		if !e.old.sameInstance(e.next) {
 			dir, _ := name.Split(e.path)
-			since := d.edits.at(&d.state.tree, dir).old.listingVersion()
-			q.add(recentChange{path: e.path, since: since, revision: d.revision, before: e.old.entryFlags(), after: e.next.entryFlags()})
+			since := d.edits.at(d.drafter, dir).old.listingVersion()
+			changes = append(changes, recentChange{path: e.path, since: since, revision: d.revision, before: e.old.entryFlags(), after: e.next.entryFlags()})
 		}
 	}
 	for e := range d.shownEdits { // a transaction may make a child and delete it again
-		if e.old.sameInstance(e.next) && e.next.hasListing() && e.next.listing != e.old.listing && !q.reaches(e.path, d.revision) {
-			q.add(recentChange{path: strings.TrimSuffix(e.path, "/") + "/", since: e.old.listing, revision: d.revision})
+		if e.old.sameInstance(e.next) && e.next.hasListing() && e.next.listing != e.old.listing && !isLastIn(changes[first:], e.path) {
+			changes = append(changes, recentChange{path: strings.TrimSuffix(e.path, "/") + "/", since: e.old.listing, revision: d.revision})
 		}
 	}
+	return changes
+}
+
+// isLastIn only spares most drafts a change that settle would pass over.
+func isLastIn(changes []recentChange, dir string) bool {
+	if len(changes) == 0 {
+		return false
+	}
+	parent, _ := changes[len(changes)-1].split()
+	return parent == dir
+}
+
+// leave takes changes that have been stored.
+func (q *recentChanges) leave(changes []recentChange) {
+	if len(changes) > 0 {
+		q.unadded = append(q.unadded, changes...)
+		q.trail.fallBehind()
+	}
+}
+
+func (q *recentChanges) settle() {
+	q.trail.catchUp(func() {
+		for _, c := range q.unadded {
+			if dir, base := c.split(); base != "" || !q.reaches(dir, c.revision) {
+				q.add(c)
+			}
+		}
+		q.unadded = emptied(q.unadded)
+	})
 }
 
 // entryFlags returns those of a node, which may be nil, in its parent's listing.
@@ -141,6 +174,7 @@ type childChange struct {
 // between returns, in order of name, the children that differ between an earlier version of a listing and the
 // present one. It reports how many changes it looked at, and whether the record has them all and all came after a revision.
 func (q *recentChanges) between(dir string, from, present, after uint64, found *corruption) (changes []childChange, walked int, ok bool) {
+	q.settle() // mutant:changes-settle
 	ref, version := q.latest[dir], present
 	for ; version > from; walked++ {
 		if ref.number <= q.dropped || ref.number > q.added || walked == maxWalkedChanges {

@@ -98,7 +98,7 @@ func (s *State) TakeChanges() Changes {
 	s.meta.setSavedSum(s.Sum())
 	s.prepare(s.changes.left())
 	s.Contents.takenRevision = s.meta.revision
-	s.spareNodes = nil // or their neighbours would keep contents in memory
+	s.planner.dropSpares()
 	return Changes{s.changes.take(), s.changes.takeNodes(), s.Interests.log.take(), s.Locks.takeChangedClaims(), s.events.take()}
 }
 

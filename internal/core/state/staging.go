@@ -126,7 +126,7 @@ func (d *draft) stage(path string, n *node) *pb.Error {
 // stageDirectory drafts a MKDIR that stages.
 func (d *draft) stageDirectory(op *pb.Op) *pb.Error {
 	n := newNode(d.revision, d.session.account)
-	n.stamps = stamps{created: d.state.time, modified: d.state.time}
+	n.stamps = stamps{created: d.drafter.time, modified: d.drafter.time}
 	n.dir = true
 	return d.stage(op.Path, n)
 }

@@ -24,12 +24,14 @@ type State struct {
 	ageReading ageReading
 	events     eventLog
 
-	plan            Plan
-	savePrefetcher  Prefetcher
-	writePrefetcher WritePrefetcher
-	spareNames      []string  // see withName
-	zkResults       []byte    // its memory is used again
-	loading         *LoadPart // from the first Restore until Restored
+	plan               Plan
+	planner            planner
+	planned, unplanned uint64 // see Planned
+	savePrefetcher     Prefetcher
+	writePrefetcher    WritePrefetcher
+	spareNames         []string  // see withName
+	zkResults          []byte    // its memory is used again
+	loading            *LoadPart // from the first Restore until Restored
 }
 
 // A View has the state's queries. Any number may run at once, and beside Plan, but none beside Install.
@@ -53,9 +55,6 @@ type View struct {
 	Sessions  SessionTable
 	Interests InterestTable
 	Locks     LockTable
-
-	limits capLimits // those of the entry being applied; they are not saved
-	time   stamp     // likewise
 }
 
 // New returns the state before the first entry: an empty root directory, which
@@ -66,6 +65,8 @@ func New() *State { return NewWith(DefaultContentsLimits) }
 func NewWith(limits ContentsLimits) *State {
 	s := &State{View: View{changes: newChangeSet()}}
 	s.Drafter.state = &s.View
+	s.planner.state = &s.View
+	s.planner.history.state = &s.View
 	s.events.state = &s.View
 	s.meta = newCellMeta(&s.corruption, &s.changes)
 	s.Contents = ContentStore{changes: &s.changes, tree: &s.tree, limits: limits}
@@ -78,7 +79,7 @@ func NewWith(limits ContentsLimits) *State {
 	root := newNode(rootRevision, s.Accounts.account(legacyPrincipal.Name))
 	root.dir = true
 	s.tree = newTree(&s.corruption, &s.Accounts.bySlot, root)
-	s.Accounts.chargeNode(name.Root, nil, root)
+	s.Accounts.countNode(root, root.footprints(name.Root), +1)
 	return s
 }
 

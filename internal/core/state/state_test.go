@@ -211,7 +211,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		}
 
 		sess := p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened
-		if grant, err := p.Locks.acquire(sess, 1, &pb.Acquire{Path: name.Root, Wait: true}); grant != nil || err != nil {
+		if grant, err := p.Locks.acquire(sess, 1, &pb.Acquire{Path: name.Root, Wait: true}, nil); grant != nil || err != nil {
 			t.Fatalf("while blocked: grant %v, error %v", grant, err)
 		}
 		p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{UnblockLocks: true}}})

@@ -108,7 +108,7 @@ type tree struct {
 	corruption *corruption
 
 	nodes   nodeTable
-	index   childIndex
+	index   *childIndex
 	readers *dirReaders
 	bytes   int    // in all files
 	sum     uint64 // of the nodes' checksums
@@ -116,7 +116,7 @@ type tree struct {
 
 func newTree(found *corruption, writers *slotTable[*account], root *node) tree {
 	t := tree{corruption: found, nodes: nodeTable{byPath: newHashIndex(found), writers: writers}, index: newChildIndex(found), readers: new(dirReaders)}
-	t.replace(name.Root, nil, root)
+	t.store(t.sealed(name.Root, nil, root))
 	return t
 }
 
@@ -136,29 +136,31 @@ func (t *tree) findInto(path string, n *node) *node {
 	return n
 }
 
-// replace puts a node where old is, or removes old if n is nil. Old is nil if the path is absent.
-func (t *tree) replace(path string, old, n *node) {
+// hash returns that by which the tree finds a path.
+func (t *tree) hash(path string) uint32 { return t.nodes.byPath.hashName(path) }
+
+// store makes an edit, and returns the node's item, or nil.
+func (t *tree) store(e *sealedEdit) (item packedNode) {
+	path, old, n := e.path, e.oldNode(), e.next
 	t.bytes += n.size() - old.size()
+	t.sum += e.sum
 	t.readers.noteReplaced(path, old, n)
 	t.nodes.stages.replace(path, old, n)
-	if old != nil {
-		t.sum -= t.verify(path, old)
-	}
 	if n == nil {
-		t.nodes.remove(path)
+		t.nodes.remove(e.hash, path)
 	} else {
-		t.sum += n.reseal(path)
-		t.nodes.put(path, n)
+		item = t.nodes.put(e.hash, path, n)
 	}
 	if old.sameInstance(n) || path == name.Root {
-		return
+		return item
 	}
 	if old != nil {
 		t.index.remove(path)
 	}
 	if n != nil {
-		t.index.insert(path, n)
+		t.index.insert(path, n.childKind())
 	}
+	return item
 }
 
 func (n *node) stat() *pb.Stat {

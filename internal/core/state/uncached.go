@@ -14,6 +14,9 @@ import (
 // UncachedVersion is the cell version from which that holds of transactions. It always has of ZooKeeper's writes.
 const UncachedVersion = 8
 
+// gainsComeLast reports whether an entry's new interests follow its commands. No cache can yet be behind them, so they need put none off.
+func (s *View) gainsComeLast() bool { return s.meta.version >= UncachedVersion }
+
 // ToInvalidate cuts the names that a command Touches down to those that are likely to need an invalidation.
 func (s *View) ToInvalidate(c *pb.Command, touches []string) []string {
 	if !s.maySkipUncached(c) || slices.ContainsFunc(touches, IsRevocation) {
@@ -51,13 +54,13 @@ func (s *State) mayCommit(d *draft, c *pb.Command, skipsUncached bool, out *Outc
 		if _, ok := slices.BinarySearch(c.Invalidated, of); ok { // mutant:C2-applyForSession
 			continue
 		}
-		if skipsUncached && s.Interests.hasNone(of) { // mutant:C2-uncached
+		if skipsUncached && s.planner.isUncached(of) { // mutant:C2-uncached
 			unannounced = s.withName(unannounced, of) // mutant:P9-uncached
 			continue
 		}
 		out.Touches = slices.Clone(touches) // all of them, so that new cachers cannot put it off again and again
 		if skipsUncached && d.changesZK {   // but a multi can have thousands
-			out.Touches = slices.DeleteFunc(out.Touches, s.Interests.hasNone)
+			out.Touches = slices.DeleteFunc(out.Touches, s.planner.isUncached)
 		}
 		return false
 	}

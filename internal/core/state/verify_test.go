@@ -255,7 +255,7 @@ func TestEveryPageOfAListingShowsAMissingEntry(t *testing.T) {
 			return false
 		})
 		lacking := whole
-		lacking.run, _ = whole.run.with(path, nil)
+		lacking.run, _ = whole.run.with(childEdit{path: path, isGone: true})
 		for _, drop := range []func(leaf) (leaf, bool){s.tree.index.leaves.ReplaceOrInsert, s.tree.index.leaves.Delete} {
 			drop(lacking)
 			for _, readFrom := range []func(*pb.Read) *pb.Answer{s.Read, readPacked} {

@@ -88,7 +88,7 @@ func (s *View) TouchWork(c *pb.Command) int {
 	if c.Change.GetTxn().Discards() {
 		return 2 * maxDiscarded
 	}
-	ops := s.tree.operations(c.Change)
+	ops := operations(c.Change, s.tree.has)
 	work := max(len(ops)+len(c.Change.GetZk().GetOps())-fewOps, 0) + zkClimbWork(c.Change.GetZk())
 	for _, op := range ops {
 		work += climbWork("", op.Path)
@@ -133,7 +133,7 @@ func countLines(text []byte) int {
 }
 
 // checkWork refuses operations that would be too much for one entry. It makes no draft of them.
-func (t *tree) checkWork(ops []*pb.Op) *pb.Error {
+func checkWork(ops []*pb.Op, has func(path string) bool) *pb.Error {
 	lists, lines := 0, 0
 	for _, op := range ops {
 		if !writesList(op) {
@@ -150,20 +150,20 @@ func (t *tree) checkWork(ops []*pb.Op) *pb.Error {
 		return pb.Errorf(pb.Code_LIMIT, "a change may write or delete %d files in %s at most; split it", maxListWrites, pb.ListDir)
 	case lines > maxListLines:
 		return pb.Errorf(pb.Code_LIMIT, "a change may write %d lines to files in %s at most", maxListLines, pb.ListDir)
-	case t.createsTooMany(ops):
+	case createsTooMany(ops, has):
 		return pb.Errorf(pb.Code_LIMIT, "a change may create %d files and directories at most; split it", maxCreated)
 	}
 	return nil
 }
 
 // createsTooMany counts the absent paths that operations name, or make as parents.
-func (t *tree) createsTooMany(ops []*pb.Op) bool {
+func createsTooMany(ops []*pb.Op, has func(path string) bool) bool {
 	if len(ops)*name.MaxDepth <= maxCreated {
 		return false
 	}
 	absent := map[string]bool{}
 	for _, op := range ops {
-		for path := op.Path; !absent[path] && !t.has(path); path, _ = name.Split(path) {
+		for path := op.Path; !absent[path] && !has(path); path, _ = name.Split(path) {
 			absent[path] = true
 			if len(absent) > maxCreated {
 				return true

@@ -93,62 +93,65 @@ func (sess *Session) IsZKClose(c *pb.Change) bool { return c.Close && sess.attac
 // ZKRevision returns the last revision that changed a ZooKeeper node, or zero if there has never been one.
 func (s *View) ZKRevision() uint64 { return s.meta.zkRevision }
 
-func (s *State) applyZK(sess *Session, c *pb.Command, out *Outcome) {
+func (s *State) decideZK(sess *Session, c *pb.Command, out *Outcome) {
 	call := c.Change.Zk
-	zk := &pb.ZKReply{Attachment: sess.attachment()}
+	zk := &pb.ZKReply{}
 	err := c.Refusal
 	switch {
 	case err != nil:
 	case call.Attach:
-		err = s.attach(sess, c, zk, out)
+		err = s.makeMount(sess, c, out)
 	case len(call.Note) > 0:
 		zk.Results = pb.Encode(&pb.ZKResults{Note: call.Note})
 	default:
 		zk.Results, err = s.applyZKRun(sess, c, out)
 	}
-	if out.Redo {
-		return
+	if !out.Redo {
+		out.Reply = &pb.Reply{Id: c.Request, Fingerprint: c.Change.Fingerprint, Error: err, Zk: zk}
+	}
+}
+
+func (s *State) concludeZK(sess *Session, c *pb.Command, out *Outcome) {
+	attaches, zk := c.Change.Zk.Attach, out.Reply.Zk
+	zk.Attachment = sess.attachment()
+	if attaches && out.Reply.Error == nil {
+		zk.Attachment = s.meta.nextRevision()
+		zk.Session = sess.ID
+		zk.Lease = int64(sess.Lease)
 	}
 	if zk.NoteResults() == nil {
 		zk.Results = sess.withNote(zk.Results)
 	}
 	zk.Zxid = s.meta.zkRevision
 	zk.Checksum = zk.ComputeChecksum()
-	out.Reply = &pb.Reply{Id: c.Request, Fingerprint: c.Change.Fingerprint, Error: err, Zk: zk}
-	if err == nil || !call.Attach { // the lane is still the earlier connection's
+	if out.Reply.Error == nil || !attaches { // the lane is still the earlier connection's
 		s.Sessions.finish(sess, c, out.Reply)
 	}
 }
 
-func (s *State) attach(sess *Session, c *pb.Command, zk *pb.ZKReply, out *Outcome) *pb.Error {
-	d := s.newDraft(sess)
+func (s *State) makeMount(sess *Session, c *pb.Command, out *Outcome) *pb.Error {
+	d := s.planner.newDraft(sess)
 	err := d.mount(c.Change.Zk.Mount)
 	if err == nil {
 		err = cmp.Or(d.checkQuota(), d.checkCap())
 	}
 	d.verify(true)
-	if err != nil {
-		return err
+	if err == nil {
+		out.Redo = !s.commitZK(d, c, out)
 	}
-	if out.Redo = !s.commitZK(d, c, out); out.Redo {
-		return nil
-	}
-	zk.Attachment = s.meta.nextRevision()
-	zk.Session = sess.ID
-	zk.Lease = int64(sess.Lease)
-	return nil
+	return err
 }
 
 // applyZKRun returns the encoded results. It stops before a multi that it may not make yet (C2), which is a Redo only if that is the first.
 func (s *State) applyZKRun(sess *Session, c *pb.Command, out *Outcome) (results []byte, err *pb.Error) {
 	call := c.Change.Zk
-	if err := checkMount(call.Mount, s.tree.find(call.Mount)); err != nil {
+	if err := checkMount(call.Mount, s.planner.find(call.Mount, new(node))); err != nil {
 		return nil, err
 	}
 	results = s.zkResults[:0]
 	aclBytes := 0
 	for multi := range call.Multis() {
-		d := zkDraft{draft: s.newDraft(sess), call: call}
+		d := zkDraft{draft: s.planner.newDraft(sess), call: call}
 		more, ok := d.multi(results, multi)
 		d.verify(!ok)
 		if ok && !s.commitZK(d.draft, c, out) {
@@ -168,7 +171,7 @@ func (s *State) applyZKRun(sess *Session, c *pb.Command, out *Outcome) (results 
 func (d *zkDraft) multi(results []byte, ops []*pb.ZKOp) (_ []byte, ok bool) {
 	before := len(results)
 	var stat pb.ZKStat
-	zxid := d.state.meta.zkRevision
+	zxid := d.drafter.zkRevision()
 	if slices.ContainsFunc(ops, func(op *pb.ZKOp) bool { return op.Kind != pb.ZKOp_CHECK }) {
 		zxid = d.revision
 	}
@@ -195,7 +198,7 @@ func (d *zkDraft) multi(results []byte, ops []*pb.ZKOp) (_ []byte, ok bool) {
 
 // appendFailure appends the results of a multi of so many operations, one of which has failed.
 func (d *zkDraft) appendFailure(results []byte, ops, failed int, code pb.ZKCode) []byte {
-	r := pb.ZKResult{Zxid: d.state.meta.zkRevision}
+	r := pb.ZKResult{Zxid: d.drafter.zkRevision()}
 	for i := range ops {
 		if i == failed {
 			r.Code = code

@@ -40,7 +40,7 @@ func (s *View) AwaitedPath(f *pb.Feed) string {
 
 // A zkEventDraft is the events of the present draft. Its memory is used again.
 type zkEventDraft struct {
-	entries  []byte   // sameReaders or mixedReaders, then the readers, then the events; once it is made, their links and where those begin
+	entries  []byte   // sameReaders or mixedReaders, then the readers, then the events; in the record their links follow, and where those begin
 	readers  string   // the cell's ACL name for the first one's node
 	acls     [2]zkACL // of the last one's node and parent
 	aclBytes int      // in the entries
@@ -110,20 +110,14 @@ func (d *draft) noteZKACL(path string, old, n *node) {
 	}
 }
 
-// recordZK takes a draft that has just been made.
-func (s *State) recordZK(d *draft) {
-	if d.changesZK {
-		s.meta.zkRevision = d.revision
-	}
+// recordZK takes a draft that is being committed. It reports whether that sets the readers of a ZooKeeper node.
+func (p *planner) recordZK(d *draft) (setsReaders bool) {
 	if !d.hasZKEvents {
-		return
+		return false
 	}
-	e := &d.drafter.events
-	e.entries = appendNumbers(append(e.entries, e.guards.links...), uint64(len(e.entries)))
-	s.zkEvents.add(d.revision, e.entries)
-	if e.setsReaders {
-		s.zkRights.readersSet = d.revision
-	}
+	e := &p.events
+	p.zkEvents = appendNumbers(append(append(p.zkEvents, e.entries...), e.guards.links...), uint64(len(e.entries)))
+	return e.setsReaders
 }
 
 // A zkEvent is one as the record has it. It is good only until the next Apply.

@@ -178,7 +178,7 @@ func (d *zkDraft) create(op *pb.ZKOp) (made string, n *node, code pb.ZKCode) {
 		return "", nil, pb.ZKCode_ZK_NO_AUTH
 	case parent.owner != 0:
 		return "", nil, pb.ZKCode_ZK_NO_CHILDREN_FOR_EPHEMERALS
-	case op.IsEphemeral() && d.ephemerals >= maxEphemerals && d.hasOrdinaryLimits():
+	case op.IsEphemeral() && d.hasOrdinaryLimits() && d.ownedEphemerals() >= maxEphemerals:
 		return "", nil, pb.ZKCode_ZK_QUOTA_EXCEEDED
 	}
 	n = d.newZnode(znode{acl: acl, container: op.Mode == pb.ZKOp_CONTAINER, ttl: stamp(max(op.Ttl, 0)), nullData: op.Data == nil})
@@ -266,10 +266,10 @@ func (d *zkDraft) setACL(op *pb.ZKOp) (*node, pb.ZKCode) {
 
 func (d *draft) newZnode(z znode) *node {
 	n := newNode(d.revision, d.session.account)
-	n.stamps = stamps{created: d.state.time, modified: d.state.time}
+	n.stamps = stamps{created: d.drafter.time, modified: d.drafter.time}
 	z.pzxid = d.revision
 	if z.ttl != 0 {
-		z.idleFrom = d.state.meta.age
+		z.idleFrom = d.drafter.age()
 	}
 	n.zk = &z
 	return n
@@ -278,7 +278,7 @@ func (d *draft) newZnode(z znode) *node {
 // changeZnode returns the draft's own copy of a ZooKeeper node.
 func (d *draft) changeZnode(path string) *node {
 	d.changesZK = true
-	e := d.edits.at(&d.state.tree, path)
+	e := d.edits.at(d.drafter, path)
 	if e.next == e.old {
 		e.next = e.old.clone()
 	}
@@ -288,12 +288,12 @@ func (d *draft) changeZnode(path string) *node {
 // setZKData takes the draft's own copy of a node.
 func (d *draft) setZKData(path string, n *node, data []byte) {
 	n.generation = d.revision
-	n.modified = d.state.time
+	n.modified = d.drafter.time
 	n.writer = d.session.account
 	n.author = nil
 	n.zk.nullData = data == nil
 	if n.zk.ttl != 0 {
-		n.zk.idleFrom = d.state.meta.age
+		n.zk.idleFrom = d.drafter.age()
 	}
 	d.state.Contents.setContents(n, path, data)
 }
@@ -320,8 +320,8 @@ func (d *draft) linkZnode(path string, n *node) (parent *node) {
 func (d *draft) unlinkZnode(path string) {
 	parent := d.changeZKChildren(path, -1)
 	if parent.zk.container {
-		parent.zk.emptied = d.state.time
-		parent.zk.idleFrom = d.state.meta.age
+		parent.zk.emptied = d.drafter.time
+		parent.zk.idleFrom = d.drafter.age()
 	}
 	d.noteZKEvent(pb.ZKEvent_DELETED, path, d.at(path), parent)
 	d.set(path, nil)

@@ -180,9 +180,9 @@ func reaps(c *pb.Command, n *node, at stamp) bool {
 }
 
 func (s *State) reap(c *pb.Command, out *Outcome) {
-	d := s.newDraft(&Session{})
+	d := s.planner.newDraft(&Session{})
 	for _, path := range c.Reap {
-		if n := d.at(path); n.isReapable() && reaps(c, n, s.time) { // mutant:reaping-reap
+		if n := d.at(path); n.isReapable() && reaps(c, n, s.planner.time) { // mutant:reaping-reap
 			d.unlinkZnode(path)
 		}
 	}
