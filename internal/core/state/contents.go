@@ -124,6 +124,9 @@ func (cs *ContentStore) keep(r cachedContents) {
 	cs.recent, cs.recentBytes = append(cs.recent, r), cs.recentBytes+r.size
 }
 
+// MustSpill reports whether more contents are in memory than should be.
+func (cs *ContentStore) MustSpill() bool { return cs.recentBytes > cs.limits.Recent }
+
 // maxSpilled is how many files one call of spill visits.
 const maxSpilled = 4096
 
@@ -131,9 +134,9 @@ const maxSpilled = 4096
 // It goes by age, not by use: proxies and clients keep what is read often.
 func (cs *ContentStore) spill() (done bool) {
 	var paths [PrefetchBatch]string
-	for left := maxSpilled; left > 0 && cs.recentBytes > cs.limits.Recent; left -= len(paths) {
+	for left := maxSpilled; left > 0 && cs.MustSpill(); left -= len(paths) {
 		n := 0
-		for ; n < len(paths) && cs.recentBytes > cs.limits.Recent; n++ {
+		for ; n < len(paths) && cs.MustSpill(); n++ {
 			paths[n] = cs.recent[n].path
 			cs.recentBytes -= cs.recent[n].size
 		}
@@ -145,7 +148,7 @@ func (cs *ContentStore) spill() (done bool) {
 		}
 		cs.recent = cs.recent[n:]
 	}
-	return cs.recentBytes <= cs.limits.Recent
+	return !cs.MustSpill()
 }
 
 func (cs *ContentStore) hold(p packedNode, contents string) {

@@ -312,11 +312,12 @@ func (r *region) timed(entries []*pb.Batch, lap func(steps ...string)) {
 		r.take(outcomes)
 		lap()
 	}
-	for !r.PrepareChanges() {
-		continue
+	for r.Contents.MustSpill() {
+		r.PrepareChanges()
 	}
+	lap("spill", "applier", "stopped")
 	changes := r.TakeChanges()
-	lap("take", "applier", "stopped")
+	lap("take", "applier")
 	for range changes.Records() {
 		continue
 	}

@@ -46,6 +46,7 @@ func (s *State) MostlyOverwrites() bool {
 // the rest is little enough. Entries may be applied between calls, but no Save may be under way.
 // Each call also makes up for those entries, so that it gets to the end however many they are.
 // It first finishes the spilling that the last Save began, so that this cannot fall behind.
+// Unless Contents.MustSpill, it may run beside queries.
 func (s *State) PrepareChanges() (ready bool) {
 	if !s.Contents.spill() {
 		return false
@@ -94,6 +95,7 @@ func (s *State) captureNode(c *changedNode) {
 }
 
 // TakeChanges returns the changes since it was last called. They may be saved only if Damage is nil afterwards.
+// It may run beside queries.
 func (s *State) TakeChanges() Changes {
 	s.meta.setSavedSum(s.Sum())
 	s.prepare(s.changes.left())
