@@ -13,7 +13,7 @@ var planMutants = []mutant{
 	{"V4", "a plan ignores its entry's new interests", bothWays, skip("V4-plan-gains")},
 	{"V4", "a plan ignores the interests that an end removes", bothWays, skip("V4-plan-end")},
 	{"V4", "a plan ignores a release ahead of a fenced write", bothWays, skip("V4-plan-fences")},
-	{"V4", "a plan ignores a trimming of lanes", bothWays, skip("V4-plan-trim")},
+	{"V4", "a plan ignores a trimming of lanes", catcher{"state", "TestAPlanHeedsATrimmingAheadOfIt"}, skip("V4-plan-trim")},
 	{"V4", "a plan ignores a session's earlier commands", bothWays, skip("V4-plan-session")},
 	{"V4", "a plan ignores a cancellation", bothWays, edit("V4-plan-cancelled", " && !sess.hasCancelled(c)", "")},
 	{"V4", "a plan ignores a new quota", bothWays, edit("V4-plan-quota", "c.Change.GetQuota() == nil", "true")},

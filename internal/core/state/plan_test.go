@@ -171,3 +171,17 @@ func TestAPlanKeepsToItsEntrysRules(t *testing.T) {
 		t.Error("the entry that raises the version goes by the rules of the one before")
 	}
 }
+
+func TestAPlanHeedsATrimmingAheadOfIt(t *testing.T) {
+	s := New()
+	s.BeginAtLeastAt(TrimLanesVersion)
+	sess, _ := do(s, principals[0], writeOf("/a", 1))
+	write := func(request uint64, lane uint32) *pb.Command {
+		return &pb.Command{Session: sess.Token, Request: request, Change: &pb.Change{Lane: lane, Txn: changeOf(writeOf("/a", 2)).Txn}}
+	}
+	s.Apply(0, &pb.Batch{Commands: []*pb.Command{write(5, 2)}})
+	outcomes := s.Apply(0, &pb.Batch{Commands: []*pb.Command{{TrimLanes: sess.ID, TrimThrough: 5}, write(4, 1)}})
+	if outcomes[1].Reply.Error != errForgotten {
+		t.Errorf("a change that may have been in a trimmed lane gets %v", outcomes[1].Reply)
+	}
+}
