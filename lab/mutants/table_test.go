@@ -413,7 +413,7 @@ var table = []mutant{
 	{"F3", "a refusal over the rate loses its fingerprint", catcher{"master", "TestRefusalOverTheRateKeepsItsFingerprint"},
 		edit("F3-replaceWithRefusal", ", Fingerprint: c.Change.Fingerprint}", "}")},
 	{"F3", "an Acquire takes the lock after its Release", catcher{"state", "TestFingerprintsAndCancellationsOutliveARestart"},
-		edit("F3-draft", "sess.cancelled.has(c.Request):", "false:")},
+		edit("F3-draft", "sess.hasCancelled(c):", "false:")},
 
 	{"F4", "a watch does not ask again after a lapse", script("watch_lapse"),
 		skip("F4-invalidateAll")},

@@ -19,7 +19,7 @@ var zkModelMutants = []mutant{
 	{"Z2", "an old connection is still answered", zkFenced, never("Z2-read")},
 	{"Z2", "a refusal forgets the attachment", catcher{"master", "TestAnOldConnectionsRefusalIsFenced"}, never("Z2-refusal")},
 	{"reaping", "a node is reaped though it has changed since it was named", catcher{"state", "TestANodeIsReapedOnlyIfItIsStillDue"}, edit("reaping-revision", "l.revision <= c.ReapAsOf", "true")},
-	{"reaping", "a node is reaped though it has changed", catcher{"state", "TestANodeIsReapedOnlyIfItIsStillDue"}, edit("reaping-reap", " && reaps(c, n, s.time)", "")},
+	{"reaping", "a node is reaped though it has changed", catcher{"state", "TestANodeIsReapedOnlyIfItIsStillDue"}, edit("reaping-reap", " && reaps(c, n, s.planner.time)", "")},
 	{"P14", "events pass over what the record has dropped", zkRun, never("P14-zk-floor")},
 	{"P14", "a loaded state claims to have every event", zkRun, skip("P14-zk-restore")},
 	{"A1", "the cell's ACLs do not hold in a mount", zkCellRule, edit("A1-allowsZK", "!rd.state", "false && !rd.state")},

@@ -159,8 +159,11 @@ func (s *State) conclude(c *pb.Command, d *decision, out *Outcome) {
 	case c.Promote != "":
 		s.Locks.promote(c.Promote, out)
 	case len(c.Reap) > 0:
-	case c.Change == nil && !c.Expire: // it sets nothing, and so is for no session
-		out.Reply = &pb.Reply{Id: c.Request, Error: ErrExpired}
+	case c.Change == nil && !c.Expire:
+		out.Reply = s.Sessions.PriorReply(s.Session(c.Session), c)
+		if out.Reply == nil {
+			panic("state: a session's command has nothing to do")
+		}
 	case !d.isNew || out.Redo:
 	case c.Change.GetZk() != nil:
 		s.concludeZK(d.session, c, out)
