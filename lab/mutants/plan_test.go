@@ -24,6 +24,7 @@ var planMutants = []mutant{
 	{"V4", "a plan ignores what it adds to an account", bothWays, never("V4-plan-usage")},
 	{"V4", "a planned end leaves a file that the same entry made", bothWays, never("V4-plan-ephemerals")},
 	{"A1", "a feed goes by an ACL from earlier in the entry", bothWays, always("A1-feed-plain")},
+	{"S1", "a plan brings back contents that have been spilled", catcher{"state", "TestContentsMayLeaveMemoryWhileAPlanWaits"}, edit("S1-refresh", "e.next.contents =", "_ =")},
 
 	{"S5", "a listing runs ahead of the index", trails, skip("S5-settle")},
 	{"changes", "a listing runs ahead of its changes", trails, skip("changes-settle")},

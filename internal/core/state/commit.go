@@ -44,7 +44,7 @@ type sealedEdit struct {
 	hash   uint32
 	hasOld bool
 	old    node  // of its contents only the length is good
-	next   *node // sealed, and never changed again; or nil
+	next   *node // sealed; or nil
 
 	sum                           uint64 // added to the tree's
 	oldFootprints, nextFootprints [reckonings]Footprint
@@ -176,6 +176,7 @@ func (s *State) storeCommits(through int) {
 		c, revision := &p.commits[p.stored], s.meta.nextRevision()
 		for i := from.edits; i < c.ends.edits; i++ {
 			e := &p.overlay.edits[i]
+			s.Contents.refresh(e)
 			s.Contents.markEdit(e, s.store(e))
 		}
 		s.events.adopt(p.history.List[from.history:c.ends.history])

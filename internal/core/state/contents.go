@@ -59,8 +59,6 @@ type ContentStore struct {
 	recent      []cachedContents // saved and still in memory, oldest first
 	recentBytes int              // the sum of their sizes
 
-	moves uint64 // how often a file's contents have left memory or come back
-
 	takenRevision uint64 // the state's, at the last TakeChanges
 	savedRevision uint64 // the store's; never above takenRevision
 
@@ -143,7 +141,7 @@ func (cs *ContentStore) spill() (done bool) {
 		cs.tree.nodes.prefetchPaths(paths[:n])
 		for _, oldest := range cs.recent[:n] {
 			if p := cs.tree.nodes.find(oldest.path); p != nil && p.header().generation == oldest.generation {
-				cs.hold(p, "")
+				cs.tree.nodes.hold(p, "")
 			}
 		}
 		cs.recent = cs.recent[n:]
@@ -151,9 +149,12 @@ func (cs *ContentStore) spill() (done bool) {
 	return !cs.MustSpill()
 }
 
-func (cs *ContentStore) hold(p packedNode, contents string) {
-	cs.tree.nodes.hold(p, contents)
-	cs.moves++
+// refresh takes an edit that is about to be stored. If it leaves external contents alone, they may have been spilled or fetched since it was planned.
+func (cs *ContentStore) refresh(e *sealedEdit) {
+	if e.next.isExternal() && sameContents(e.oldNode(), e.next) {
+		var now node
+		e.next.contents = cs.tree.nodes.get(e.path, &now).contents // mutant:S1-refresh
+	}
 }
 
 // contentsHash stands for one file's contents in a sum, which is the same in any order.

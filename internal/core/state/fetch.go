@@ -89,7 +89,7 @@ func (cs *ContentStore) Verify(f *Fetch) error {
 func (cs *ContentStore) Fetched(f *Fetch) {
 	cs.spill()
 	if n := cs.fetchedNode(f); n.spilled() {
-		cs.hold(cs.tree.nodes.find(f.Path), asString(f.Found))
+		cs.tree.nodes.hold(cs.tree.nodes.find(f.Path), asString(f.Found))
 		cs.keep(cachedContents{f.Path, n.generation, n.size()})
 	}
 }

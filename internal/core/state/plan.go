@@ -21,10 +21,7 @@ import (
 type Plan struct {
 	term  uint64
 	batch *pb.Batch // nil once it is installed
-
-	// Of the state that it was made from:
-	sum           uint64
-	contentsMoves uint64
+	sum   uint64    // of the state that it was made from
 
 	outcomes  []Outcome
 	decisions []decision // of the first commands
@@ -39,13 +36,12 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 }
 
 // Plan takes an entry of the given term. It may run beside queries, and the plan may be dropped.
-// The state keeps parts of the batch, and does not write to it.
+// Saves and fetches may come before Install. The state keeps parts of the batch, and does not write to it.
 func (s *State) Plan(term uint64, b *pb.Batch) *Plan {
 	p := &s.plan
 	p.term = term
 	p.batch = b
 	p.sum = s.Sum()
-	p.contentsMoves = s.Contents.moves
 	p.outcomes = make([]Outcome, len(b.Commands))
 	p.decisions = emptied(p.decisions)
 	p.guesses.reset()
@@ -110,9 +106,6 @@ func putOff(outcomes []Outcome) {
 
 func (s *State) installCommands(p *Plan) {
 	commands, decisions := p.batch.Commands, p.decisions
-	if p.contentsMoves != s.Contents.moves { // its nodes may have contents that have since been spilled
-		decisions = nil
-	}
 	held := 0
 	for ; held < len(decisions) && s.holds(commands[held], &decisions[held]); held++ {
 		s.events.noteCommand(commands[held])

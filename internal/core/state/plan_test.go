@@ -185,3 +185,17 @@ func TestAPlanHeedsATrimmingAheadOfIt(t *testing.T) {
 		t.Errorf("a change that may have been in a trimmed lane gets %v", outcomes[1].Reply)
 	}
 }
+
+func TestContentsMayLeaveMemoryWhileAPlanWaits(t *testing.T) {
+	s := NewWith(ContentsLimits{})
+	sess, _ := do(s, principals[0], writeOf("/a", 1000))
+	c := &pb.Command{Session: sess.Token, Request: 2, Change: changeOf(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/a", Acl: &pb.ACL{Read: "x"}})}
+	c.Invalidated = s.Touches(c)
+	plan := s.Plan(0, &pb.Batch{Commands: []*pb.Command{c}})
+	s.TakeChanges()
+	s.Saved()
+	s.Install(plan)
+	if a := s.Read(&pb.Read{Name: "/a", StatOnly: true}); a.Stat.Acl.GetRead() != "x" || !s.Contents.IsSpilled("/a") {
+		t.Errorf("the file is %v, and spilled is %t", a.Stat, s.Contents.IsSpilled("/a"))
+	}
+}
