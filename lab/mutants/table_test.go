@@ -237,6 +237,8 @@ var table = []mutant{
 		edit("C11-confirmedAt", " && in.number == read.Interest", "")},
 	{"C11", "an interest is taken to have outlasted the file", catcher{"relay", "TestErrorsAndLeaveToCacheANewFileAreNotShared"},
 		edit("C11-suitsAnother", "a.Stat.Instance <= confirmedAt", "true")},
+	{"F3", "an answer that waited its turn follows the call to the next master", catcher{"relay", "TestAnswerThatWaitsItsTurnIsDroppedOnceTheNextMasterIsAsked"},
+		edit("F3-deliverNews", "r.uplink.number == link", "link > 0")},
 
 	{"C12", "a proxy does not wait for the notice that was taken", catcher{"relay", "TestNoticeIsWaitedOutFromItsAcknowledgement"},
 		skip("C12-awaitNotice")},

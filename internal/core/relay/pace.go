@@ -10,7 +10,7 @@ import "github.com/tallowmere/bastion/internal/clock"
 const (
 	// fanoutPart is how many frames can be written in about half a millisecond.
 	fanoutPart = 32
-	// So many of a fan-out's frames go as it starts, and so many are sure to go between two Ticks, whatever the window.
+	// So many of a fan-out's frames go as it starts, if the window has any room. So many go between two Ticks even if it has none.
 	assuredFrames = 4 * fanoutPart
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
@@ -32,12 +32,15 @@ type fanout struct {
 	send      func(i int)
 }
 
-// start has send called for each number below n, in order, and for the first few at once. The turns are q's calls or its news.
+// start has send called for each number below n, in order, and at once if they are few. The turns are q's calls or its news.
 func (q *fanoutQueue) start(turns *fanoutTurns, n int, send func(i int)) {
 	q.unsent += n
 	most := assuredFrames
-	if q.unsent > maxUnsentFrames {
+	switch {
+	case n <= fanoutPart, q.unsent > maxUnsentFrames:
 		most = n
+	case turns == &q.news && !q.window.hasRoom(): // or a file that fifty principals watch would have fifty head starts
+		most = 0
 	}
 	q.sendPart(turns, fanout{end: n, send: send}, most)
 }

@@ -150,3 +150,70 @@ func TestSharedAnswerToCallersPassesAFullWindow(t *testing.T) {
 		t.Errorf("%d have heard, want %d of the cachers and all %d callers", len(f.heard), assuredFrames, callers)
 	}
 }
+
+// newUnsharedPolls returns a fleet whose watchers have all been answered in one batch, each for itself.
+func newUnsharedPolls(t *testing.T, clients int) *fleet {
+	f := newFleet(t, clients)
+	f.ShareReadsFrom(clients + 1)
+	f.invalidate(1, "/f")
+	for id := range ClientID(clients) {
+		f.FanOut(f.time)
+		f.send(id+1, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: f.epoch, Id: 1}}, Receipt: true})
+		f.poll(id + 1)
+		f.say(&pb.Downlink{Bulk: true, Taken: 1})
+	}
+	f.wait(time.Second)
+	for range 100 {
+		f.wait(10 * time.Millisecond) // for the window to be its least
+	}
+	clear(f.heard)
+	replies := &pb.Replies{Reply: fileAt(10, 11)}
+	for _, call := range f.calls {
+		replies.Clients = append(replies.Clients, call.Client)
+		replies.Ids = append(replies.Ids, call.Request.Id)
+	}
+	f.calls = nil
+	f.say(&pb.Downlink{Bulk: true, Replies: []*pb.Replies{replies}})
+	return f
+}
+
+func TestWatchersThatShareNoReadArePacedToo(t *testing.T) {
+	const clients = 4 * assuredFrames
+	f := newUnsharedPolls(t, clients)
+	if len(f.heard) != assuredFrames || f.FanningOut() {
+		t.Fatalf("%d were answered at once, and FanningOut is %v", len(f.heard), f.FanningOut())
+	}
+	for range clients / assuredFrames {
+		f.wait(10 * time.Millisecond)
+	}
+	for id := range ClientID(clients) {
+		f.wantHeard(id+1, "cache 11")
+	}
+}
+
+func TestAnswerThatWaitsItsTurnIsDroppedOnceTheNextMasterIsAsked(t *testing.T) {
+	const clients = 2 * assuredFrames
+	f := newUnsharedPolls(t, clients)
+	f.failover()
+	f.wait(10 * time.Millisecond)
+	f.wantHeard(clients, "")
+	for len(f.calls) > 0 {
+		f.reply(fileAt(10, 12))
+	}
+	f.wantHeard(clients, "cache 12")
+}
+
+func TestManyFanoutsAtOnceShareOneWindow(t *testing.T) {
+	const fanouts, cachers = 10, assuredFrames
+	f := newFleet(t, fanouts*cachers)
+	for i := range uint64(fanouts) {
+		fanout := &pb.Fanout{Invalidation: &pb.Invalidation{Epoch: f.epoch, Id: i + 1, Name: "/f"}}
+		for id := range ClientID(cachers) {
+			fanout.Sessions = append(fanout.Sessions, f.Handle(ClientID(i)*cachers+id+1).token)
+		}
+		f.say(&pb.Downlink{Fanouts: []*pb.Fanout{fanout}})
+	}
+	if len(f.heard) != assuredFrames {
+		t.Errorf("%d were told at once, want %d", len(f.heard), assuredFrames)
+	}
+}

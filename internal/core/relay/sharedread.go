@@ -139,9 +139,9 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
-	turns := &r.fanouts.calls
+	turns, finish := &r.fanouts.calls, r.answerCaller
 	if s.question.wait {
-		turns = &r.fanouts.news
+		turns, finish = &r.fanouts.news, r.answerWatcher
 	}
 	r.fanouts.start(turns, len(earlier), func(i int) {
 		for _, next := range prefetch.Next(earlier, i) {
@@ -155,9 +155,7 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 		case k == nil, r.uplink.number != link: // then it has been sent again, and must have only one reply
 		case suitsAnother(reply.Answer, r.confirmedAt(c, key, k.Read)):
 			r.stats.SharedReads++
-			f := r.endCall(c, k, reply)
-			f.WantsReceipt = s.question.wait && r.fanouts.window.noteAnswer(r.now, c)
-			r.out.ToClient(c.id, f, false)
+			finish(c, k, reply)
 		default:
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, c, k)
