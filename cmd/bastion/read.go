@@ -63,15 +63,22 @@ func kindOf(dir, ephemeral bool) string {
 }
 
 func (g *globals) get() *cobra.Command {
-	return &cobra.Command{
+	var at uint64
+	cmd := &cobra.Command{
 		Use:   "get PATH",
 		Short: "Print a file's bytes, exactly",
 		Example: `  bastion get /config/limits > limits.yaml
-  bastion get --json /config/limits    # the value and its generation, read together`,
+  bastion get --json /config/limits    # the value and its generation, read together
+  bastion get --at 100215283105792 /config/limits`,
 		Args: pathArgs(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[0]
-			file, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (bastion.File, error) { return c.Fetch(ctx, path) })
+			file, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (bastion.File, error) {
+				if cmd.Flags().Changed("at") {
+					return c.ReadAt(ctx, path, at)
+				}
+				return c.Fetch(ctx, path)
+			})
 			if err != nil {
 				return err
 			}
@@ -81,6 +88,8 @@ func (g *globals) get() *cobra.Command {
 			}{metadataOf(path, file.Stat), contentsOf(file.Data)}, file.Data)
 		},
 	}
+	cmd.Flags().Uint64Var(&at, "at", 0, "print the bytes that it had just after this `revision` (see 'bastion history')")
+	return cmd
 }
 
 type statResult struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/history"
 	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/tuning"
@@ -70,6 +71,8 @@ func timingFlags(cfg *replica.Config) *pflag.FlagSet {
 		bastion.DefaultCacheLease.String()+", or a third of a shorter session lease")
 	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell, unless it has asked for less", bastion.DefaultGrace)
 	add(&cfg.ElectionTimeout, "election-timeout", "the longest that the master may be silent before it is replaced; a quarter of it is used while heartbeats are regular", consensus.DefaultElectionTimeout)
+	add(&cfg.HistoryAge, "history-age", "how long the history keeps an event", history.DefaultAge)
+	flags.Uint32Var(&cfg.HistoryMiB, "history-size", 0, fmt.Sprintf("the most `MiB` that the history takes, which is also held to a 16th of the disk (default %d)", history.DefaultBytes>>20))
 	raiseAfterFlag(flags, &cfg.RaiseAfter)
 	return flags
 }

@@ -2,9 +2,19 @@ package pb
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/name"
 )
+
+// HistoryCallTime is the longest that a replica works on a HistoryCall. Its caller should allow a little more.
+const HistoryCallTime = 2 * time.Second
+
+// ZooKeeperDetail is the detail of an event that makes a ZooKeeper node.
+const ZooKeeperDetail = "a ZooKeeper node"
+
+// MaxListWrites is how many ACL lists one Txn may write or delete.
+const MaxListWrites = 16
 
 // placeBits is how many bits of an event's number give its place in its log entry.
 const placeBits = 24
@@ -17,7 +27,7 @@ func FirstNumberIn(index uint64) uint64 { return index << placeBits }
 
 // EndOfEntry returns the position just after a log entry, given the revision that it left.
 func EndOfEntry(revision, index uint64) Position {
-	if index == 0 {
+	if revision <= 1 { // that of a new cell's root, so nothing has happened yet
 		return Position{}
 	}
 	return Position{revision, FirstNumberIn(index+1) - 1}
@@ -47,14 +57,6 @@ func (p *HistoryPosition) Value() Position { return Position{p.GetRevision(), p.
 
 // Position returns the event's.
 func (e *HistoryEvent) Position() Position { return Position{e.Revision, e.Number} }
-
-// ReachesBelow reports whether the event concerns all that is below its path too.
-func (e *HistoryEvent) ReachesBelow() bool {
-	return e.Op == HistoryEvent_IMPORT || e.Op == HistoryEvent_PURGE
-}
-
-// Version returns the revision from which the node was as it is described.
-func (n *PastNode) Version() uint64 { return max(n.Generation, n.AclGeneration) }
 
 func (q *HistoryQuery) validate() *Error {
 	if err := checkLongPath(q.Path); err != nil {

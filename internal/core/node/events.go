@@ -30,3 +30,6 @@ func (n *Node) Guards(paths []string, principal string) (guards []state.Guard, r
 	}
 	return guards, n.state.Revision()
 }
+
+// HasIssued is the state's.
+func (n *Node) HasIssued(revision uint64) bool { return n.state.HasIssued(revision) }

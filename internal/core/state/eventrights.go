@@ -29,6 +29,9 @@ func (s *View) GuardOf(path, principal string) Guard {
 	return g
 }
 
+// HasIssued reports whether a revision is one of this incarnation's, and was not skipped.
+func (s *View) HasIssued(revision uint64) bool { return s.hasIssued(revision) }
+
 // ListOf says whether some readers may include a principal who is no administrator.
 // If that depends on a list, it returns the list's path too.
 func ListOf(readers, principal string) (list string, mayInclude bool) {

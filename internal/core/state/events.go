@@ -8,6 +8,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -114,9 +115,11 @@ func (l *eventLog) adopt(events []*pb.HistoryEvent) {
 
 // noteDraft takes one that is about to be committed.
 func (l *eventLog) noteDraft(d *draft) {
+	l.noteNewDirs(d)
 	for e := range d.shownEdits {
 		old, n := e.old, e.next
 		switch {
+		case isNewDir(e):
 		case old.isStagedRoot():
 			l.noteChange(pb.HistoryEvent_IMPORT, d, e.path, nil, n)
 		case !old.sameInstance(n):
@@ -126,6 +129,22 @@ func (l *eventLog) noteDraft(d *draft) {
 		case n.aclGeneration == d.revision, n.zkACL() != old.zkACL():
 			l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, old, n)
 		}
+	}
+}
+
+func isNewDir(e edit) bool { return e.old == nil && e.next.dir }
+
+// noteNewDirs puts each before what is made in it, though the draft came to it later.
+func (l *eventLog) noteNewDirs(d *draft) {
+	var dirs []edit
+	for e := range d.edits.made {
+		if isNewDir(e) && !d.hides(e.path) {
+			dirs = append(dirs, e)
+		}
+	}
+	slices.SortFunc(dirs, func(a, b edit) int { return strings.Compare(a.path, b.path) })
+	for _, e := range dirs {
+		l.noteChange(pb.HistoryEvent_MKDIR, d, e.path, nil, e.next)
 	}
 }
 
@@ -157,6 +176,9 @@ func (l *eventLog) noteChange(op pb.HistoryEvent_Op, d *draft, path string, old,
 		e.Detail = "its session expired"
 	}
 	if old == nil {
+		if n.isZK() {
+			e.Detail = pb.ZooKeeperDetail
+		}
 		e.Readers = eventReaders(n.readers())
 		return
 	}

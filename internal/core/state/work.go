@@ -41,7 +41,7 @@ const (
 	// maxCreated is how many nodes one change may create, the directories that it does not name included.
 	maxCreated = 1024
 	// maxListWrites and maxListLines bound the lists that one change writes or deletes, and the lines that it writes to them.
-	maxListWrites = 16
+	maxListWrites = pb.MaxListWrites
 	maxListLines  = 1 << 14
 )
 

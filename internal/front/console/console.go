@@ -49,6 +49,7 @@ func (c Console) Register(mux *http.ServeMux) {
 	mux.Handle("GET /console/assets/{file}", guarded(http.StripPrefix("/console", http.FileServerFS(assets))))
 	mux.Handle("GET /console/overview", guarded(c.data(c.overview)))
 	mux.Handle("GET /console/node", guarded(c.data(c.node)))
+	mux.Handle("GET /console/history", guarded(c.data(c.history)))
 	mux.Handle("GET /console/sessions", guarded(c.data(c.sessions)))
 	mux.Handle("GET /console/session", guarded(c.data(session)))
 }

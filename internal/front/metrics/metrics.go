@@ -69,6 +69,10 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		out.slowestSyncs(r)
 		gauge(out, "replica_has_witness", "Whether this replica has a witness, without which a restart of its process is like one of its machine.", oneIf(r.HasWitness()))
 		out.counter("replica_backups_sent_total", "Backups that this replica has sent, and that their callers have verified and saved.", r.BackupsSent())
+		history := r.HistoryStats()
+		gauge(out, "history_bytes", "The size of this replica's history.", history.Bytes)
+		gauge(out, "history_limit_bytes", "The most that it may now take.", history.Limit)
+		gauge(out, "history_gaps", "Spans, after its oldest event, that this replica's history lacks.", history.Gaps)
 		if size, err := r.QuarantineBytes(); err == nil {
 			gauge(out, "replica_quarantine_bytes", "Data that this replica found damaged and set aside. Only an operator deletes it.", size)
 		}

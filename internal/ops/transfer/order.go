@@ -5,31 +5,23 @@ package transfer
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	revisionDigits = 20
-	// firstTimedRevision stands for February 2026, before any cell had sequential names.
-	// Counters, and times in seconds or milliseconds, are below it.
-	firstTimedRevision = 1 << 42
-)
-
-// sequentialEnd matches a revision, and then any tag and any end that the name had before it was renamed.
-var sequentialEnd = regexp.MustCompile(`\d{20}(-\d{20})*(-\d{3}[0-9a-f]{8})?$`)
+const revisionDigits = 20
 
 func inName(revision uint64) string { return fmt.Sprintf("%0*d", revisionDigits, revision) }
 
 // sequentialFrom returns the lowest number that a cell may have put in a name of the tree, or zero if no name ends with a lower one.
 func sequentialFrom(tree bastion.Tree) uint64 {
-	var from, lowest uint64 = firstTimedRevision, firstTimedRevision
+	var from, lowest uint64 = name.FirstTimedRevision, name.FirstTimedRevision
 	for path, f := range tree.All() {
-		end := sequentialEnd.FindString(path)
+		end := name.SequentialEnd(path)
 		if f.Dir || end == "" || wasRenamed(end) {
 			continue
 		}
@@ -60,7 +52,7 @@ func (e *Export) Sequences() map[string]int {
 
 // sequentialEnd returns what the cell added to a node's name, or "" if it did not choose that.
 func (e *Export) sequentialEnd(l line) string {
-	end := sequentialEnd.FindString(strings.TrimPrefix(l.Path, e.root))
+	end := name.SequentialEnd(strings.TrimPrefix(l.Path, e.root))
 	if l.Dir || end == "" || end[:revisionDigits] > inName(e.revision) {
 		return ""
 	}

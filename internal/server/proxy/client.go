@@ -56,8 +56,8 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn.Charge(p.gate.Clients.Memory, wire.OwnerOf(nc, hello))
 	conn.OnProgress(func() { conn.Send(receiving, true) })
 	var id relay.ClientID
-	from := &sender{proxy: p, fragments: wire.Assembler{Conn: conn}}
 	roundTrip := conn.RoundTrip()
+	from := &sender{proxy: p, principal: hello.Principal, fragments: wire.Assembler{Conn: conn}}
 	p.stepAsNewcomer(func() {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
@@ -94,6 +94,7 @@ func decodeFrame(f *pb.ClientFrame, fragments *wire.Assembler, frame []byte) (si
 // A sender is what the reader of a client's connection keeps.
 type sender struct {
 	proxy     *Proxy
+	principal *pb.Principal
 	client    relay.Handle
 	fragments wire.Assembler
 }
@@ -108,6 +109,7 @@ func (s *sender) receiveFrame(frame []byte) error {
 	if slices.ContainsFunc(f.Requests, (*pb.Request).IsZK) { // mutant:Z-onlyForLocals
 		return errOnlyForLocals
 	}
+	s.takeHistoryRequests(f)
 	if f.ReplyAllowance > 0 {
 		fragments.Conn.Allow(int(min(f.ReplyAllowance, pb.MaxClientFrame)))
 	}

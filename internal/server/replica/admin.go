@@ -37,6 +37,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	}
 	if request.Backup != 0 {
 		log.Info("sending a backup to an operator")
+		r.noteAct(who, request)
 		if err := r.sendBackup(conn, request.Backup); err != nil {
 			r.snapshotFailed("could not send a backup", nc.RemoteAddr().String(), err)
 		}
@@ -47,12 +48,16 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		_ = wire.WriteMessage(conn, &pb.AdminReply{}) // it may have gone
 		return
 	}
-	reply := r.administer(request)
+	reply := &pb.AdminReply{Error: r.awaitsHistory(request)}
+	if reply.Error == nil {
+		reply = r.administer(request)
+	}
 	switch {
 	case request.Locate, request.AddressOf != "": // it changes nothing
 	case request.ClaimRoll != 0, request.ReleaseRoll != 0: // these come again and again
 	case reply.Error == nil:
 		log.Info("done for an operator")
+		r.noteAct(who, request)
 	case reply.Error.Code != pb.Code_OVERLOADED: // which is asked again and again
 		log.Info("not done for an operator", "error", reply.Error)
 	}

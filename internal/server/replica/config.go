@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/history"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/server/tuning"
 )
@@ -59,6 +60,9 @@ type Config struct {
 	LogBytes int
 	// ContentsBytes is how much of the files' contents is kept in memory once it is in the store.
 	ContentsBytes int
+	// HistoryMiB and HistoryAge bound the history. Zero is history.DefaultBytes, or history.DefaultAge.
+	HistoryMiB uint32
+	HistoryAge time.Duration
 	// MemoryBytes is the memory that the replica may count on. By default the system is asked.
 	MemoryBytes int
 
@@ -89,6 +93,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("the cache lease (%v) may be at most %v, which is what a restored cell waits for", c.CacheLease, pb.MaxCacheLease)
 	case c.ContentsBytes < 0:
 		return errors.New("the cache of contents must not have a negative size")
+	case c.HistoryMiB != 0 && c.HistoryMiB < history.MinBytes>>20, c.HistoryAge != 0 && c.HistoryAge < time.Second:
+		return fmt.Errorf("the history must be allowed at least %d MiB, and a second", history.MinBytes>>20)
 	case c.Grace < 0:
 		return fmt.Errorf("the grace period (%v) must not be negative", c.Grace)
 	}

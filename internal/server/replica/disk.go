@@ -54,7 +54,9 @@ func (r *Replica) writeLog() {
 // writeStore does the Saves, apart from the log so as never to delay a commit.
 // It goes on until the loop has ended, since write may be waiting for one.
 func (r *Replica) writeStore() {
+	defer r.history.EndRecording()
 	for s := range r.writer.saves {
+		r.recordHistory(s)
 		err := r.writer.save(s)
 		r.writer.saving.Done()
 		if err != nil {

@@ -18,7 +18,7 @@ func authorize(hello *pb.Hello) *pb.Error {
 	case pb.Hello_TUNNEL:
 		allowed = who.Role == pb.Principal_PROXY || who.Role == pb.Principal_REPLICA || isOperator(who)
 		needed = "a proxy or an administrator"
-	case pb.Hello_PROXY: // every replica has a proxy within it
+	case pb.Hello_PROXY, pb.Hello_HISTORY: // every replica has a proxy within it
 		allowed, needed = who.Role == pb.Principal_PROXY || who.Role == pb.Principal_REPLICA, "a proxy"
 	case pb.Hello_PEER, pb.Hello_SNAPSHOT:
 		allowed, needed = who.Role == pb.Principal_REPLICA && who.Name == hello.Replica, fmt.Sprintf("replica %.64q", hello.Replica)

@@ -196,7 +196,7 @@ func isReplicaData(name string) bool {
 func isForeign(name string) bool {
 	harmless := []string{
 		identityName + tempSuffix, lockName, probeName, disputeName, formerName, heardName, heardName + tempSuffix,
-		foundingName, markName, markName + tempSuffix, quarantineName, "lost+found",
+		foundingName, markName, markName + tempSuffix, quarantineName, HistoryName, "lost+found",
 	}
 	return !isReplicaData(name) && !slices.Contains(harmless, name)
 }

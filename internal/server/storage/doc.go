@@ -16,6 +16,7 @@
 //	store-N/     a Pebble database: the Store, or a snapshot being staged
 //	unread-N/    what was store-N, while a cell's only voter still wants contents from it
 //	MARKS        from earlier releases: whether a state below cell version 4 is in doubt
+//	history/     the files of package history, which this one leaves alone
 //	quarantine/  a numbered copy of the contents for each time that they were found damaged
 //
 // A [WitnessFile] is kept apart from all this, in memory, to show that the directory has not been rolled back.

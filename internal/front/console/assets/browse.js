@@ -14,9 +14,20 @@ export function files({file, entries, more, lock}, {path}) {
   const shown = shownOf(lock.claims, lock.holders + lock.waiters);
   const claims = card("Lock", lock.claims.length > 0 && `${count(lock.holders)} holding, ${count(lock.waiters)} waiting${shown ? ` · ${shown} are shown` : ""}`,
     el("div.scroll", table([...claimHeadings, ...sessionHeadings], lock.claims.map(c => [...claimCells(c), ...sessionCells(c.session)]), "Nobody holds it.")));
-  if (!file) return [lock.claims.length > 0 && claims, directory(path, entries ?? [], more)];
+  if (!file) return [lock.claims.length > 0 && claims, directory(path, entries ?? [], more), historyLink({path})];
   const facts = [bytes(file.size), `generation ${file.generation}`, file.ephemeral && "ephemeral", file.cut && "only the start is shown"];
-  return [claims, card("Contents", facts.filter(fact => fact).join(" · "), file.size > 0 ? el("pre", file.preview) : quiet("Empty."))];
+  return [claims, card("Contents", facts.filter(fact => fact).join(" · "), file.size > 0 ? el("pre", file.preview) : quiet("Empty.")), historyLink({path})];
+}
+
+export const historyLink = ({path}) => el("p", link("history", {path}, "History"), quiet(": who changed or locked it, and when"));
+
+export function history({events}) {
+  const facts = e => [e.op === "put" && bytes(e.size), e.grant !== "0" && `grant ${e.grant}`, e.until !== "0" && `until ${e.until}`, e.detail].filter(fact => fact).join(" · ");
+  return [card("History", "the latest first, here and below; 'bastion history' has them all", table(["Time", "Revision", "Event", "Path", "Principal", "Session", "Detail"],
+    events.toReversed().map(e => [
+      e.time, e.revision, pill(e.op, ["gap", "purge", "expire"].includes(e.op) ? "warn" : ""), link("history", {path: e.path}, name(e.path)),
+      name(e.principal), e.session !== "0" && e.session, facts(e),
+    ]), "Nothing has happened here."))];
 }
 
 function directory(path, entries, more) {

@@ -1,11 +1,12 @@
 // Shows the view that the address names, as in #files?path=/a, and keeps it fresh.
-import {breadcrumbs, files, session, sessions} from "./browse.js";
+import {breadcrumbs, files, history, historyLink, session, sessions} from "./browse.js";
 import {el, name} from "./dom.js";
 import {overview} from "./overview.js";
 
 const views = new Map(Object.entries({
   overview: {source: "overview", draw: overview, every: 1000},
-  files: {source: "node", draw: files, every: 3000, defaults: {path: "/"}, heading: breadcrumbs},
+  files: {source: "node", draw: files, every: 3000, defaults: {path: "/"}, heading: breadcrumbs, absent: historyLink},
+  history: {source: "history", draw: history, every: 3000, tab: "files", defaults: {path: "/"}, heading: breadcrumbs},
   sessions: {source: "sessions", draw: sessions, every: 3000, heading: q => el("h1", "Sessions", q.principal && [" of ", name(q.principal)])},
   session: {source: "session", draw: session, every: 1000, tab: "sessions", heading: q => el("h1", "Session ", name(q.id ?? ""))},
 }));
@@ -30,7 +31,8 @@ async function refresh(view, query, signal) {
     const response = await fetch(`/console/${view.source}?${new URLSearchParams(query)}`, {signal: AbortSignal.any([signal, AbortSignal.timeout(5000)])});
     const data = await response.json();
     if (response.status >= 500) throw new Error(data.error);
-    show(view.heading?.(query), response.ok ? view.draw(data, query) : complaint(response.status === 403 ? "Not permitted" : "Not found", data.error));
+    const refusal = () => [complaint(response.status === 403 ? "Not permitted" : "Not found", data.error), response.status === 404 && view.absent?.(query)];
+    show(view.heading?.(query), response.ok ? view.draw(data, query) : refusal());
   } catch (error) {
     failure = error;
   }

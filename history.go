@@ -1,0 +1,203 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Record is one event in a cell's history.
+type Record struct {
+	// Revision is the one that it drew. A release, an expiry or an administrator's act draws none, and has the last before it.
+	Revision  uint64
+	Time      Timestamp
+	Principal string // empty if the cell did it unasked
+	Session   uint64
+	Kind      RecordKind
+	Path      string
+	Detail    string // for people
+
+	Size     int    // of what a put wrote
+	Replaced uint64 // the generation that a put or a deletion replaced, at which ReadAt gives it
+	Grant    uint64 // the number of a lock's sequencer
+	Shared   bool   // the lock's mode
+	Until    uint64 // the last revision that a gap may have
+
+	// Cursor is for HistoryQuery.After, in any session.
+	Cursor string
+}
+
+// A RecordKind says what a Record is of.
+type RecordKind string
+
+// The kinds of Record.
+const (
+	RecordPut     RecordKind = "put"
+	RecordMkdir   RecordKind = "mkdir"
+	RecordDelete  RecordKind = "delete"
+	RecordSetACL  RecordKind = "set_acl"
+	RecordImport  RecordKind = "import" // a whole subtree has appeared
+	RecordAcquire RecordKind = "acquire"
+	RecordRelease RecordKind = "release"
+	RecordExpire  RecordKind = "expire" // with a Grant, a lock was lost so; without, at the root, the session itself
+	RecordAdmin   RecordKind = "admin"  // at the root
+	RecordPurge   RecordKind = "purge"
+	RecordGap     RecordKind = "gap" // events may be missing, from Revision through Until
+)
+
+func recordOf(e *pb.HistoryEvent) Record {
+	r := Record{
+		Revision: e.Revision, Time: Timestamp(e.Time), Principal: e.Principal, Session: e.Session,
+		Kind: RecordKind(strings.ToLower(e.Op.String())), Path: e.Path, Detail: e.Detail,
+		Size: int(e.Size), Grant: e.Grant, Shared: e.Shared, Until: e.Until,
+		Cursor: cursorOf(e.Position()),
+	}
+	switch e.Op {
+	case pb.HistoryEvent_PUT, pb.HistoryEvent_DELETE:
+		r.Replaced = e.Old.GetGeneration()
+	case pb.HistoryEvent_GAP:
+		r.Detail = "no replica has these revisions: they are too old, or were never recorded"
+	case pb.HistoryEvent_TRIMMED:
+		r.Kind = RecordGap
+		r.Detail = "events of busy paths have been dropped to make room"
+	}
+	return r
+}
+
+// A HistoryQuery says which events are wanted.
+type HistoryQuery struct {
+	Path      string // which need not exist
+	Recursive bool   // all that is below it too
+
+	// Each of these that is set makes it begin later.
+	After string    // a Record's Cursor, or a revision in decimal
+	Since time.Time // by the masters' clocks
+	Last  int       // at most so many of the events so far
+
+	Follow bool // at the end, wait for more
+}
+
+// A History gives a query's events, oldest first. The cell keeps nothing for it, so
+// it need not be closed, and goes on through failovers. It is not safe for concurrent use.
+type History struct {
+	client  *Client
+	query   *pb.HistoryQuery
+	rest    HistoryQuery
+	lastGap uint64 // its Until
+	err     error  // for all later calls
+}
+
+// History returns the events at a path that the caller could read when they happened, and can now.
+// They include all that was acknowledged before the first Next, or else there is a RecordGap.
+func (c *Client) History(q HistoryQuery) *History {
+	h := &History{client: c, rest: q, query: &pb.HistoryQuery{Path: q.Path, Recursive: q.Recursive, Last: uint32(min(q.Last, 1<<30))}}
+	if q.Since.UnixMilli() > 0 {
+		h.query.SinceTime = uint64(q.Since.UnixMilli())
+	}
+	if q.After != "" {
+		h.query.After, h.err = parseCursor(q.After)
+	}
+	if q.Last < 0 {
+		h.err = pb.Errorf(pb.Code_INVALID, "the number of events (%d) must not be negative", q.Last)
+	}
+	return h
+}
+
+func cursorOf(at pb.Position) string { return fmt.Sprintf("%d-%d", at.Revision, at.Number) }
+
+func parseCursor(cursor string) (*pb.HistoryPosition, error) {
+	first, second, hasNumber := strings.Cut(cursor, "-")
+	revision, err := strconv.ParseUint(first, 10, 64)
+	at := pb.EndOfRevision(revision)
+	if hasNumber && err == nil {
+		at.Number, err = strconv.ParseUint(second, 10, 64)
+	}
+	if err != nil {
+		return nil, pb.Errorf(pb.Code_INVALID, "%.60q is neither a revision nor an event's cursor", cursor)
+	}
+	return at.Proto(), nil
+}
+
+// Next returns the next events, which may be none: it returns within about a second, even if it follows.
+// Unless it does, it ends with io.EOF. After any other error nothing is lost, and it may be called again.
+func (h *History) Next(ctx context.Context) (records []Record, err error) {
+	if h.err != nil {
+		return nil, h.err
+	}
+	page, err := h.client.askHistory(ctx, h.query)
+	if err != nil {
+		return nil, err
+	}
+	q := h.query
+	h.query = &pb.HistoryQuery{Path: q.Path, Recursive: q.Recursive, SinceTime: q.SinceTime, After: page.Through, Wait: !page.More}
+	h.rest.After = cursorOf(page.Through.Value())
+	h.rest.Last = 0
+	if !page.More && !h.rest.Follow {
+		h.err = io.EOF
+	}
+	for _, e := range page.Events {
+		if e.Until != 0 && e.Until == h.lastGap { // each page of a long gap tells of it
+			continue
+		}
+		h.lastGap = max(h.lastGap, e.Until)
+		records = append(records, recordOf(e))
+	}
+	return records, nil
+}
+
+// All returns the events up to the end of a query that does not follow.
+func (h *History) All(ctx context.Context) (all []Record, err error) {
+	for err == nil {
+		var records []Record
+		records, err = h.Next(ctx)
+		all = append(all, records...)
+	}
+	if errors.Is(err, io.EOF) {
+		return all, nil
+	}
+	return all, err
+}
+
+// Rest returns the query that goes on where this one is, as in another session.
+func (h *History) Rest() HistoryQuery { return h.rest }
+
+func (c *Client) askHistory(ctx context.Context, q *pb.HistoryQuery) (*pb.HistoryPage, error) {
+	request := &pb.Request{History: q}
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
+		return c.driver.session.AskHistory(now, request, done)
+	})
+	switch {
+	case errors.Is(err, ErrInvalid) && q.Purge == 0:
+		return nil, fmt.Errorf("%w: this server's release has no history; upgrade it, or use another", ErrInvalid)
+	case errors.Is(err, ErrUnavailable):
+		return nil, fmt.Errorf("%w (the history needs a master of this release, and a replica that has caught up)", err)
+	case err != nil:
+		return nil, err
+	}
+	return reply.History, nil
+}
+
+// Purge erases from the history the contents of every version of a path, and of all below it, that has been
+// replaced or deleted. So first replace a secret, and then purge it. The events stay, and a RecordPurge joins them.
+//
+// It returns once every replica that answers has erased them, and those are a majority. Any other does so
+// when it returns, and gives nothing meanwhile. Only administrators may call it, and it needs cell version 8.
+func (c *Client) Purge(ctx context.Context, path string) (revision uint64, err error) {
+	page, err := c.askHistory(ctx, &pb.HistoryQuery{Path: path, Purge: rand.Uint64() | 1})
+	if errors.Is(err, ErrUnavailable) {
+		err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+	}
+	return page.GetThrough().GetRevision(), err
+}

@@ -1,0 +1,16 @@
+package name
+
+import (
+	"regexp"
+	"sync"
+)
+
+var sequentialEnd = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\d{20}(-\d{20})*(-\d{3}[0-9a-f]{8})?$`) })
+
+// FirstTimedRevision stands for February 2026, before any cell had sequential names.
+// Counters, and times in seconds or milliseconds, are below it.
+const FirstTimedRevision = 1 << 42
+
+// SequentialEnd returns the end of a path if a cell could have chosen that, or else "". It
+// is a revision of 20 digits, and then any end that the name had before an import renamed it, and any tag.
+func SequentialEnd(path string) string { return sequentialEnd().FindString(path) }

@@ -1,0 +1,205 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	copyPageBytes = 1 << 20
+	copyRate      = 128 << 20 // bytes a second
+	// A hole is lost once every peer has said that it lacks it, or has been asked so many times. It is still asked for, but seldom.
+	copyAttempts = 3
+	retryLost    = 10 * beat
+)
+
+var errPageIsFull = errors.New("the page is full")
+
+// unfilled returns the holes that peers may yet fill. The caller has the lock.
+func (h *History) unfilled() []span {
+	return slices.DeleteFunc(h.files.holes(h.floor), func(hole span) bool { return slices.Contains(h.lost, hole) })
+}
+
+// keepCopying fills holes, the newest first, since that is what most queries want.
+func (h *History) keepCopying(ctx context.Context) {
+	builder := newBlockBuilder()
+	for ctx.Err() == nil {
+		var holes []span
+		idle, cancel := context.WithTimeout(ctx, retryLost)
+		if !h.await(idle, func() bool { holes = h.unfilled(); return len(holes) > 0 }) {
+			h.update(func() { holes = h.files.holes(h.floor) })
+		}
+		cancel()
+		for _, hole := range slices.Backward(holes) {
+			isLost := !h.fillSome(ctx, hole, builder)
+			h.update(func() {
+				present := h.files.holes(h.floor)
+				h.lost = slices.DeleteFunc(h.lost, func(old span) bool { return old == hole || !slices.Contains(present, old) })
+				if isLost {
+					h.lost = append(h.lost, hole)
+				}
+			})
+		}
+	}
+}
+
+// fillSome reports whether it has filled any of a hole.
+func (h *History) fillSome(ctx context.Context, hole span, builder *blockBuilder) bool {
+	for range copyAttempts {
+		from, first, allLack := h.findCopy(ctx, hole)
+		if from != nil && h.report(h.copyFrom(ctx, from, first, hole, builder)) {
+			return true
+		}
+		if allLack || !clock.Sleep(ctx, beat/4) {
+			break
+		}
+	}
+	return false
+}
+
+func (h *History) askForCopy(ctx context.Context, from *pb.Address, wanted span) (*pb.HistoryReply, error) {
+	return h.cell.Call(ctx, from, &pb.HistoryCall{Copy: &pb.HistoryBlock{After: wanted.after.Proto(), Through: wanted.through.Proto(), Newest: h.expiry()}})
+}
+
+// findCopy returns the peer that has the earliest part of a hole, which is the master only if no other does, and its first page.
+func (h *History) findCopy(ctx context.Context, hole span) (from *pb.Address, first *pb.HistoryReply, allLack bool) {
+	peers, master := h.cell.Peers()
+	replies := make([]*pb.HistoryReply, len(peers))
+	ctx, cancel := context.WithTimeout(ctx, beat)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, peer := range peers {
+		asking.Go(func() {
+			replies[i], _ = h.askForCopy(ctx, peer, hole) // one that fails is asked again
+			if replies[i].GetCopied() != nil && replies[i].Copied.After.Value() == hole.after && peer != master {
+				cancel() // no other can do better
+			}
+		})
+	}
+	asking.Wait()
+	allLack = true
+	for i, reply := range replies {
+		if reply.GetCopied() == nil {
+			allLack = allLack && reply != nil && !reply.End.Value().Before(hole.through)
+			continue
+		}
+		order := reply.Copied.After.Value().Compare(first.GetCopied().GetAfter().Value())
+		if first == nil || order < 0 || order == 0 && from == master {
+			from, first = peers[i], reply
+		}
+	}
+	return from, first, allLack && from == nil
+}
+
+// copyFrom makes one segment of a peer's pages.
+func (h *History) copyFrom(ctx context.Context, from *pb.Address, page *pb.HistoryReply, hole span, builder *blockBuilder) error {
+	room, cancel := context.WithTimeout(ctx, lateAfter)
+	defer cancel()
+	if !h.awaitRoom(room) {
+		return errNoRoom
+	}
+	w := h.newSegment(page.Copied.After.Value(), true, builder)
+	oldest := page.Copied.Oldest
+	for page.GetCopied() != nil && page.Copied.After.Value() == w.reached && page.Copied.Oldest <= oldest+h.segmentTime() {
+		if err := h.addCopied(w, page); err != nil {
+			w.discard()
+			return err
+		}
+		if w.reached == hole.through || w.size() >= h.segmentBytes() {
+			break
+		}
+		clock.Sleep(ctx, time.Duration(page.SizeVT())*time.Second/copyRate)
+		page, _ = h.askForCopy(ctx, from, span{w.reached, hole.through}) // after a failure the rest is another hole
+	}
+	s, err := w.finish(h.trimBytes())
+	if err != nil {
+		w.discard()
+		return err
+	}
+	h.replace(s)
+	h.wakeKeeper()
+	return nil
+}
+
+func (h *History) addCopied(w *segmentWriter, page *pb.HistoryReply) error {
+	purges := h.snapshot().purges
+	w.setTimes(page.Copied.Oldest, page.Copied.Newest)
+	w.trims.addAll(page.Copied.Trims)
+	for _, e := range page.Page.GetEvents() {
+		r := recordOf(e, nil)
+		h.notePurge(&r) // mutant:history-copied-purge
+		if err := obey(purges, &r); err != nil {
+			return err
+		}
+		if w.add(&r, h.blockBytes()) {
+			w.endBlock()
+		}
+	}
+	w.reached = page.Copied.Through.Value()
+	return w.err
+}
+
+// giveCopy answers a peer with the first that it has of a span, from one segment.
+func (h *History) giveCopy(wanted *pb.HistoryBlock) (*pb.HistoryReply, error) {
+	files, after, through := h.snapshot(), wanted.After.Value(), wanted.Through.Value()
+	reply := &pb.HistoryReply{End: files.end().Proto(), Page: &pb.HistoryPage{}}
+	i := slices.IndexFunc(files.segments, func(s *segment) bool {
+		return after.Before(s.through) && s.after.Before(through) && s.newest >= wanted.Newest
+	})
+	if i < 0 {
+		return reply, nil
+	}
+	s := files.segments[i]
+	given := span{later(after, s.after), earlier(through, s.through)}
+	reply.Copied = &pb.HistoryBlock{Oldest: s.oldest, Newest: s.newest}
+	err := h.read(s, func(f segmentFile) (err error) {
+		if reply.Copied.Trims, err = f.readTrims(); err == nil {
+			reply.Page.Events, err = f.copyEvents(&given, files.purges)
+		}
+		return err
+	})
+	reply.Copied.Trims = slices.DeleteFunc(reply.Copied.Trims, func(t *pb.HistoryBlock_Trim) bool {
+		return t.Until < given.after.Revision || t.From > given.through.Revision
+	})
+	reply.Copied.After, reply.Copied.Through = given.after.Proto(), given.through.Proto()
+	return reply, err
+}
+
+// copyEvents returns a page of a span's events, and cuts the span short if they are not all.
+func (f segmentFile) copyEvents(s *span, purges []purge) (events []*pb.HistoryEvent, err error) {
+	bytes := 0
+	overlaps := func(b *block) bool { return s.after.Before(b.Through.Value()) && b.After.Value().Before(s.through) }
+	err = f.eachBlock(overlaps, func(b *block, records []record) error {
+		if err := b.loadContents(f, records); err != nil {
+			return err
+		}
+		for _, r := range records {
+			if !s.after.Before(r.at) || s.through.Before(r.at) {
+				continue
+			}
+			if err := obey(purges, &r); err != nil {
+				return err
+			}
+			e, err := r.event()
+			if err != nil {
+				return err
+			}
+			events = append(events, e)
+			if bytes += r.weight(); bytes >= copyPageBytes {
+				s.through = r.at
+				return errPageIsFull
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errPageIsFull) {
+		err = nil
+	}
+	return events, err
+}

@@ -1,0 +1,16 @@
+// Package history keeps a replica's record of what has happened in its cell, and answers questions about it.
+// docs/history.md says what it promises, and journal/history-and-undo.md why it is built so.
+//
+// Every replica applies the same log, and so notes the same events at the same positions. They come here with each
+// Save, and are appended to files that are synced lazily, since the log can replay their tail. Nothing in the cell waits
+// for this package. Whatever it loses, to a snapshot, a crash or a slow disk, is a hole between two files.
+//
+//	record.go    appends each Save's events, with the old contents that only the store still has
+//	copy.go      fills holes from the other replicas
+//	keep.go      holds the files to their age and size, erases what is purged, and merges small files
+//	usage.go     finds the subtrees that are over their share, and trims.go says what they have lost
+//	serve.go     takes calls, and has administrators' acts logged
+//	query.go     makes a page of events, and rights.go says who may see each
+//
+// A hole that no replica can fill is shown as a gap. No contents are given from before one, since it may hide a purge.
+package history

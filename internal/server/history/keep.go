@@ -1,0 +1,365 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// deletionRate, in bytes a second, keeps deletions from stalling the log's syncs.
+const deletionRate = 256 << 20
+
+// A keeper rewrites and deletes the finished segments. Nothing else does.
+type keeper struct {
+	*History
+	builder *blockBuilder
+
+	usage   usage
+	counted map[uint64]bool // the segments, by id, that are in the usage
+	checked map[uint64]int  // for each, how many of the purges it is known to obey
+}
+
+func newKeeper(h *History) *keeper {
+	return &keeper{History: h, builder: newBlockBuilder(), counted: map[uint64]bool{}, checked: map[uint64]int{}}
+}
+
+func (k *keeper) run(ctx context.Context) {
+	for {
+		k.measure()
+		for _, step := range []func(context.Context) error{k.dropDamaged, k.erase, k.expire, k.trim, k.merge} {
+			if err := step(ctx); err != nil {
+				k.report(err)
+				k.forgetUsage()
+			}
+		}
+		select {
+		case <-k.toTidy:
+		case <-clock.After(beat):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (k *keeper) forgetUsage() {
+	k.usage = usage{}
+	clear(k.counted)
+}
+
+func (s snapshot) finished() []*segment {
+	return slices.DeleteFunc(slices.Clone(s.segments), func(s *segment) bool { return s.isOpen })
+}
+
+// read is folder.read, and has a segment dropped if it is damaged. It is then a hole, which peers can fill.
+func (h *History) read(s *segment, use func(segmentFile) error) error {
+	err := h.dir.read(s, use)
+	if errors.Is(err, errDamaged) || errors.Is(err, os.ErrNotExist) {
+		h.update(func() { h.damaged = append(h.damaged, s.id) })
+		h.wakeKeeper()
+	}
+	return err
+}
+
+func (k *keeper) dropDamaged(ctx context.Context) error {
+	var ids []uint64
+	k.update(func() { ids, k.damaged = k.damaged, nil })
+	for _, s := range k.snapshot().finished() {
+		if slices.Contains(ids, s.id) {
+			k.cfg.Logger.Warn("a file of the history is damaged, and will be copied from other replicas", "file", k.dir.pathOf(s.id))
+			k.forgetUsage()
+			if err := k.swap(ctx, nil, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// swap puts a segment, unless it is nil, in place of others, and deletes their files.
+func (k *keeper) swap(ctx context.Context, s *segment, old ...*segment) error {
+	k.replace(s, old...)
+	for _, o := range old {
+		delete(k.counted, o.id)
+		delete(k.checked, o.id)
+		if err := k.dir.fs.Remove(k.dir.pathOf(o.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		clock.Sleep(ctx, time.Duration(o.size())*time.Second/deletionRate)
+	}
+	return ctx.Err()
+}
+
+// rewrite puts one segment in place of some neighbours. It leaves out what has been purged, and the records that it is told to drop.
+func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record) bool) error {
+	purges := k.snapshot().purges
+	isCounted := slices.ContainsFunc(old, func(s *segment) bool { return k.counted[s.id] })
+	if isCounted {
+		if err := k.count(old); err != nil {
+			return err
+		}
+	}
+	w := k.newSegment(old[0].after, true, k.builder)
+	keep := func(r *record) error {
+		weight := r.weight()
+		if err := obey(purges, r); err != nil {
+			return err
+		}
+		if isCounted && r.weight() != weight {
+			k.usage.add(r.path, r.weight()-weight)
+		}
+		if w.add(r, k.blockBytes()) {
+			w.endBlock()
+		}
+		return w.err
+	}
+	for _, s := range old {
+		if err := k.read(s, func(f segmentFile) error { return sift(f, w, drops, keep) }); err != nil {
+			w.discard()
+			return err
+		}
+	}
+	w.reached = old[len(old)-1].through
+	s, err := w.finish(k.trimBytes())
+	if err != nil {
+		w.discard()
+		return err
+	}
+	k.counted[s.id] = isCounted
+	k.checked[s.id] = len(purges)
+	return k.swap(ctx, s, old...)
+}
+
+// sift gives a writer a segment's trims, and adds to them the records that are dropped. It passes on the others, with their contents.
+func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*record) error) error {
+	trims, err := f.readTrims()
+	if err != nil {
+		return err
+	}
+	w.trims.addAll(trims)
+	err = f.eachBlock(anyBlock, func(b *block, records []record) error {
+		w.setTimes(b.Oldest, b.Newest)
+		for i := range records {
+			if drops(&records[i]) {
+				w.trims.addRecord(&records[i])
+				continue
+			}
+			if err := b.loadContents(f, records); err != nil {
+				return err
+			}
+			if err := keep(&records[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	w.setTimes(f.oldest, f.newest)
+	return err
+}
+
+func dropsNone(*record) bool { return false }
+
+// obey takes the contents out of a record if they have been purged, and their checksum, from which a short secret could be guessed.
+func obey(purges []purge, r *record) error {
+	if !slices.ContainsFunc(purges, func(p purge) bool { return p.erases(r) }) { // mutant:history-obey
+		return nil
+	}
+	e, err := r.event()
+	if err == nil && e.Old != nil {
+		e.Old.HasContents, e.Old.Contents, e.Old.Checksum = false, nil, 0
+		*r = recordOf(e, nil)
+	}
+	return err
+}
+
+// erase rewrites the segments that still have something which has been purged.
+func (k *keeper) erase(ctx context.Context) error {
+	files := k.snapshot()
+	for _, s := range files.finished() {
+		unchecked := files.purges[min(k.checked[s.id], len(files.purges)):]
+		isAffected, err := k.isAffected(s, unchecked)
+		if err == nil && isAffected {
+			err = k.rewrite(ctx, []*segment{s}, dropsNone)
+		} else if err == nil {
+			k.checked[s.id] = len(files.purges)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	done := slices.IndexFunc(files.purges, func(p purge) bool {
+		isBeyond := func(s *segment) bool { return s.isOpen && s.after.Before(p.at) }
+		return files.end().Before(p.at) || slices.ContainsFunc(files.segments, isBeyond)
+	})
+	if done < 0 {
+		done = len(files.purges)
+	}
+	if done == k.erased { // only the keeper writes it
+		return nil
+	}
+	err := k.dir.sync()
+	if err == nil {
+		k.update(func() { k.erased = done })
+	}
+	return err
+}
+
+func (k *keeper) isAffected(s *segment, purges []purge) (isAffected bool, err error) {
+	wants := func(b *block) bool {
+		return !isAffected && slices.ContainsFunc(purges, func(p purge) bool { return b.After.Value().Before(p.at) && b.mayHave(p.path, true) })
+	}
+	if !slices.ContainsFunc(s.blocks, func(b block) bool { return wants(&b) }) {
+		return false, nil
+	}
+	err = k.read(s, func(f segmentFile) error {
+		return f.eachBlock(wants, func(_ *block, records []record) error {
+			for _, r := range records {
+				weight := r.weight()
+				if err := obey(purges, &r); err != nil {
+					return err
+				}
+				isAffected = isAffected || r.weight() != weight
+			}
+			return nil
+		})
+	})
+	return isAffected, err
+}
+
+// expiry returns the time before which events are no longer kept.
+func (h *History) expiry() uint64 {
+	return timeOfDay() - min(uint64(h.cfg.Age.Milliseconds()), timeOfDay())
+}
+
+func (k *keeper) expire(ctx context.Context) error {
+	for _, s := range k.snapshot().segments {
+		if s.isOpen || s.newest >= k.expiry() {
+			break
+		}
+		if err := k.dropOldest(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *keeper) dropOldest(ctx context.Context, s *segment) error {
+	if k.counted[s.id] && k.eachRecord(s, func(r *record) { k.usage.remove(r.path, r.weight()) }) != nil {
+		k.forgetUsage()
+	}
+	k.update(func() { k.floor = later(k.floor, s.through) })
+	return k.swap(ctx, nil, s)
+}
+
+func (k *keeper) eachRecord(s *segment, visit func(*record)) error {
+	return k.read(s, func(f segmentFile) error {
+		return f.eachBlock(anyBlock, func(_ *block, records []record) error {
+			for i := range records {
+				visit(&records[i])
+			}
+			return nil
+		})
+	})
+}
+
+// count adds to the usage those of the segments that it lacks.
+func (k *keeper) count(segments []*segment) error {
+	for _, s := range segments {
+		if !k.counted[s.id] {
+			if err := k.eachRecord(s, func(r *record) { k.usage.add(r.path, r.weight()) }); err != nil {
+				return err
+			}
+			k.counted[s.id] = true
+		}
+	}
+	return nil
+}
+
+// trim takes the history from seven eighths of its limit to three quarters. Half of the limit is shared out
+// fairly (usage.go). The rest holds the newest events of the paths that are over their shares.
+func (k *keeper) trim(ctx context.Context) error {
+	limit := k.limit.Load()
+	for files := k.snapshot(); files.size() > limit/8*7 && len(files.finished()) > 0; files = k.snapshot() {
+		segments := files.finished()
+		if err := k.count(segments); err != nil {
+			return err
+		}
+		overhead := snapshot{segments: segments}.size() - k.usage.root.bytes
+		k.usage.root.divide(max(limit/2-overhead, limit/4))
+		hasTrimmed, err := k.trimOldest(ctx, segments, limit/4*3)
+		if err == nil && !hasTrimmed { // it is full of what is never trimmed
+			err = k.dropOldest(ctx, segments[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int64) (hasTrimmed bool, err error) {
+	isOver := func(r *record) bool {
+		return r.op != pb.HistoryEvent_PURGE && r.op != pb.HistoryEvent_ADMIN && k.usage.isOver(r.path) // mutant:history-fair
+	}
+	drops := func(r *record) bool {
+		if !isOver(r) {
+			return false
+		}
+		k.usage.remove(r.path, r.weight())
+		hasTrimmed = true
+		return true
+	}
+	for _, s := range segments {
+		if k.snapshot().size() <= target {
+			break
+		}
+		over := 0
+		err := k.eachRecord(s, func(r *record) {
+			if isOver(r) {
+				over += r.weight()
+			}
+		})
+		if err == nil && int64(over) >= s.size()/4 { // or it is not worth the writing
+			err = k.rewrite(ctx, []*segment{s}, drops)
+		}
+		if err != nil {
+			return hasTrimmed, err
+		}
+	}
+	return hasTrimmed, nil
+}
+
+// merge joins small neighbours, and packs a quiet cell's small blocks. So memory follows the history's size, and not its age.
+func (k *keeper) merge(ctx context.Context) error {
+	for segments := k.snapshot().finished(); len(segments) > 0; {
+		n := k.mergeable(segments)
+		if s := segments[0]; n > 1 || int64(len(s.blocks)) > 8+s.size()/(8<<10) {
+			if err := k.rewrite(ctx, segments[:n], dropsNone); err != nil {
+				return err
+			}
+		}
+		segments = segments[n:]
+	}
+	return nil
+}
+
+// mergeable returns how many of the first segments should be one. The first is copied only if that makes it half as large again.
+func (k *keeper) mergeable(segments []*segment) int {
+	first := segments[0]
+	n, size := 1, first.size()
+	for ; n < len(segments); n++ {
+		s := segments[n]
+		if s.after != segments[n-1].through || size+s.size() > k.segmentBytes() || s.oldest > first.oldest+k.segmentTime() {
+			break
+		}
+		size += s.size()
+	}
+	if 2*size < 3*first.size() {
+		return 1
+	}
+	return n
+}

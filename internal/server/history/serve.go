@@ -1,0 +1,242 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const rememberedActs = 256
+
+var errNoMaster = overloaded("the history cannot be read while there is no master, or that runs an earlier release")
+
+// Serve answers a call that its caller may make.
+func (h *History) Serve(ctx context.Context, call *pb.HistoryCall) *pb.HistoryReply {
+	ctx, cancel := context.WithTimeout(ctx, pb.HistoryCallTime)
+	defer cancel()
+	reply, err := h.serve(ctx, call)
+	if err == nil {
+		return reply
+	}
+	refusal, ok := errors.AsType[*pb.Error](err)
+	if !ok {
+		refusal = overloaded("this replica cannot read its history: %v", err)
+	}
+	return &pb.HistoryReply{Error: refusal}
+}
+
+func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.HistoryReply, err error) {
+	reply = &pb.HistoryReply{}
+	if call.Query != nil { // which is all that a proxy may ask
+		call = &pb.HistoryCall{Query: call.Query, Principal: call.Principal}
+	}
+	switch {
+	case call.Locate:
+		reply.Index, reply.Error = h.cell.Locate()
+	case call.Act != nil:
+		reply.Error = h.cell.ProposeAct(call.Act)
+	case !h.await(ctx, func() bool { return h.files.isLoaded }):
+		err = overloaded("this replica has yet to load its history")
+	case call.Status:
+		reply.IsCopying = h.IsCopying()
+	case call.Settle != nil:
+		err = h.settle(ctx, call.Settle.Value())
+	case call.Copy != nil:
+		err = againIfReplaced(ctx, func() (err error) {
+			reply, err = h.giveCopy(call.Copy)
+			return err
+		})
+	case call.Query.GetPurge() != 0:
+		reply.Page, err = h.purge(ctx, call.Query, call.Principal)
+	case call.Query != nil:
+		reply.Page, err = h.answer(ctx, call.Query, call.Principal)
+	default:
+		err = pb.Errorf(pb.Code_INVALID, "this replica does not know that call; upgrade it")
+	}
+	return reply, err
+}
+
+// IsCopying reports whether the history lacks events that peers may have.
+func (h *History) IsCopying() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.files.segments) == 0 || len(h.unfilled()) > 0
+}
+
+// againIfReplaced repeats a read that the keeper has overtaken.
+func againIfReplaced(ctx context.Context, read func() error) error {
+	err := read()
+	for errors.Is(err, os.ErrNotExist) && clock.Sleep(ctx, poll) {
+		err = read()
+	}
+	return err
+}
+
+// answer gives all that had been acknowledged when it was called, and judges by rights that are as fresh.
+func (h *History) answer(ctx context.Context, q *pb.HistoryQuery, who *pb.Principal) (page *pb.HistoryPage, err error) {
+	located, err := h.callMaster(ctx, &pb.HistoryCall{Locate: true})
+	if err != nil {
+		return nil, err
+	}
+	hasCaughtUp := func() bool { return h.files.end().Index() >= located.Index } // mutant:history-fresh
+	if q.Wait && !h.await(ctx, hasCaughtUp) || !h.hurry(ctx, hasCaughtUp) {
+		return nil, overloaded("this replica's history is behind")
+	}
+	waiting, cancel := context.WithTimeout(ctx, beat)
+	defer cancel()
+	for after := q.After.Value(); ; after = page.Through.Value() {
+		if page, err = h.scan(ctx, q, after, who); err != nil || !q.Wait || page.More || len(page.Events) > 0 {
+			return page, err
+		}
+		if !h.await(waiting, func() bool { return page.Through.Value().Before(h.files.end()) }) {
+			return page, nil
+		}
+	}
+}
+
+// hurry is await for a condition that the next Saves will bring about.
+func (h *History) hurry(ctx context.Context, holds func() bool) bool {
+	for wait := poll / 8; ctx.Err() == nil; wait = poll {
+		briefly, cancel := context.WithTimeout(ctx, wait)
+		ok := h.await(briefly, holds)
+		if cancel(); ok {
+			return true
+		}
+		h.cell.SaveSoon()
+	}
+	return false
+}
+
+func (h *History) callMaster(ctx context.Context, call *pb.HistoryCall) (*pb.HistoryReply, error) {
+	_, master := h.cell.Peers()
+	if master == nil {
+		return nil, errNoMaster
+	}
+	ctx, cancel := context.WithTimeout(ctx, beat)
+	defer cancel()
+	reply, err := h.cell.Call(ctx, master, call)
+	if err != nil && reply == nil {
+		return nil, errNoMaster
+	}
+	return reply, err
+}
+
+// A scanLimit bounds the processors that queries take, and lets no principal have them all (P11).
+type scanLimit struct {
+	seed        maphash.Seed
+	byPrincipal [32]chan struct{}
+	all         chan struct{}
+}
+
+func newScanLimit() scanLimit {
+	l := scanLimit{seed: maphash.MakeSeed(), all: make(chan struct{}, 2)}
+	for i := range l.byPrincipal {
+		l.byPrincipal[i] = make(chan struct{}, 1)
+	}
+	return l
+}
+
+// run waits for a principal's turn, and then calls f.
+func (l *scanLimit) run(ctx context.Context, principal string, f func() error) error {
+	for _, turns := range []chan struct{}{l.byPrincipal[maphash.String(l.seed, principal)%uint64(len(l.byPrincipal))], l.all} {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Done():
+			return overloaded("this replica has too many questions about its history")
+		}
+	}
+	return f()
+}
+
+// A loggedAct is one that has reached the history.
+type loggedAct struct {
+	id uint64
+	at pb.Position
+}
+
+func (h *History) noteAct(e *pb.HistoryEvent) {
+	h.update(func() { h.acts = append(h.acts[max(len(h.acts)-rememberedActs, 0):], loggedAct{e.Act, e.Position()}) })
+}
+
+// Note has every replica record what an administrator has done. It tries until it has, or ctx ends.
+func (h *History) Note(ctx context.Context, principal, detail string) error {
+	_, err := h.log(ctx, &pb.Act{Id: rand.Uint64() | 1, Principal: principal, Detail: detail})
+	return err
+}
+
+// log returns an act's position. A master that is slow to commit it may be asked again, and then logs it twice.
+func (h *History) log(ctx context.Context, act *pb.Act) (at pb.Position, err error) {
+	isLogged := func() bool {
+		i := slices.IndexFunc(h.acts, func(a loggedAct) bool { return a.id == act.Id })
+		if i >= 0 {
+			at = h.acts[i].at
+		}
+		return i >= 0
+	}
+	for wait := poll / 8; ctx.Err() == nil; {
+		briefly, cancel := context.WithTimeout(ctx, wait)
+		ok := h.hurry(briefly, isLogged)
+		if cancel(); ok {
+			return at, nil
+		}
+		_, err = h.callMaster(ctx, &pb.HistoryCall{Act: act})
+		switch refusal, _ := errors.AsType[*pb.Error](err); {
+		case err == nil:
+			wait = pb.HistoryCallTime
+		case refusal.GetCode() == pb.Code_OVERLOADED:
+			wait = beat / 10
+		default:
+			return at, err
+		}
+	}
+	return at, overloaded("the master has yet to commit it")
+}
+
+// purge answers once a majority has erased the contents, and so have all the others that answer.
+func (h *History) purge(ctx context.Context, q *pb.HistoryQuery, who *pb.Principal) (*pb.HistoryPage, error) {
+	if who.GetRole() != pb.Principal_ADMIN { // mutant:history-purge-admin
+		return nil, pb.Errorf(pb.Code_PERMISSION, "%s may not purge the history: only administrators may", who.GetName())
+	}
+	at, err := h.log(ctx, &pb.Act{Id: q.Purge, Principal: who.Name, Purge: q.Path})
+	if err != nil {
+		return nil, err
+	}
+	peers, _ := h.cell.Peers()
+	settled := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			_, err := h.cell.Call(ctx, peer, &pb.HistoryCall{Settle: at.Proto()})
+			settled <- err
+		}()
+	}
+	done := 0
+	err = h.settle(ctx, at)
+	for range peers {
+		if <-settled == nil {
+			done++
+		}
+	}
+	if err != nil || 2*(done+1) <= len(peers)+1 {
+		return nil, errUnsettled
+	}
+	return &pb.HistoryPage{Through: at.Proto()}, nil
+}
+
+var errUnsettled = overloaded("the purge has begun, but a majority of the replicas have yet to finish it")
+
+func (h *History) settle(ctx context.Context, at pb.Position) error {
+	isErased := func() bool {
+		return slices.ContainsFunc(h.files.purges[:h.erased], func(p purge) bool { return p.at == at })
+	}
+	if !h.hurry(ctx, isErased) {
+		return errUnsettled
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxTrimBytes     = 128 << 10 // in a file
+	trimSummaryBytes = 1 << 10   // in memory, for each file
+	trimOverhead     = 24
+)
+
+// A trimSet says which paths have lost events, and between which revisions. It may say too much, but never too little.
+type trimSet map[trimmed]revisions
+
+type trimmed struct {
+	path  string
+	scope pb.HistoryBlock_Trim_Scope
+}
+
+type revisions struct{ from, until uint64 }
+
+func newTrimSet(list []*pb.HistoryBlock_Trim) trimSet {
+	ts := trimSet{}
+	ts.addAll(list)
+	return ts
+}
+
+func (ts trimSet) addAll(list []*pb.HistoryBlock_Trim) {
+	for _, t := range list {
+		ts.add(trimmed{t.Path, t.Scope}, revisions{t.From, t.Until})
+	}
+}
+
+func (ts trimSet) add(t trimmed, r revisions) {
+	if old, ok := ts[t]; ok {
+		r = revisions{min(r.from, old.from), max(r.until, old.until)}
+	}
+	ts[t] = r
+}
+
+// addRecord notes that one has been dropped.
+func (ts trimSet) addRecord(r *record) {
+	t := trimmed{strings.Clone(r.path), pb.HistoryBlock_Trim_PATH}
+	if r.op == pb.HistoryEvent_IMPORT {
+		t.scope = pb.HistoryBlock_Trim_IMPORT
+	}
+	ts.add(t, revisions{r.at.Revision, r.at.Revision})
+}
+
+func (ts trimSet) list() (list []*pb.HistoryBlock_Trim) {
+	for t, r := range ts {
+		list = append(list, &pb.HistoryBlock_Trim{Path: t.path, Scope: t.scope, From: r.from, Until: r.until})
+	}
+	return list
+}
+
+// concerns reports whether the query could have had one of the events that were dropped.
+func (t trimmed) concerns(q *pb.HistoryQuery) bool {
+	switch t.scope {
+	case pb.HistoryBlock_Trim_PATH:
+		return q.Covers(t.path)
+	case pb.HistoryBlock_Trim_CHILDREN:
+		return q.Recursive && name.IsWithin(t.path, q.Path) || parentOf(q.Path) == t.path
+	}
+	return q.Covers(t.path) || name.IsWithin(q.Path, t.path)
+}
+
+func (ts trimSet) concerns(q *pb.HistoryQuery) bool {
+	for t := range ts {
+		if t.concerns(q) {
+			return true
+		}
+	}
+	return false
+}
+
+func parentOf(path string) string {
+	if path == name.Root {
+		return path
+	}
+	dir, _ := name.Split(path)
+	return dir
+}
+
+func depthOf(path string) int {
+	if path == name.Root {
+		return 0
+	}
+	return strings.Count(path, "/")
+}
+
+func (ts trimSet) bytes() (total int) {
+	for t := range ts {
+		total += trimOverhead + len(t.path)
+	}
+	return total
+}
+
+// fitted returns a set that says at least as much, in about so many bytes. It
+// puts directories in place of what is in them, beginning where the paths are most crowded.
+func (ts trimSet) fitted(limit int) trimSet {
+	const rootOnly = 4 * (trimOverhead + len(name.Root))
+	fitted := maps.Clone(ts)
+	for size := fitted.bytes(); size > max(limit, rootOnly); size = fitted.bytes() {
+		for _, siblings := range fitted.deepestSiblings() {
+			if size <= limit {
+				break
+			}
+			size -= fitted.join(siblings)
+		}
+	}
+	return fitted
+}
+
+// deepestSiblings returns the deepest entries of the smallest subtree that has most of the set, by directory, and the largest group first.
+func (ts trimSet) deepestSiblings() [][]trimmed {
+	crowd := slices.Collect(maps.Keys(ts))
+	for depth := 1; ; depth++ {
+		byBranch := map[string][]trimmed{}
+		for _, t := range crowd {
+			if depthOf(t.path) > depth {
+				branch := ancestorAt(t.path, depth)
+				byBranch[branch] = append(byBranch[branch], t)
+			}
+		}
+		branches := largestFirst(byBranch)
+		if len(branches) == 0 || 2*len(branches[0]) <= len(ts) {
+			break
+		}
+		crowd = branches[0]
+	}
+	deepest := depthOf(slices.MaxFunc(crowd, func(a, b trimmed) int { return depthOf(a.path) - depthOf(b.path) }).path)
+	byDir := map[string][]trimmed{}
+	for _, t := range crowd {
+		if depthOf(t.path) == deepest {
+			byDir[parentOf(t.path)] = append(byDir[parentOf(t.path)], t)
+		}
+	}
+	return largestFirst(byDir)
+}
+
+// ancestorAt takes a path that is deeper than that.
+func ancestorAt(path string, depth int) string {
+	end := 0
+	for range depth {
+		end += 1 + strings.IndexByte(path[end+1:], '/')
+	}
+	return path[:end]
+}
+
+func largestFirst(groups map[string][]trimmed) [][]trimmed {
+	return slices.SortedFunc(maps.Values(groups), func(a, b []trimmed) int { return cmp.Compare(len(b), len(a)) })
+}
+
+// join puts one entry for their directory in place of some, and returns about how many bytes that saves.
+func (ts trimSet) join(siblings []trimmed) (saved int) {
+	joined := trimmed{parentOf(siblings[0].path), pb.HistoryBlock_Trim_CHILDREN}
+	all := ts[siblings[0]]
+	for _, t := range siblings {
+		if t.scope != pb.HistoryBlock_Trim_PATH {
+			joined.scope = max(joined.scope, t.scope, pb.HistoryBlock_Trim_SUBTREE)
+		}
+		all = revisions{min(all.from, ts[t].from), max(all.until, ts[t].until)}
+		delete(ts, t)
+		saved += trimOverhead + len(t.path)
+	}
+	ts.add(joined, all)
+	return saved - trimOverhead - len(joined.path)
+}

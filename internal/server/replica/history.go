@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/history"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+const (
+	historyIdleTimeout = time.Minute // of a connection for its calls
+	// An operator's reply waits so long for the act to be in the history, and the replica goes on trying for the longer time.
+	actWait    = pb.HistoryCallTime / 8
+	actTimeout = time.Minute
+)
+
+func (r *Replica) newHistory() *history.History {
+	return history.New(history.Config{
+		FS: cmp.Or(r.cfg.fs, vfs.Default), Dir: filepath.Join(r.cfg.Dir, storage.HistoryName),
+		Bytes: int64(r.cfg.HistoryMiB) << 20, Age: r.cfg.HistoryAge, Logger: r.cfg.Logger,
+	}, historyCell{r})
+}
+
+// recordHistory takes a Save that the store is about to be given.
+func (r *Replica) recordHistory(s node.Save) {
+	store := r.disk.store
+	r.history.Record(history.Save{
+		Events: s.Changes.Events, StoreIndex: store.Index(), Index: s.Position.Index, Flush: s.Flush,
+		View: func() (history.Store, error) { return store.View() },
+	})
+}
+
+// HistoryStats describes the replica's history.
+func (r *Replica) HistoryStats() history.Stats { return r.history.Stats() }
+
+func (r *Replica) serveHistory(conn *wire.Conn, caller *pb.Principal) {
+	defer conn.Close()
+	for {
+		call := &pb.HistoryCall{}
+		if conn.ReceiveWithin(historyIdleTimeout, call) != nil {
+			return
+		}
+		if err := checkHistoryCall(caller, call); err != nil {
+			conn.Send(&pb.HistoryReply{Error: err}, false)
+			continue
+		}
+		conn.Send(r.history.Serve(r.ctx, call), false)
+	}
+}
+
+// checkHistoryCall lets a proxy's certificate do only what a client who is no administrator could.
+func checkHistoryCall(caller *pb.Principal, call *pb.HistoryCall) *pb.Error {
+	isTrusted := caller.Role == pb.Principal_REPLICA || caller == wire.Anonymous
+	who, isQuery := call.Principal, call.Query != nil
+	switch {
+	case !isTrusted && (!isQuery || who.GetRole() != pb.Principal_CLIENT): // mutant:history-proxy
+		return pb.Errorf(pb.Code_PERMISSION, "a proxy may ask only for the history that a client may read")
+	case !isQuery:
+		return nil
+	case who == nil || who.Role != pb.Principal_CLIENT && who.Role != pb.Principal_ADMIN:
+		return pb.Errorf(pb.Code_PERMISSION, "%s has the role %v, and only clients and administrators may read the history", who.GetName(), who.GetRole())
+	}
+	return (&pb.Request{History: call.Query}).Validate()
+}
+
+// noteAct records in the history what an operator has had done.
+func (r *Replica) noteAct(who *pb.Principal, request *pb.AdminRequest) {
+	detail := describeAct(r.cfg.Name, request)
+	if detail == "" {
+		return
+	}
+	noted := make(chan struct{})
+	r.running.Go(func() {
+		defer close(noted)
+		ctx, cancel := context.WithTimeout(r.ctx, actTimeout)
+		defer cancel()
+		if err := r.history.Note(ctx, who.Name, detail); err != nil {
+			r.cfg.Logger.Info("an operator's act is not in the history", "who", who.Name, "act", detail, "error", err)
+		}
+	})
+	select {
+	case <-noted:
+	case <-clock.After(actWait):
+	}
+}
+
+// describeAct returns "" for a request that changes nothing and gives nothing away.
+func describeAct(replica string, r *pb.AdminRequest) string {
+	switch {
+	case r.GetHandOver() != "":
+		return "handed the mastership over to " + r.GetHandOver()
+	case r.HandOver != nil:
+		return "had " + replica + " hand the mastership over"
+	case r.Add != nil:
+		return fmt.Sprintf("added the member %s at %s", r.Add.Name, r.Add.Addr)
+	case r.Remove != "":
+		return "removed the member " + r.Remove
+	case len(r.RemoveTogether) > 0:
+		return "removed the members " + strings.Join(r.RemoveTogether, " and ")
+	case r.Evict != 0:
+		return fmt.Sprintf("evicted session %d", r.Evict)
+	case r.RetireProxy != "":
+		return "retired the proxy " + r.RetireProxy
+	case r.RaiseVersion != nil:
+		return fmt.Sprintf("raised the cell's version to %d", r.RaiseVersion.Version)
+	case r.Vouch, r.VouchEmpty:
+		return "vouched for " + replica
+	case r.Backup != 0:
+		return "took a backup from " + replica
+	}
+	return ""
+}
+
+// awaitsHistory refuses, for now, a removal while a member that stays is still copying the history.
+// Otherwise a cell whose members were all replaced in a hurry would lose it. A member that does not answer delays nothing.
+func (r *Replica) awaitsHistory(request *pb.AdminRequest) *pb.Error {
+	leavers := append([]string{request.Remove}, request.RemoveTogether...)
+	members, _ := r.proxy.Replicas()
+	leaves := func(m *pb.Address) bool { return slices.Contains(leavers, m.Name) }
+	if !slices.ContainsFunc(members, leaves) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, actWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	var copier, source atomic.Pointer[pb.Address]
+	for _, m := range members {
+		asking.Go(func() {
+			switch reply, err := r.proxy.CallHistory(ctx, m, &pb.HistoryCall{Status: true}); {
+			case err != nil:
+			case leaves(m):
+				source.Store(m)
+			case reply.IsCopying:
+				copier.Store(m)
+			}
+		})
+	}
+	asking.Wait()
+	if copier.Load() == nil || source.Load() == nil {
+		return nil
+	}
+	return pb.Errorf(pb.Code_OVERLOADED, "%s is still copying the history, which %s may be needed for", copier.Load().Name, source.Load().Name)
+}
+
+// historyCell is the replica as its history sees it.
+type historyCell struct{ r *Replica }
+
+func (c historyCell) ID() uint64 { return c.r.cell.Load() }
+
+func (c historyCell) Peers() (others []*pb.Address, master *pb.Address) {
+	all, master := c.r.proxy.Replicas()
+	return slices.DeleteFunc(all, func(a *pb.Address) bool { return a.Name == c.r.cfg.Name }), master
+}
+
+func (c historyCell) Call(ctx context.Context, to *pb.Address, call *pb.HistoryCall) (*pb.HistoryReply, error) {
+	return c.r.proxy.CallHistory(ctx, to, call)
+}
+
+func (c historyCell) Locate() (uint64, *pb.Error) {
+	reply := c.r.administer(&pb.AdminRequest{Locate: true})
+	return reply.Index, reply.Error
+}
+
+func (c historyCell) ProposeAct(act *pb.Act) *pb.Error {
+	err := pb.Errorf(pb.Code_OVERLOADED, "%v", errStopped)
+	c.r.inputs.ask(func(now clock.Instant) { err = c.r.node.ProposeAct(now, act) })
+	return err
+}
+
+func (c historyCell) SaveSoon() { c.r.inputs.postUrgent(c.r.node.SaveSoon) }
+
+func (c historyCell) Guards(paths []string, principal string) (guards []state.Guard, revision uint64) {
+	c.r.inputs.ask(func(clock.Instant) { guards, revision = c.r.node.Guards(paths, principal) })
+	return guards, revision
+}
+
+func (c historyCell) HasIssued(revision uint64) (hasIssued bool) {
+	c.r.inputs.ask(func(clock.Instant) { hasIssued = c.r.node.HasIssued(revision) })
+	return hasIssued
+}

@@ -1,0 +1,21 @@
+package storage
+
+// HistoryName is that of the folder in a data directory which package history keeps.
+const HistoryName = "history"
+
+// Index returns that of the latest Save or Install.
+func (s *Store) Index() uint64 {
+	saved, _ := s.current().progress()
+	return saved.index
+}
+
+// Get returns a record's value, which is good until the View is next used, or nil if there is none.
+func (v *View) Get(key string) ([]byte, error) {
+	if v.db.reclaimer.evictions.Load() != v.evictions {
+		return nil, ErrViewTooOld
+	}
+	if !v.iter.SeekPrefixGE(append([]byte{recordPrefix}, key...)) {
+		return nil, v.iter.Error()
+	}
+	return v.iter.ValueAndErr()
+}
