@@ -147,9 +147,9 @@ func (p *past) resolve(path string, now *File) (*File, error) {
 		n = &pastNode{File: *now}
 	}
 	switch {
-	case n == nil && !p.isTrimmed: // mutant:history-trimmed
+	case n == nil && !p.isTrimmed: // mutant:H1-trimmed
 		return nil, nil
-	case n == nil, max(n.Generation, n.ACLGeneration) > revision: // mutant:history-version
+	case n == nil, max(n.Generation, n.ACLGeneration) > revision: // mutant:H1-version
 	case n.hasContents:
 		return &n.File, nil
 	case now != nil && now.Generation == n.Generation:

@@ -97,7 +97,7 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 	if err != nil {
 		return 0, err
 	}
-	if revertID(tree, plan.To) != plan.ID { // mutant:history-meanwhile
+	if revertID(tree, plan.To) != plan.ID { // mutant:H3-meanwhile
 		return 0, pb.Errorf(pb.Code_CONFLICT, "%s has changed since the revert was planned, and nothing was done; look at it again", plan.Path)
 	}
 	for i, ops := range plan.transactions {
@@ -143,12 +143,12 @@ func whyLeftAlone(path string, f *File) string {
 	const revisionDigits = 20
 	switch {
 	case f == nil || f.Dir:
-	case f.Ephemeral: // mutant:history-ephemeral
+	case f.Ephemeral: // mutant:H3-ephemeral
 		return "an ephemeral file"
 	case len(path) > revisionDigits:
 		end := name.SequentialEnd(path)
 		made, _ := strconv.ParseUint(end[:min(len(end), revisionDigits)], 10, 64)
-		if made == f.Instance || made >= name.FirstTimedRevision || len(end) > revisionDigits { // mutant:history-sequential
+		if made == f.Instance || made >= name.FirstTimedRevision || len(end) > revisionDigits { // mutant:H3-sequential
 			return "a sequential file, such as a queue's item"
 		}
 	}
@@ -178,7 +178,7 @@ func (p *revertPlanner) now(path string) *File {
 
 // compare finds what is to be at each path.
 func (p *revertPlanner) compare() error {
-	if p.past.isTrimmed && !p.isOneFile() { // mutant:history-revert-trimmed
+	if p.past.isTrimmed && !p.isOneFile() { // mutant:H1-revert-trimmed
 		return p.past.dropped(p.Path)
 	}
 	p.paths = slices.AppendSeq(slices.Collect(maps.Keys(p.tree.nodes)), maps.Keys(p.past.nodes))
@@ -282,7 +282,7 @@ func (p *revertPlanner) restore(path string, then *File) {
 			steps, ops = append(steps, put), append(ops, OpCreate(path, then.Bytes(), opts...))
 		}
 	}
-	if acl == nil || *acl != then.ACL { // mutant:history-acl
+	if acl == nil || *acl != then.ACL { // mutant:H3-acl
 		detail := fmt.Sprintf("read '%s', write '%s', change '%s'", then.ACL.Read, then.ACL.Write, then.ACL.Change)
 		steps, ops = append(steps, RevertStep{RecordSetACL, path, detail}), append(ops, OpSetACL(path, then.ACL, aclGuards...))
 	}

@@ -22,10 +22,12 @@ import (
 
 // longPathArg is pathArgs for one path, which may be a ZooKeeper node's.
 func longPathArg(cmd *cobra.Command, args []string) error {
-	if err := argCount(1, 1)(cmd, args); err != nil {
-		return err
+	if len(args) > 0 {
+		if err := name.CheckLong(args[0]); err != nil {
+			return err
+		}
 	}
-	return name.CheckLong(args[0])
+	return argCount(1, 1)(cmd, args)
 }
 
 func (g *globals) history() *cobra.Command {

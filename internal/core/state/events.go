@@ -144,7 +144,7 @@ func (l *eventLog) noteNewDirs(d *draft) {
 	}
 	slices.SortFunc(dirs, func(a, b edit) int { return strings.Compare(a.path, b.path) })
 	for _, e := range dirs {
-		l.noteChange(pb.HistoryEvent_MKDIR, d, e.path, nil, e.next)
+		l.noteNewNode(d, e)
 	}
 }
 
@@ -152,12 +152,21 @@ func (l *eventLog) noteNewInstance(d *draft, e edit) {
 	if e.old != nil {
 		l.noteChange(pb.HistoryEvent_DELETE, d, e.path, e.old, nil)
 	}
-	switch {
-	case e.next == nil:
-	case e.next.dir:
-		l.noteChange(pb.HistoryEvent_MKDIR, d, e.path, nil, e.next)
-	default:
-		l.noteChange(pb.HistoryEvent_PUT, d, e.path, nil, e.next)
+	if e.next != nil {
+		l.noteNewNode(d, e)
+	}
+}
+
+func (l *eventLog) noteNewNode(d *draft, e edit) {
+	op := pb.HistoryEvent_PUT
+	if e.next.dir {
+		op = pb.HistoryEvent_MKDIR
+	}
+	l.noteChange(op, d, e.path, nil, e.next)
+	dir, _ := name.Split(e.path)
+	isInheritedFrom := func(parent *node) bool { return parent != nil && sameACL(parent.acl, e.next.acl) }
+	if parent := d.edits.find(dir); parent != nil && e.path != pb.ListDir && !isInheritedFrom(parent.next) && !isInheritedFrom(parent.old) {
+		l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, nil, e.next)
 	}
 }
 
@@ -168,7 +177,7 @@ func (l *eventLog) noteChange(op pb.HistoryEvent_Op, d *draft, path string, old,
 	switch {
 	case op == pb.HistoryEvent_PUT:
 		e.Size = uint32(n.size())
-	case op == pb.HistoryEvent_SET_ACL && n.zkACL() != old.zkACL():
+	case op == pb.HistoryEvent_SET_ACL && old != nil && n.zkACL() != old.zkACL():
 		e.Detail = "its ZooKeeper ACL"
 	case op == pb.HistoryEvent_SET_ACL:
 		e.Detail = fmt.Sprintf("read '%s', write '%s', change '%s'", n.acl.GetRead(), n.acl.GetWrite(), n.acl.GetChange())

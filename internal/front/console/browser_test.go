@@ -43,6 +43,8 @@ func TestPagesInABrowserWithHostileNames(t *testing.T) {
 	s.render(admin, asText, asMarkup, "Healthy", "r0 is master", "Slow writes")
 	s.render(admin+"#files", asText, asMarkup, "1 holder", "ephemeral file", `href="#files?path=%2F%3Cimg+src`)
 	s.render(admin+"#files?path="+url.QueryEscape(path), "&lt;/pre&gt;"+asText, asMarkup, "exclusive")
+	s.render(admin+"#history?path="+url.QueryEscape(path), asText, asMarkup, "acquire", "grant ")
+	s.render(admin+"#files?path=/gone", "Not found", `href="#history?path=%2Fgone"`)
 	s.render(admin+"#sessions?principal="+url.QueryEscape(attack), asText, asMarkup, "127.0.0.1:", "!root")
 	s.render(fmt.Sprint(admin, "#session?id=", villain.ID()), asText, asMarkup, "exclusive")
 	s.render(s.as("client", "mallory"), "Only an administrator", "!onerror")

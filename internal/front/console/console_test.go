@@ -110,6 +110,7 @@ func TestAViewerSeesOnlyWhatItMay(t *testing.T) {
 	s.get(admin+"/console/node?path=/vault", 200, `"name":"payroll","dir":false,"ephemeral":false,"holders":1`)
 	s.get(admin+"/console/sessions", 200, `"principal":"root"`)
 	s.get(admin+session, 200, "/vault/payroll")
+	s.get(admin+"/console/history?path=/vault", 200, `"principal":"root"`, `"op":"acquire","path":"/vault/payroll"`, "!inside")
 
 	client := s.as("client", "mallory")
 	s.get(client+"/console/overview", 200, `"pulse"`, `!"holdups"`, "!/shut", "!root")
@@ -119,6 +120,8 @@ func TestAViewerSeesOnlyWhatItMay(t *testing.T) {
 	s.get(client+"/console/node?path=/vault", 403, "!payroll")
 	s.get(client+"/console/sessions", 403, "!root")
 	s.get(client+session, 403, "!root")
+	s.get(client+"/console/history?path=/", 200, "!/shut", "!payroll")
+	s.get(client+"/console/history?path=/vault", 403, "!payroll")
 
 	s.get(s.as("proxy", "p1")+"/console/node?path=/open", 403, "!inside")
 }

@@ -153,7 +153,7 @@ func (b *block) readRecords(f io.ReaderAt) ([]record, error) {
 	return parseRecords(part), err
 }
 
-// loadContents takes all of the block's records. It does nothing if they have their contents.
+// loadContents takes all of the block's records, unchanged. It does nothing if they have their contents.
 func (b *block) loadContents(f io.ReaderAt, records []record) error {
 	if len(records) == 0 || records[0].contents != nil {
 		return nil

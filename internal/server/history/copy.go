@@ -133,7 +133,7 @@ func (h *History) addCopied(w *segmentWriter, page *pb.HistoryReply) error {
 	w.trims.addAll(page.Copied.Trims)
 	for _, e := range page.Page.GetEvents() {
 		r := recordOf(e, nil)
-		h.notePurge(&r) // mutant:history-copied-purge
+		h.notePurge(&r) // mutant:H2-copied-purge
 		if err := obey(purges, &r); err != nil {
 			return err
 		}

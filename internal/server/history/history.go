@@ -226,7 +226,7 @@ func (h *History) notePurge(r *record) {
 func (h *History) measure() {
 	limit := h.cfg.Bytes
 	if disk, err := h.dir.fs.GetDiskUsage(h.dir.path); err == nil && disk.TotalBytes > 0 {
-		limit = int64(min(uint64(limit), disk.TotalBytes/16, (disk.AvailBytes+uint64(h.snapshot().size()))/4))
+		limit = int64(min(uint64(limit), disk.TotalBytes/16, (disk.AvailBytes+uint64(h.snapshot().size()))/8))
 	}
 	h.limit.Store(limit)
 }

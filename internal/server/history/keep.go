@@ -104,15 +104,15 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 		}
 	}
 	w := k.newSegment(old[0].after, true, k.builder)
-	keep := func(r *record) error {
+	keep := func(r record) error {
 		weight := r.weight()
-		if err := obey(purges, r); err != nil {
+		if err := obey(purges, &r); err != nil {
 			return err
 		}
 		if isCounted && r.weight() != weight {
 			k.usage.add(r.path, r.weight()-weight)
 		}
-		if w.add(r, k.blockBytes()) {
+		if w.add(&r, k.blockBytes()) {
 			w.endBlock()
 		}
 		return w.err
@@ -135,7 +135,7 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 }
 
 // sift gives a writer a segment's trims, and adds to them the records that are dropped. It passes on the others, with their contents.
-func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*record) error) error {
+func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(record) error) error {
 	trims, err := f.readTrims()
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*
 			if err := b.loadContents(f, records); err != nil {
 				return err
 			}
-			if err := keep(&records[i]); err != nil {
+			if err := keep(records[i]); err != nil {
 				return err
 			}
 		}
@@ -165,7 +165,7 @@ func dropsNone(*record) bool { return false }
 
 // obey takes the contents out of a record if they have been purged, and their checksum, from which a short secret could be guessed.
 func obey(purges []purge, r *record) error {
-	if !slices.ContainsFunc(purges, func(p purge) bool { return p.erases(r) }) { // mutant:history-obey
+	if !slices.ContainsFunc(purges, func(p purge) bool { return p.erases(r) }) { // mutant:H2-obey
 		return nil
 	}
 	e, err := r.event()
@@ -303,7 +303,7 @@ func (k *keeper) trim(ctx context.Context) error {
 
 func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int64) (hasTrimmed bool, err error) {
 	isOver := func(r *record) bool {
-		return r.op != pb.HistoryEvent_PURGE && r.op != pb.HistoryEvent_ADMIN && k.usage.isOver(r.path) // mutant:history-fair
+		return r.op != pb.HistoryEvent_PURGE && r.op != pb.HistoryEvent_ADMIN && k.usage.isOver(r.path) // mutant:H1-fair
 	}
 	drops := func(r *record) bool {
 		if !isOver(r) {

@@ -87,14 +87,14 @@ func (p *pager) begin() error {
 	if q.AsOf == 0 {
 		return nil
 	}
-	if len(holes) > 0 { // mutant:history-gap
+	if len(holes) > 0 { // mutant:H1-gap
 		return missed(q, "the history has a gap that ends at revision %d", holes[len(holes)-1].through.Revision)
 	}
 	if !p.history.cell.HasIssued(q.AsOf) {
 		return missed(q, "this cell has had no such revision")
 	}
 	for _, purge := range slices.Backward(p.files.purges) {
-		if q.AsOf < purge.at.Revision && (q.Covers(purge.path) || name.IsWithin(q.Path, purge.path)) { // mutant:history-purged
+		if q.AsOf < purge.at.Revision && (q.Covers(purge.path) || name.IsWithin(q.Path, purge.path)) { // mutant:H2-purged
 			return missed(q, "an administrator has purged what came before revision %d", purge.at.Revision)
 		}
 	}
@@ -237,7 +237,7 @@ func (p *pager) addRecord(r *record, loadContents func() ([]byte, error)) error 
 		return err
 	case !isSeen && q.AsOf != 0:
 		return p.viewer.refusal()
-	case !isSeen: // mutant:history-sees
+	case !isSeen:
 		return nil
 	}
 	e.Readers, e.Act = nil, 0

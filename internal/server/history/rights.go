@@ -91,8 +91,8 @@ func (v *viewer) sees(e *pb.HistoryEvent) (bool, error) {
 			readers, _ = v.readersAt(e.Path, asOf)
 		}
 	}
-	ok := v.wasReader(readers, then) // mutant:history-then
-	ok = ok && v.mayStillRead(e)     // mutant:history-now
+	ok := v.wasReader(readers, then) // mutant:H2-then
+	ok = ok && v.mayStillRead(e)     // mutant:H2-now
 	for dir := e.Path; ok && dir != v.query.Path; {
 		dir = parentOf(dir)
 		readers, _ := v.readersAt(dir, then)

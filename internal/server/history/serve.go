@@ -84,7 +84,7 @@ func (h *History) answer(ctx context.Context, q *pb.HistoryQuery, who *pb.Princi
 	if err != nil {
 		return nil, err
 	}
-	hasCaughtUp := func() bool { return h.files.end().Index() >= located.Index } // mutant:history-fresh
+	hasCaughtUp := func() bool { return h.files.end().Index() >= located.Index } // mutant:H1-fresh
 	if q.Wait && !h.await(ctx, hasCaughtUp) || !h.hurry(ctx, hasCaughtUp) {
 		return nil, overloaded("this replica's history is behind")
 	}
@@ -201,7 +201,7 @@ func (h *History) log(ctx context.Context, act *pb.Act) (at pb.Position, err err
 
 // purge answers once a majority has erased the contents, and so have all the others that answer.
 func (h *History) purge(ctx context.Context, q *pb.HistoryQuery, who *pb.Principal) (*pb.HistoryPage, error) {
-	if who.GetRole() != pb.Principal_ADMIN { // mutant:history-purge-admin
+	if who.GetRole() != pb.Principal_ADMIN { // mutant:H2-purge-admin
 		return nil, pb.Errorf(pb.Code_PERMISSION, "%s may not purge the history: only administrators may", who.GetName())
 	}
 	at, err := h.log(ctx, &pb.Act{Id: q.Purge, Principal: who.Name, Purge: q.Path})

@@ -68,7 +68,7 @@ func checkHistoryCall(caller *pb.Principal, call *pb.HistoryCall) *pb.Error {
 	isTrusted := caller.Role == pb.Principal_REPLICA || caller == wire.Anonymous
 	who, isQuery := call.Principal, call.Query != nil
 	switch {
-	case !isTrusted && (!isQuery || who.GetRole() != pb.Principal_CLIENT): // mutant:history-proxy
+	case !isTrusted && (!isQuery || who.GetRole() != pb.Principal_CLIENT): // mutant:H2-proxy
 		return pb.Errorf(pb.Code_PERMISSION, "a proxy may ask only for the history that a client may read")
 	case !isQuery:
 		return nil

@@ -1,6 +1,6 @@
 package storage
 
-// A replica's capacity is what its Log and Store take, plus what is free on their disk.
+// A replica's capacity is what its Log and Store take, plus what is free on their disk, or is the history's, which gives way.
 // Whatever else is there, quarantined data included, makes it smaller. It is shared out so:
 //
 //	1/2   the Store, with the old values that it has yet to remove
@@ -59,7 +59,7 @@ func (d *Dir) NewSpaceMeter() *SpaceMeter { return &SpaceMeter{root: d.root} }
 
 // Measure looks at the size of every file in the Log and the Store.
 func (m *SpaceMeter) Measure() (Space, error) {
-	own, err := m.root.roundedSize(diskBlock, func(name string) bool { return isReplicaData(name) && !isKept(name) })
+	own, err := m.root.roundedSize(diskBlock, func(name string) bool { return isReplicaData(name) && !isKept(name) || name == HistoryName })
 	if err != nil {
 		return Space{}, err
 	}

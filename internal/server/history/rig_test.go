@@ -1,0 +1,206 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A rig is some histories on disks in memory, which are given the same Saves. Use it in a synctest bubble.
+type rig struct {
+	t        *testing.T
+	members  []*member
+	index    uint64
+	revision uint64
+	written  map[string]*pb.PastNode // the present node at each path
+}
+
+// A member is one of them, and its Cell.
+type member struct {
+	*History // nil while it is down
+	rig      *rig
+	name     string
+	cfg      Config
+	stop     func()
+}
+
+var administrator = &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}
+
+func newRig(t *testing.T, members int, cfg Config) *rig {
+	r := &rig{t: t, index: 1, revision: 1, written: map[string]*pb.PastNode{}}
+	for i := range members {
+		own := cfg
+		own.Dir, own.Logger = "/history", slog.New(slog.DiscardHandler)
+		if own.FS == nil {
+			own.FS = vfs.NewCrashableMem()
+		}
+		r.members = append(r.members, &member{rig: r, name: string(rune('a' + i)), cfg: own})
+	}
+	for _, m := range r.members {
+		m.start()
+	}
+	t.Cleanup(func() {
+		for _, m := range r.members {
+			m.stop()
+		}
+	})
+	return r
+}
+
+var membership sync.Mutex // for each member's History
+
+func (m *member) start() {
+	h := New(m.cfg, m)
+	membership.Lock()
+	m.History = h
+	membership.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { h.Run(ctx) })
+	m.stop = sync.OnceFunc(func() {
+		membership.Lock()
+		m.History = nil
+		membership.Unlock()
+		cancel()
+		h.EndRecording()
+		running.Wait()
+	})
+}
+
+func (m *member) ID() uint64                   { return 7 }
+func (m *member) Locate() (uint64, *pb.Error)  { return m.rig.index, nil }
+func (m *member) ProposeAct(*pb.Act) *pb.Error { return nil }
+func (m *member) SaveSoon()                    {}
+func (m *member) HasIssued(uint64) bool        { return true }
+
+func (m *member) Guards([]string, string) ([]state.Guard, uint64) { return nil, 0 }
+
+func (m *member) Peers() (others []*pb.Address, master *pb.Address) {
+	for _, o := range m.rig.members {
+		if o != m {
+			others = append(others, &pb.Address{Name: o.name})
+		}
+	}
+	return others, &pb.Address{Name: m.name}
+}
+
+func (m *member) Call(ctx context.Context, to *pb.Address, call *pb.HistoryCall) (*pb.HistoryReply, error) {
+	membership.Lock()
+	h := m.rig.members[to.Name[0]-'a'].History
+	membership.Unlock()
+	if h == nil {
+		return nil, io.ErrClosedPipe
+	}
+	reply := h.Serve(ctx, call)
+	return reply, reply.Error.Err()
+}
+
+// A change writes a value at a path, or with no value is an event of another kind.
+type change struct {
+	op    pb.HistoryEvent_Op
+	path  string
+	value []byte
+}
+
+func put(path, value string) change { return change{path: path, value: []byte(value)} }
+
+// save gives one entry to each member that is up, lets a tenth of a second pass, and returns the last revision.
+func (r *rig) save(changes ...change) uint64 {
+	r.give(Save{}, changes...)
+	time.Sleep(beat / 10)
+	return r.revision
+}
+
+func (r *rig) give(s Save, changes ...change) {
+	s.Revision, s.StoreIndex = r.revision, r.index
+	r.index++
+	var events []*pb.HistoryEvent
+	for i, c := range changes {
+		r.revision++
+		e := &pb.HistoryEvent{Op: c.op, Path: c.path, Revision: r.revision, Number: pb.FirstNumberIn(r.index) + uint64(i), Time: timeOfDay()}
+		if c.value != nil {
+			e.Old = r.written[c.path]
+			r.written[c.path] = &pb.PastNode{
+				Instance: 1, Generation: r.revision, AclGeneration: 1,
+				HasContents: true, Contents: c.value, Size: uint32(len(c.value)), Checksum: xxhash.Sum64(c.value),
+			}
+		}
+		events = append(events, e)
+	}
+	s.LastRevision, s.Index = r.revision, r.index
+	encoded := pb.Encode(&pb.HistoryPage{Events: events})
+	for _, m := range r.members {
+		if own := (&pb.HistoryPage{}); m.History != nil && own.UnmarshalVT(encoded) == nil {
+			s.List = own.Events
+			m.Record(s)
+		}
+	}
+}
+
+// ask returns all of a query's pages, as an administrator gets them.
+func (m *member) ask(q *pb.HistoryQuery) (events []*pb.HistoryEvent, err error) {
+	for {
+		reply := m.Serve(m.rig.t.Context(), &pb.HistoryCall{Query: q, Principal: administrator})
+		if reply.Error != nil {
+			return nil, reply.Error
+		}
+		events = append(events, reply.Page.Events...)
+		if q.After, q.Last = reply.Page.Through, 0; !reply.Page.More {
+			return events, nil
+		}
+	}
+}
+
+// count returns how many events of each kind a subtree has.
+func (m *member) count(path string) map[pb.HistoryEvent_Op]int {
+	m.rig.t.Helper()
+	events, err := m.ask(&pb.HistoryQuery{Path: path, Recursive: true})
+	if err != nil {
+		m.rig.t.Fatal(err)
+	}
+	counts := map[pb.HistoryEvent_Op]int{}
+	for _, e := range events {
+		counts[e.Op]++
+	}
+	return counts
+}
+
+// contentsAt returns what a file had at a revision, if it has been written since.
+func (m *member) contentsAt(path string, revision uint64) (string, error) {
+	events, err := m.ask(&pb.HistoryQuery{Path: path, AsOf: revision})
+	for _, e := range events {
+		if e.Old.GetHasContents() {
+			return string(e.Old.Contents), err
+		}
+	}
+	return "", errors.Join(err, io.EOF)
+}
+
+// disk returns all the bytes in the member's files.
+func (m *member) disk() []byte {
+	var all bytes.Buffer
+	names, _ := m.cfg.FS.List(m.cfg.Dir)
+	for _, file := range names {
+		if f, err := m.cfg.FS.Open(m.cfg.FS.PathJoin(m.cfg.Dir, file)); err == nil {
+			_, _ = all.ReadFrom(f)
+			_ = f.Close()
+		}
+	}
+	return all.Bytes()
+}
+
+func isCode(err error, code pb.Code) bool {
+	refusal, _ := errors.AsType[*pb.Error](err)
+	return refusal.GetCode() == code
+}

@@ -1,0 +1,32 @@
+package mutants
+
+func init() { table = append(table, undoMutants...) }
+
+var (
+	undoRights  = catcher{"history", "TestToReadTakesTheRightBothThenAndNow"}
+	undoPurge   = catcher{"history", "TestAPurgeHoldsAtAReplicaThatWasDown"}
+	undoTrimmed = catcher{"history", "TestNothingIsGuessedAcrossWhatWasTrimmed"}
+	undoQueue   = catcher{"history", "TestARevertBringsBackNoEphemeralFileOrQueueItemAndRemovesNone"}
+)
+
+var undoMutants = []mutant{
+	{"H1", "a replica that is behind answers", catcher{"history", "TestAnAnswerWaitsForWhatTheMasterHasAcknowledged"}, edit("H1-fresh", ">= located.Index", ">= located.Index/2")},
+	{"H1", "contents are given across a gap", catcher{"history", "TestWhatNoReplicaHasIsAGapThatNothingIsGivenAcross"}, never("H1-gap")},
+	{"H1", "a file whose events were trimmed is taken to have been absent", undoTrimmed, edit("H1-trimmed", " && !p.isTrimmed", "")},
+	{"H1", "a later version is given in place of one that was trimmed", undoTrimmed, edit("H1-version", ", max(n.Generation, n.ACLGeneration) > revision", "")},
+	{"H1", "a subtree is reverted though some of its events were trimmed", undoTrimmed, never("H1-revert-trimmed")},
+	{"H1", "a quiet subtree is trimmed with a busy one", catcher{"history", "TestABusySubtreeDoesNotPushOutAQuietOnesPast"}, edit("H1-fair", " && k.usage.isOver(r.path)", "")},
+
+	{"H2", "the right of today is enough", undoRights, edit("H2-then", "v.wasReader(readers, then)", `readers != "?"`)},
+	{"H2", "the right of that time is enough", undoRights, skip("H2-now")},
+	{"H2", "anybody may purge", undoRights, never("H2-purge-admin")},
+	{"H2", "a proxy may ask as an administrator", catcher{"replica", "TestAProxyMayAskOnlyForAClientsHistory"}, edit("H2-proxy", "!isTrusted &&", "!isTrusted && isTrusted &&")},
+	{"H2", "purged contents stay on the disk", undoPurge, always("H2-obey")},
+	{"H2", "a purge that was missed is not obeyed", undoPurge, skip("H2-copied-purge")},
+	{"H2", "a read crosses a purge", undoPurge, never("H2-purged")},
+
+	{"H3", "a revert overlooks a change since its plan", catcher{"history", "TestARevertIsOneNewWriteThatIsPreviewedAndFailsIfTheFilesChange"}, never("H3-meanwhile")},
+	{"H3", "it brings back an ephemeral file", undoQueue, edit("H3-ephemeral", "f.Ephemeral", "false")},
+	{"H3", "it brings back a queue's item", undoQueue, edit("H3-sequential", "made == f.Instance || made >= name.FirstTimedRevision", "made == 1")},
+	{"H3", "it leaves a file with its directory's ACL", catcher{"history", "TestEveryRevisionCanBeReadAndRevertedTo"}, edit("H3-acl", " || *acl != then.ACL", "")},
+}
