@@ -5,14 +5,10 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
-
-// deletionRate, in bytes a second, keeps deletions from stalling the log's syncs.
-const deletionRate = 256 << 20
 
 // A keeper rewrites and deletes the finished segments. Nothing else does.
 type keeper struct {
@@ -89,7 +85,6 @@ func (k *keeper) swap(ctx context.Context, s *segment, old ...*segment) error {
 		if err := k.dir.fs.Remove(k.dir.pathOf(o.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
-		clock.Sleep(ctx, time.Duration(o.size())*time.Second/deletionRate)
 	}
 	return ctx.Err()
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -10,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
@@ -31,7 +28,7 @@ const (
 
 func (r *Replica) newHistory() *history.History {
 	return history.New(history.Config{
-		FS: cmp.Or(r.cfg.fs, vfs.Default), Dir: filepath.Join(r.cfg.Dir, storage.HistoryName),
+		FS: r.disk.dir.HistoryFS(), Dir: filepath.Join(r.cfg.Dir, storage.HistoryName),
 		Bytes: int64(r.cfg.HistoryMiB) << 20, Age: r.cfg.HistoryAge, Logger: r.cfg.Logger,
 	}, historyCell{r})
 }

@@ -1,7 +1,14 @@
 package storage
 
+// What package history needs.
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
 // HistoryName is that of the folder in a data directory which package history keeps.
 const HistoryName = "history"
+
+// HistoryFS returns the disk as the history is to use it. It removes files in steps, and a write that finds it full fails at once.
+func (d *Dir) HistoryFS() vfs.FS { return d.opts.FS }
 
 // Index returns that of the latest Save or Install.
 func (s *Store) Index() uint64 {
