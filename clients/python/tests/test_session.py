@@ -354,6 +354,25 @@ class Cache(SessionTest):
                 self.renew_with_horizon(epoch, horizon)
                 self.assertEqual(self.cached("/f") is not None, is_kept)
 
+    def test_reads_wait_for_a_renewal_while_there_is_no_master(self) -> None:
+        self.renew_with_horizon(5, m.Horizon(1000))
+        self.fill("/f", 1)
+        self.wait(4)
+        self.read("/f")
+        for _ in range(4):
+            self.receive(pong=True, no_master=True, outage=True)
+            self.wait(1)
+        self.renew_with_horizon(7, m.Horizon(1, [5], 1))
+        self.assertEqual(self.requests(), [])
+        self.assertIsNotNone(self.cached("/f"))
+
+    def test_reads_wait_only_so_long_for_a_renewal(self) -> None:
+        self.fill("/f", 1)
+        self.wait(4)
+        self.read("/f")
+        self.wait(3)
+        self.assertIsNotNone(self.sent().revalidate)
+
     def lapse(self, *names):
         """Cache the names, void them all, and return the request that a read of the first then makes."""
         for name in names:

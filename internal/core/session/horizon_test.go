@@ -64,3 +64,31 @@ func TestLapsedCacheOutlivesAFailoverOnlyWithinItsHorizon(t *testing.T) {
 		}
 	}
 }
+
+// Or the new master would be given a revalidation by every client that had wanted to read.
+func TestReadsWaitForARenewalWhileThereIsNoMaster(t *testing.T) {
+	for outage, begin := range map[string]func(*client){
+		"the proxy has no master": func(c *client) { c.Receive(c.now, &pb.ServerFrame{Pong: true, NoMaster: true, Outage: true}) },
+		"no server answers":       func(c *client) { c.Disconnected() },
+	} {
+		c := open(1 << 20)
+		c.fill("/f")
+		c.now = askedAt.Add(cacheLease)
+		var seen []uint64
+		c.read("/f", &seen)
+		for range 4 {
+			begin(c)
+			c.now = c.now.Add(time.Second)
+			c.Tick(c.now)
+		}
+		c.Connected(c.now)
+		if asked, _ := c.sent(); len(asked) > 0 {
+			t.Errorf("while %s, it asked %v", outage, asked)
+		}
+		c.now = c.now.Add(3 * time.Second)
+		c.Tick(c.now)
+		if asked, _ := c.sent(); len(asked) != 1 {
+			t.Errorf("some seconds after %s, and with no renewal, it asked %v", outage, asked)
+		}
+	}
+}

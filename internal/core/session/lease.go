@@ -33,6 +33,8 @@ type lease struct {
 	inTime bool   // some of the cache lease was left when that came
 	// horizon is when that renewal's cache lease ends by its master's term clock. It is zero if that is not known, or the renewal came too late.
 	horizon int64
+	// unservedAt is when the session was last known to have no way to a master.
+	unservedAt clock.Instant
 }
 
 // A keepAlive has the lease's now and stepped as it was sent.
@@ -127,7 +129,10 @@ func (l *lease) expectsCacheBack() bool {
 }
 
 // cacheAwaitedUntil returns when reads stop waiting for a renewal. None may ever come, as after an eviction.
-func (l *lease) cacheAwaitedUntil() clock.Instant { return l.cacheUntil.Add(maxRenewalTimeout) }
+// The time without a master does not count: no read could be answered then, and its successor would be sent them all.
+func (l *lease) cacheAwaitedUntil() clock.Instant {
+	return max(l.cacheUntil, l.unservedAt).Add(maxRenewalTimeout)
+}
 
 // extend applies a renewal that it accepts. Overloaded says that any delay was for want of CPU, here or at the proxy.
 func (l *lease) extend(r *pb.Renewal, overloaded bool) {

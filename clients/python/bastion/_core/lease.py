@@ -7,6 +7,7 @@ from . import messages
 from .protocol import MAX_CACHE_LEASE, MAX_SESSION_LEASE, NEVER, SECOND, renewal_interval
 
 CONFIRM_WITHIN = SECOND  # how long a session stays safe for the sake of a renewal, after a step of the wall clock has used up its lease
+AWAIT_RENEWAL = 3 * SECOND  # how long reads wait for a renewal to bring a lapsed cache back, while there is a master
 
 
 class State(enum.Enum):
@@ -52,6 +53,8 @@ class Leases:
         self.state = State.OPENING  # as of now
         self.epoch = 0  # of the latest renewal
         self._horizon = 0  # when its cache lease ends by its master's term clock; zero if that is not known, or it came too late
+        self._in_time = False  # some of the cache lease was left when it came
+        self.unserved_at = 0  # when the session was last known to have no way to a master
         # Each is counted from when a KeepAlive was sent (L2), and goes back only for a step of the wall clock.
         self.cache_until = self.session_until = self.grace_until = 0
         self.sure_until = 0  # session_until, or sooner while a renewal is awaited after such a step
@@ -68,6 +71,12 @@ class Leases:
 
     def covers_cache(self, at: int) -> bool:
         return at < self.cache_until
+
+    def cache_awaited_until(self) -> int:
+        """Return until when reads wait for a renewal to end a lapse, or zero. None may ever come, as after an eviction."""
+        if self.state is not State.SAFE or not self._in_time or self.covers_cache(self.now):
+            return 0
+        return max(self.cache_until, self.unserved_at) + AWAIT_RENEWAL
 
     def deadline(self) -> int:
         """Return when the state changes unless there is a renewal."""
@@ -115,6 +124,7 @@ class Leases:
         # Count from the send: we cannot know how long the answer travelled (L2).
         cache_lease = less_drift(min(leases.cache, MAX_CACHE_LEASE))
         self.cache_until = max(self.cache_until, sent_at + cache_lease - lost)
+        self._in_time = self.covers_cache(self.now)
         in_time = self.now < sent_at + cache_lease - lost
         self._horizon = horizon.granted_at + cache_lease if horizon and in_time else 0
         self.sure_until = max(self.sure_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)) - lost)

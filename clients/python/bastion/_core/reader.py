@@ -322,9 +322,13 @@ class Reader:
             self._to_revalidate[entry] = []
         return self._to_revalidate[entry]
 
+    def revalidate_at(self) -> int:
+        """Return when the next batch is due. During a lapse it waits for the renewal, which may make it needless."""
+        return self._leases.cache_awaited_until() if self._to_revalidate and not self._revalidating else NEVER
+
     def revalidate(self) -> None:
         """Send the next batch, unless one is in flight. This ends every step."""
-        while self._to_revalidate and not self._revalidating:
+        while self.revalidate_at() <= self._leases.now:
             batch = self._take_queued(MAX_REVALIDATE)
             if batch and self._leases.covers_cache(self._leases.now):
                 room = MAX_REVALIDATE - len(batch)

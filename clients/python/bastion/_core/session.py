@@ -126,7 +126,7 @@ class Session:
         return action is Action.LEAVE
 
     def deadline(self) -> int:
-        due = min(self._calls.retry_at, self.reader.shorten_at, self.leases.deadline())
+        due = min(self._calls.retry_at, self.reader.shorten_at, self.reader.revalidate_at(), self.leases.deadline())
         if self.monitor.up:
             due = min(due, self.leases.renew_at, self.monitor.deadline(self._reply_due()))
         return due
@@ -137,6 +137,7 @@ class Session:
         """Start afresh on a new connection, on which the session has said hello with its secret."""
         self._first_connected = min(self._first_connected, self.leases.now)
         self.monitor.connected(self.leases.now, jitter(self._rand, MAX_RENEWAL_TIMEOUT))
+        self.leases.unserved_at = self.leases.now
         self._fragments = Fragmenter() if takes_fragments else None
         self._replies = ReplyAssembler() if takes_fragments else None
         self._calls.resend()
@@ -175,6 +176,8 @@ class Session:
             self._fragments.taken(self.leases.now, self.leases.granted)
         if frame.ended:
             self._ended_by_cell()
+        if frame.no_master:
+            self.leases.unserved_at = self.leases.now
         if frame.no_master and not self.monitor.awaits_renewal and not self.finished:
             self._keep_alive()  # the renewal timeout on this proxy runs from then
         congested = frame.congested and not self._calls.keeps_moving()
@@ -185,6 +188,8 @@ class Session:
         connected = self.monitor.up and not self.finished
         if connected and self.leases.now >= self.leases.renew_at:
             self._keep_alive()
+        if not connected:
+            self.leases.unserved_at = self.leases.now
         self.reader.revalidate()
         if not connected:
             self._calls.drop_unsent()
