@@ -81,7 +81,7 @@ func (c stoppedMaster) writeAndFailOver(alter func(*pb.Uplink)) (isStale bool) {
 	if revision == 0 {
 		c.t.Fatal("the write is still waiting")
 	}
-	c.script("failover\na heal\na thaw\nadvance 10ms")
+	c.script("failover\na heal\na thaw\na reconnect\nadvance 10ms") // the proxy would tell the old connection
 	a := c.client("a").session
 	if c.now >= a.CacheUntil() {
 		c.t.Fatal("the new master has not renewed the client")
