@@ -9,14 +9,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-
-	// A Tick reports minLocations, or one in locationShare of those waiting if that is
-	// more. A new master must hear of every client, but has better things to do first.
-	minLocations  = 8
-	locationShare = 1024
-)
-
 // An uplink queues what has yet to go to one master by one link, and makes batches of it. With
 // no master it queues nothing: the clients keep what is unanswered, for the next uplink to requeue.
 // Each take method returns a batch for the caller to send, or nil if there is none.
@@ -31,8 +23,8 @@ type uplink struct {
 	isRenewalAwaited bool // one of keepAlives is of a client that awaitsRenewals
 
 	keepAlives []*client
-	unlocated  []*client // whose addresses the master has yet to be told
-	unread     []uint64  // tokens: see NoteUnread
+	locations  locationQueue
+	unread     []uint64 // tokens: see NoteUnread
 	acks       []*pb.Acks
 	acksOf     map[uint64]*pb.Acks // the same, by the number of the invalidation
 	wideAcks   []uint64
@@ -104,40 +96,6 @@ func (u *uplink) takeKeepAlives(proxyID uint64) (untracked, tracked *pb.Uplink) 
 	}
 	u.keepAlives = nil
 	return untracked, tracked
-}
-
-func (c *client) hasLocation() bool {
-	isServed := !c.hasLeft && !c.sawLostPast
-	return isServed && c.token != 0 && c.addr.IsValid()
-}
-
-// queueLocation is for when a connection's session becomes known.
-func (u *uplink) queueLocation(c *client) {
-	if u.master != "" && c.hasLocation() {
-		u.unlocated = append(u.unlocated, c)
-	}
-}
-
-func (u *uplink) takeLocations() *pb.Uplink {
-	waiting := u.unlocated
-	if len(waiting) == 0 {
-		return nil
-	}
-	batch := &pb.Uplink{Epoch: u.epoch}
-	n := min(len(waiting), max(minLocations, len(waiting)/locationShare))
-	for _, c := range waiting[:n] {
-		if !c.hasLocation() {
-			continue
-		}
-		address, _ := c.addr.MarshalBinary() // never fails
-		batch.Locations = append(batch.Locations, &pb.SessionLocation{Session: c.token, Stamp: c.stamp, Address: address})
-	}
-	clear(waiting[:n])
-	u.unlocated = waiting[n:]
-	if len(batch.Locations) == 0 {
-		return nil
-	}
-	return batch
 }
 
 func (u *uplink) queueAck(token uint64, ack *pb.Ack) {
