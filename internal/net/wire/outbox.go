@@ -58,28 +58,28 @@ func (o *Outbox) Flush() {
 		flushAll(taken.conns)
 		return
 	}
-	taken.startWriters()
+	taken.startWriters(func(job func()) { go job() })
 }
 
 // work returns how many small writes would take as long as all that has been sent.
 func (o *Outbox) work() int { return len(o.conns) + o.bytes/bytesPerWrite }
 
 // startWriters leaves threads to read the answers, or all else would queue behind them.
-func (o *Outbox) startWriters() {
+func (o *Outbox) startWriters(start func(job func())) {
 	writers := max(min(runtime.GOMAXPROCS(0)/2, o.work()/minWriterWork), 1)
 	for share := range slices.Chunk(o.conns, (len(o.conns)+writers-1)/writers) {
-		go flushAll(share)
+		start(func() { flushAll(share) })
 	}
 }
 
-// FlushAside is Flush for a caller with more pressing work. It leaves all but a few writes to another goroutine.
-func (o *Outbox) FlushAside() {
+// FlushAside is Flush for a caller with more pressing work. It leaves all but a few writes to some workers.
+func (o *Outbox) FlushAside(workers *Workers) {
 	if len(o.conns) <= fewWrites {
 		o.Flush()
 		return
 	}
 	taken := o.Take()
-	taken.startWriters()
+	taken.startWriters(workers.do)
 }
 
 func flushAll(conns []*Conn) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,19 +42,24 @@ func TurnLength(conns, ready, peers int) time.Duration {
 //
 // That is on Linux, for TCP. Any other connection is read by its own goroutine.
 type Poller struct {
+	Workers *Workers
+
 	afterBatch func()
 	loop       *loop // nil if the system has none
 	shared     *atomic.Bool
 }
 
-// NewPoller starts a Poller, which calls afterBatch after each batch of frames.
-func NewPoller(afterBatch func()) (*Poller, error) {
+// NewPoller starts a Poller, which calls afterBatch after each batch of frames, and its Workers.
+// Their background job may be nil, if it is never offered.
+func NewPoller(afterBatch, background func()) (*Poller, error) {
 	shared := new(atomic.Bool)
-	l, err := newLoop(afterBatch, shared)
+	workers := newWorkers(max(runtime.GOMAXPROCS(0)-1, 1), background) // one for each thread but the loop's
+	l, err := newLoop(afterBatch, shared, workers)
 	if err != nil {
+		workers.close()
 		return nil, fmt.Errorf("cannot poll connections: %w", err)
 	}
-	return &Poller{afterBatch, l, shared}, nil
+	return &Poller{workers, afterBatch, l, shared}, nil
 }
 
 // SetShared says whether several principals are calling. If so, the clients of each that
@@ -68,7 +74,10 @@ func (p *Poller) SetPeers(n int) {
 }
 
 // Close stops the Poller, once every connection has ended.
-func (p *Poller) Close() { p.loop.close() }
+func (p *Poller) Close() {
+	p.loop.close()
+	p.Workers.close()
+}
 
 // Adopt passes a connection's frames to take, one at a time and each good only
 // for that call, until either fails or the connection has been silent for so

@@ -38,6 +38,7 @@ type loop struct {
 	// idle. Otherwise each frame would wake a thread, though nobody waited.
 	wakeup     *os.File
 	afterBatch func()
+	workers    *Workers
 	stopped    chan struct{}
 	// Clients that have much to say are read under this scheduler. That bounds the memory of
 	// the frames being decoded, and shares the time for it among principals.
@@ -53,7 +54,7 @@ type loop struct {
 	links []*polled // between servers: these never wait behind a crowd of clients
 }
 
-func newLoop(afterBatch func(), shared *atomic.Bool) (*loop, error) {
+func newLoop(afterBatch func(), shared *atomic.Bool, workers *Workers) (*loop, error) {
 	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -65,7 +66,7 @@ func newLoop(afterBatch func(), shared *atomic.Bool) (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(set))
 	}
-	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, stopped: make(chan struct{})}
+	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, workers: workers, stopped: make(chan struct{})}
 	l.scheduler = fair.NewCPUScheduler(max(2, runtime.GOMAXPROCS(0)/2))
 	l.duty, l.shared = fair.NewDutyCycle(restFactor), shared
 	go l.run()
@@ -95,8 +96,7 @@ func (l *loop) run() {
 		began := time.Now()
 		var conns int
 		ready, conns = l.find(ready[:0], events[:n])
-		visit(ready)
-		l.afterBatch()
+		l.visit(ready)
 		l.finishTurn(began.Add(TurnLength(conns, len(ready), int(l.peers.Load()))))
 		wait = lingerTime(conns, runtime.GOMAXPROCS(0))
 	}
@@ -138,31 +138,34 @@ func lingerTime(conns, threads int) time.Duration {
 	return linger
 }
 
-// visit reads some sockets. If they are many, other goroutines help. It waits
-// only for the shares that those have begun, since on a full machine they may be slow to start.
-func visit(ready []*polled) {
+// visit reads some sockets, and ends the batch. If they are many, workers help. It does not wait for those, since on a full
+// machine one may lose its core for milliseconds. What that has yet to read is found ready again.
+func (l *loop) visit(ready []*polled) {
 	if len(ready) <= perGoroutine {
 		visitShare(ready)
+		l.afterBatch()
 		return
 	}
-	shares := make(chan []*polled, len(ready)/perShare+1)
-	for share := range slices.Chunk(ready, perShare) {
-		shares <- share
+	shared := slices.Clone(ready)
+	var taken atomic.Int64
+	nextShare := func() []*polled {
+		end := int(taken.Add(perShare))
+		return shared[min(end-perShare, len(shared)):min(end, len(shared))]
 	}
-	close(shares)
-	var unfinished sync.WaitGroup
-	unfinished.Add(len(shares))
 	work := func() {
-		for share := range shares {
-			visitShare(share)
-			unfinished.Done()
+		share := nextShare()
+		if len(share) == 0 {
+			return
 		}
+		for ; len(share) > 0; share = nextShare() {
+			visitShare(share)
+		}
+		l.afterBatch()
 	}
 	for range min(len(ready)/perGoroutine, runtime.GOMAXPROCS(0)-1) {
-		go work()
+		l.workers.do(work)
 	}
 	work()
-	unfinished.Wait()
 }
 
 func visitShare(ready []*polled) {
@@ -207,8 +210,7 @@ func (l *loop) finishTurn(end time.Time) {
 		if runtime.GOMAXPROCS(0) < 2 {
 			time.Sleep(left)
 		} else if ready := l.awaitLinks(left); len(ready) > 0 {
-			visit(ready)
-			l.afterBatch()
+			l.visit(ready)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func tcpPair(t *testing.T) (net.Conn, net.Conn) {
 }
 
 func newTestPoller(t *testing.T) *Poller {
-	p, err := NewPoller(func() {})
+	p, err := NewPoller(func() {}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

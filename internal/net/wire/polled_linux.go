@@ -82,7 +82,7 @@ func (p *polled) visitFirst() {
 		}
 		defer leave()
 	}
-	visit([]*polled{p})
+	visitShare([]*polled{p})
 }
 
 // takeOver moves the socket to a descriptor that Go knows nothing of.

@@ -17,7 +17,7 @@ func TestAFrameThatArrivesSlowlyIsReported(t *testing.T) {
 		}
 		conn, reported, ended := NewConn(far, ClientLimits), make(chan struct{}, 1000), make(chan error, 1)
 		conn.OnProgress(func() { reported <- struct{}{} })
-		poller, err := NewPoller(func() {})
+		poller, err := NewPoller(func() {}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
