@@ -88,7 +88,9 @@ func (r *Relay) forward(c *client, k *call) {
 		q := question{read.Name, c.principal.GetName(), c.principal.GetRole(), read.Known, read.Wait, read.StatOnly} // mutant:C11-question
 		if s := r.uplink.sharedReads[q]; s != nil {
 			s.add(c, k)
-			r.uplink.noteLatecomer(s)
+			if !q.wait { // watchers come one by one for as long as they are being told: see noteAllTold
+				r.uplink.noteLatecomer(s)
+			}
 			return
 		}
 		k.shared = &sharedRead{question: q, uplink: r.uplink.number, firstAt: r.now, asked: k}
@@ -205,11 +207,25 @@ func (k *call) waited() time.Duration {
 }
 
 // noteLatecomer notes that a read has come too late for the answer that is on its way.
-// Watchers are left to wait for that, since the master would only hold a second question beside the first.
 func (u *uplink) noteLatecomer(s *sharedRead) {
-	if !s.hasLatecomers && !s.question.wait {
+	if !s.hasLatecomers {
 		s.hasLatecomers = true
 		u.unasked = append(u.unasked, s)
+	}
+}
+
+// noteAllTold takes a name whose wide invalidation is being acknowledged. Its watchers have all asked by
+// now, and the master will hold a question for them beside the first, so that both are answered at the commit.
+func (u *uplink) noteAllTold(name string) {
+	var asking []*sharedRead
+	for q, s := range u.sharedReads {
+		if q.name == name && len(s.waiting) > 0 {
+			asking = append(asking, s)
+		}
+	}
+	slices.SortFunc(asking, func(a, b *sharedRead) int { return cmp.Compare(a.asked.arrivedAt, b.asked.arrivedAt) })
+	for _, s := range asking {
+		u.noteLatecomer(s)
 	}
 }
 
@@ -222,7 +238,7 @@ func (r *Relay) askForLatecomers() {
 		if u.sharedReads[s.question] != s || !s.asked.sent {
 			continue
 		}
-		next := &sharedRead{question: s.question, uplink: s.uplink, firstAt: r.now}
+		next := &sharedRead{question: s.question, uplink: s.uplink, firstAt: s.firstAt}
 		next.waiting = s.take(func(w waitingRead) bool { return w.arrivedAt > s.asked.arrivedAt })
 		u.sharedReads[s.question] = next
 		r.sendNewest(next)

@@ -130,3 +130,25 @@ func BenchmarkPublish(b *testing.B) {
 		clear(f.heard)
 	}
 }
+
+func TestWatchersNeedNoQuestionAfterTheCommit(t *testing.T) {
+	const watchers = 20
+	f := newFleet(t, watchers)
+	f.invalidate(1, "/f")
+	for id := range ClientID(watchers) {
+		if len(f.calls) > 1 {
+			t.Fatalf("the master has %d questions before all have acknowledged", len(f.calls))
+		}
+		poll := &pb.Request{Id: 1 << 20, Read: &pb.Read{Name: "/f", Interest: 5, Known: 10, Wait: true}}
+		f.send(id+1, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: f.epoch, Id: 1}}, Requests: []*pb.Request{poll}})
+	}
+	f.wantAcks(1)
+	f.wantAsked(1, watchers)
+	clear(f.heard)
+	f.reply(fileAt(10, 11))
+	f.reply(fileAt(10, 11))
+	f.wantAsked()
+	for id := range ClientID(watchers) {
+		f.wantHeard(id+1, "cache 11")
+	}
+}

@@ -205,6 +205,7 @@ func (r *Relay) advanceWide(w *wideInvalidation) {
 	w.cachers = nil // or one client that never acknowledges would keep them all in memory
 	if !w.ended && r.now >= w.until {
 		w.ended = true
+		r.uplink.noteAllTold(w.message().Name)
 		r.uplink.queueWideAck(w.message(), w.silent)
 	}
 }
