@@ -248,6 +248,14 @@ class Cache(SessionTest):
         self.assertIsNone(self.cached("/f"))
         self.assertEqual(self.frames[0].acks, [m.Ack(epoch=3, id=7)])
 
+    def test_it_offers_receipts_with_an_acknowledgement_and_gives_one_when_asked(self) -> None:
+        self.invalidate("/f")
+        self.assertTrue(self.frames[0].receipt)
+        self.session.receive(m.ServerFrame(wants_receipt=True))
+        frames: list[m.ClientFrame] = []
+        self.session.flush(lambda frame, _: frames.append(frame))
+        self.assertEqual(frames, [m.ClientFrame(receipt=True)])
+
     def test_it_keeps_its_bound_beside_many_watches(self) -> None:
         for i in range(500):
             self.fill(f"/watched{i}", 1)

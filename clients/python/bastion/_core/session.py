@@ -172,6 +172,8 @@ class Session:
                 self._ended_by_cell()
         if self.secret:  # until then the frame may be from any cell
             self.seen = max(self.seen, frame.revision)
+        if frame.wants_receipt:
+            self._control.receipt = True
         if frame.fragment_taken and self._fragments:
             self._fragments.taken(self.leases.now, self.leases.granted)
         if frame.ended:
@@ -227,6 +229,7 @@ class Session:
     def _invalidate(self, invalidation: messages.Invalidation) -> None:
         self.reader.invalidate(invalidation)
         self._control.acks.append(messages.Ack(invalidation.epoch, invalidation.id))  # it counts only in its epoch (C7)
+        self._control.receipt = True
 
     def _renew(self, renewal: messages.Renewal) -> None:
         leases = self.leases
